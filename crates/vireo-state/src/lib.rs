@@ -1,0 +1,84 @@
+//! The ordered key-value interface between the state machines and their storage.
+
+mod memory;
+
+use bytes::Bytes;
+pub use memory::MemoryState;
+
+/// One writer's view of the state. Reads observe the writer's own writes, durable or not.
+///
+/// Writers that share a store use disjoint sets of keys, and scan only ranges that they own.
+pub trait State {
+    /// Returns the value of `key`.
+    fn get(&mut self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
+
+    /// Returns the rows with `start <= key < end` in key order, until `limit` is reached.
+    fn scan(
+        &mut self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Result<Vec<(Bytes, Bytes)>, ReadError>;
+
+    /// Sets the value of `key`.
+    fn put(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes);
+
+    /// Sets the value of a `key` that the caller knows to be absent.
+    ///
+    /// A store can then cancel the write against a later `delete` without writing a tombstone.
+    fn insert(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes);
+
+    /// Removes `key`, if it is present.
+    fn delete(&mut self, keyspace: Keyspace, key: &[u8]);
+
+    /// Replaces the savepoint with the current state.
+    fn set_savepoint(&mut self);
+
+    /// Reverts every write since the last `set_savepoint`.
+    fn roll_back(&mut self);
+}
+
+/// A separate key range whose rows share an access pattern.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Keyspace {
+    /// Small mutable rows that are read by key on the hot path: accounts, flows, routes.
+    Records,
+    /// Very many rows of about 40 bytes that are rarely read: message key records.
+    MessageKeys,
+    /// Immutable rows of up to 257 KiB that are read by range: timeline entries.
+    Timelines,
+    /// Rows that are read by range and usually deleted within milliseconds: outboxes, timers.
+    Queues,
+}
+
+impl Keyspace {
+    /// Every keyspace, in discriminant order.
+    pub const ALL: [Self; 4] = [Self::Records, Self::MessageKeys, Self::Timelines, Self::Queues];
+}
+
+/// Ends a scan after the row that reaches either bound.
+#[derive(Clone, Copy, Debug)]
+pub struct ScanLimit {
+    /// Maximum number of rows; at least 1.
+    pub row_count: usize,
+    /// Bound on the total length of keys and values, which the last row may exceed.
+    pub byte_count: usize,
+}
+
+impl ScanLimit {
+    /// Limits the number of rows only.
+    pub const fn from_row_count(row_count: usize) -> Self {
+        Self { row_count, byte_count: usize::MAX }
+    }
+
+    /// Returns whether a scan that has collected `row_count` rows of `byte_count` bytes must end.
+    pub const fn is_reached(self, row_count: usize, byte_count: usize) -> bool {
+        row_count >= self.row_count || byte_count >= self.byte_count
+    }
+}
+
+/// Stored data could not be read, or failed its checksum.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("stored data is damaged or unreadable: {0}")]
+pub struct ReadError(pub String);
