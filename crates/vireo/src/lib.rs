@@ -1,0 +1,144 @@
+//! The `vireo` command line: argument parsing and dispatch to the command modules.
+
+mod directory;
+pub mod error;
+mod logging;
+mod operator;
+pub mod output;
+mod user;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::{error::CodedError, logging::LogFormat, output::Output};
+
+/// Exit code for arguments that do not parse.
+const USAGE_EXIT_CODE: u8 = 2;
+
+/// Parses the process arguments, runs the command and reports its error, if any.
+pub fn run_command_line() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => return report_usage_error(error),
+    };
+    let output = Output::new(arguments.json);
+    match run_command(arguments, output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output.print_error(&error);
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// The global options, which every command receives.
+pub struct Context {
+    /// Destination of results.
+    pub output: Output,
+    /// Value of `--profile`.
+    pub profile: Option<PathBuf>,
+}
+
+/// Federated relays that deliver each encrypted message exactly once, even while accounts move
+#[derive(Parser)]
+#[command(name = "vireo", version)]
+struct Arguments {
+    /// Print results and errors as JSON Lines on stdout
+    #[arg(long, global = true, help_heading = "Global options")]
+    json: bool,
+    /// Directory with this device's keys and message history
+    #[arg(
+        long,
+        global = true,
+        help_heading = "Global options",
+        env = "VIREO_PROFILE",
+        value_name = "DIR"
+    )]
+    profile: Option<PathBuf>,
+    /// Format of the log on stderr; the variable VIREO_LOG sets its level
+    #[arg(
+        long,
+        global = true,
+        help_heading = "Global options",
+        env = "VIREO_LOG_FORMAT",
+        default_value = "text"
+    )]
+    log_format: LogFormat,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    User(user::Command),
+    /// Set up or run a relay node
+    #[command(subcommand)]
+    Relay(RelayCommand),
+    #[command(flatten)]
+    Operator(operator::Command),
+    /// Found, run or administer the federation's directory
+    #[command(subcommand)]
+    Directory(DirectoryCommand),
+    /// Print a shell completion script
+    Completions {
+        /// Shell for which to generate the script
+        shell: clap_complete::Shell,
+    },
+}
+
+#[derive(Subcommand)]
+enum RelayCommand {
+    #[command(flatten)]
+    Manage(operator::RelayCommand),
+}
+
+#[derive(Subcommand)]
+enum DirectoryCommand {
+    #[command(flatten)]
+    Manage(directory::Command),
+}
+
+fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    logging::init_logging(arguments.log_format, "error")?;
+    let context = Context { output, profile: arguments.profile };
+    match arguments.command {
+        Command::User(command) => block_on(user::run_command(command, &context)),
+        Command::Operator(command) => block_on(operator::run_command(command, &context)),
+        Command::Relay(RelayCommand::Manage(command)) => {
+            block_on(operator::run_relay_command(command, &context))
+        }
+        Command::Directory(DirectoryCommand::Manage(command)) => {
+            block_on(directory::run_command(command, &context))
+        }
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "vireo", &mut script);
+            let script = String::from_utf8(script)?;
+            output.print_result(&serde_json::json!({ "script": script }), &script)
+        }
+    }
+}
+
+fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let result = runtime.block_on(command);
+    // A pending read of stdin cannot be cancelled and would block an orderly shutdown.
+    runtime.shutdown_background();
+    result
+}
+
+fn report_usage_error(error: clap::Error) -> ExitCode {
+    let json = std::env::args_os()
+        .take_while(|argument| argument != "--")
+        .any(|argument| argument == "--json");
+    if !json || !error.use_stderr() {
+        error.exit();
+    }
+    let message = error.to_string();
+    let detail = message.trim_start_matches("error: ").trim_end();
+    Output::new(true).print_error(&CodedError::new("usage", detail).into());
+    ExitCode::from(USAGE_EXIT_CODE)
+}
