@@ -1,0 +1,67 @@
+//! TLS between a device and a relay's client API.
+
+use std::net::IpAddr;
+use std::sync::{Arc, LazyLock};
+
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::{ParsedCertificate, ResolvesServerCert};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::identity::{PROVIDER, PublicKey, start_client_config, start_server_config};
+use crate::verifier::ServerVerifier;
+
+/// Builds a device's TLS configuration, without ALPN protocols. It accepts a certificate that:
+///
+/// - has `expected_key`, the relay id; or
+/// - has any Ed25519 key, if `expected_key` is `None` and the server name is loopback; or
+/// - is valid for the server name under the system's roots (or those of `SSL_CERT_FILE`).
+///
+/// Connections that share a configuration resume each other's TLS sessions.
+pub fn build_device_client_config(expected_key: Option<PublicKey>) -> ClientConfig {
+    start_client_config()
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(ServerVerifier::Device { expected_key }))
+        .with_no_client_auth()
+}
+
+/// Builds the TLS configuration of a client API, without ALPN protocols. For a self-signed
+/// certificate, `resolver` is [`Identity::to_resolver`](crate::Identity::to_resolver).
+pub fn build_device_server_config(resolver: Arc<dyn ResolvesServerCert>) -> ServerConfig {
+    start_server_config().with_no_client_auth().with_cert_resolver(resolver)
+}
+
+pub(crate) fn is_trusted_key(
+    key: Option<PublicKey>,
+    expected_key: Option<PublicKey>,
+    server_name: &ServerName<'_>,
+) -> bool {
+    let is_loopback = match server_name {
+        ServerName::IpAddress(address) => IpAddr::from(*address).is_loopback(),
+        ServerName::DnsName(name) => name.as_ref().eq_ignore_ascii_case("localhost"),
+        _ => false,
+    };
+    key.is_some_and(|key| expected_key.map_or(is_loopback, |expected| key == expected))
+}
+
+pub(crate) fn verify_web_pki(
+    certificate: &CertificateDer<'_>,
+    intermediates: &[CertificateDer<'_>],
+    server_name: &ServerName<'_>,
+    now: UnixTime,
+) -> Result<(), rustls::Error> {
+    let parsed = ParsedCertificate::try_from(certificate)?;
+    let algorithms = PROVIDER.signature_verification_algorithms.all;
+    verify_server_cert_signed_by_trust_anchor(&parsed, &ROOTS, intermediates, now, algorithms)?;
+    verify_server_name(&parsed, server_name)
+}
+
+static ROOTS: LazyLock<RootCertStore> = LazyLock::new(|| {
+    let loaded = rustls_native_certs::load_native_certs();
+    for error in loaded.errors {
+        tracing::warn!(%error, "cannot load a root certificate");
+    }
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(loaded.certs);
+    roots
+});

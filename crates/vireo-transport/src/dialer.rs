@@ -1,0 +1,159 @@
+//! Outgoing node-to-node connections.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::client::Resumption;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::identity::{Identity, PublicKey, start_client_config};
+use crate::socket::{configure_stream, create_socket};
+use crate::verifier::ServerVerifier;
+
+/// The dialing end of a connection.
+pub type ClientStream = tokio_rustls::client::TlsStream<TcpStream>;
+
+/// Opens mutually authenticated connections. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Dialer {
+    identity: Identity,
+    policy: DialPolicy,
+}
+
+impl Dialer {
+    /// Creates a dialer that authenticates as `identity`.
+    pub fn new(identity: Identity, policy: DialPolicy) -> Self {
+        Self { identity, policy }
+    }
+
+    /// Connects to `address` (`host:port`), whose server must hold `expected_key` and accept the
+    /// ALPN `protocol`.
+    pub async fn dial(
+        &self,
+        address: &str,
+        expected_key: &PublicKey,
+        protocol: &[u8],
+    ) -> Result<ClientStream, DialError> {
+        let mut config = start_client_config()
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(ServerVerifier::Node(*expected_key)))
+            .with_client_cert_resolver(self.identity.to_resolver());
+        config.alpn_protocols = vec![protocol.to_vec()];
+        config.resumption = Resumption::disabled();
+        let connect = async {
+            let targets = self.policy.resolve_address(address).await?;
+            let handshake = async {
+                let stream = self.connect_first(&targets).await?;
+                let server_name = stream.peer_addr()?.ip().into();
+                TlsConnector::from(Arc::new(config)).connect(server_name, stream).await
+            };
+            handshake.await.map_err(|cause| DialError::Io { address: address.to_owned(), cause })
+        };
+        let timeout = self.policy.timeout;
+        tokio::time::timeout(timeout, connect)
+            .await
+            .map_err(|_| DialError::Timeout { address: address.to_owned(), timeout })?
+    }
+
+    /// Tries `targets` in order, each for an equal share of the timeout.
+    async fn connect_first(&self, targets: &[SocketAddr]) -> io::Result<TcpStream> {
+        let mut last_error = io::Error::other("the host name has no address");
+        for &target in targets {
+            let timeout = self.policy.timeout / targets.len() as u32;
+            match tokio::time::timeout(timeout, self.connect_tcp(target)).await {
+                Ok(Ok(stream)) => return Ok(stream),
+                Ok(Err(error)) => last_error = error,
+                Err(elapsed) => last_error = elapsed.into(),
+            }
+        }
+        Err(last_error)
+    }
+
+    async fn connect_tcp(&self, target: SocketAddr) -> io::Result<TcpStream> {
+        let socket = create_socket(target)?;
+        if let Some(source_address) = self.policy.source_address {
+            socket.bind((source_address, 0).into())?;
+        }
+        let stream = socket.connect(target).await?;
+        configure_stream(&stream)?;
+        Ok(stream)
+    }
+}
+
+/// Which addresses a node connects to, and how.
+#[derive(Clone, Copy, Debug)]
+pub struct DialPolicy {
+    /// The local address of outgoing connections. By default the kernel selects it.
+    pub source_address: Option<IpAddr>,
+    /// Whether to connect to addresses for which [`is_private_address`] holds. `false` by default,
+    /// because other operators choose the addresses in relay descriptors.
+    pub allow_private_addresses: bool,
+    /// Bound on name resolution, TCP connection and TLS handshake together.
+    pub timeout: Duration,
+}
+
+impl Default for DialPolicy {
+    fn default() -> Self {
+        let timeout = Duration::from_secs(5);
+        Self { source_address: None, allow_private_addresses: false, timeout }
+    }
+}
+
+impl DialPolicy {
+    /// Resolves `address` (`host:port`) to the socket addresses that this policy allows.
+    pub async fn resolve_address(&self, address: &str) -> Result<Vec<SocketAddr>, DialError> {
+        let targets: Vec<_> = tokio::net::lookup_host(address)
+            .await
+            .map_err(|cause| DialError::Io { address: address.to_owned(), cause })?
+            .filter(|target| self.allow_private_addresses || !is_private_address(target.ip()))
+            .take(MAX_TARGET_COUNT)
+            .collect();
+        if targets.is_empty() {
+            return Err(DialError::PrivateAddress { address: address.to_owned() });
+        }
+        Ok(targets)
+    }
+}
+
+/// Why [`Dialer::dial`] failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the fields")]
+pub enum DialError {
+    #[error("address {address:?} is private or loopback, and allow_private_addresses is false")]
+    PrivateAddress { address: String },
+    #[error("connecting to {address:?} timed out after {timeout:?}")]
+    Timeout { address: String, timeout: Duration },
+    #[error("cannot connect to {address:?}: {cause}")]
+    Io { address: String, cause: io::Error },
+}
+
+/// Returns whether `address` is loopback, private, link-local, multicast or reserved.
+pub fn is_private_address(address: IpAddr) -> bool {
+    match address.to_canonical() {
+        IpAddr::V4(address) => {
+            // "This network", carrier-grade NAT, IETF assignments, benchmarking, classes D and E.
+            let is_reserved = matches!(
+                address.octets(),
+                [0, ..]
+                    | [100, 64..=127, ..]
+                    | [192, 0, 0, _]
+                    | [198, 18 | 19, ..]
+                    | [224..=255, ..]
+            );
+            is_reserved || address.is_private() || address.is_loopback() || address.is_link_local()
+        }
+        IpAddr::V6(address) => match address.segments() {
+            // NAT64 embeds an IPv4 address in the low 32 bits.
+            [0x64, 0xff9b, 0, 0, 0, 0, ..] => {
+                is_private_address(Ipv4Addr::from_bits(address.to_bits() as u32).into())
+            }
+            [first_segment, ..] => !(0x2000..=0x3fff).contains(&first_segment),
+        },
+    }
+}
+
+/// Addresses tried for one host name.
+const MAX_TARGET_COUNT: usize = 4;
