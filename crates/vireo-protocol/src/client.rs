@@ -1,0 +1,211 @@
+//! Requests that a device makes for its account, and their responses.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    AccountId, Blob, CommittedRoute, DeviceList, Envelope, KeyBundle, MessageKey, MessageStatus,
+    Prekey, RelayId, Route, SignatureChecks, Signed, TimelinePage, Verify,
+};
+
+/// A request of a logged-in device to its account's home.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AccountRequest {
+    /// Saves a message. Answered with `Saved`.
+    Submit(Submit),
+    /// Answered with `Status`.
+    GetStatus(MessageKey),
+    /// Answered with `Timeline`.
+    ReadTimeline(ReadTimeline),
+    /// Raises the device's cursor: it has stored every entry up to the position. Answered with `Done`.
+    Acknowledge(Cursor),
+    /// Answered with `Account`.
+    GetAccount,
+    /// Replaces the device list with a higher version. Answered with `Done`.
+    SetDevices(Signed<DeviceList>),
+    /// Stores prekeys of this device. Answered with `Done`.
+    AddPrekeys(PrekeyUpload),
+    /// Replaces the standby routes. Answered with `Done`.
+    SetStandbyRoutes(Vec<Signed<Route>>),
+    /// Blocks or unblocks a sender. Answered with `Done`.
+    SetBlocked {
+        /// The sending account.
+        sender: AccountId,
+        /// Whether its messages expire instead of being appended.
+        blocked: bool,
+    },
+    /// Sets or removes this device's wake-up endpoint. Answered with `Done`.
+    SetPushSubscription(Option<PushSubscription>),
+    /// Closes the account permanently. Answered with `Done`.
+    CloseAccount,
+}
+
+impl Verify for AccountRequest {
+    fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
+        match self {
+            Self::Submit(submit) => submit.envelope.add_checks(checks),
+            Self::SetDevices(devices) => devices.add_checks(checks),
+            Self::SetStandbyRoutes(routes) => routes.add_checks(checks),
+            Self::GetStatus(_)
+            | Self::ReadTimeline(_)
+            | Self::Acknowledge(_)
+            | Self::GetAccount
+            | Self::AddPrekeys(_)
+            | Self::SetBlocked { .. }
+            | Self::SetPushSubscription(_)
+            | Self::CloseAccount => {}
+        }
+    }
+}
+
+/// A request to save a message.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Submit {
+    /// The message.
+    pub envelope: Envelope,
+    /// The previous key of the flow, if its result is outstanding. It must be saved first.
+    pub after: Option<MessageKey>,
+    /// The sending account's incarnation at the first attempt with this key.
+    pub incarnation: u64,
+}
+
+/// A position in a timeline; position 0 precedes the first entry.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
+pub struct Cursor {
+    /// The account's incarnation.
+    pub incarnation: u64,
+    /// The position in that incarnation.
+    pub position: u64,
+}
+
+/// A request for timeline entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct ReadTimeline {
+    /// The last entry that the device has. With an earlier incarnation, the page starts at the
+    /// first entry of the current one.
+    pub after: Cursor,
+    /// Maximum number of entries; at most 1,000 are returned.
+    pub limit: u32,
+    /// Reads the timeline that this relay kept after the account was recovered elsewhere.
+    pub archived: bool,
+}
+
+/// New prekeys of one device.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct PrekeyUpload {
+    /// Increases with each upload. A repeated upload is ignored, so no one-time key is issued twice.
+    pub sequence: u64,
+    /// One-time keys are appended, displacing the oldest past 200; a fallback key replaces the last.
+    pub prekeys: Vec<Signed<Prekey>>,
+}
+
+/// Where the home sends content-free wake-ups for a device (RFC 8030).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct PushSubscription {
+    /// The URL of the push resource.
+    pub endpoint: String,
+    /// The P-256 secret key (32 bytes) that the subscription is restricted to (RFC 8292), if any.
+    /// The device chooses it, so that it stays valid when the account moves.
+    pub vapid_key: Option<Blob>,
+}
+
+/// A request to become an account's home. The account's signature authorizes it; repeating it is
+/// safe and returns its progress. Answered with `Placement`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Placement {
+    /// The new route, which names the receiving relay.
+    pub route: Signed<Route>,
+    /// The initial state for a registration (version 1) or a recovery; absent for a move.
+    pub initial_state: Option<InitialState>,
+}
+
+/// The state with which a registered or recovered account starts.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct InitialState {
+    /// The account's devices.
+    pub devices: Signed<DeviceList>,
+    /// Standby routes for the version after the new route.
+    pub standby_routes: Vec<Signed<Route>>,
+}
+
+impl Verify for Placement {
+    fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
+        self.route.add_checks(checks);
+        if let Some(initial_state) = &self.initial_state {
+            initial_state.devices.add_checks(checks);
+            initial_state.standby_routes.add_checks(checks);
+        }
+    }
+}
+
+/// The successful result of a request.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AccountResponse {
+    /// The change is durable.
+    Done,
+    /// The message is durable, by this or an earlier attempt, and has this status now.
+    Saved(MessageStatus),
+    /// The status of a message.
+    Status(MessageStatus),
+    /// Timeline entries.
+    Timeline(TimelinePage),
+    /// The account as the requesting device sees it.
+    Account(Box<AccountInfo>),
+    /// The progress of a registration, move or recovery.
+    Placement(PlacementStatus),
+    /// An account's device list and prekeys.
+    Keys(KeyBundle),
+}
+
+/// An account as one of its devices sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct AccountInfo {
+    /// The current route.
+    pub route: CommittedRoute,
+    /// The current device list.
+    pub devices: Signed<DeviceList>,
+    /// The position of the newest timeline entry.
+    pub last_position: u64,
+    /// The highest position that this device has acknowledged.
+    pub acknowledged_position: u64,
+    /// The number of unresolved outgoing messages.
+    pub pending_message_count: u64,
+    /// The size of the retained timeline entries.
+    pub timeline_bytes: u64,
+    /// The number of this device's unclaimed one-time prekeys.
+    pub prekey_count: u32,
+    /// Whether this device has a fallback prekey.
+    pub has_fallback_prekey: bool,
+    /// The destinations of the standby routes for the next version.
+    pub standby_homes: Vec<RelayId>,
+    /// Whether the account has been closed.
+    pub closed: bool,
+}
+
+/// The progress of a registration, move or recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PlacementStatus {
+    /// The relay is the home and serves the account.
+    Complete(CommittedRoute),
+    /// The relay waits for the directory.
+    AwaitingDirectory,
+    /// The relay copies the account from its current home.
+    Copying {
+        /// The current home.
+        source: RelayId,
+        /// Whether the link to the current home is up.
+        source_reachable: bool,
+        /// The size of the data copied in this attempt.
+        copied_bytes: u64,
+        /// The approximate size of the account; 0 until the current home answers.
+        estimated_bytes: u64,
+    },
+    /// The directory holds the claim until the current home acknowledges it or loses its lease.
+    Claiming {
+        /// The current home.
+        source: RelayId,
+    },
+}

@@ -1,0 +1,45 @@
+//! Identifiers, signed records, wire messages and limits of the Vireo protocol.
+//!
+//! Every type has one binary form ([`encode`]) and one JSON form. The order of fields and of enum
+//! variants is part of the binary form: add variants at the end. `docs/protocol.md` is the
+//! specification.
+
+mod client;
+mod devices;
+mod encoding;
+mod envelope;
+mod error;
+mod federation;
+mod ids;
+pub mod limits;
+mod message_key;
+mod peer;
+mod prekeys;
+mod register;
+mod route;
+mod session;
+mod signing;
+mod time;
+mod timeline;
+mod verification;
+
+pub use client::*;
+pub use devices::*;
+pub use encoding::*;
+pub use envelope::*;
+pub use error::*;
+pub use federation::*;
+pub use ids::*;
+pub use message_key::*;
+pub use peer::*;
+pub use prekeys::*;
+pub use register::*;
+pub use route::*;
+pub use session::*;
+pub use signing::*;
+pub use time::*;
+pub use timeline::*;
+pub use verification::*;
+
+/// The protocol version that this crate implements.
+pub const PROTOCOL_VERSION: u32 = 1;

@@ -1,0 +1,32 @@
+//! Limits that every implementation enforces.
+
+use std::time::Duration;
+
+/// Maximum length of an envelope's ciphertext.
+pub const MAX_CIPHERTEXT_BYTES: usize = 256 * 1024;
+/// Maximum length of a frame or HTTP body. It holds one page plus the entry that overflows it.
+pub const MAX_FRAME_BYTES: usize = 1024 * 1024;
+/// Size at which a timeline page or a move chunk ends.
+pub const PAGE_BYTES: usize = 512 * 1024;
+/// Maximum number of entries in a timeline page.
+pub const MAX_PAGE_ENTRIES: u32 = 1000;
+/// Maximum length of an envelope's Merkle proof; one signature covers at most 128 envelopes.
+pub const MAX_PROOF_LENGTH: usize = 7;
+/// Maximum number of unrevoked devices of an account.
+pub const MAX_ACTIVE_DEVICES: usize = 32;
+/// Maximum length of a device list, revoked devices included.
+pub const MAX_LISTED_DEVICES: usize = 1024;
+/// Maximum number of stored one-time prekeys of a device.
+pub const MAX_PREKEYS_PER_DEVICE: usize = 200;
+/// Maximum number of standby routes of an account.
+pub const MAX_STANDBY_ROUTES: usize = 3;
+/// Maximum number of senders that an account blocks.
+pub const MAX_BLOCKED_SENDERS: u64 = 100_000;
+/// Maximum length of a Web Push endpoint URL.
+pub const MAX_PUSH_ENDPOINT_BYTES: usize = 2048;
+/// Maximum number of accounts in one route lookup.
+pub const MAX_LOOKUP_ACCOUNTS: usize = 2048;
+/// Maximum distance of a message key into the future, and of a relay's clock from the directory's.
+pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(300);
+/// Default time between a message key's timestamp and its deadline.
+pub const DEFAULT_DELIVERY_WINDOW: Duration = Duration::from_secs(7 * 24 * 3600);

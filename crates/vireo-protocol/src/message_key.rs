@@ -1,0 +1,84 @@
+//! Message keys.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use uuid::{Builder, Uuid, Variant};
+
+use crate::Timestamp;
+use crate::encoding::{ParseError, define_byte_array};
+
+define_byte_array!(
+    /// The idempotency key of a message: a UUIDv7 that is unique in the sending account and
+    /// increases within a flow.
+    MessageKey, 16, "^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$"
+);
+
+impl MessageKey {
+    /// Below every valid key; the initial value of floors and watermarks.
+    pub const MIN: Self = Self([0; 16]);
+    /// Above every valid key.
+    pub const MAX: Self = Self([0xff; 16]);
+
+    /// Builds a key from its timestamp and random bits.
+    pub fn new(timestamp: Timestamp, random_bytes: [u8; 10]) -> Self {
+        Self(
+            Builder::from_unix_timestamp_millis(timestamp.0, &random_bytes)
+                .into_uuid()
+                .into_bytes(),
+        )
+    }
+
+    /// Generates a random key above `previous`, with the later of its timestamp and `now`.
+    pub fn generate_after(previous: Self, now: Timestamp) -> Self {
+        if now > previous.timestamp() {
+            return Self::new(now, rand::random());
+        }
+        let increment = u128::from(rand::random::<u32>()) + 1;
+        let next = Self(u128::from_be_bytes(previous.0).saturating_add(increment).to_be_bytes());
+        // The increment overflows into the variant bits with a probability of about 2^-31.
+        if next.is_valid() {
+            next
+        } else {
+            Self::new(Timestamp(previous.timestamp().0 + 1), rand::random())
+        }
+    }
+
+    /// Returns whether this is a UUID of version 7.
+    pub fn is_valid(self) -> bool {
+        let uuid = Uuid::from_bytes(self.0);
+        uuid.get_version_num() == 7 && uuid.get_variant() == Variant::RFC4122
+    }
+
+    /// Returns the time at which the device assigned the key.
+    pub fn timestamp(self) -> Timestamp {
+        Timestamp((u128::from_be_bytes(self.0) >> 80) as u64)
+    }
+
+    /// Returns the time from which the message is overdue.
+    pub fn deadline(self, delivery_window: Duration) -> Timestamp {
+        self.timestamp() + delivery_window
+    }
+}
+
+impl Default for MessageKey {
+    fn default() -> Self {
+        Self::MIN
+    }
+}
+
+impl fmt::Display for MessageKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Uuid::from_bytes(self.0).fmt(formatter)
+    }
+}
+
+impl FromStr for MessageKey {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let uuid = Uuid::parse_str(text).map_err(|error| ParseError::new("message key", error))?;
+        Ok(Self(uuid.into_bytes()))
+    }
+}

@@ -1,0 +1,256 @@
+//! Messages between relays. Each is safe to lose, repeat, reorder or replay.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Blob, CommittedRoute, Digest, Envelope, ExpiryReason, FlowId, MessageKey, RelayId,
+    Route, Signable, SignatureChecks, Signed, Verify,
+};
+
+/// A message from one relay to another, on a link that authenticates both.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// From the sender's home to the recipient's home.
+    FlowRequest(FlowRequest),
+    /// The answer to a `FlowRequest`.
+    FlowReply(FlowReply),
+    /// The recipient's home asks to delete a flow record. Answered with `ConfirmRetire`, if true.
+    Retire {
+        /// The flow.
+        flow: FlowId,
+        /// The recipient's incarnation.
+        incarnation: u64,
+        /// The highest key of the flow record.
+        highest_key: MessageKey,
+    },
+    /// The destination of a move asks the source for the next chunk.
+    Pull(Pull),
+    /// The answer to a `Pull`.
+    PullReply(PullReply),
+    /// A draining home offers one of an account's standby routes to its destination.
+    OfferMove(Signed<Route>),
+    /// Tells a relay that acts on an older route about a newer one.
+    RouteUpdate(CommittedRoute),
+}
+
+impl PeerMessage {
+    /// Returns the account whose state the receiving relay needs.
+    pub fn get_target_account(&self) -> AccountId {
+        match self {
+            Self::FlowRequest(request) => request.flow().recipient,
+            Self::FlowReply(FlowReply { flow, .. }) | Self::Retire { flow, .. } => flow.sender,
+            Self::Pull(Pull { route, .. }) | Self::OfferMove(route) => route.account,
+            Self::PullReply(reply) => reply.account,
+            Self::RouteUpdate(route) => route.account,
+        }
+    }
+
+    /// Returns the link credit that the message consumes: nonzero for `Deliver` only.
+    pub fn get_credit_bytes(&self) -> usize {
+        match self {
+            Self::FlowRequest(FlowRequest {
+                operation: FlowOperation::Deliver { envelope, .. },
+                ..
+            }) => envelope.byte_count(),
+            _ => 0,
+        }
+    }
+}
+
+impl Verify for PeerMessage {
+    fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
+        match self {
+            Self::FlowRequest(request) => {
+                checks.add_route_evidence(&request.sender_route);
+                if let FlowOperation::Deliver { envelope, .. } = &request.operation {
+                    envelope.add_checks(checks);
+                }
+            }
+            Self::FlowReply(FlowReply { verdict: Verdict::Moved(route), .. }) => {
+                checks.add_route_evidence(route)
+            }
+            Self::Pull(Pull { route, .. }) | Self::OfferMove(route) => route.add_checks(checks),
+            Self::PullReply(PullReply { result: PullResult::Chunk(chunk), .. }) => {
+                chunk.release.add_checks(checks)
+            }
+            Self::RouteUpdate(route) => route.add_checks(checks),
+            Self::FlowReply(_) | Self::Retire { .. } | Self::PullReply(_) => {}
+        }
+    }
+}
+
+/// An operation on the recipient's record of a flow.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FlowRequest {
+    /// Proves that the requesting relay is, or was, the sender's home.
+    pub sender_route: CommittedRoute,
+    /// The recipient's incarnation, as the requesting relay knows it.
+    pub incarnation: u64,
+    /// Echoed in the reply, so that the sender can ignore refusals of earlier attempts.
+    pub attempt: u32,
+    /// The operation.
+    pub operation: FlowOperation,
+}
+
+impl FlowRequest {
+    /// Returns the flow of the operation.
+    pub fn flow(&self) -> FlowId {
+        match &self.operation {
+            FlowOperation::Deliver { envelope, .. } => envelope.message.flow,
+            FlowOperation::Cancel { flow, .. } | FlowOperation::ConfirmRetire { flow, .. } => *flow,
+        }
+    }
+
+    /// Returns the message key of the operation.
+    pub fn key(&self) -> MessageKey {
+        match &self.operation {
+            FlowOperation::Deliver { envelope, .. } => envelope.message.key,
+            FlowOperation::Cancel { key, .. } | FlowOperation::ConfirmRetire { key, .. } => *key,
+        }
+    }
+}
+
+/// The operations of a [`FlowRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FlowOperation {
+    /// Appends a message to the recipient's timeline, unless it is already resolved.
+    Deliver {
+        /// The message.
+        envelope: Envelope,
+        /// The key of the flow's preceding unresolved message, if any.
+        previous_key: Option<MessageKey>,
+    },
+    /// Forbids appending any further message up to an overdue key.
+    Cancel {
+        /// The flow.
+        flow: FlowId,
+        /// The highest key to cancel.
+        key: MessageKey,
+    },
+    /// Confirms that no message up to a key is unresolved. Not answered.
+    ConfirmRetire {
+        /// The flow.
+        flow: FlowId,
+        /// The `highest_key` of the `Retire`.
+        key: MessageKey,
+    },
+}
+
+/// The answer to a [`FlowRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FlowReply {
+    /// The flow of the request.
+    pub flow: FlowId,
+    /// The key of the request.
+    pub key: MessageKey,
+    /// The incarnation of the request.
+    pub incarnation: u64,
+    /// The attempt of the request.
+    pub attempt: u32,
+    /// The result.
+    pub verdict: Verdict,
+}
+
+/// The result of a [`FlowRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The message, and every earlier unresolved one of its flow, is in the timeline.
+    Delivered,
+    /// The message is not in the timeline and never will be.
+    Expired(ExpiryReason),
+    /// The answer to `Cancel`: unresolved messages above `delivered_through` are expired.
+    Cancelled {
+        /// The highest key that was appended.
+        delivered_through: MessageKey,
+    },
+    /// `previous_key` has not been appended.
+    OutOfOrder,
+    /// A quota, the clock or the relay's condition prevents a decision for now.
+    RetryLater,
+    /// The recipient is changing home.
+    Moving,
+    /// The recipient's home or incarnation is the one in this route.
+    Moved(Box<CommittedRoute>),
+    /// The request is invalid, or the requesting relay is not the sender's newest known home.
+    Refused,
+}
+
+/// A request for one chunk of an account's data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pull {
+    /// The account's route to the requesting relay, which authorizes the export.
+    pub route: Signed<Route>,
+    /// A random identifier of this attempt to copy the account.
+    pub transfer_id: u64,
+    /// The index of the chunk, from 0.
+    pub chunk_index: u64,
+}
+
+/// The answer to a [`Pull`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PullReply {
+    /// The account of the request.
+    pub account: AccountId,
+    /// The transfer id of the request.
+    pub transfer_id: u64,
+    /// The chunk index of the request.
+    pub chunk_index: u64,
+    /// The result.
+    pub result: PullResult,
+}
+
+/// The result of a [`Pull`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum PullResult {
+    /// The requested chunk.
+    Chunk(Chunk),
+    /// The source has no such transfer; the destination starts another.
+    Restart,
+    /// The route is a standby route and the source is not draining.
+    NotDraining,
+}
+
+/// Changes to apply, in order, to the destination's copy of an account.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Chunk {
+    /// Rows to write or delete.
+    pub rows: Vec<Row>,
+    /// The approximate size of the account, for progress reports.
+    pub estimated_bytes: u64,
+    /// Present in the last chunk.
+    pub release: Option<Signed<Release>>,
+}
+
+/// One row of an account's data.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Row {
+    /// The table's tag followed by the row's key within the table.
+    pub key: Blob,
+    /// The encoded value, or none to delete the row.
+    pub value: Option<Blob>,
+}
+
+/// A home's statement that it has fenced an account and sent all of its data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Release {
+    /// The account.
+    pub account: AccountId,
+    /// The route version that is fenced.
+    pub version: u64,
+    /// The register's fence epoch when the account was fenced.
+    pub fence_epoch: u64,
+    /// The current home, which signs the release.
+    pub source: RelayId,
+    /// The next home.
+    pub destination: RelayId,
+    /// The hash chain over the rows of every chunk.
+    pub digest: Digest,
+}
+
+impl Signable for Release {
+    const DOMAIN: &'static str = "vireo/release/1";
+
+    fn get_signer(&self) -> [u8; 32] {
+        self.source.0
+    }
+}

@@ -1,0 +1,131 @@
+//! The WebSocket session between a device and a relay (`GET /v1/socket`).
+//!
+//! Each binary WebSocket message is one encoded frame. The relay sends `Hello` first. Requests may
+//! be pipelined, also directly behind `Login`; those for one account take effect in order.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    AccountId, AccountRequest, AccountResponse, ApiError, Cursor, DeviceId, FederationInfo,
+    KeyQuery, MessageKey, MessageStatus, Nonce, Placement, Receipt, RelayDescriptor, RelayId,
+    Signable, Signed, TimelineEntry, Timestamp,
+};
+
+/// A frame from a device.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClientFrame {
+    /// Chosen by the device and echoed in the response.
+    pub request_id: u64,
+    /// The request.
+    pub request: Request,
+}
+
+/// A request on a session.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Request {
+    /// Authenticates the session and ends any earlier subscription. Answered with `Account(Account)`.
+    Login(Signed<Login>),
+    /// A request for the logged-in account. Answered with `Account`.
+    Account(AccountRequest),
+    /// Pushes every entry after the cursor, stored or new. Answered with `Subscribed` first.
+    Subscribe(Cursor),
+    /// Gets the keys of any account of the federation; needs a login. Answered with `Account(Keys)`.
+    GetKeys(KeyQuery),
+    /// Registers, moves or recovers an account; needs no login. Answered with `Account(Placement)`.
+    Place {
+        /// The request.
+        placement: Placement,
+        /// An invite code, if the relay requires one.
+        invite: Option<String>,
+    },
+    /// Gets one relay's descriptor; needs no login. Answered with `Relays`.
+    GetRelay(RelayId),
+    /// Gets the descriptors of up to 16 other relays, drawn at random, as standby destinations;
+    /// needs no login. Answered with `Relays`.
+    SampleRelays,
+    /// Presents the last receipt that this relay issued to the device. Answered with `Account(Done)`.
+    PresentReceipt(Signed<Receipt>),
+}
+
+/// The successful result of a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Response {
+    /// A result that concerns an account.
+    Account(AccountResponse),
+    /// The subscription has started.
+    Subscribed {
+        /// The incarnation of the entries that follow.
+        incarnation: u64,
+        /// Entries below this position have been dropped and are not pushed.
+        first_retained_position: u64,
+        /// The position of the newest entry.
+        last_position: u64,
+    },
+    /// Relay descriptors.
+    Relays(Vec<Signed<RelayDescriptor>>),
+}
+
+/// A frame from a relay.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RelayFrame {
+    /// The first frame.
+    Hello {
+        /// The relay and its federation.
+        info: RelayInfo,
+        /// The challenge for logins on this connection.
+        nonce: Nonce,
+    },
+    /// The answer to a request.
+    Response {
+        /// The id of the request.
+        request_id: u64,
+        /// The result.
+        result: Result<Response, ApiError>,
+    },
+    /// The next entry of the subscription.
+    Entry(TimelineEntry),
+    /// A message of the logged-in device has its final status.
+    Resolved {
+        /// The message's key.
+        key: MessageKey,
+        /// The final status.
+        status: MessageStatus,
+    },
+    /// A receipt to keep and to present on the next connection.
+    Receipt(Signed<Receipt>),
+    /// The last frame: why the relay closes the connection, for example `moved`.
+    Closing(ApiError),
+}
+
+/// A relay's description of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct RelayInfo {
+    /// The relay's id and addresses.
+    pub descriptor: Signed<RelayDescriptor>,
+    /// The relay's federation.
+    pub federation: FederationInfo,
+    /// The relay's clock, from which a device corrects its message keys.
+    pub time: Timestamp,
+}
+
+/// A device's answer to a relay's challenge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Login {
+    /// The relay that issued the challenge.
+    pub relay: RelayId,
+    /// The challenge.
+    pub nonce: Nonce,
+    /// The account.
+    pub account: AccountId,
+    /// The device, which signs the login.
+    pub device: DeviceId,
+}
+
+impl Signable for Login {
+    const DOMAIN: &'static str = "vireo/login/1";
+
+    fn get_signer(&self) -> [u8; 32] {
+        self.device.0
+    }
+}
