@@ -1,0 +1,68 @@
+//! The Prometheus, health and readiness endpoints of Vireo's nodes.
+
+#[cfg(target_os = "linux")]
+mod process;
+mod sampled;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use prometheus_client::encoding::text;
+pub use prometheus_client::registry::Registry;
+pub use sampled::{register_counter_fn, register_gauge_fn};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+
+/// The `[metrics]` section of a node's configuration.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MetricsConfig {
+    /// The address of the endpoints, which use plain HTTP without authentication. If absent, they
+    /// are not served.
+    pub listen: Option<SocketAddr>,
+}
+
+/// Creates a registry with the prefix `vireo_` and, on Linux, the metrics of this process.
+pub fn create_registry() -> Registry {
+    let mut registry = Registry::with_prefix("vireo");
+    #[cfg(target_os = "linux")]
+    process::register_process_metrics(&mut registry);
+    registry
+}
+
+/// Serves `/metrics`, `/healthz` and `/readyz` until the future is dropped.
+///
+/// An error of `check_readiness` is the body of a 503 response to `/readyz`.
+pub async fn serve_metrics(
+    listener: TcpListener,
+    registry: Registry,
+    check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+) -> io::Result<()> {
+    let (registry, check_readiness) = (Arc::new(registry), Arc::new(check_readiness));
+    let get_metrics =
+        move || async move { ([(header::CONTENT_TYPE, CONTENT_TYPE)], encode_metrics(&registry)) };
+    let get_readiness = move || async move {
+        match check_readiness() {
+            Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+            Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
+        }
+    };
+    let router = Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/healthz", get("running\n"))
+        .route("/readyz", get(get_readiness));
+    axum::serve(listener, router).await
+}
+
+/// Returns the current values of `registry` in the OpenMetrics text format.
+pub fn encode_metrics(registry: &Registry) -> String {
+    let mut body = String::new();
+    text::encode(&mut body, registry).expect("writing to a string cannot fail");
+    body
+}
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
