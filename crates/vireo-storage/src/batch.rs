@@ -1,0 +1,58 @@
+//! The encoding of write batches. A concatenation of batches is a batch.
+
+use serde::{Deserialize, Serialize};
+use vireo_state::Keyspace;
+
+/// The engine's limit on the length of a key.
+const MAX_KEY_BYTES: usize = u16::MAX as usize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum OperationKind {
+    Put,
+    /// A `Put` of a key that is absent.
+    Insert,
+    Delete,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Operation<'a> {
+    pub kind: OperationKind,
+    #[serde(with = "StoredKeyspace")]
+    pub keyspace: Keyspace,
+    #[serde(with = "serde_bytes")]
+    pub key: &'a [u8],
+    /// Empty in a `Delete`.
+    #[serde(with = "serde_bytes")]
+    pub value: &'a [u8],
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Keyspace")]
+enum StoredKeyspace {
+    Records,
+    MessageKeys,
+    Timelines,
+    Queues,
+}
+
+impl Operation<'_> {
+    pub fn append_to(&self, batch: &mut Vec<u8>) {
+        assert!(
+            self.has_valid_key(),
+            "key length {} is not in 1..={MAX_KEY_BYTES}",
+            self.key.len()
+        );
+        postcard::to_io(self, batch).expect("writing to a Vec cannot fail");
+    }
+
+    fn has_valid_key(&self) -> bool {
+        (1..=MAX_KEY_BYTES).contains(&self.key.len())
+    }
+}
+
+/// Removes the first operation from `batch`.
+pub(crate) fn take_operation<'a>(batch: &mut &'a [u8]) -> postcard::Result<Operation<'a>> {
+    let (operation, remainder) = postcard::take_from_bytes::<Operation>(batch)?;
+    *batch = remainder;
+    operation.has_valid_key().then_some(operation).ok_or(postcard::Error::DeserializeBadEncoding)
+}

@@ -1,0 +1,94 @@
+//! Moves the memtable into the engine, which lets the caller reuse its log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use vireo_state::Keyspace;
+
+use super::Shared;
+use super::reader::Layers;
+use crate::StoreError;
+
+/// A quiet node checkpoints this often, so that deleted rows release their disk space.
+const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
+/// At this many uncompacted runs in a keyspace, checkpoints and then commits wait for compaction.
+const MAX_UNCOMPACTED_RUNS: usize = 24;
+/// The bound when damage prevents compaction. The engine's format allows 255 runs.
+const MAX_UNCOMPACTED_RUNS_WHEN_DAMAGED: usize = 250;
+
+pub(super) fn run_checkpoints(shared: &Shared) -> Result<(), StoreError> {
+    loop {
+        let mut progress = shared.progress.lock();
+        shared.progress_changed.wait_while_for(
+            &mut progress,
+            |progress| !progress.is_stopping && !shared.is_write_buffer_full(progress),
+            MAX_CHECKPOINT_INTERVAL,
+        );
+        if progress.is_stopping {
+            return Ok(());
+        }
+        drop(progress);
+        write_checkpoint(shared)?;
+    }
+}
+
+/// Writes a checkpoint of the applied commits. An error fails the database.
+pub(super) fn write_checkpoint(shared: &Shared) -> Result<(), StoreError> {
+    let _checkpoint_guard = shared.checkpoint_lock.lock();
+    // A later checkpoint would omit the memtable that a failed one has left frozen.
+    shared.check_failure()?;
+    let result = wait_for_compaction(shared).and_then(|()| flush_memtable(shared));
+    result.map_err(|error| shared.fail(error))
+}
+
+fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
+    let mut progress = shared.progress.lock();
+    if progress.applied == progress.manifest.checkpoint && progress.active_bytes == 0 {
+        return Ok(());
+    }
+    let (position, mut manifest) = (progress.applied.clone(), progress.manifest.clone());
+    let (memtable, engine) = (shared.layers.load().active.clone(), shared.get_engine());
+    shared.layers.store(Layers::new(Some(memtable.clone()), engine.clone()));
+    progress.active_bytes = 0;
+    shared.progress_changed.notify_all();
+    drop(progress);
+
+    manifest.max_written_index = manifest.max_written_index.max(position.index);
+    shared.retry_while_disk_full(|| manifest.write_to(&shared.directory))?;
+    for keyspace in Keyspace::ALL {
+        shared.retry_while_disk_full(|| {
+            engine.write_changes(keyspace, position.index, memtable.iterate_keyspace(keyspace))
+        })?;
+    }
+    manifest.checkpoint = position;
+    shared.retry_while_disk_full(|| manifest.write_to(&shared.directory))?;
+
+    let mut progress = shared.progress.lock();
+    let active = shared.layers.load().active.clone();
+    shared.layers.store(Arc::new(Layers { active, frozen: None, engine }));
+    progress.manifest = manifest;
+    progress.statistics.checkpoint_count += 1;
+    shared.progress_changed.notify_all();
+    Ok(())
+}
+
+fn wait_for_compaction(shared: &Shared) -> Result<(), StoreError> {
+    let engine = shared.get_engine();
+    for keyspace in Keyspace::ALL {
+        loop {
+            // The engine may block this call during an fsync, so `progress` is not held.
+            let run_count = engine.count_uncompacted_runs(keyspace);
+            let mut progress = shared.progress.lock();
+            match &progress.compaction_errors[keyspace as usize] {
+                Some(error) if run_count >= MAX_UNCOMPACTED_RUNS_WHEN_DAMAGED => {
+                    return Err(error.clone());
+                }
+                None if run_count >= MAX_UNCOMPACTED_RUNS && !progress.is_stopping => {
+                    shared.progress_changed.wait_for(&mut progress, Duration::from_millis(10));
+                }
+                _ => break,
+            }
+        }
+    }
+    Ok(())
+}

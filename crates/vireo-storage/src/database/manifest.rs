@@ -1,0 +1,71 @@
+//! The file that names the format version and the last complete checkpoint.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::files::list_numbered_entries;
+use crate::{StoreError, read_checked_file, write_checked_file};
+
+/// The version of the data directory's layout and encodings that this release writes.
+pub const FORMAT_VERSION: u32 = 1;
+const FILE_NAME: &str = "manifest";
+const ENGINE_PREFIX: &str = "tables-";
+
+/// A point in the sequence of applied commits.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// The index of the last applied commit; 0 in a new store.
+    pub index: u64,
+    /// The opaque `metadata` that was applied with it.
+    pub metadata: Bytes,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Manifest {
+    /// Names the engine's directory. Installing a snapshot raises it.
+    pub generation: u64,
+    /// Every keyspace contains the commits up to this position.
+    pub checkpoint: Position,
+    /// No keyspace contains a commit above this index. It exceeds `checkpoint.index` while a
+    /// checkpoint is written, because the keyspaces are updated one after another.
+    pub max_written_index: u64,
+}
+
+impl Manifest {
+    pub fn read_from(directory: &Path) -> Result<Option<Self>, StoreError> {
+        let path = directory.join(FILE_NAME);
+        if let Some(found) = read_checked_file::<u32>(&path)?
+            && found > FORMAT_VERSION
+        {
+            let path = directory.to_owned();
+            return Err(StoreError::NewerFormat { path, found, supported: FORMAT_VERSION });
+        }
+        Ok(read_checked_file::<(u32, Self)>(&path)?.map(|(_, manifest)| manifest))
+    }
+
+    pub fn write_to(&self, directory: &Path) -> Result<(), StoreError> {
+        write_checked_file(&directory.join(FILE_NAME), &(FORMAT_VERSION, self))
+    }
+
+    pub fn get_engine_path(&self, directory: &Path) -> PathBuf {
+        get_generation_path(directory, self.generation)
+    }
+
+    /// Removes the engine directories that are superseded or were never completed.
+    pub fn remove_other_generations(&self, directory: &Path) -> Result<(), StoreError> {
+        for generation in list_numbered_entries(directory, ENGINE_PREFIX)? {
+            if generation != self.generation {
+                let path = get_generation_path(directory, generation);
+                fs::remove_dir_all(&path).map_err(StoreError::from_io("remove", &path))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn get_generation_path(directory: &Path, generation: u64) -> PathBuf {
+    directory.join(format!("{ENGINE_PREFIX}{generation}"))
+}

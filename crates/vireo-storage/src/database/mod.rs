@@ -1,0 +1,192 @@
+//! Applied state: memtables over an LSM engine, with background checkpoints and compaction.
+
+mod checkpoint;
+mod compaction;
+mod manifest;
+mod reader;
+mod shared;
+mod snapshot;
+
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use manifest::Manifest;
+pub use manifest::{FORMAT_VERSION, Position};
+pub use reader::Reader;
+pub(crate) use shared::Shared;
+pub use snapshot::Snapshot;
+use vireo_state::Keyspace;
+
+use crate::engine::Engine;
+use crate::files::{create_directory, get_available_bytes};
+use crate::{StoreConfig, StoreError};
+
+/// The state that results from the commits of a log.
+///
+/// It has no log of its own: after `open`, the caller applies every commit above
+/// [`Self::last_checkpoint`] again. Dropping the last clone releases the data directory.
+#[derive(Clone)]
+pub struct Database {
+    pub(crate) shared: Arc<Shared>,
+    _workers: Arc<Workers>,
+}
+
+/// Sizes, and counters since the database was opened.
+#[derive(Clone, Debug, Default)]
+pub struct Statistics {
+    /// Size of all table files. The log is not included.
+    pub disk_bytes: u64,
+    /// Size of the table files of each of [`Keyspace::ALL`].
+    pub keyspace_disk_bytes: [u64; Keyspace::ALL.len()],
+    /// Free space on the data directory's file system; 0 if it cannot be queried.
+    pub available_bytes: u64,
+    /// Applied non-empty group commits. On a single node each costs one fsync.
+    pub commit_count: u64,
+    /// Total length of those commits.
+    pub commit_bytes: u64,
+    /// Completed checkpoints.
+    pub checkpoint_count: u64,
+    /// Time for which commits waited because the write buffer was full.
+    pub stall_duration: Duration,
+    /// A compaction has found a damaged table.
+    pub is_damaged: bool,
+}
+
+/// Stops the background threads, and then releases the directory lock.
+struct Workers {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+    _directory_lock: File,
+}
+
+impl Database {
+    /// Opens or creates the database in `directory`, and locks the directory.
+    pub fn open(directory: &Path, config: &StoreConfig) -> Result<Self, StoreError> {
+        create_directory(directory)?;
+        let directory_lock = lock_directory(directory)?;
+        let stored_manifest = Manifest::read_from(directory)?;
+        let is_new = stored_manifest.is_none();
+        let manifest = stored_manifest.unwrap_or_default();
+        let engine_path = manifest.get_engine_path(directory);
+        if !is_new {
+            Engine::verify_manifests(&engine_path)?;
+            manifest.remove_other_generations(directory)?;
+        }
+        let budget = config.compute_budget();
+        let engine = Engine::open(&engine_path, budget)?;
+        if is_new {
+            if Keyspace::ALL.into_iter().any(|keyspace| engine.get_disk_bytes(keyspace) > 0) {
+                return Err(StoreError::from_damage(directory, "file `manifest` is missing"));
+            }
+            manifest.write_to(directory)?;
+        }
+
+        let shared = Arc::new(Shared::new(directory, budget, manifest, engine));
+        let mut workers = Workers {
+            shared: shared.clone(),
+            threads: Vec::new(),
+            _directory_lock: directory_lock,
+        };
+        workers.threads.push(shared.spawn_thread("checkpoint", checkpoint::run_checkpoints)?);
+        for keyspace in Keyspace::ALL {
+            let run = move |shared: &Shared| compaction::run_compactions(shared, keyspace);
+            workers.threads.push(shared.spawn_thread(&format!("compact-{keyspace:?}"), run)?);
+        }
+        Ok(Self { shared, _workers: Arc::new(workers) })
+    }
+
+    /// Returns a reader of the applied state.
+    pub fn reader(&self) -> Reader {
+        Reader { layers: self.shared.layers.clone() }
+    }
+
+    /// Applies the durable commit `index`, whose `payload` comes from a [`crate::Group`] or is empty.
+    ///
+    /// Indexes must increase. Checkpoints save `metadata` with the index. The call blocks while the
+    /// write buffer is full.
+    pub fn apply(&self, index: u64, payload: &Bytes, metadata: Bytes) -> Result<(), StoreError> {
+        let shared = &*self.shared;
+        let mut progress = shared.progress.lock();
+        // The margin lets commits continue while the checkpoint thread wakes up.
+        while progress.active_bytes >= shared.budget.write_buffer_bytes / 4 * 5
+            && !progress.is_stopping
+        {
+            let start_time = Instant::now();
+            shared.progress_changed.wait(&mut progress);
+            progress.statistics.stall_duration += start_time.elapsed();
+        }
+        shared.check_failure()?;
+        let trusts_inserts = index > progress.manifest.max_written_index;
+        let result = shared.layers.load().active.apply_batch(payload, trusts_inserts);
+        let was_full = shared.is_write_buffer_full(&progress);
+        let added_bytes = result.map_err(|error| {
+            let detail = format!("commit {index} cannot be decoded: {error}");
+            shared.record_failure(&mut progress, StoreError::from_damage(&shared.directory, detail))
+        })?;
+        progress.active_bytes += added_bytes;
+        progress.applied = Position { index, metadata };
+        progress.statistics.commit_count += u64::from(!payload.is_empty());
+        progress.statistics.commit_bytes += payload.len() as u64;
+        if !was_full && shared.is_write_buffer_full(&progress) {
+            shared.progress_changed.notify_all();
+        }
+        Ok(())
+    }
+
+    /// Returns the number of non-empty groups applied since `open`, which covers every resolved ticket.
+    pub fn applied_group_count(&self) -> u64 {
+        self.shared.progress.lock().statistics.commit_count
+    }
+
+    /// Returns the position up to which the log is no longer needed.
+    pub fn last_checkpoint(&self) -> Position {
+        self.shared.progress.lock().manifest.checkpoint.clone()
+    }
+
+    /// Writes a checkpoint of every applied commit, and blocks until it is durable.
+    pub fn write_checkpoint(&self) -> Result<(), StoreError> {
+        checkpoint::write_checkpoint(&self.shared)
+    }
+
+    /// Resolves once a write has failed, after which nothing commits. The process should exit.
+    pub async fn wait_for_failure(&self) -> StoreError {
+        self.shared.failure.wait().await.clone()
+    }
+
+    /// Returns the current sizes and counters.
+    pub fn collect_statistics(&self) -> Statistics {
+        let engine = self.shared.get_engine();
+        let keyspace_disk_bytes = Keyspace::ALL.map(|keyspace| engine.get_disk_bytes(keyspace));
+        let available_bytes = get_available_bytes(&self.shared.directory).unwrap_or(0);
+        let progress = self.shared.progress.lock();
+        Statistics {
+            disk_bytes: keyspace_disk_bytes.iter().sum(),
+            keyspace_disk_bytes,
+            available_bytes,
+            is_damaged: progress.compaction_errors.iter().any(Option::is_some),
+            ..progress.statistics
+        }
+    }
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        self.shared.request_stop();
+        for thread in self.threads.drain(..) {
+            thread.join().expect("spawn_thread catches panics");
+        }
+    }
+}
+
+fn lock_directory(directory: &Path) -> Result<File, StoreError> {
+    let file = File::open(directory).map_err(StoreError::from_io("open", directory))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(StoreError::Locked(directory.to_owned())),
+        Err(TryLockError::Error(error)) => Err(StoreError::from_io("lock", directory)(error)),
+    }
+}

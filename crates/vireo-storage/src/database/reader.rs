@@ -1,0 +1,81 @@
+//! Reads of applied state.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use vireo_state::{Keyspace, ReadError, ScanLimit};
+
+use crate::engine::Engine;
+use crate::memtable::Memtable;
+use crate::rows::{Change, SortKey, collect_rows, merge_changes};
+
+/// Reads durable state: every commit whose ticket has resolved, and none that can still be lost.
+///
+/// A read that is concurrent with a commit may observe only some of that commit's rows.
+#[derive(Clone)]
+pub struct Reader {
+    pub(super) layers: Arc<ArcSwap<Layers>>,
+}
+
+/// The applied state, newest layer first.
+pub(super) struct Layers {
+    pub active: Arc<Memtable>,
+    /// The memtable that a checkpoint is writing to `engine`.
+    pub frozen: Option<Arc<Memtable>>,
+    pub engine: Arc<Engine>,
+}
+
+impl Layers {
+    /// Returns layers whose active memtable is empty.
+    pub fn new(frozen: Option<Arc<Memtable>>, engine: Arc<Engine>) -> Arc<Self> {
+        Arc::new(Self { active: Arc::new(Memtable::new()), frozen, engine })
+    }
+}
+
+impl Reader {
+    /// Returns the value of `key`.
+    pub fn get(&self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.get_by_sort_key(keyspace, &SortKey::from_slice(key))
+    }
+
+    /// Returns the rows with `start <= key < end` in key order, until `limit` is reached.
+    pub fn scan(
+        &self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
+        self.scan_with_overlay(std::iter::empty(), keyspace, start, end, limit)
+    }
+
+    pub(crate) fn get_by_sort_key(
+        &self,
+        keyspace: Keyspace,
+        key: &SortKey,
+    ) -> Result<Option<Bytes>, ReadError> {
+        let layers = self.layers.load();
+        let mut memtables = std::iter::once(&layers.active).chain(&layers.frozen);
+        match memtables.find_map(|memtable| memtable.get_change(keyspace, key)) {
+            Some(value) => Ok(value),
+            None => Ok(layers.engine.get(keyspace, &key.bytes)?),
+        }
+    }
+
+    pub(crate) fn scan_with_overlay(
+        &self,
+        overlay: impl Iterator<Item = Change>,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
+        let layers = self.layers.load();
+        let frozen =
+            layers.frozen.iter().flat_map(|table| table.iterate_range(keyspace, start, end));
+        let rows = merge_changes(frozen, layers.engine.iterate_range(keyspace, start, end));
+        let rows = merge_changes(layers.active.iterate_range(keyspace, start, end), rows);
+        collect_rows(merge_changes(overlay, rows), limit)
+    }
+}

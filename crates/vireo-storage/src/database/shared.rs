@@ -1,0 +1,144 @@
+//! The state that a database shares with its threads, and their failure handling.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
+use tokio::sync::SetOnce;
+use vireo_state::Keyspace;
+
+use super::manifest::Manifest;
+use super::reader::Layers;
+use crate::config::MemoryBudget;
+use crate::engine::Engine;
+use crate::{Position, Statistics, StoreError};
+
+const MIN_DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_DISK_FULL_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Locks are acquired in the order of their fields.
+pub(crate) struct Shared {
+    pub(crate) directory: PathBuf,
+    pub(crate) budget: MemoryBudget,
+    /// Held while the engine's rows or the manifest change.
+    pub(super) checkpoint_lock: Mutex<()>,
+    /// Shared by compactions; exclusive while a snapshot replaces the engine.
+    pub(super) engine_lock: RwLock<()>,
+    pub(super) progress: Mutex<Progress>,
+    pub(super) progress_changed: Condvar,
+    /// Replaced only under `progress`.
+    pub(super) layers: Arc<ArcSwap<Layers>>,
+    /// The first failed write. Set only under `progress`.
+    pub(super) failure: SetOnce<StoreError>,
+}
+
+#[derive(Default)]
+pub(super) struct Progress {
+    /// The manifest of the last complete checkpoint.
+    pub manifest: Manifest,
+    pub applied: Position,
+    /// Memory of the active memtable.
+    pub active_bytes: u64,
+    /// The damage that has suspended the compaction of each keyspace.
+    pub compaction_errors: [Option<StoreError>; Keyspace::ALL.len()],
+    pub statistics: Statistics,
+    pub is_stopping: bool,
+}
+
+impl Shared {
+    pub(super) fn new(
+        directory: &Path,
+        budget: MemoryBudget,
+        manifest: Manifest,
+        engine: Engine,
+    ) -> Self {
+        let applied = manifest.checkpoint.clone();
+        Self {
+            directory: directory.to_owned(),
+            budget,
+            checkpoint_lock: Mutex::default(),
+            engine_lock: RwLock::default(),
+            progress: Mutex::new(Progress { manifest, applied, ..Progress::default() }),
+            progress_changed: Condvar::new(),
+            layers: Arc::new(ArcSwap::new(Layers::new(None, Arc::new(engine)))),
+            failure: SetOnce::new(),
+        }
+    }
+
+    /// Starts a thread whose error or panic fails the database.
+    pub(crate) fn spawn_thread(
+        self: &Arc<Self>,
+        name: &str,
+        run: impl FnOnce(&Self) -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<JoinHandle<()>, StoreError> {
+        let shared = self.clone();
+        let panic_error = StoreError::Panicked(name.to_owned());
+        let thread = thread::Builder::new().name(name.to_owned()).spawn(move || {
+            let result = catch_unwind(AssertUnwindSafe(|| run(&shared)));
+            if let Err(error) = result.unwrap_or(Err(panic_error)) {
+                shared.fail(error);
+            }
+        });
+        thread.map_err(StoreError::from_io("start a thread for", &self.directory))
+    }
+
+    /// Repeats `operation` while it fails for lack of disk space and the database is running.
+    ///
+    /// `operation` must write all of its data again, since a failed fsync discards dirty pages.
+    pub(crate) fn retry_while_disk_full<T>(
+        &self,
+        mut operation: impl FnMut() -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let mut delay = MIN_DISK_FULL_RETRY_DELAY;
+        loop {
+            match operation() {
+                Err(error) if error.is_disk_full() && !self.progress.lock().is_stopping => {
+                    tracing::error!(%error, "the disk is full; writes wait for free space");
+                    thread::sleep(delay);
+                    delay = (delay * 2).min(MAX_DISK_FULL_RETRY_DELAY);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Ends background work and retries. Explicit calls still work.
+    pub(crate) fn request_stop(&self) {
+        self.progress.lock().is_stopping = true;
+        self.progress_changed.notify_all();
+    }
+
+    /// Stops all writes because of `error`, and returns it.
+    pub(crate) fn fail(&self, error: StoreError) -> StoreError {
+        self.record_failure(&mut self.progress.lock(), error)
+    }
+
+    pub(super) fn record_failure(
+        &self,
+        progress: &mut MutexGuard<Progress>,
+        error: StoreError,
+    ) -> StoreError {
+        if self.failure.set(error.clone()).is_ok() {
+            tracing::error!(%error, "storage failed; this node accepts no more writes");
+        }
+        progress.is_stopping = true;
+        self.progress_changed.notify_all();
+        error
+    }
+
+    pub(crate) fn check_failure(&self) -> Result<(), StoreError> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub(super) fn is_write_buffer_full(&self, progress: &Progress) -> bool {
+        progress.active_bytes >= self.budget.write_buffer_bytes
+    }
+
+    pub(super) fn get_engine(&self) -> Arc<Engine> {
+        self.layers.load().engine.clone()
+    }
+}

@@ -1,0 +1,218 @@
+//! Streams a checkpoint to another database, for replication and backup.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vireo_state::Keyspace;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::manifest::Manifest;
+use super::reader::Layers;
+use crate::batch::{Operation, OperationKind};
+use crate::engine::Engine;
+use crate::files::rename_durably;
+use crate::memtable::Memtable;
+use crate::rows::RowResult;
+use crate::{Database, FORMAT_VERSION, Position, StoreConfig, StoreError};
+
+/// A chunk ends with the row that reaches this length.
+const CHUNK_BYTES: usize = 1 << 20;
+const BACKUP_CONFIG: StoreConfig = StoreConfig { memory_mib: Some(128) };
+
+/// A checkpoint as a sequence of chunks. Its table files stay on disk until it is dropped.
+pub struct Snapshot {
+    position: Position,
+    header: Option<Chunk>,
+    /// `None` after the last chunk or an error.
+    rows: Option<Box<dyn Iterator<Item = (Keyspace, RowResult)> + Send>>,
+    checksum: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Chunk {
+    Header {
+        format_version: u32,
+        manifest: Manifest,
+    },
+    Batch(Bytes),
+    /// `checksum` is chained over all earlier chunks.
+    End {
+        checksum: u64,
+    },
+}
+
+impl Snapshot {
+    /// Returns the position of the checkpoint.
+    pub fn position(&self) -> Position {
+        self.position.clone()
+    }
+
+    fn read_chunk(&mut self) -> Result<Option<Chunk>, StoreError> {
+        if let Some(header) = self.header.take() {
+            return Ok(Some(header));
+        }
+        let Some(mut rows) = self.rows.take() else { return Ok(None) };
+        let mut batch = Vec::new();
+        while batch.len() < CHUNK_BYTES
+            && let Some((keyspace, row)) = rows.next()
+        {
+            let (key, value) = &row?;
+            Operation { kind: OperationKind::Put, keyspace, key, value }.append_to(&mut batch);
+        }
+        if batch.is_empty() {
+            return Ok(Some(Chunk::End { checksum: self.checksum }));
+        }
+        self.rows = Some(rows);
+        Ok(Some(Chunk::Batch(batch.into())))
+    }
+}
+
+impl Iterator for Snapshot {
+    type Item = Result<Bytes, StoreError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(self.read_chunk().transpose()?.map(|chunk| {
+            let encoded = postcard::to_stdvec(&chunk).expect("a chunk has a postcard encoding");
+            self.checksum = xxh3_64_with_seed(&encoded, self.checksum);
+            encoded.into()
+        }))
+    }
+}
+
+impl Database {
+    /// Returns the last checkpoint. Blocks while a checkpoint is being written.
+    pub fn open_snapshot(&self) -> Snapshot {
+        let _checkpoint_guard = self.shared.checkpoint_lock.lock();
+        let manifest = self.shared.progress.lock().manifest.clone();
+        let engine = self.shared.get_engine();
+        let keyspaces = Keyspace::ALL
+            .map(|keyspace| engine.iterate_keyspace(keyspace).map(move |row| (keyspace, row)));
+        // After a failed checkpoint the engine's rows do not match `manifest`.
+        let failure = self.shared.check_failure().err().map(|e| (Keyspace::Records, Err(e)));
+        Snapshot {
+            position: manifest.checkpoint.clone(),
+            header: Some(Chunk::Header { format_version: FORMAT_VERSION, manifest }),
+            rows: Some(Box::new(failure.into_iter().chain(keyspaces.into_iter().flatten()))),
+            checksum: 0,
+        }
+    }
+
+    /// Atomically replaces the whole state with the `chunks` of a [`Snapshot`].
+    ///
+    /// No [`crate::Writer`] may be in use. An invalid stream leaves the state unchanged.
+    pub fn install_snapshot(
+        &self,
+        chunks: impl Iterator<Item = Result<Bytes, StoreError>>,
+    ) -> Result<(), StoreError> {
+        let shared = &*self.shared;
+        let _checkpoint_guard = shared.checkpoint_lock.lock();
+        shared.check_failure()?;
+        let previous_manifest = shared.progress.lock().manifest.clone();
+        previous_manifest.remove_other_generations(&shared.directory)?;
+        let (manifest, engine) = self.build_engine(previous_manifest.generation + 1, chunks)?;
+
+        let _engine_guard = shared.engine_lock.write();
+        manifest.write_to(&shared.directory).map_err(|error| shared.fail(error))?;
+        let mut progress = shared.progress.lock();
+        shared.layers.store(Layers::new(None, Arc::new(engine)));
+        progress.applied = manifest.checkpoint.clone();
+        progress.manifest = manifest.clone();
+        progress.active_bytes = 0;
+        progress.compaction_errors = Default::default();
+        shared.progress_changed.notify_all();
+        drop(progress);
+        manifest.remove_other_generations(&shared.directory)
+    }
+
+    /// Copies every applied commit to a new data directory, while writers continue. Blocks.
+    ///
+    /// `output_directory` must not exist, and appears only once the copy is complete.
+    pub fn write_backup(&self, output_directory: &Path) -> Result<(), StoreError> {
+        let partial_directory = output_directory.with_added_extension("partial");
+        if let Some(path) = [output_directory, &partial_directory].iter().find(|path| path.exists())
+        {
+            return Err(StoreError::from_io("create", path)(ErrorKind::AlreadyExists.into()));
+        }
+        self.write_checkpoint()?;
+        let backup = Self::open(&partial_directory, &BACKUP_CONFIG)?;
+        let result = backup.install_snapshot(self.open_snapshot());
+        drop(backup);
+        if result.is_err() {
+            fs::remove_dir_all(&partial_directory)
+                .map_err(StoreError::from_io("remove", &partial_directory))?;
+            return result;
+        }
+        rename_durably(&partial_directory, output_directory)
+    }
+
+    fn build_engine(
+        &self,
+        generation: u64,
+        chunks: impl Iterator<Item = Result<Bytes, StoreError>>,
+    ) -> Result<(Manifest, Engine), StoreError> {
+        let mut decoder = ChunkDecoder { chunks, checksum: 0 };
+        let manifest = Manifest { generation, ..decoder.read_header()? };
+        let budget = self.shared.budget;
+        let engine = Engine::open(&manifest.get_engine_path(&self.shared.directory), budget)?;
+        let mut next_batch = decoder.read_batch()?;
+        while next_batch.is_some() {
+            let memtable = Memtable::new();
+            let mut byte_count = 0;
+            while byte_count < budget.write_buffer_bytes
+                && let Some(batch) = &next_batch
+            {
+                byte_count += memtable.apply_batch(batch, false).map_err(create_stream_error)?;
+                next_batch = decoder.read_batch()?;
+            }
+            for keyspace in Keyspace::ALL {
+                let changes = memtable.iterate_keyspace(keyspace);
+                engine.write_changes(keyspace, manifest.checkpoint.index, changes)?;
+                while engine.compact_keyspace(keyspace)? {}
+            }
+        }
+        Ok((manifest, engine))
+    }
+}
+
+struct ChunkDecoder<I> {
+    chunks: I,
+    checksum: u64,
+}
+
+impl<I: Iterator<Item = Result<Bytes, StoreError>>> ChunkDecoder<I> {
+    fn read_header(&mut self) -> Result<Manifest, StoreError> {
+        match self.read_chunk()? {
+            Chunk::Header { format_version: ..=FORMAT_VERSION, manifest } => Ok(manifest),
+            Chunk::Header { format_version, .. } => Err(create_stream_error(format!(
+                "format version {format_version} is above the supported {FORMAT_VERSION}"
+            ))),
+            _ => Err(create_stream_error("the first chunk is not a header")),
+        }
+    }
+
+    /// Returns `None` at the verified end of the stream.
+    fn read_batch(&mut self) -> Result<Option<Bytes>, StoreError> {
+        let expected_checksum = self.checksum;
+        match self.read_chunk()? {
+            Chunk::Batch(batch) => Ok(Some(batch)),
+            Chunk::End { checksum } if checksum == expected_checksum => Ok(None),
+            Chunk::End { .. } => Err(create_stream_error("checksum mismatch")),
+            Chunk::Header { .. } => Err(create_stream_error("the header is repeated")),
+        }
+    }
+
+    fn read_chunk(&mut self) -> Result<Chunk, StoreError> {
+        let encoded =
+            self.chunks.next().ok_or_else(|| create_stream_error("the stream is truncated"))??;
+        self.checksum = xxh3_64_with_seed(&encoded, self.checksum);
+        postcard::from_bytes(&encoded).map_err(create_stream_error)
+    }
+}
+
+fn create_stream_error(detail: impl ToString) -> StoreError {
+    StoreError::InvalidSnapshot(detail.to_string())
+}

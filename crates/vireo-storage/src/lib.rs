@@ -1,0 +1,27 @@
+//! Durable state for relays and directory nodes.
+//!
+//! A [`Writer`] collects writes and submits them to a [`CommitQueue`]. The queue's consumer makes
+//! each [`Group`] of commits durable, applies it to the [`Database`] and completes it. [`Store`] is
+//! that consumer on a single node, with a local [`Log`]. See `docs/storage.md`.
+
+mod batch;
+mod commit;
+mod config;
+mod database;
+mod engine;
+mod error;
+mod files;
+mod log;
+mod memtable;
+mod rows;
+mod store;
+mod writer;
+
+pub use commit::{CommitQueue, Group, Ticket, Urgency};
+pub use config::StoreConfig;
+pub use database::{Database, FORMAT_VERSION, Position, Reader, Snapshot, Statistics};
+pub use error::{CommitError, StoreError};
+pub use files::{read_checked_file, write_checked_file};
+pub use log::{Log, LogReader, RecordLocation};
+pub use store::Store;
+pub use writer::Writer;

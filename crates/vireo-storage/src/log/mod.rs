@@ -1,0 +1,204 @@
+//! A write-ahead log of consecutively numbered records.
+//!
+//! An fdatasync is cheapest when it changes no file metadata. Segment files are therefore extended
+//! with zeros ahead of the writes, and purged segments are renamed and overwritten.
+
+mod reader;
+mod record;
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+pub use reader::LogReader;
+use reader::create_missing_record_error;
+use record::{encode_record, get_encoded_length};
+
+use crate::StoreError;
+use crate::files::{create_directory, list_numbered_entries, sync_parent};
+
+const SEGMENT_PREFIX: &str = "segment-";
+/// A segment file grows in steps of this size.
+const ALLOCATION_BYTES: u64 = 256 << 10;
+/// Purged segments that are kept for reuse: slightly more than one checkpoint releases.
+const MAX_SPARE_SEGMENTS: usize = 10;
+
+/// The writing end of a log.
+pub struct Log {
+    reader: LogReader,
+    segment_bytes: u64,
+    /// The first index of each segment file, in ascending order.
+    segments: VecDeque<u64>,
+    /// The last segment, once it is open.
+    output: Option<SegmentFile>,
+    next_location: RecordLocation,
+    /// The lowest index that is still needed.
+    first_index: u64,
+}
+
+/// The address of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordLocation {
+    /// The record's number.
+    pub index: u64,
+    /// The first index of the record's segment.
+    segment: u64,
+    offset: u64,
+}
+
+struct SegmentFile {
+    path: PathBuf,
+    file: File,
+    length: u64,
+    buffer: Vec<u8>,
+}
+
+impl Log {
+    /// Opens the log in `directory`, and passes the records from `first_index` on to `visit`.
+    ///
+    /// A new log starts at `first_index`, which is at least 1. A segment ends with the record that
+    /// reaches `segment_bytes`. Every visited record is durable.
+    pub fn open(
+        directory: &Path,
+        segment_bytes: u64,
+        first_index: u64,
+        mut visit: impl FnMut(RecordLocation, Bytes) -> Result<(), StoreError>,
+    ) -> Result<Self, StoreError> {
+        create_directory(directory)?;
+        let reader = LogReader { directory: directory.to_owned() };
+        let segments = list_numbered_entries(directory, SEGMENT_PREFIX)?;
+        let mut log = Self {
+            reader: reader.clone(),
+            segment_bytes,
+            segments: segments.iter().copied().collect(),
+            output: None,
+            next_location: RecordLocation::from_segment(first_index),
+            first_index,
+        };
+        let mut visit_needed = |record: Option<(RecordLocation, Bytes)>| match record {
+            Some((location, payload)) if location.index >= first_index => visit(location, payload),
+            _ => Ok(()),
+        };
+        let mut last_record = None;
+        for &segment in &segments[log.count_spare_segments()..] {
+            if segment > log.next_index() {
+                return Err(create_missing_record_error(directory, log.next_index()));
+            }
+            log.next_location = reader.replay_segment(segment, |location, payload| {
+                visit_needed(last_record.replace((location, payload)))
+            })?;
+        }
+        if log.next_index() < first_index {
+            return Err(create_missing_record_error(directory, log.next_index()));
+        }
+        // The last record may be in the page cache only, and after a failed fsync not even dirty.
+        if let Some((location, payload)) = &last_record {
+            SegmentFile::open(reader.get_segment_path(location.segment))?
+                .write_record(*location, payload)?;
+        }
+        visit_needed(last_record)?;
+        Ok(log)
+    }
+
+    /// Appends a record and makes it durable with one fdatasync.
+    ///
+    /// After an error other than a full disk, the caller must stop using the log.
+    pub fn append(&mut self, payload: &[u8]) -> Result<RecordLocation, StoreError> {
+        if self.next_location.offset >= self.segment_bytes {
+            self.next_location = RecordLocation::from_segment(self.next_index());
+            self.output = None;
+        }
+        let location = self.next_location;
+        let output = match self.output.take() {
+            Some(output) => output,
+            None => self.open_segment(location.segment)?,
+        };
+        self.output.insert(output).write_record(location, payload)?;
+        self.next_location = location.skip_record(payload.len());
+        Ok(location)
+    }
+
+    /// Allows the log to overwrite or remove the records up to `index`.
+    ///
+    /// Every later [`Self::open`] must pass a `first_index` above `index`.
+    pub fn purge_through(&mut self, index: u64) -> Result<(), StoreError> {
+        self.first_index = self.first_index.max(index + 1);
+        let surplus_count = self.count_spare_segments().saturating_sub(MAX_SPARE_SEGMENTS);
+        for segment in self.segments.drain(..surplus_count) {
+            let path = self.reader.get_segment_path(segment);
+            fs::remove_file(&path).map_err(StoreError::from_io("remove", &path))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the index that the next record gets.
+    pub fn next_index(&self) -> u64 {
+        self.next_location.index
+    }
+
+    /// Returns a reader of this log.
+    pub fn reader(&self) -> LogReader {
+        self.reader.clone()
+    }
+
+    fn open_segment(&mut self, segment: u64) -> Result<SegmentFile, StoreError> {
+        let path = self.reader.get_segment_path(segment);
+        if self.segments.back() != Some(&segment) {
+            if self.count_spare_segments() > 0 {
+                let spare_path = self.reader.get_segment_path(self.segments[0]);
+                fs::rename(&spare_path, &path)
+                    .map_err(StoreError::from_io("rename", &spare_path))?;
+                self.segments.pop_front();
+            }
+            self.segments.push_back(segment);
+        }
+        SegmentFile::open(path)
+    }
+
+    /// Returns the number of leading segments that precede the one holding `first_index`.
+    fn count_spare_segments(&self) -> usize {
+        self.segments.partition_point(|&segment| segment <= self.first_index).saturating_sub(1)
+    }
+}
+
+impl RecordLocation {
+    fn from_segment(segment: u64) -> Self {
+        Self { index: segment, segment, offset: 0 }
+    }
+
+    fn skip_record(self, payload_length: usize) -> Self {
+        Self {
+            index: self.index + 1,
+            offset: self.offset + get_encoded_length(payload_length),
+            ..self
+        }
+    }
+}
+
+impl SegmentFile {
+    /// Opens or creates the file, and makes its name durable.
+    fn open(path: PathBuf) -> Result<Self, StoreError> {
+        let file = File::options().write(true).create(true).truncate(false).open(&path);
+        let file = file.map_err(StoreError::from_io("open", &path))?;
+        let length = file.metadata().map_err(StoreError::from_io("stat", &path))?.len();
+        sync_parent(&path)?;
+        Ok(Self { path, file, length, buffer: Vec::new() })
+    }
+
+    fn write_record(&mut self, location: RecordLocation, payload: &[u8]) -> Result<(), StoreError> {
+        self.buffer.clear();
+        encode_record(location.index, payload, &mut self.buffer);
+        let mut end_offset = location.offset + self.buffer.len() as u64;
+        if end_offset > self.length {
+            end_offset = end_offset.next_multiple_of(ALLOCATION_BYTES);
+            self.buffer.resize((end_offset - location.offset) as usize, 0);
+        }
+        let result = self.file.write_all_at(&self.buffer, location.offset);
+        result.map_err(StoreError::from_io("write", &self.path))?;
+        self.file.sync_data().map_err(StoreError::from_io("fsync", &self.path))?;
+        self.length = self.length.max(end_offset);
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! Reads log segments: single records on demand, and whole segments at start-up.
+
+use std::fs::File;
+use std::io::{self, BufReader, ErrorKind, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+use super::record::{decode_record, find_highest_index};
+use super::{RecordLocation, SEGMENT_PREFIX};
+use crate::StoreError;
+
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// Reads records of a [`super::Log`] from any thread.
+#[derive(Clone, Debug)]
+pub struct LogReader {
+    pub(super) directory: PathBuf,
+}
+
+impl LogReader {
+    /// Returns the payload of the record at `location`. Fails if the record was purged.
+    pub fn read_record(&self, location: RecordLocation) -> Result<Bytes, StoreError> {
+        let (path, mut input) = self.open_at(location)?;
+        let payload = decode_record(&mut input, location.index).map_err(convert_error(&path))?;
+        payload.ok_or_else(|| create_missing_record_error(&path, location.index))
+    }
+
+    /// Passes each complete record of `segment` to `visit`, and returns the location after them.
+    pub(super) fn replay_segment(
+        &self,
+        segment: u64,
+        mut visit: impl FnMut(RecordLocation, Bytes) -> Result<(), StoreError>,
+    ) -> Result<RecordLocation, StoreError> {
+        let mut location = RecordLocation::from_segment(segment);
+        let (path, mut input) = self.open_at(location)?;
+        while let Some(payload) =
+            decode_record(&mut input, location.index).map_err(convert_error(&path))?
+        {
+            let next_location = location.skip_record(payload.len());
+            visit(location, payload)?;
+            location = next_location;
+        }
+        // A record is written only after its predecessor is durable.
+        let (_, mut tail) = self.open_at(location)?;
+        if find_highest_index(&mut tail).map_err(convert_error(&path))? > location.index {
+            return Err(create_missing_record_error(&path, location.index));
+        }
+        Ok(location)
+    }
+
+    pub(super) fn get_segment_path(&self, segment: u64) -> PathBuf {
+        self.directory.join(format!("{SEGMENT_PREFIX}{segment:020}"))
+    }
+
+    fn open_at(&self, location: RecordLocation) -> Result<(PathBuf, BufReader<File>), StoreError> {
+        let path = self.get_segment_path(location.segment);
+        let mut file = File::open(&path).map_err(StoreError::from_io("open", &path))?;
+        file.seek(SeekFrom::Start(location.offset)).map_err(convert_error(&path))?;
+        Ok((path, BufReader::with_capacity(READ_BUFFER_BYTES, file)))
+    }
+}
+
+pub(super) fn create_missing_record_error(path: &Path, index: u64) -> StoreError {
+    StoreError::from_damage(path, format!("log record {index} is missing"))
+}
+
+fn convert_error(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
+    move |error| match error.kind() {
+        ErrorKind::InvalidData => StoreError::from_damage(path, error),
+        _ => StoreError::from_io("read", path)(error),
+    }
+}

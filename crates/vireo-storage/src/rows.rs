@@ -1,0 +1,80 @@
+//! Ordering and merging of the rows of several layers.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
+use vireo_state::{ReadError, ScanLimit};
+
+use crate::StoreError;
+
+/// A key with its value, or with `None` if this layer deletes it.
+pub(crate) type Change = (Bytes, Option<Bytes>);
+pub(crate) type RowResult = Result<(Bytes, Bytes), StoreError>;
+
+/// A key that orders as its bytes do, and usually compares without dereferencing them.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SortKey {
+    prefix: u128,
+    pub bytes: Bytes,
+}
+
+impl SortKey {
+    pub fn new(bytes: Bytes) -> Self {
+        let mut prefix = [0; 16];
+        let length = bytes.len().min(prefix.len());
+        prefix[..length].copy_from_slice(&bytes[..length]);
+        Self { prefix: u128::from_be_bytes(prefix), bytes }
+    }
+
+    pub fn from_slice(key: &[u8]) -> Self {
+        Self::new(Bytes::copy_from_slice(key))
+    }
+
+    /// Returns `start..end`, or an empty range if `end` is below `start`.
+    pub fn create_range(start: &[u8], end: &[u8]) -> Range<Self> {
+        Self::from_slice(start)..Self::from_slice(end.max(start))
+    }
+}
+
+/// Applies sorted `changes` to sorted `rows`.
+pub(crate) fn merge_changes(
+    changes: impl Iterator<Item = Change>,
+    rows: impl Iterator<Item = RowResult>,
+) -> impl Iterator<Item = RowResult> {
+    changes
+        // An error sorts first, because the unreadable row may precede the next change.
+        .merge_join_by(rows, |change, row| Some(&change.0).cmp(&row.as_ref().ok().map(|r| &r.0)))
+        .filter_map(|pair| match pair {
+            EitherOrBoth::Left((key, value)) | EitherOrBoth::Both((key, value), _) => {
+                Some(Ok((key, value?)))
+            }
+            EitherOrBoth::Right(row) => Some(row),
+        })
+}
+
+pub(crate) fn collect_rows(
+    rows: impl Iterator<Item = RowResult>,
+    limit: ScanLimit,
+) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
+    let mut collected = Vec::new();
+    let mut byte_count = 0;
+    for row in rows {
+        let (key, value) = row?;
+        byte_count += key.len() + value.len();
+        collected.push((key, value));
+        if limit.is_reached(collected.len(), byte_count) {
+            break;
+        }
+    }
+    Ok(collected)
+}
+
+impl From<StoreError> for ReadError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Damaged { path, detail } => Self(format!("{}: {detail}", path.display())),
+            error => Self(error.to_string()),
+        }
+    }
+}

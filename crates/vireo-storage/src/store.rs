@@ -1,0 +1,88 @@
+//! A single node's store: a database whose commits are made durable in a local log.
+
+use std::path::Path;
+use std::thread::JoinHandle;
+
+use bytes::Bytes;
+
+use crate::{CommitError, CommitQueue, Database, Log, StoreConfig, StoreError, Urgency};
+
+/// Dropping the store makes the queued commits durable and writes a checkpoint.
+pub struct Store {
+    database: Database,
+    commit_queue: CommitQueue,
+    log_thread: Option<JoinHandle<()>>,
+}
+
+impl Store {
+    /// Opens or creates the store in `directory`, and replays its log.
+    pub fn open(directory: &Path, config: &StoreConfig) -> Result<Self, StoreError> {
+        let database = Database::open(directory, config)?;
+        let log = Log::open(
+            &directory.join("log"),
+            database.shared.budget.write_buffer_bytes / 8,
+            database.last_checkpoint().index + 1,
+            |location, payload| database.apply(location.index, &payload, Bytes::new()),
+        )?;
+        let commit_queue = CommitQueue::new(&database);
+        let log_thread = database.shared.spawn_thread("commit-log", {
+            let (database, commit_queue) = (database.clone(), commit_queue.clone());
+            move |_| run_log(log, &database, &commit_queue)
+        })?;
+        Ok(Self { database, commit_queue, log_thread: Some(log_thread) })
+    }
+
+    /// Returns the queue that creates this store's writers.
+    pub fn commit_queue(&self) -> &CommitQueue {
+        &self.commit_queue
+    }
+
+    /// Returns the applied state.
+    pub fn database(&self) -> &Database {
+        &self.database
+    }
+
+    /// Closes the commit queue and the log, and returns the database with every commit checkpointed.
+    pub fn into_database(mut self) -> Result<Database, StoreError> {
+        self.stop_log_thread();
+        self.database.shared.check_failure()?;
+        Ok(self.database.clone())
+    }
+
+    fn stop_log_thread(&mut self) {
+        let queue = self.commit_queue.clone();
+        let close_queue = move |_| queue.close(CommitError::Closed);
+        self.commit_queue.create_writer().commit_with(Urgency::Immediate, close_queue);
+        if let Some(thread) = self.log_thread.take() {
+            thread.join().expect("spawn_thread catches panics");
+        }
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        if self.log_thread.is_some() {
+            self.database.shared.request_stop();
+            self.stop_log_thread();
+        }
+    }
+}
+
+fn run_log(mut log: Log, database: &Database, queue: &CommitQueue) -> Result<(), StoreError> {
+    while let Some(group) = queue.take_group() {
+        let result = commit_payload(&mut log, database, group.payload());
+        group.complete(result.clone().map_err(|error| CommitError::Failed(error.to_string())));
+        result?;
+    }
+    database.write_checkpoint()
+}
+
+fn commit_payload(log: &mut Log, database: &Database, payload: &Bytes) -> Result<(), StoreError> {
+    database.shared.check_failure()?;
+    if payload.is_empty() {
+        return Ok(());
+    }
+    log.purge_through(database.last_checkpoint().index)?;
+    let location = database.shared.retry_while_disk_full(|| log.append(payload))?;
+    database.apply(location.index, payload, Bytes::new())
+}

@@ -1,0 +1,228 @@
+//! One thread's view of the state: its own unapplied writes over the database.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use quick_cache::Weighter;
+use quick_cache::unsync::Cache;
+use tokio::sync::oneshot;
+use vireo_state::{Keyspace, ReadError, ScanLimit, State};
+
+use crate::batch::{Operation, OperationKind};
+use crate::commit::Commit;
+use crate::rows::SortKey;
+use crate::{CommitError, CommitQueue, Ticket, Urgency};
+
+/// Memory of a row cache entry besides its key and value.
+const CACHE_ENTRY_OVERHEAD_BYTES: usize = 160;
+
+/// Reads and writes a set of keys that no other writer uses.
+pub struct Writer {
+    queue: CommitQueue,
+    /// The encoded writes since the last commit.
+    batch: Vec<u8>,
+    /// For each keyspace, the writes that the database may not have applied yet.
+    overlays: [BTreeMap<SortKey, OverlayRow>; Keyspace::ALL.len()],
+    /// The overlay entry that each write since the savepoint replaced.
+    undo_log: Vec<(Keyspace, SortKey, Option<OverlayRow>)>,
+    savepoint_batch_length: usize,
+    /// Current values of recently read `Records` keys; `None` for an absent key.
+    row_cache: Cache<Bytes, Option<Bytes>, RowWeighter>,
+    /// The number of commits so far, which is also the number of the last one.
+    commit_count: u64,
+    applied_count: Arc<AtomicU64>,
+    /// The value of `applied_count` when the overlays were last pruned.
+    pruned_count: u64,
+}
+
+struct OverlayRow {
+    /// `None` if deleted.
+    value: Option<Bytes>,
+    commit_number: u64,
+}
+
+#[derive(Clone)]
+struct RowWeighter;
+
+impl Writer {
+    pub(crate) fn new(queue: CommitQueue) -> Self {
+        queue.0.writer_count.fetch_add(1, Ordering::Relaxed);
+        Self {
+            batch: Vec::new(),
+            overlays: Default::default(),
+            undo_log: Vec::new(),
+            savepoint_batch_length: 0,
+            row_cache: Cache::with_weighter(get_row_cache_share(&queue), RowWeighter),
+            commit_count: 0,
+            applied_count: Arc::default(),
+            pruned_count: 0,
+            queue,
+        }
+    }
+
+    /// Commits the writes since the last commit atomically, and sets the savepoint. Never blocks.
+    ///
+    /// A commit without writes is a barrier: it resolves after all earlier commits.
+    pub fn commit(&mut self, urgency: Urgency) -> Ticket {
+        let (sender, receiver) = oneshot::channel();
+        // The caller may drop the ticket.
+        self.commit_with(urgency, move |result| _ = sender.send(result));
+        Ticket(receiver)
+    }
+
+    /// Commits like [`Self::commit`], and passes the result to `callback`.
+    ///
+    /// Successes are reported in commit order on a storage thread, so `callback` must not block.
+    /// If the queue is already closed, it runs before this call returns.
+    pub fn commit_with(
+        &mut self,
+        urgency: Urgency,
+        callback: impl FnOnce(Result<(), CommitError>) + Send + 'static,
+    ) {
+        self.commit_count += 1;
+        let (commit_number, applied_count) = (self.commit_count, self.applied_count.clone());
+        let callback = Box::new(move |result: Result<(), CommitError>| {
+            if result.is_ok() {
+                applied_count.store(commit_number, Ordering::Release);
+            }
+            callback(result);
+        });
+        self.queue
+            .push_commit(Commit { batch: std::mem::take(&mut self.batch), callback }, urgency);
+        self.set_savepoint();
+        self.prune_overlays();
+    }
+
+    /// Returns whether the log is behind. The caller should take no new input until one of this
+    /// writer's commits resolves; a writer without pending commits is never congested.
+    pub fn is_congested(&self) -> bool {
+        self.queue.is_congested() && self.applied_count.load(Ordering::Acquire) < self.commit_count
+    }
+
+    /// Returns the encoded length of the writes since the last commit.
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.batch.len()
+    }
+
+    fn prune_overlays(&mut self) {
+        let applied_count = self.applied_count.load(Ordering::Acquire);
+        if std::mem::replace(&mut self.pruned_count, applied_count) < applied_count {
+            for overlay in &mut self.overlays {
+                overlay.retain(|_, row| row.commit_number > applied_count);
+            }
+        }
+    }
+
+    fn write_row(
+        &mut self,
+        kind: OperationKind,
+        keyspace: Keyspace,
+        key: &[u8],
+        value: Option<Bytes>,
+    ) {
+        Operation { kind, keyspace, key, value: value.as_deref().unwrap_or_default() }
+            .append_to(&mut self.batch);
+        if keyspace == Keyspace::Records
+            && let Some(mut cached_value) = self.row_cache.get_mut(key)
+        {
+            *cached_value = copy_value(&value);
+        }
+        let key = SortKey::from_slice(key);
+        let row = OverlayRow { value, commit_number: self.commit_count + 1 };
+        let previous_row = self.overlays[keyspace as usize].insert(key.clone(), row);
+        self.undo_log.push((keyspace, key, previous_row));
+    }
+
+    fn cache_row(&mut self, key: Bytes, value: &Option<Bytes>) {
+        let capacity = get_row_cache_share(&self.queue);
+        if capacity != self.row_cache.capacity() {
+            self.row_cache.set_capacity(capacity);
+        }
+        self.row_cache.insert(key, copy_value(value));
+    }
+}
+
+impl State for Writer {
+    fn get(&mut self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        let is_cacheable = keyspace == Keyspace::Records;
+        if is_cacheable && let Some(value) = self.row_cache.get(key) {
+            return Ok(value.clone());
+        }
+        let key = SortKey::from_slice(key);
+        let value = match self.overlays[keyspace as usize].get(&key) {
+            Some(row) => row.value.clone(),
+            None => self.queue.0.reader.get_by_sort_key(keyspace, &key)?,
+        };
+        if is_cacheable {
+            self.cache_row(key.bytes, &value);
+        }
+        Ok(value)
+    }
+
+    fn scan(
+        &mut self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
+        let overlay = self.overlays[keyspace as usize]
+            .range(SortKey::create_range(start, end))
+            .map(|(key, row)| (key.bytes.clone(), row.value.clone()));
+        self.queue.0.reader.scan_with_overlay(overlay, keyspace, start, end, limit)
+    }
+
+    fn put(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes) {
+        self.write_row(OperationKind::Put, keyspace, key, Some(value));
+    }
+
+    fn insert(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes) {
+        self.write_row(OperationKind::Insert, keyspace, key, Some(value));
+    }
+
+    fn delete(&mut self, keyspace: Keyspace, key: &[u8]) {
+        self.write_row(OperationKind::Delete, keyspace, key, None);
+    }
+
+    fn set_savepoint(&mut self) {
+        self.undo_log.clear();
+        self.savepoint_batch_length = self.batch.len();
+    }
+
+    fn roll_back(&mut self) {
+        self.batch.truncate(self.savepoint_batch_length);
+        for (keyspace, key, previous_row) in self.undo_log.drain(..).rev() {
+            if keyspace == Keyspace::Records {
+                self.row_cache.remove(&key.bytes);
+            }
+            let overlay = &mut self.overlays[keyspace as usize];
+            match previous_row {
+                Some(row) => overlay.insert(key, row),
+                None => overlay.remove(&key),
+            };
+        }
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.queue.0.writer_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl Weighter<Bytes, Option<Bytes>> for RowWeighter {
+    fn weight(&self, key: &Bytes, value: &Option<Bytes>) -> u64 {
+        (CACHE_ENTRY_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)) as u64
+    }
+}
+
+fn get_row_cache_share(queue: &CommitQueue) -> u64 {
+    queue.0.row_cache_bytes / queue.0.writer_count.load(Ordering::Relaxed)
+}
+
+/// Copies `value`, which may be a slice that keeps a whole batch, block or frame allocated.
+fn copy_value(value: &Option<Bytes>) -> Option<Bytes> {
+    value.as_deref().map(Bytes::copy_from_slice)
+}

@@ -1,0 +1,9 @@
+//! Tests of the store through its public API, on real files.
+
+mod commits;
+mod damage;
+mod log;
+mod model;
+mod recovery;
+mod snapshots;
+mod support;

@@ -1,0 +1,106 @@
+//! Opening a data directory after a crash, and refusing one that must not be opened.
+
+use std::fs;
+use std::path::Path;
+
+use bytes::Bytes;
+use vireo_state::Keyspace::{MessageKeys, Queues, Records};
+use vireo_state::State;
+use vireo_storage::{FORMAT_VERSION, Store, StoreError, Urgency, write_checked_file};
+
+use crate::support::{
+    CONFIG, create_store, put_row, read_all_rows, read_files, wait_until, write_files,
+};
+
+#[test]
+fn log_restores_the_commits_after_the_last_checkpoint() {
+    let (directory, store) = create_store();
+    put_row(&store, Records, b"a", b"checkpointed");
+    put_row(&store, Records, b"b", b"checkpointed");
+    store.database().write_checkpoint().unwrap();
+    put_row(&store, Records, b"b", b"logged");
+
+    let crash_image = write_files(&read_files(directory.path()));
+    let recovered = Store::open(crash_image.path(), &CONFIG).unwrap();
+    assert_eq!(recovered.database().last_checkpoint().index, 2);
+    assert_eq!(
+        read_all_rows(recovered.database()).unwrap(),
+        read_all_rows(store.database()).unwrap()
+    );
+}
+
+#[test]
+fn row_from_an_interrupted_checkpoint_can_be_deleted() {
+    let (directory, store) = create_store();
+    let mut writer = store.commit_queue().create_writer();
+    writer.insert(Records, b"key", Bytes::new());
+    writer.insert(Queues, b"key", Bytes::new());
+    writer.commit(Urgency::Immediate).wait().unwrap();
+    // The checkpoint writes `Records`, and then fails on `Queues`.
+    let queue_tables = directory.path().join("tables-0/queues/tables");
+    fs::remove_dir(&queue_tables).unwrap();
+    store.database().write_checkpoint().unwrap_err();
+    assert!(store.database().open_snapshot().any(|chunk| chunk.is_err()));
+    drop((writer, store));
+    fs::create_dir(&queue_tables).unwrap();
+
+    let store = Store::open(directory.path(), &CONFIG).unwrap();
+    assert_eq!(read_all_rows(store.database()).unwrap().len(), 2);
+    let mut writer = store.commit_queue().create_writer();
+    writer.delete(Records, b"key");
+    writer.delete(Queues, b"key");
+    writer.commit(Urgency::Immediate).wait().unwrap();
+    assert_eq!(read_all_rows(store.database()).unwrap().len(), 0);
+}
+
+#[test]
+fn deleted_rows_use_no_disk_space() {
+    let (_directory, store) = create_store();
+    let get_disk_bytes = || store.database().collect_statistics().disk_bytes;
+    let mut writer = store.commit_queue().create_writer();
+    writer.insert(Queues, b"never checkpointed", Bytes::new());
+    writer.delete(Queues, b"never checkpointed");
+    writer.insert(MessageKeys, b"checkpointed", Bytes::new());
+    writer.commit(Urgency::Immediate).wait().unwrap();
+    store.database().write_checkpoint().unwrap();
+    assert_eq!(store.database().collect_statistics().keyspace_disk_bytes[Queues as usize], 0);
+    assert!(get_disk_bytes() > 0);
+
+    writer.delete(MessageKeys, b"checkpointed");
+    writer.commit(Urgency::Immediate).wait().unwrap();
+    store.database().write_checkpoint().unwrap();
+    wait_until("compaction has removed every table", || get_disk_bytes() == 0);
+}
+
+#[test]
+fn directory_in_use_is_refused() {
+    let (directory, _store) = create_store();
+    let error = Store::open(directory.path(), &CONFIG).err();
+    assert_eq!(error, Some(StoreError::Locked(directory.path().to_owned())));
+}
+
+#[test]
+fn newer_format_is_refused_untouched() {
+    let error = open_modified_store(|manifest| {
+        write_checked_file(manifest, &(FORMAT_VERSION + 1, "unknown layout")).unwrap();
+    });
+    assert!(matches!(error, StoreError::NewerFormat { found, .. } if found == FORMAT_VERSION + 1));
+}
+
+#[test]
+fn missing_manifest_is_refused_untouched() {
+    let error = open_modified_store(|manifest| fs::remove_file(manifest).unwrap());
+    assert!(matches!(error, StoreError::Damaged { .. }), "{error}");
+}
+
+/// Returns the error from opening a store after `modify_manifest`, and checks that no file changes.
+fn open_modified_store(modify_manifest: impl FnOnce(&Path)) -> StoreError {
+    let (directory, store) = create_store();
+    put_row(&store, Records, b"key", b"value");
+    drop(store);
+    modify_manifest(&directory.path().join("manifest"));
+    let expected_files = read_files(directory.path());
+    let error = Store::open(directory.path(), &CONFIG).err().unwrap();
+    assert!(read_files(directory.path()) == expected_files);
+    error
+}

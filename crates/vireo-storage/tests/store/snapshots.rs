@@ -1,0 +1,101 @@
+//! Snapshot streams and online backups.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use tempfile::TempDir;
+use vireo_state::{Keyspace, State};
+use vireo_storage::{Database, Position, Store, StoreError, Urgency};
+
+use crate::support::{CONFIG, create_store, put_row, read_all_rows, wait_until};
+
+/// Returns a database with `row_count` rows of 100 KB, checkpointed at `index`.
+fn create_database(row_count: u8, index: u64) -> (TempDir, Database) {
+    let (directory, store) = create_store();
+    for (number, keyspace) in (0..row_count).zip(Keyspace::ALL.into_iter().cycle()) {
+        put_row(&store, keyspace, &[number, row_count], &vec![number; 100_000]);
+    }
+    let database = store.into_database().unwrap();
+    database.apply(index, &Bytes::new(), "metadata".into()).unwrap();
+    database.write_checkpoint().unwrap();
+    (directory, database)
+}
+
+#[test]
+fn snapshot_replaces_the_whole_state_durably() {
+    let (_source_directory, source) = create_database(30, 100);
+    let (directory, destination) = create_database(5, 200);
+    let reader = destination.reader();
+    destination.install_snapshot(source.open_snapshot()).unwrap();
+    assert_eq!(reader.get(Keyspace::Records, &[0, 5]), Ok(None));
+    assert!(reader.get(Keyspace::Records, &[0, 30]).unwrap().is_some());
+    drop((reader, destination));
+
+    let destination = Database::open(directory.path(), &CONFIG).unwrap();
+    assert_eq!(destination.last_checkpoint(), Position { index: 100, metadata: "metadata".into() });
+    assert!(read_all_rows(&destination).unwrap() == read_all_rows(&source).unwrap());
+}
+
+#[test]
+fn stream_without_one_of_its_chunks_changes_nothing() {
+    let (_source_directory, source) = create_database(15, 100);
+    let (_directory, destination) = create_database(5, 200);
+    let expected_rows = read_all_rows(&destination).unwrap();
+    let chunks: Vec<_> = source.open_snapshot().collect();
+    assert_eq!(chunks.len(), 4);
+    for missing_index in 0..chunks.len() {
+        let mut chunks = chunks.clone();
+        chunks.remove(missing_index).unwrap();
+        let error = destination.install_snapshot(chunks.into_iter()).unwrap_err();
+        assert!(matches!(error, StoreError::InvalidSnapshot(_)), "{error}");
+        assert_eq!(destination.last_checkpoint().index, 200);
+        assert!(read_all_rows(&destination).unwrap() == expected_rows);
+    }
+}
+
+#[test]
+fn open_snapshot_is_unaffected_by_later_checkpoints_and_compaction() {
+    let (_directory, store) = create_store();
+    put_row(&store, Keyspace::Timelines, b"key", &[1; 5000]);
+    store.database().write_checkpoint().unwrap();
+    let expected_rows = read_all_rows(store.database()).unwrap();
+    let snapshot = store.database().open_snapshot();
+    let mut writer = store.commit_queue().create_writer();
+    writer.delete(Keyspace::Timelines, b"key");
+    writer.commit(Urgency::Immediate).wait().unwrap();
+    store.database().write_checkpoint().unwrap();
+    wait_until("the table is gone", || store.database().collect_statistics().disk_bytes == 0);
+
+    let (_destination_directory, destination) = create_database(0, 1);
+    destination.install_snapshot(snapshot).unwrap();
+    assert_eq!(read_all_rows(&destination), Ok(expected_rows));
+}
+
+#[test]
+fn backup_under_load_contains_whole_commits() {
+    let (directory, store) = create_store();
+    let backup_path = directory.path().join("backup");
+    let is_finished = AtomicBool::new(false);
+    let result = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut writer = store.commit_queue().create_writer();
+            for number in (1u64..).take_while(|_| !is_finished.load(Ordering::Relaxed)) {
+                for keyspace in Keyspace::ALL {
+                    writer.put(keyspace, b"counter", number.to_be_bytes().repeat(100).into());
+                }
+                writer.commit(Urgency::Immediate).wait().unwrap();
+            }
+        });
+        wait_until("100 commits are durable", || store.database().applied_group_count() >= 100);
+        let result = store.database().write_backup(&backup_path);
+        is_finished.store(true, Ordering::Relaxed);
+        result
+    });
+    result.unwrap();
+    assert!(store.database().write_backup(&backup_path).is_err(), "a backup was overwritten");
+
+    let backup = Store::open(&backup_path, &CONFIG).unwrap();
+    let values: Vec<_> = read_all_rows(backup.database()).unwrap().into_values().collect();
+    assert_eq!(values, vec![values[0].clone(); Keyspace::ALL.len()]);
+    assert!(values[0][..8] >= 100u64.to_be_bytes()[..]);
+}
