@@ -1,0 +1,172 @@
+//! Configuration, key and federation files of relay and directory nodes.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{FederationId, FederationInfo, SecretKey};
+
+/// Reads the TOML file at `path`. An error names the key and the line.
+pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text = read_text(path)?;
+    let describe_error = |error: &toml::de::Error, key: Option<String>| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+        let key = key.map(|key| format!(", key `{key}`")).unwrap_or_default();
+        ConfigError::new_invalid(path, format!("line {line}{key}: {}", error.message()))
+    };
+    let document =
+        toml::Deserializer::parse(&text).map_err(|error| describe_error(&error, None))?;
+    serde_path_to_error::deserialize(document).map_err(|error| {
+        let key = error.path().iter().next().map(|_| error.path().to_string());
+        describe_error(error.inner(), key)
+    })
+}
+
+/// Interprets a relative `path` as relative to the directory of the file `config_path`.
+pub fn resolve_path(config_path: &Path, path: &mut PathBuf) {
+    *path = get_parent_directory(config_path).join(&path);
+}
+
+/// Reads a file that [`write_key_file`] wrote.
+pub fn read_key_file(path: &Path) -> Result<SecretKey, ConfigError> {
+    let mut seed = [0; 32];
+    hex::decode_to_slice(read_text(path)?.trim(), &mut seed)
+        .map_err(|_| ConfigError::new_invalid(path, "expected a key of 64 hexadecimal digits"))?;
+    Ok(SecretKey::from_seed(seed))
+}
+
+/// Creates a file with `key` that only its owner can read. Fails if `path` exists.
+pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), ConfigError> {
+    create_file(path, &format!("{}\n", hex::encode(key.to_seed())), 0o600)
+}
+
+/// Reads a federation's public file.
+pub fn read_federation_file(path: &Path) -> Result<FederationInfo, ConfigError> {
+    let FederationFile { id, delivery_window, directory_addresses } = load_toml(path)?;
+    if directory_addresses.is_empty() {
+        return Err(ConfigError::new_invalid(path, "key `directory_addresses` is empty"));
+    }
+    let delivery_window_ms = delivery_window.as_millis().try_into().unwrap_or(u64::MAX);
+    Ok(FederationInfo { id, delivery_window_ms, directory_addresses })
+}
+
+/// Creates a federation's public file. Fails if `path` exists.
+pub fn write_federation_file(path: &Path, federation: &FederationInfo) -> Result<(), ConfigError> {
+    let file = FederationFile {
+        id: federation.id,
+        delivery_window: federation.delivery_window(),
+        directory_addresses: federation.directory_addresses.clone(),
+    };
+    let body = toml::to_string(&file).expect("the fields are strings and a list of strings");
+    write_config_file(path, &format!("# The public description of a Vireo federation.\n{body}"))
+}
+
+/// Creates a file that holds no secret. Fails if `path` exists.
+pub fn write_config_file(path: &Path, text: &str) -> Result<(), ConfigError> {
+    create_file(path, text, 0o644)
+}
+
+/// A file cannot be read or written, or has an invalid value.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the fields")]
+pub enum ConfigError {
+    #[error("cannot read {path}: {cause}")]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("cannot create {path}: {cause}")]
+    Create { path: PathBuf, cause: io::Error },
+    #[error("{path}: {cause}")]
+    Invalid { path: PathBuf, cause: String },
+}
+
+impl ConfigError {
+    /// Creates the error for an invalid value in the file `path`. `cause` names the key.
+    pub fn new_invalid(path: &Path, cause: impl Into<String>) -> Self {
+        Self::Invalid { path: path.to_owned(), cause: cause.into() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FederationFile {
+    id: FederationId,
+    #[serde(with = "humantime_serde")]
+    delivery_window: Duration,
+    directory_addresses: Vec<String>,
+}
+
+fn read_text(path: &Path) -> Result<String, ConfigError> {
+    let text = fs::read_to_string(path)
+        .map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// The file appears complete or not at all, and is durable on return.
+fn create_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
+    let directory = get_parent_directory(path);
+    let write_file = || {
+        fs::create_dir_all(directory)?;
+        let mut file = tempfile::Builder::new()
+            .permissions(fs::Permissions::from_mode(mode))
+            .tempfile_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write_file().map_err(|cause| ConfigError::Create { path: path.to_owned(), cause })
+}
+
+fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_file_is_private_and_is_never_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.key");
+        write_key_file(&path, &SecretKey::from_seed([1; 32])).unwrap();
+        assert!(write_key_file(&path, &SecretKey::from_seed([2; 32])).is_err());
+        assert_eq!(read_key_file(&path).unwrap().to_seed(), [1; 32]);
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0);
+    }
+
+    #[test]
+    fn federation_file_loads_with_byte_order_mark_and_crlf() {
+        let result = edit_federation_file(|text| format!("\u{feff}{}", text.replace('\n', "\r\n")));
+        assert_eq!(result.unwrap(), create_federation());
+    }
+
+    #[test]
+    fn errors_name_the_key_and_the_line() {
+        let error = edit_federation_file(|text| text.replace("\"10s\"", "\"ten\"")).unwrap_err();
+        assert!(error.to_string().contains("line 3, key `delivery_window`"), "{error}");
+        let error = edit_federation_file(|text| text + "color = 1\n").unwrap_err();
+        assert!(error.to_string().contains("line 5, key `color`"), "{error}");
+    }
+
+    fn edit_federation_file(edit: fn(String) -> String) -> Result<FederationInfo, ConfigError> {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("federation.toml");
+        write_federation_file(&path, &create_federation()).unwrap();
+        fs::write(&path, edit(fs::read_to_string(&path).unwrap())).unwrap();
+        read_federation_file(&path)
+    }
+
+    fn create_federation() -> FederationInfo {
+        let directory_addresses = vec!["127.0.0.1:7400".to_owned()];
+        FederationInfo {
+            id: FederationId([7; 32]),
+            delivery_window_ms: 10_000,
+            directory_addresses,
+        }
+    }
+}

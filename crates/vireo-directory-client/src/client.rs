@@ -1,0 +1,282 @@
+//! Typed calls to the directory.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
+use vireo_protocol::{
+    AccountId, ApiError, CommittedRoute, ErrorCode, FederationId, FederationInfo, InvalidSignature,
+    RegisterOperation, RelayDescriptor, RelayId, SecretKey, Signed, Verify,
+};
+use vireo_transport::{DialPolicy, Dialer, Identity};
+
+use crate::nodes::NodePool;
+use crate::{
+    ChangePage, Consistency, MAX_OPERATION_COUNT, MAX_RELAY_COUNT, NodeStatus, OperationResult,
+    Query, ReceiptUpdate, RelayRecord, RelayRequest, Renewal, Request, Response,
+};
+
+/// A client of one directory. Clones share its connections, which open on demand.
+///
+/// Every call retries, and fails over to other nodes, until [`ClientOptions::timeout`].
+#[derive(Clone)]
+pub struct DirectoryClient {
+    pool: Arc<NodePool>,
+    federation: FederationId,
+    delivery_window_ms: u64,
+    timeout: Duration,
+}
+
+/// The settings of a [`DirectoryClient`].
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// A relay's key, or the federation's for administration. The default, a random key, can read.
+    pub key: SecretKey,
+    /// The local address of connections.
+    pub source_address: Option<IpAddr>,
+    /// Bound on one request with its retries; 10 s by default.
+    pub timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { key: SecretKey::generate(), source_address: None, timeout: Duration::from_secs(10) }
+    }
+}
+
+/// Why a call failed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the fields")]
+pub enum DirectoryError {
+    /// A write may or may not have taken effect.
+    #[error("the directory did not answer within {timeout:?}: {cause}")]
+    Unavailable { timeout: Duration, cause: String },
+    #[error("the directory refused the request: {0}")]
+    Refused(ApiError),
+    #[error("the directory sent a response that does not match the request")]
+    UnexpectedResponse,
+    #[error("the directory sent an invalid record")]
+    InvalidRecord(#[from] InvalidSignature),
+}
+
+impl From<DirectoryError> for ApiError {
+    fn from(error: DirectoryError) -> Self {
+        Self::new(ErrorCode::Unavailable, error.to_string())
+    }
+}
+
+impl DirectoryClient {
+    /// Creates a client of the directory of `federation`.
+    pub fn new(federation: FederationInfo, options: ClientOptions) -> Self {
+        let FederationInfo { id, delivery_window_ms, directory_addresses } = federation;
+        // The addresses come from the federation that the user chose, not from other operators.
+        let policy = DialPolicy {
+            source_address: options.source_address,
+            allow_private_addresses: true,
+            ..DialPolicy::default()
+        };
+        let dialer = Dialer::new(Identity::from_seed(&options.key.to_seed()), policy);
+        let pool = NodePool::new(id, dialer);
+        pool.add_seeds(&directory_addresses);
+        Self { pool, federation: id, delivery_window_ms, timeout: options.timeout }
+    }
+
+    /// Adds node addresses that an earlier process learned.
+    pub fn add_addresses(&self, addresses: &[String]) {
+        self.pool.add_seeds(addresses);
+    }
+
+    /// Returns the federation with the addresses of the directory's newest known members.
+    pub fn get_federation(&self) -> FederationInfo {
+        FederationInfo {
+            id: self.federation,
+            delivery_window_ms: self.delivery_window_ms,
+            directory_addresses: self.pool.get_addresses(),
+        }
+    }
+
+    /// Returns the status of a ready node.
+    pub async fn get_status(&self) -> Result<NodeStatus, DirectoryError> {
+        match self.call(Request::GetStatus).await? {
+            Response::Status(status) => Ok(status),
+            _ => Err(DirectoryError::UnexpectedResponse),
+        }
+    }
+
+    /// Returns the current route of `account`, with verified signatures.
+    pub async fn look_up_route(
+        &self,
+        account: AccountId,
+    ) -> Result<Option<CommittedRoute>, DirectoryError> {
+        let route = self.read_routes(&[account], Consistency::Linearizable).await?[0];
+        Ok(route.verify(self.federation)?.into_inner())
+    }
+
+    /// Returns a route of each account, in order. The caller verifies the signatures.
+    ///
+    /// A route may be out of date. The absence of a route is confirmed by the leader.
+    pub async fn look_up_routes(
+        &self,
+        accounts: &[AccountId],
+    ) -> Result<Vec<Option<CommittedRoute>>, DirectoryError> {
+        let mut routes = self.read_routes(accounts, Consistency::Stale).await?;
+        let (missing_accounts, missing_routes): (Vec<AccountId>, Vec<_>) =
+            accounts.iter().zip(&mut routes).filter(|(_, route)| route.is_none()).unzip();
+        let confirmed = self.read_routes(&missing_accounts, Consistency::Linearizable).await?;
+        missing_routes.into_iter().zip(confirmed).for_each(|(slot, route)| *slot = route);
+        Ok(routes)
+    }
+
+    /// Returns the verified descriptor of `relay`, which may be out of date. `None` is confirmed by
+    /// the leader: the relay is not admitted or has never started.
+    pub async fn get_descriptor(
+        &self,
+        relay: RelayId,
+    ) -> Result<Option<Signed<RelayDescriptor>>, DirectoryError> {
+        for consistency in [Consistency::Stale, Consistency::Linearizable] {
+            let record = self.read_relays(Query::Relay(relay), consistency).await?.pop();
+            match record.and_then(|record| record.descriptor) {
+                Some(descriptor) if descriptor.relay == relay => return Ok(Some(descriptor)),
+                Some(_) => return Err(DirectoryError::UnexpectedResponse),
+                None => {}
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the current record of every relay in id order, with verified descriptors.
+    pub async fn list_relays(&self) -> Result<Vec<RelayRecord>, DirectoryError> {
+        let mut records: Vec<RelayRecord> = Vec::new();
+        while records.len() <= MAX_RELAY_COUNT {
+            let after = records.last().map(|record| record.relay);
+            let page = self.read_relays(Query::Relays { after }, Consistency::Linearizable).await?;
+            if page.is_empty() {
+                return Ok(records);
+            }
+            records.extend(page);
+        }
+        Err(DirectoryError::UnexpectedResponse)
+    }
+
+    /// Applies `operations` as this relay and returns one result for each, in order. The caller
+    /// verifies the signatures. Operations in one run of [`MAX_OPERATION_COUNT`] apply in order.
+    pub async fn apply_operations(
+        &self,
+        operations: &[RegisterOperation],
+    ) -> Result<Vec<OperationResult>, DirectoryError> {
+        let mut calls = Vec::new();
+        for chunk in operations.chunks(MAX_OPERATION_COUNT) {
+            let request = Request::Relay(RelayRequest::ApplyOperations(chunk.to_vec()));
+            calls.push(async move {
+                match self.call(request).await? {
+                    Response::Registers(results) if results.len() == chunk.len() => Ok(results),
+                    _ => Err(DirectoryError::UnexpectedResponse),
+                }
+            });
+        }
+        Ok(try_join_all(calls).await?.concat())
+    }
+
+    /// Stores this relay's descriptor, unless the directory has the same or a higher version.
+    pub async fn publish_descriptor(
+        &self,
+        descriptor: Signed<RelayDescriptor>,
+    ) -> Result<(), DirectoryError> {
+        self.write(Request::Relay(RelayRequest::PublishDescriptor(descriptor))).await
+    }
+
+    /// Renews this relay's lease. The caller verifies the signatures in the answer.
+    pub async fn renew_lease(
+        &self,
+        update: Option<ReceiptUpdate>,
+    ) -> Result<Renewal, DirectoryError> {
+        match self.call(Request::Relay(RelayRequest::RenewLease(update))).await? {
+            Response::Renewal(renewal) => Ok(renewal),
+            _ => Err(DirectoryError::UnexpectedResponse),
+        }
+    }
+
+    /// Ends this relay's membership permanently, so that its accounts recover without waiting for
+    /// its lease. No node of the relay may be running. `successor` inherits the admission.
+    pub async fn decommission_relay(
+        &self,
+        successor: Option<RelayId>,
+    ) -> Result<(), DirectoryError> {
+        self.write(Request::Relay(RelayRequest::Decommission { successor })).await
+    }
+
+    /// Admits `relay` or revokes its admission. Needs the federation's key.
+    pub async fn set_admission(
+        &self,
+        relay: RelayId,
+        is_admitted: bool,
+    ) -> Result<(), DirectoryError> {
+        self.write(Request::SetAdmission { relay, is_admitted }).await
+    }
+
+    /// Removes the node at `address`, if it is a member. Needs the federation's key.
+    pub async fn remove_member(&self, address: String) -> Result<(), DirectoryError> {
+        self.write(Request::RemoveMember { address }).await
+    }
+
+    pub(crate) async fn read_changes(
+        &self,
+        after: Option<u64>,
+    ) -> Result<ChangePage, DirectoryError> {
+        match self.call(Request::Read(Query::Changes { after }, Consistency::Stale)).await? {
+            Response::Changes(page) => Ok(page),
+            _ => Err(DirectoryError::UnexpectedResponse),
+        }
+    }
+
+    /// Returns a route of each account, in order. The caller verifies the signatures. With
+    /// [`Consistency::Stale`], `None` does not prove that an account is unregistered.
+    pub async fn read_routes(
+        &self,
+        accounts: &[AccountId],
+        consistency: Consistency,
+    ) -> Result<Vec<Option<CommittedRoute>>, DirectoryError> {
+        let mut routes = Vec::with_capacity(accounts.len());
+        for chunk in accounts.chunks(MAX_LOOKUP_ACCOUNTS) {
+            match self.call(Request::Read(Query::Routes(chunk.to_vec()), consistency)).await? {
+                Response::Routes(page) if page.len() == chunk.len() => routes.extend(page),
+                _ => return Err(DirectoryError::UnexpectedResponse),
+            }
+        }
+        let mut pairs = accounts.iter().zip(&routes);
+        if pairs.any(|(&account, route)| route.is_some_and(|route| route.account != account)) {
+            return Err(DirectoryError::UnexpectedResponse);
+        }
+        Ok(routes)
+    }
+
+    async fn read_relays(
+        &self,
+        query: Query,
+        consistency: Consistency,
+    ) -> Result<Vec<RelayRecord>, DirectoryError> {
+        let Response::Relays(records) = self.call(Request::Read(query, consistency)).await? else {
+            return Err(DirectoryError::UnexpectedResponse);
+        };
+        let descriptors: Vec<_> = records.iter().map(|record| &record.descriptor).collect();
+        descriptors.verify(self.federation)?;
+        Ok(records)
+    }
+
+    async fn write(&self, request: Request) -> Result<(), DirectoryError> {
+        match self.call(request).await? {
+            Response::Done => Ok(()),
+            _ => Err(DirectoryError::UnexpectedResponse),
+        }
+    }
+
+    async fn call(&self, request: Request) -> Result<Response, DirectoryError> {
+        let Ok(result) = tokio::time::timeout(self.timeout, self.pool.call(request)).await else {
+            let cause = self.pool.get_last_error().unwrap_or_else(|| "no response".to_owned());
+            return Err(DirectoryError::Unavailable { timeout: self.timeout, cause });
+        };
+        result.map_err(DirectoryError::Refused)
+    }
+}

@@ -1,0 +1,40 @@
+//! The reader of the change feed.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Change, DirectoryClient};
+
+/// Follows the directory's changes from the time of its first answer, across failovers and outages.
+pub struct ChangeFeed {
+    client: DirectoryClient,
+    sequence: Option<u64>,
+    next_poll_time: Instant,
+}
+
+impl ChangeFeed {
+    /// Creates a reader.
+    pub fn new(client: DirectoryClient) -> Self {
+        Self { client, sequence: None, next_poll_time: Instant::now() }
+    }
+
+    /// Waits for at least one change. Cancel safe.
+    pub async fn next_changes(&mut self) -> Vec<Change> {
+        loop {
+            sleep_until(self.next_poll_time).await;
+            self.next_poll_time = Instant::now() + POLL_INTERVAL;
+            let Ok(page) = self.client.read_changes(self.sequence).await else { continue };
+            self.sequence = Some(page.sequence);
+            if page.has_more {
+                self.next_poll_time = Instant::now();
+            }
+            if !page.changes.is_empty() {
+                return page.changes;
+            }
+        }
+    }
+}
+
+/// Polling costs a node one request per relay and interval, whatever the rate of changes.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
