@@ -18,6 +18,8 @@ fn flipped_bit_in_any_checkpoint_file_gives_an_error_or_the_original_rows() {
     }
     let expected_rows = read_all_rows(store.database()).unwrap();
     drop(store);
+    // Opening removes superseded table lists.
+    drop(Database::open(directory.path(), &CONFIG).unwrap());
 
     let mut error_count = 0;
     for (path, content) in read_files(directory.path()) {
