@@ -1,0 +1,56 @@
+//! The library's errors, classified by the responsible party.
+
+use vireo_protocol::{ApiError, ErrorCode};
+
+/// The result of a library call.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// A relay refused the request.
+    #[error(transparent)]
+    Refused(#[from] ApiError),
+    /// The home does not accept this device. An earlier attempt may have taken effect.
+    #[error("the home relay refuses this device: {0}")]
+    LoginRefused(ApiError),
+    /// A relay or the directory did not answer. The request may have taken effect.
+    #[error("{0}")]
+    Unreachable(String),
+    /// A relay violated the protocol.
+    #[error("the relay violated the protocol: {0}")]
+    RelayMisbehaved(String),
+    /// An argument is invalid.
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// The profile cannot be read or written.
+    #[error("{0}")]
+    Profile(String),
+    /// The operation needs the account key, and this device does not have it.
+    #[error("this device does not have the account key; use the device that created the account")]
+    MissingAccountKey,
+    /// The client or session has been dropped.
+    #[error("the client is closed")]
+    Closed,
+}
+
+impl Error {
+    /// Returns whether a relay refused the request with `code`.
+    pub fn is_refusal(&self, code: ErrorCode) -> bool {
+        matches!(self, Self::Refused(error) if error.code == code)
+    }
+
+    /// Returns whether the same request can succeed later.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Refused(error) => error.code.is_retryable() || error.code == ErrorCode::Moved,
+            Self::Unreachable(_) => true,
+            _ => false,
+        }
+    }
+
+    pub(crate) fn new_unexpected_response(expected: &str) -> Self {
+        Self::RelayMisbehaved(format!("the response is not `{expected}`"))
+    }
+}

@@ -1,0 +1,258 @@
+//! The handle of one device's session.
+
+use std::sync::Arc;
+
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::task::AbortOnDropHandle;
+use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
+use vireo_protocol::{
+    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, Cursor, KeyBundle, KeyQuery,
+    MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, Request, Response, SecretKey,
+    Signed, TimelineEntry, TimelinePage, Timestamp,
+};
+
+use super::driver::{Command, Driver};
+use super::login::Connector;
+use super::{Federation, Saved, Submission, SubmitCallback};
+use crate::{Error, Result};
+
+/// A device's identity and what it last knew.
+#[derive(Clone, Debug)]
+pub struct DeviceConfig {
+    /// The device's account.
+    pub account: AccountId,
+    /// The device's signing key.
+    pub device_key: SecretKey,
+    /// The last known home. Any relay redirects to the current one.
+    pub home: RelayId,
+    /// The route version that named `home`, or 0 if it is unknown.
+    pub route_version: u64,
+    /// The last receipt from `home`.
+    pub receipt: Option<Signed<Receipt>>,
+    /// New keys are above this one, even if the clock has stepped back.
+    pub last_key: MessageKey,
+    /// Gets the final statuses that the home pushes. Some are lost to a full channel or a
+    /// reconnection.
+    pub resolutions: Option<mpsc::Sender<(MessageKey, MessageStatus)>>,
+}
+
+impl DeviceConfig {
+    /// Describes a device that knows only its last home.
+    pub fn new(
+        account: AccountId,
+        device_key: SecretKey,
+        home: RelayId,
+        route_version: u64,
+    ) -> Self {
+        let last_key = MessageKey::MIN;
+        Self {
+            account,
+            device_key,
+            home,
+            route_version,
+            receipt: None,
+            last_key,
+            resolutions: None,
+        }
+    }
+}
+
+/// What a session has learned.
+#[derive(Clone, Debug)]
+pub struct SessionState {
+    /// The home named by the highest route version seen.
+    pub home: RelayId,
+    /// The highest route version seen.
+    pub route_version: u64,
+    /// The response to the current connection's login; `None` while disconnected.
+    pub login: Option<Arc<AccountInfo>>,
+    /// The last failure since that login.
+    pub last_error: Option<Error>,
+    /// The last receipt from the home.
+    pub receipt: Option<Signed<Receipt>>,
+    /// The home's clock minus this machine's.
+    pub clock_offset_ms: i64,
+    /// The directory nodes that the home listed; empty before the first login.
+    pub directory_addresses: Vec<String>,
+}
+
+impl SessionState {
+    /// Returns the time on the home's clock.
+    pub fn get_relay_time(&self) -> Timestamp {
+        Timestamp(Timestamp::now().0.saturating_add_signed(self.clock_offset_ms))
+    }
+}
+
+/// An item of a subscription.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Push {
+    /// The subscription has started or resumed.
+    Started {
+        /// The incarnation of the entries that follow.
+        incarnation: u64,
+        /// Entries below this position have been dropped.
+        first_retained_position: u64,
+        /// The position of the newest entry.
+        last_position: u64,
+    },
+    /// An entry as the home sent it: neither its signature nor its position has been checked.
+    Entry(TimelineEntry),
+}
+
+/// Keeps a device logged in at its account's home through moves, failovers and outages.
+///
+/// Dropping it closes the connection and drops the callbacks of unfinished submissions.
+pub struct DeviceSession {
+    federation: Federation,
+    /// The driver empties this channel at all times; its own queues are bounded.
+    commands: mpsc::UnboundedSender<Command>,
+    state: watch::Receiver<SessionState>,
+    _driver: AbortOnDropHandle<()>,
+}
+
+impl DeviceSession {
+    /// Starts connecting on the current Tokio runtime.
+    pub fn start(federation: &Federation, config: DeviceConfig) -> Self {
+        let DeviceConfig { account, device_key, home, route_version, receipt, .. } = config;
+        let (state_sender, state) = watch::channel(SessionState {
+            home,
+            route_version,
+            login: None,
+            last_error: None,
+            receipt,
+            clock_offset_ms: 0,
+            directory_addresses: Vec::new(),
+        });
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let federation = federation.clone();
+        let connector =
+            Connector { federation: federation.clone(), account, device_key, state: state_sender };
+        let driver = Driver::new(connector, receiver, config.last_key, config.resolutions);
+        let _driver = AbortOnDropHandle::new(tokio::spawn(driver.run()));
+        Self { federation, commands, state, _driver }
+    }
+
+    /// Returns the session's state; `borrow` reads it.
+    pub fn state(&self) -> &watch::Receiver<SessionState> {
+        &self.state
+    }
+
+    /// Waits until the device is logged in, and returns the response to that login.
+    pub async fn wait_for_login(&self) -> Result<Arc<AccountInfo>> {
+        let mut receiver = self.state.clone();
+        loop {
+            match &*receiver.borrow_and_update() {
+                SessionState { login: Some(info), .. } => return Ok(info.clone()),
+                SessionState { last_error: Some(error @ Error::LoginRefused(_)), .. } => {
+                    return Err(error.clone());
+                }
+                _ => {}
+            }
+            receiver.changed().await.map_err(|_| Error::Closed)?;
+        }
+    }
+
+    /// Queues messages, which are saved in call order for each recipient. Each is retried under its
+    /// key until its result is final. Messages that are queued together share a signature.
+    pub fn submit_batch(&self, batch: impl IntoIterator<Item = (Submission, SubmitCallback)>) {
+        let mut accepted = Vec::new();
+        for (submission, callback) in batch {
+            let length = submission.ciphertext().len();
+            match ApiError::check_limit("ciphertext length", length, MAX_CIPHERTEXT_BYTES) {
+                Ok(()) => accepted.push((submission, callback)),
+                Err(error) => callback(Err(error.into())),
+            }
+        }
+        self.send_command(Command::Submit(accepted));
+    }
+
+    /// Queues one message during the call, like [`Self::submit_batch`].
+    pub fn submit(&self, submission: Submission) -> impl Future<Output = Result<Saved>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        let callback: SubmitCallback = Box::new(move |result| drop(sender.send(result)));
+        self.submit_batch([(submission, callback)]);
+        async { receiver.await.map_err(|_| Error::Closed)? }
+    }
+
+    /// Streams the entries after `after`, in place of any earlier subscription.
+    ///
+    /// While `capacity` items are unread, the session does not read its socket.
+    pub fn subscribe(&self, after: Cursor, capacity: usize) -> mpsc::Receiver<Push> {
+        let (sender, receiver) = mpsc::channel(capacity);
+        self.send_command(Command::Subscribe(after, sender));
+        receiver
+    }
+
+    /// Raises the device's cursor at the home, without waiting for the response.
+    pub fn acknowledge(&self, cursor: Cursor) {
+        self.send_command(Command::Acknowledge(cursor));
+    }
+
+    /// Closes the connection and connects again.
+    pub fn reset_connection(&self) {
+        self.send_command(Command::ResetConnection);
+    }
+
+    /// Gets the status of a message. Concurrent calls are pipelined.
+    pub async fn get_status(&self, key: MessageKey) -> Result<MessageStatus> {
+        match self.send_request(Request::Account(AccountRequest::GetStatus(key))).await? {
+            AccountResponse::Status(status) => Ok(status),
+            _ => Err(Error::new_unexpected_response("Status")),
+        }
+    }
+
+    /// Reads one page of the timeline.
+    pub async fn read_timeline(&self, read: ReadTimeline) -> Result<TimelinePage> {
+        match self.send_request(Request::Account(AccountRequest::ReadTimeline(read))).await? {
+            AccountResponse::Timeline(page) => Ok(page),
+            _ => Err(Error::new_unexpected_response("Timeline")),
+        }
+    }
+
+    /// Gets the account's current state.
+    pub async fn get_account(&self) -> Result<Box<AccountInfo>> {
+        match self.send_request(Request::Account(AccountRequest::GetAccount)).await? {
+            AccountResponse::Account(info) => Ok(info),
+            _ => Err(Error::new_unexpected_response("Account")),
+        }
+    }
+
+    /// Gets any account's device list and prekeys, unverified.
+    pub async fn get_keys(&self, query: KeyQuery) -> Result<KeyBundle> {
+        match self.send_request(Request::GetKeys(query)).await? {
+            AccountResponse::Keys(bundle) => Ok(bundle),
+            _ => Err(Error::new_unexpected_response("Keys")),
+        }
+    }
+
+    /// Sends a request that is answered with `Done`, such as `SetDevices`.
+    pub async fn update_account(&self, request: AccountRequest) -> Result<()> {
+        match self.send_request(Request::Account(request)).await? {
+            AccountResponse::Done => Ok(()),
+            _ => Err(Error::new_unexpected_response("Done")),
+        }
+    }
+
+    async fn send_request(&self, request: Request) -> Result<AccountResponse> {
+        let mut failure_count = 0;
+        loop {
+            let (reply, response) = oneshot::channel();
+            self.send_command(Command::Call(Box::new(request.clone()), reply));
+            match response.await.map_err(|_| Error::Closed)? {
+                Ok(Response::Account(response)) => return Ok(response),
+                Ok(_) => return Err(Error::new_unexpected_response("Account")),
+                Err(error) if error.is_retryable() => {
+                    let options = self.federation.options();
+                    tokio::time::sleep(options.compute_retry_delay(failure_count, &error)).await;
+                    failure_count += 1;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn send_command(&self, command: Command) {
+        // The driver ends early only with its runtime, which the dropped reply reports.
+        let _ = self.commands.send(command);
+    }
+}

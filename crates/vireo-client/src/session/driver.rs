@@ -1,0 +1,363 @@
+//! The task behind a device session, which owns the socket and every unfinished request.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, OptionFuture};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
+use vireo_protocol::{
+    AccountRequest, AccountResponse, Cursor, ErrorCode, MessageKey, MessageStatus, RelayFrame,
+    Request, Response,
+};
+
+use super::connection::Reply;
+use super::federation::NodeConnection;
+use super::login::Connector;
+use super::socket::Socket;
+use super::submit_queue::{Signer, SubmitQueue};
+use super::subscription::Subscription;
+use super::{Push, Submission, SubmitCallback};
+use crate::{Error, Result};
+
+pub(super) enum Command {
+    Submit(Vec<(Submission, SubmitCallback)>),
+    /// Sent once; a lost connection is reported as a retryable error.
+    Call(Box<Request>, Reply),
+    Subscribe(Cursor, mpsc::Sender<Push>),
+    Acknowledge(Cursor),
+    ResetConnection,
+}
+
+pub(super) struct Driver {
+    connector: Arc<Connector>,
+    commands: mpsc::UnboundedReceiver<Command>,
+    submits: SubmitQueue,
+    /// Holds one entry for each waiting caller.
+    unsent_calls: VecDeque<(Box<Request>, Reply)>,
+    /// The transmission time and the caller of each request id.
+    unanswered_calls: BTreeMap<u64, (Instant, Reply)>,
+    subscription: Option<Subscription>,
+    resolutions: Option<mpsc::Sender<(MessageKey, MessageStatus)>>,
+    unsent_acknowledgement: Option<Cursor>,
+    /// At most one is in flight, which coalesces the others.
+    unanswered_acknowledgement: Option<(u64, Cursor)>,
+    is_reset_requested: bool,
+}
+
+impl Driver {
+    pub fn new(
+        connector: Connector,
+        commands: mpsc::UnboundedReceiver<Command>,
+        last_key: MessageKey,
+        resolutions: Option<mpsc::Sender<(MessageKey, MessageStatus)>>,
+    ) -> Self {
+        Self {
+            connector: Arc::new(connector),
+            commands,
+            submits: SubmitQueue::new(last_key),
+            unsent_calls: VecDeque::new(),
+            unanswered_calls: BTreeMap::new(),
+            subscription: None,
+            resolutions,
+            unsent_acknowledgement: None,
+            unanswered_acknowledgement: None,
+            is_reset_requested: false,
+        }
+    }
+
+    /// Runs until the task is aborted.
+    pub async fn run(mut self) {
+        let connector = self.connector.clone();
+        let options = connector.federation.options();
+        let mut failure_count = 0;
+        loop {
+            // Boxed, so that a connected session does not keep the memory of the handshake.
+            let error = match self.wait_disconnected(Box::pin(connector.connect())).await {
+                Ok(connection) => {
+                    let connected_at = Instant::now();
+                    let error = self.serve_home(connection).await;
+                    if connected_at.elapsed() > STABLE_CONNECTION_AGE {
+                        failure_count = 0;
+                    }
+                    error
+                }
+                Err(error) => {
+                    self.submits.fail_all(&error);
+                    for (_, reply) in self.unsent_calls.drain(..) {
+                        let _ = reply.send(Err(error.clone()));
+                    }
+                    error
+                }
+            };
+            let back_off = async {
+                if !connector.handle_error(&error).await {
+                    sleep(options.compute_retry_delay(failure_count, &error)).await;
+                    failure_count += 1;
+                }
+            };
+            self.wait_disconnected(Box::pin(back_off)).await;
+        }
+    }
+
+    /// Queues commands until `future` completes.
+    async fn wait_disconnected<T>(&mut self, mut future: BoxFuture<'_, T>) -> T {
+        loop {
+            tokio::select! {
+                output = &mut future => return output,
+                Some(command) = self.commands.recv() => self.handle_command(command),
+            }
+        }
+    }
+
+    /// Serves `connection` and those that replace it by failover, and returns why the last ended.
+    async fn serve_home(&mut self, mut connection: NodeConnection) -> Error {
+        loop {
+            self.is_reset_requested = false;
+            let result = self.serve_connection(connection).await;
+            self.abandon_unanswered_requests();
+            match result {
+                Ok(replacement) => connection = replacement,
+                Err(error) => return error,
+            }
+        }
+    }
+
+    /// Returns a connection to another node if this one is silent and the other accepts.
+    async fn serve_connection(&mut self, connection: NodeConnection) -> Result<NodeConnection> {
+        let NodeConnection { mut socket, url, .. } = connection;
+        let connector = self.connector.clone();
+        let options = connector.federation.options();
+        let is_replicated = connector.is_home_replicated();
+        let ping_interval =
+            if is_replicated { options.failover_ping_interval } else { options.ping_interval };
+        let mut received_at = Instant::now();
+        let mut pinged_at = None;
+        let mut failover: Option<BoxFuture<'static, NodeConnection>> = None;
+        let mut timer = std::pin::pin!(sleep_until(received_at + ping_interval));
+        loop {
+            while let Ok(command) = self.commands.try_recv() {
+                self.handle_command(command);
+            }
+            if self.is_reset_requested {
+                return Err(Error::Unreachable("the caller reset the connection".to_owned()));
+            }
+            let now = Instant::now();
+            self.subscription.take_if(|subscription| subscription.is_closed());
+            // Read before the subscription acts on its capacity, so that no wake-up is missed.
+            let full_channel =
+                self.subscription.as_ref().and_then(Subscription::get_full_channel).cloned();
+            self.transmit_requests(&mut socket, now);
+            let is_reading =
+                !self.subscription.as_ref().is_some_and(Subscription::is_blocking_reads);
+            let requested_at = self.get_oldest_request_time();
+
+            let (deadline, timeout) = [
+                (is_reading && pinged_at.is_none())
+                    .then_some((received_at + ping_interval, Timeout::Idle)),
+                pinged_at
+                    .filter(|_| is_replicated && failover.is_none())
+                    .map(|time| (time + FAILOVER_DELAY, Timeout::Failover)),
+                pinged_at.map(|time| (time + options.request_timeout, Timeout::Response)),
+                requested_at.map(|time| (time + options.request_timeout, Timeout::Response)),
+                requested_at
+                    .filter(|_| !is_reading)
+                    .map(|time| (time + MAX_READ_STALL, Timeout::ReadStall)),
+                self.submits.retry_at().map(|time| (time, Timeout::Retry)),
+            ]
+            .into_iter()
+            .flatten()
+            .min()
+            .unwrap_or((now + ping_interval, Timeout::Retry));
+            if deadline <= now {
+                match timeout {
+                    Timeout::Idle => {
+                        socket.enqueue_ping();
+                        pinged_at = Some(now);
+                    }
+                    Timeout::Failover => {
+                        failover = Some(Box::pin(connector.clone().fail_over(url.clone())));
+                    }
+                    Timeout::Response => {
+                        let limit = options.request_timeout;
+                        return Err(Error::Unreachable(format!(
+                            "{url} sent no response for {limit:?}"
+                        )));
+                    }
+                    Timeout::ReadStall => {
+                        self.subscription.iter_mut().for_each(Subscription::suspend)
+                    }
+                    Timeout::Retry => {}
+                }
+                continue;
+            }
+            // A timer that fires early costs less than resetting it for each frame.
+            if timer.is_elapsed() || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+
+            tokio::select! {
+                frame = poll_fn(|context| socket.poll_frame(context, is_reading)) => {
+                    let frame = frame?;
+                    (received_at, pinged_at, failover) = (Instant::now(), None, None);
+                    if let Some(frame) = frame {
+                        self.handle_frame(frame, received_at)?;
+                    }
+                }
+                Some(command) = self.commands.recv() => self.handle_command(command),
+                Some(_) = OptionFuture::from(full_channel.as_ref().map(mpsc::Sender::reserve)) => {}
+                Some(replacement) = OptionFuture::from(failover.as_mut()) => return Ok(replacement),
+                () = &mut timer => {}
+            }
+        }
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Submit(batch) => {
+                for (submission, callback) in batch {
+                    self.submits.push_submission(submission, callback);
+                }
+            }
+            Command::Call(request, reply) => {
+                if self.unsent_calls.len() == self.unsent_calls.capacity() {
+                    self.unsent_calls.retain(|(_, reply)| !reply.is_closed());
+                }
+                self.unsent_calls.push_back((request, reply));
+            }
+            Command::Subscribe(after, sender) => {
+                self.subscription = Some(Subscription::new(after, sender));
+            }
+            Command::Acknowledge(cursor) => {
+                self.unsent_acknowledgement = self.unsent_acknowledgement.max(Some(cursor));
+            }
+            Command::ResetConnection => self.is_reset_requested = true,
+        }
+    }
+
+    fn transmit_requests(&mut self, socket: &mut Socket, now: Instant) {
+        if self.submits.has_unsent() {
+            let Connector { federation, account, device_key, state } = &*self.connector;
+            let state = state.borrow();
+            let signer = Signer {
+                federation: federation.id(),
+                account: *account,
+                device_key,
+                incarnation: state.login.as_ref().map_or(1, |info| info.route.incarnation),
+                now: state.get_relay_time(),
+            };
+            self.submits.poll_transmit(now, &signer, |submit| {
+                socket.enqueue_request(Request::Account(AccountRequest::Submit(submit)))
+            });
+        }
+        while self.unanswered_calls.len() < MAX_UNANSWERED_CALLS
+            && let Some((request, reply)) = self.unsent_calls.pop_front()
+        {
+            if !reply.is_closed() {
+                self.unanswered_calls.insert(socket.enqueue_request(*request), (now, reply));
+            }
+        }
+        if self.unanswered_acknowledgement.is_none()
+            && let Some(cursor) = self.unsent_acknowledgement.take()
+        {
+            let request = Request::Account(AccountRequest::Acknowledge(cursor));
+            self.unanswered_acknowledgement = Some((socket.enqueue_request(request), cursor));
+        }
+        if let Some(subscription) = &mut self.subscription {
+            subscription.poll_transmit(socket);
+        }
+    }
+
+    fn get_oldest_request_time(&self) -> Option<Instant> {
+        let call_time = self.unanswered_calls.first_key_value().map(|(_, (time, _))| *time);
+        call_time.into_iter().chain(self.submits.waiting_since()).min()
+    }
+
+    /// An error ends the connection.
+    fn handle_frame(&mut self, frame: RelayFrame, now: Instant) -> Result<()> {
+        match frame {
+            RelayFrame::Response { request_id, result } => {
+                return self.handle_response(request_id, result.map_err(Error::from), now);
+            }
+            RelayFrame::Entry(entry) => {
+                if let Some(subscription) = &mut self.subscription {
+                    subscription.handle_entry(entry);
+                }
+            }
+            RelayFrame::Resolved { key, status } => {
+                if let Some(resolutions) = &self.resolutions {
+                    let _ = resolutions.try_send((key, status));
+                }
+            }
+            RelayFrame::Receipt(receipt) => {
+                self.connector.state.send_modify(|state| state.receipt = Some(receipt));
+            }
+            RelayFrame::Hello { .. } | RelayFrame::Closing(_) => {
+                return Err(Error::new_unexpected_response("Response"));
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_response(&mut self, id: u64, result: Result<Response>, now: Instant) -> Result<()> {
+        if let Err(error) = &result {
+            // The next login follows the redirect.
+            if error.is_refusal(ErrorCode::Moved) {
+                return Err(error.clone());
+            }
+            if error.is_retryable() && !error.is_refusal(ErrorCode::AfterNotSaved) {
+                self.connector.state.send_modify(|state| state.last_error = Some(error.clone()));
+            }
+        }
+        if self.submits.is_unanswered(id) {
+            let status = result.and_then(|response| match response {
+                Response::Account(AccountResponse::Saved(status)) => Ok(status),
+                _ => Err(Error::new_unexpected_response("Saved")),
+            });
+            self.submits.handle_response(id, status, now, self.connector.federation.options());
+        } else if let Some((_, reply)) = self.unanswered_calls.remove(&id) {
+            let _ = reply.send(result);
+        } else if self.unanswered_acknowledgement.is_some_and(|(request_id, _)| request_id == id) {
+            // A refused acknowledgement only delays collection until the next one.
+            self.unanswered_acknowledgement = None;
+        } else if let Some(subscription) = &mut self.subscription
+            && subscription.is_unanswered(id)
+        {
+            subscription.handle_response(result?)?;
+        }
+        Ok(())
+    }
+
+    fn abandon_unanswered_requests(&mut self) {
+        self.submits.restart_transmission();
+        for (_, reply) in std::mem::take(&mut self.unanswered_calls).into_values() {
+            let _ = reply.send(Err(Error::Unreachable("the connection was lost".to_owned())));
+        }
+        if let Some((_, cursor)) = self.unanswered_acknowledgement.take() {
+            self.handle_command(Command::Acknowledge(cursor));
+        }
+        self.subscription.iter_mut().for_each(Subscription::suspend);
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Timeout {
+    /// Nothing has been received: send a ping.
+    Idle,
+    /// The ping is unanswered: try the relay's other nodes.
+    Failover,
+    /// A request or a ping is unanswered: connect again.
+    Response,
+    /// An unread subscription delays a response: discard its entries and read on.
+    ReadStall,
+    /// Refused submits are due.
+    Retry,
+}
+
+const MAX_UNANSWERED_CALLS: usize = 256;
+const MAX_READ_STALL: Duration = Duration::from_millis(500);
+const FAILOVER_DELAY: Duration = Duration::from_millis(400);
+/// A connection that lasted this long resets the reconnection backoff.
+const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);

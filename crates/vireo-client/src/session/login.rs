@@ -1,0 +1,202 @@
+//! Finding an account's home and logging in to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use vireo_protocol::{
+    AccountId, AccountInfo, AccountResponse, CommittedRoute, Cursor, ErrorCode, Login, Receipt,
+    RelayId, Request, Response, SecretKey, Signed, Timestamp,
+};
+
+use super::federation::NodeConnection;
+use super::socket::apply_timeout;
+use super::{Federation, RelayUrl, SessionState};
+use crate::{Error, Result};
+
+/// Connects one device, and publishes what it learns in the session's state.
+pub(super) struct Connector {
+    pub federation: Federation,
+    pub account: AccountId,
+    pub device_key: SecretKey,
+    pub state: watch::Sender<SessionState>,
+}
+
+impl Connector {
+    /// Logs in at the current home. Fails only if the home refuses the device.
+    pub async fn connect(&self) -> Result<NodeConnection> {
+        tokio::select! {
+            result = self.retry_login() => result,
+            never = self.poll_directory() => match never {},
+        }
+    }
+
+    /// Logs in at a node of the home other than `silent_url`, once one accepts.
+    pub async fn fail_over(self: Arc<Self>, silent_url: RelayUrl) -> NodeConnection {
+        loop {
+            match self.attempt_login(Some(&silent_url)).await {
+                Ok(connection) => return connection,
+                Err(_) => sleep(FAILOVER_RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// Records `error` as the session's last, and returns whether it redirects to a newer route.
+    pub async fn handle_error(&self, error: &Error) -> bool {
+        self.state.send_modify(|state| {
+            state.login = None;
+            state.last_error = Some(error.clone());
+        });
+        let Error::Refused(refusal) = error else { return false };
+        let Some(route) = &refusal.route else { return false };
+        let former_home = self.state.borrow().home;
+        if self.federation.get_descriptor(route.home).is_none() {
+            self.federation.fetch_descriptor(route.home, former_home).await;
+        }
+        self.update_route(route)
+    }
+
+    async fn retry_login(&self) -> Result<NodeConnection> {
+        let started_at = Instant::now();
+        let mut state = self.state.subscribe();
+        let mut failure_count = 0;
+        loop {
+            let home = state.borrow().home;
+            let attempt = async {
+                let error = match self.attempt_login(None).await {
+                    Ok(connection) => return Some(Ok(connection)),
+                    Err(Error::Refused(error)) if is_login_refusal(error.code) => {
+                        return Some(Err(Error::LoginRefused(error)));
+                    }
+                    Err(error) => error,
+                };
+                self.handle_error(&error).await;
+                let mut delay =
+                    self.federation.options().compute_retry_delay(failure_count, &error);
+                if self.is_home_replicated() && started_at.elapsed() < FAILOVER_PERIOD {
+                    delay = delay.min(FAILOVER_RETRY_DELAY);
+                }
+                sleep(delay).await;
+                None
+            };
+            // A redirect or a route from the directory ends the attempt and its backoff.
+            let result = tokio::select! {
+                biased;
+                result = attempt => result,
+                _ = state.wait_for(|state| state.home != home) => None,
+            };
+            if let Some(result) = result {
+                return result;
+            }
+            failure_count = if state.borrow().home == home { failure_count + 1 } else { 0 };
+        }
+    }
+
+    /// Looks up the route and the home's addresses while no login succeeds.
+    async fn poll_directory(&self) -> std::convert::Infallible {
+        let mut interval = INITIAL_LOOKUP_INTERVAL;
+        loop {
+            sleep(interval.mul_f64(rand::random_range(0.5..1.0))).await;
+            if let Ok(Some(route)) = self.federation.look_up_route(self.account).await {
+                self.federation.refresh_descriptor(route.home).await;
+                self.update_route(&route);
+            }
+            interval = MAX_LOOKUP_INTERVAL.min(interval * 2);
+        }
+    }
+
+    pub fn is_home_replicated(&self) -> bool {
+        let descriptor = self.federation.get_descriptor(self.state.borrow().home);
+        descriptor.is_some_and(|descriptor| descriptor.client_urls.len() > 1)
+    }
+
+    async fn attempt_login(&self, excluded_url: Option<&RelayUrl>) -> Result<NodeConnection> {
+        let SessionState { home, receipt, .. } = *self.state.borrow();
+        let mut connection = self.federation.connect(home, excluded_url).await?;
+        let relay_time = connection.hello.info.time;
+        let clock_offset_ms = relay_time.0.wrapping_sub(Timestamp::now().0).cast_signed();
+        let info = self
+            .federation
+            .log_in(&mut connection, self.account, &self.device_key, receipt)
+            .await?;
+        self.update_route(&info.route);
+        let SessionState { home: expected_home, route_version, .. } = *self.state.borrow();
+        if (info.route.account, info.route.version, info.route.home, home)
+            != (self.account, route_version, expected_home, expected_home)
+        {
+            return Err(Error::RelayMisbehaved(format!(
+                "{home} accepted the login at route version {}; expected {expected_home} at version {route_version}",
+                info.route.version
+            )));
+        }
+        self.state.send_modify(|state| {
+            state.login = Some(Arc::from(info));
+            state.last_error = None;
+            state.clock_offset_ms = clock_offset_ms;
+            state.directory_addresses =
+                connection.hello.info.federation.directory_addresses.clone();
+        });
+        Ok(connection)
+    }
+
+    /// Adopts `route` if it is valid and raises the version, so that redirects cannot loop.
+    fn update_route(&self, route: &CommittedRoute) -> bool {
+        self.state.send_if_modified(|state| {
+            let is_newer = route.account == self.account
+                && route.version > state.route_version
+                && self.federation.verify_record(route).is_ok();
+            if is_newer {
+                (state.home, state.route_version) = (route.home, route.version);
+            }
+            is_newer
+        })
+    }
+}
+
+impl Federation {
+    /// Logs in and subscribes at `relay` in one attempt, without following a redirect.
+    pub async fn probe_relay(
+        &self,
+        relay: RelayId,
+        account: AccountId,
+        device_key: &SecretKey,
+    ) -> Result<Box<AccountInfo>> {
+        let mut connection = self.connect(relay, None).await?;
+        let info = self.log_in(&mut connection, account, device_key, None).await?;
+        let cursor = Cursor { incarnation: info.route.incarnation, position: info.last_position };
+        let request = connection.socket.send_request(Request::Subscribe(cursor));
+        apply_timeout(self.options().request_timeout, relay, request).await?;
+        Ok(info)
+    }
+
+    async fn log_in(
+        &self,
+        connection: &mut NodeConnection,
+        account: AccountId,
+        device_key: &SecretKey,
+        receipt: Option<Signed<Receipt>>,
+    ) -> Result<Box<AccountInfo>> {
+        let NodeConnection { socket, hello, url } = connection;
+        let relay = hello.info.descriptor.relay;
+        if let Some(receipt) = receipt.filter(|receipt| receipt.relay == relay) {
+            socket.enqueue_request(Request::PresentReceipt(receipt));
+        }
+        let login = Login { relay, nonce: hello.nonce, account, device: device_key.to_id() };
+        let request = socket.send_request(Request::Login(device_key.sign(self.id(), login)));
+        match apply_timeout(self.options().request_timeout, url, request).await? {
+            Response::Account(AccountResponse::Account(info)) => Ok(info),
+            _ => Err(Error::new_unexpected_response("Account")),
+        }
+    }
+}
+
+fn is_login_refusal(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::Unauthorized | ErrorCode::AccountNotFound | ErrorCode::AccountClosed)
+}
+
+/// For this long, a replicated home is assumed to be electing a leader.
+const FAILOVER_PERIOD: Duration = Duration::from_secs(5);
+const FAILOVER_RETRY_DELAY: Duration = Duration::from_millis(200);
+const INITIAL_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(8);

@@ -1,0 +1,100 @@
+//! Registering, moving and recovering accounts.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use vireo_protocol::limits::MAX_STANDBY_ROUTES;
+use vireo_protocol::{
+    AccountResponse, CommittedRoute, DeviceList, InitialState, Placement, PlacementStatus, RelayId,
+    Request, Response, Route, SecretKey, Signed,
+};
+
+use super::Federation;
+use crate::{Error, Result};
+
+impl Federation {
+    /// Signs the placement for `route`, which is [`Route::new`] or [`Route::recover_at`].
+    pub fn sign_initial_placement(
+        &self,
+        account_key: &SecretKey,
+        route: Route,
+        devices: DeviceList,
+        standby_homes: &[RelayId],
+    ) -> Placement {
+        let initial_state = InitialState {
+            devices: account_key.sign(self.id(), devices),
+            standby_routes: self.sign_standby_routes(account_key, route, standby_homes),
+        };
+        Placement { route: account_key.sign(self.id(), route), initial_state: Some(initial_state) }
+    }
+
+    /// Signs the placement that moves the account from `current` to `destination`.
+    pub fn sign_move(
+        &self,
+        account_key: &SecretKey,
+        current: Route,
+        destination: RelayId,
+    ) -> Placement {
+        let route = account_key.sign(self.id(), current.move_to(destination));
+        Placement { route, initial_state: None }
+    }
+
+    /// Signs standby routes for the version after `current`, to the first three of `homes`.
+    pub fn sign_standby_routes(
+        &self,
+        account_key: &SecretKey,
+        current: Route,
+        homes: &[RelayId],
+    ) -> Vec<Signed<Route>> {
+        let homes = homes.iter().filter(|&&home| home != current.home).take(MAX_STANDBY_ROUTES);
+        homes
+            .map(|&home| {
+                account_key.sign(self.id(), Route { standby: true, ..current.move_to(home) })
+            })
+            .collect()
+    }
+
+    /// Asks `source`, in one attempt, for a random sample of the other relays.
+    pub async fn sample_relays(&self, source: RelayId) -> Result<Vec<RelayId>> {
+        self.request_descriptors(source, Request::SampleRelays).await
+    }
+
+    /// Gives `placement` to the relay that it names, and waits until that relay serves the account.
+    ///
+    /// `on_progress` gets each intermediate status and each error that is retried. If another route
+    /// was committed for the version, the refusal is `route_conflict`. Concurrent calls for one
+    /// relay are pipelined on one connection.
+    pub async fn place_account(
+        &self,
+        placement: Placement,
+        invite: Option<String>,
+        mut on_progress: impl FnMut(Result<PlacementStatus>),
+    ) -> Result<CommittedRoute> {
+        let route = placement.route.record;
+        let connection = self.get_shared_connection(route.home);
+        let request = Request::Place { placement, invite };
+        let started_at = Instant::now();
+        let mut failure_count = 0;
+        loop {
+            let progress = match connection.send_request(request.clone()).await {
+                Ok(Response::Account(AccountResponse::Placement(status))) => Ok(status),
+                Ok(_) => Err(Error::new_unexpected_response("Placement")),
+                Err(error) => Err(error),
+            };
+            let delay = match &progress {
+                Ok(PlacementStatus::Complete(committed)) => return Ok(*committed),
+                Ok(_) => (started_at.elapsed() / 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
+                Err(error) if error.is_retryable() => {
+                    failure_count += 1;
+                    self.options().compute_retry_delay(failure_count - 1, error)
+                }
+                Err(error) => return Err(error.clone()),
+            };
+            on_progress(progress);
+            sleep(delay).await;
+        }
+    }
+}
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
