@@ -1,0 +1,44 @@
+//! What the preloaded library and the process that controls it must agree on.
+
+use std::{
+    fs::Metadata,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::UNIX_EPOCH,
+};
+
+/// Environment variable with the canonical path of the directory to which disk faults apply.
+pub(crate) const DATA_DIRECTORY_VARIABLE: &str = "VIREO_FAULTS_DATA_DIRECTORY";
+/// Environment variable with the directory that holds the settings file and the undo logs.
+pub(crate) const CONTROL_DIRECTORY_VARIABLE: &str = "VIREO_FAULTS_CONTROL_DIRECTORY";
+/// Name of the memory-mapped file that holds one `AtomicI64` per [`Setting`].
+pub(crate) const SETTINGS_FILE_NAME: &str = "settings";
+pub(crate) const SETTING_COUNT: usize = 5;
+
+/// Index into the settings file. Overlapping faults add their values.
+#[derive(Clone, Copy)]
+pub(crate) enum Setting {
+    ClockOffsetMs,
+    SyncDelayUs,
+    /// Writes fail with `ENOSPC` while nonzero.
+    DiskFull,
+    /// `fsync` and `fdatasync` fail with `EIO` while nonzero.
+    SyncFailure,
+    /// Written by the library: the id of the latest process that received an injected error.
+    FailedProcessId,
+}
+
+/// Returns the path of the undo log of the file with `metadata`, which a rename does not change.
+///
+/// The log has one record per unsynced write: three little-endian `u64` (the previous file length,
+/// the write offset, the count of overwritten bytes), followed by the overwritten bytes.
+pub(crate) fn get_undo_log_path(control_directory: &Path, metadata: &Metadata) -> PathBuf {
+    // The creation time distinguishes files that reuse an inode number.
+    let creation_time =
+        metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    control_directory.join(format!(
+        "{}-{}.undo",
+        metadata.ino(),
+        creation_time.unwrap_or_default().as_nanos()
+    ))
+}

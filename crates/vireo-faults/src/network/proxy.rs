@@ -1,0 +1,263 @@
+//! A TCP proxy that applies the link table to each connection.
+//!
+//! A blocked link holds back data and the end of the stream until it is unblocked, which is what an
+//! application sees when the packets of a TCP connection are dropped and later retransmitted.
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::AsyncWriteExt,
+    net::{
+        TcpListener, TcpSocket, TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::link_table::{Link, LinkTable};
+
+/// Bytes in flight per direction, about the largest TCP window that Linux uses by default.
+const WINDOW_BYTES: usize = 4 << 20;
+const CHUNK_BYTES_MAX: usize = 32 << 10;
+const LISTEN_BACKLOG: u32 = 4096;
+const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A connection attempt that is blocked for this long is closed, which bounds their count.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProxyConfig {
+    pub(crate) link_table_path: PathBuf,
+    /// The source address of each node. Any other address belongs to a device.
+    pub(crate) source_addresses: Vec<IpAddr>,
+    pub(crate) forwards: Vec<Forward>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Forward {
+    pub(crate) node_index: usize,
+    pub(crate) proxy_address: SocketAddr,
+    pub(crate) node_address: SocketAddr,
+}
+
+/// Binds every listener and returns their tasks. A task ends only if accepting fails.
+pub(crate) fn start_proxy(config: &ProxyConfig) -> Result<JoinSet<io::Error>> {
+    let table =
+        Arc::new(LinkTable::open(&config.link_table_path, config.source_addresses.len() + 1)?);
+    let source_addresses: Arc<[IpAddr]> = config.source_addresses.as_slice().into();
+    let mut tasks = JoinSet::new();
+    for &forward in &config.forwards {
+        let listener = bind_listener(forward.proxy_address).with_context(|| {
+            format!("the fault proxy cannot listen on {}", forward.proxy_address)
+        })?;
+        tasks.spawn(accept_connections(listener, forward, source_addresses.clone(), table.clone()));
+    }
+    Ok(tasks)
+}
+
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    // The kernel spreads the connections over all proxy processes.
+    socket.set_reuseport(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    forward: Forward,
+    source_addresses: Arc<[IpAddr]>,
+    table: Arc<LinkTable>,
+) -> io::Error {
+    // Bounded by the open-file limit.
+    let mut connections = JoinSet::new();
+    loop {
+        let (stream, peer_address) = match listener.accept().await {
+            Ok(connection) => connection,
+            Err(error) => return error,
+        };
+        let source = source_addresses.iter().position(|address| *address == peer_address.ip());
+        let link = Link {
+            source: source.unwrap_or(source_addresses.len()),
+            destination: forward.node_index,
+        };
+        connections.spawn(forward_connection(stream, forward.node_address, link, table.clone()));
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+async fn forward_connection(
+    mut client: TcpStream,
+    node_address: SocketAddr,
+    link: Link,
+    table: Arc<LinkTable>,
+) -> io::Result<()> {
+    for direction in [link, link.reverse()] {
+        timeout(HANDSHAKE_TIMEOUT, wait_for_arrival(&table, direction, Instant::now())).await?;
+    }
+    let mut server = TcpStream::connect(node_address).await?;
+    client.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    let (client_reader, client_writer) = client.split();
+    let (server_reader, server_writer) = server.split();
+    tokio::join!(
+        forward_stream(client_reader, server_writer, link, &table),
+        forward_stream(server_reader, client_writer, link.reverse(), &table),
+    );
+    Ok(())
+}
+
+async fn forward_stream(
+    reader: ReadHalf<'_>,
+    mut writer: WriteHalf<'_>,
+    link: Link,
+    table: &LinkTable,
+) {
+    let window = &Semaphore::new(WINDOW_BYTES);
+    // Bounded by `window`. An empty chunk is the end of the stream.
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let read_chunks = async move {
+        loop {
+            let chunk = read_chunk(&reader).await.unwrap_or_default();
+            let is_last = chunk.is_empty();
+            let permit = window.acquire_many(chunk.len() as u32).await;
+            sleep_if_future(Instant::now() + table.reserve_bandwidth(link, chunk.len())).await;
+            if sender.send((Instant::now(), chunk, permit)).is_err() || is_last {
+                std::future::pending::<()>().await;
+            }
+        }
+    };
+    let write_chunks = async {
+        while let Some((send_time, chunk, _permit)) = receiver.recv().await {
+            wait_for_arrival(table, link, send_time).await;
+            if chunk.is_empty() {
+                break;
+            }
+            writer.write_all(&chunk).await?;
+        }
+        writer.shutdown().await
+    };
+    // After a write error, the opposite direction reads the end of the stream and passes it on.
+    tokio::select! {
+        biased;
+        () = read_chunks => {}
+        _ = write_chunks => {}
+    }
+}
+
+/// Reads the available bytes. An idle connection holds no buffer.
+async fn read_chunk(reader: &ReadHalf<'_>) -> io::Result<Vec<u8>> {
+    loop {
+        reader.readable().await?;
+        let mut chunk = Vec::with_capacity(CHUNK_BYTES_MAX);
+        match reader.try_read_buf(&mut chunk) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            // The copy has no spare capacity.
+            result => return result.map(|_| chunk.clone()),
+        }
+    }
+}
+
+async fn wait_for_arrival(table: &LinkTable, link: Link, send_time: Instant) {
+    sleep_if_future(send_time + table.get_delay(link)).await;
+    while table.is_blocked(link) {
+        sleep(BLOCK_POLL_INTERVAL).await;
+    }
+}
+
+/// Tokio rounds deadlines up to a millisecond, which would delay links that have no delay.
+async fn sleep_if_future(deadline: Instant) {
+    if deadline > Instant::now() {
+        sleep_until(deadline).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    const CLIENT_TO_SERVER: Link = Link { source: 0, destination: 1 };
+    const OBSERVATION_PERIOD: Duration = Duration::from_millis(200);
+
+    struct Fixture {
+        table: LinkTable,
+        client: TcpStream,
+        server: TcpStream,
+        _tasks: JoinSet<io::Error>,
+    }
+
+    async fn connect_through_proxy() -> Result<Fixture> {
+        let file = tempfile::NamedTempFile::new()?;
+        let table = LinkTable::create(file.path(), 3)?;
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let reservation = vireo_cluster::PortReservation::bind(0)?;
+        let forward = Forward {
+            node_index: 1,
+            proxy_address: reservation.address(),
+            node_address: listener.local_addr()?,
+        };
+        let source_addresses = vec!["127.1.0.1".parse()?, "127.1.0.2".parse()?];
+        let tasks = start_proxy(&ProxyConfig {
+            link_table_path: file.path().into(),
+            source_addresses,
+            forwards: vec![forward],
+        })?;
+        let socket = TcpSocket::new_v4()?;
+        socket.bind("127.1.0.1:0".parse()?)?;
+        let client = socket.connect(forward.proxy_address).await?;
+        Ok(Fixture { table, client, server: listener.accept().await?.0, _tasks: tasks })
+    }
+
+    #[tokio::test]
+    async fn blocked_link_holds_data_and_close_in_one_direction() -> Result<()> {
+        let Fixture { table, mut client, mut server, _tasks } = connect_through_proxy().await?;
+        table.add_block_count(CLIENT_TO_SERVER, 1);
+        client.write_u8(1).await?;
+        server.write_u8(2).await?;
+        assert_eq!(client.read_u8().await?, 2);
+        drop(client);
+        assert!(timeout(OBSERVATION_PERIOD, server.read_u8()).await.is_err());
+        table.add_block_count(CLIENT_TO_SERVER, -1);
+        let mut received = Vec::new();
+        server.read_to_end(&mut received).await?;
+        assert_eq!(received, [1]);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn data_arrives_no_earlier_than_the_delay() -> Result<()> {
+        let mut fixture = connect_through_proxy().await?;
+        fixture.table.set_delay(CLIENT_TO_SERVER, OBSERVATION_PERIOD);
+        let start_time = Instant::now();
+        fixture.client.write_u8(1).await?;
+        fixture.server.read_u8().await?;
+        assert!(start_time.elapsed() >= OBSERVATION_PERIOD);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn bandwidth_limit_bounds_the_rate_and_preserves_the_data() -> Result<()> {
+        let Fixture { table, mut client, mut server, _tasks } = connect_through_proxy().await?;
+        table.set_metered(CLIENT_TO_SERVER);
+        table.add_byte_time(1, 50_000);
+        let expected: Vec<u8> = (0..10_000_000).map(|index| (index % 251) as u8).collect();
+        let mut received = vec![0; expected.len()];
+        let start_time = Instant::now();
+        tokio::try_join!(client.write_all(&expected), server.read_exact(&mut received))?;
+        assert!(start_time.elapsed() >= Duration::from_millis(490));
+        assert!(received == expected);
+        Ok(())
+    }
+}

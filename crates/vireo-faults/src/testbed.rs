@@ -1,0 +1,176 @@
+//! A running federation into which faults can be injected.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use vireo_cluster::{Cluster, ClusterSpec, LaunchOptions, Node, find_leader};
+
+use crate::{
+    ActiveFault, Fault, NetworkSpec, ResourceLimits, Target,
+    disk::preload::{PreloadControl, install_library},
+    limits::{CoreAllocator, start_memory_monitor},
+    network::Network,
+    node_control::NodeControl,
+};
+
+/// What [`Testbed::start`] builds.
+#[derive(Clone, Debug)]
+pub struct TestbedSpec {
+    /// The federation.
+    pub cluster: ClusterSpec,
+    /// Limits by relay index. Relays beyond the end have none.
+    pub limits: Vec<ResourceLimits>,
+    /// The emulated network. With `None`, nodes connect directly and the proxy costs nothing.
+    pub network: Option<NetworkSpec>,
+    /// Whether nodes load the library for disk and clock faults, which slows every write.
+    pub preload: bool,
+}
+
+/// A running federation. Dropping it kills every process that it started.
+pub struct Testbed {
+    cluster: Cluster,
+    /// In the order of `Cluster::nodes`.
+    controls: Arc<Vec<NodeControl>>,
+    network: Option<Network>,
+}
+
+impl Testbed {
+    /// Creates the federation, starts this machine's nodes and waits until they are ready.
+    pub async fn start(mut spec: TestbedSpec) -> Result<Self> {
+        spec.cluster.proxied = spec.network.is_some();
+        let cluster = Cluster::create(&spec.cluster)?;
+        let network = spec
+            .network
+            .as_ref()
+            .map(|network| Network::start(&cluster, &spec.cluster.root_directory, network));
+        let testbed = Self {
+            network: network.transpose()?,
+            controls: Arc::new(create_controls(&cluster, &spec)?),
+            cluster,
+        };
+        start_memory_monitor(Arc::downgrade(&testbed.controls));
+        let result = testbed.cluster.start().await;
+        // An exceeded memory limit or a failed proxy is the cause of the start-up error, if there is one.
+        testbed.check_health().await.and(result)?;
+        Ok(testbed)
+    }
+
+    /// Returns the federation.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Replaces the round trips of [`NetworkSpec`], also for open connections.
+    pub fn set_round_trips(
+        &self,
+        site_round_trips: &[Vec<Duration>],
+        client_round_trip: Duration,
+    ) -> Result<()> {
+        self.get_network()?.set_round_trips(site_round_trips, client_round_trip)
+    }
+
+    /// Applies `fault` to all `targets`, which form one side of a partition.
+    pub async fn inject_fault(&self, fault: Fault, targets: &[Target]) -> Result<ActiveFault> {
+        let mut node_indices = Vec::new();
+        for &target in targets {
+            let nodes = self.resolve_target(target).await?;
+            ensure!(
+                nodes.iter().all(|node| node.is_local),
+                "{target:?} has a node on another host"
+            );
+            if fault == Fault::Decommission {
+                find_leader(nodes).await?.run_admin_command(&["drain"]).await?;
+            }
+            node_indices.extend(nodes.iter().filter_map(|node| {
+                self.cluster.nodes().position(|other| Arc::ptr_eq(node, other))
+            }));
+        }
+        node_indices.sort_unstable();
+        node_indices.dedup();
+        let active = ActiveFault { fault, node_indices };
+        if fault.needs_network() {
+            self.get_network()?.change_fault(&active, 1)?;
+        }
+        try_join_all(
+            active.node_indices.iter().map(|&index| self.controls[index].inject_fault(fault)),
+        )
+        .await?;
+        Ok(active)
+    }
+
+    /// Ends a fault. A node that it stopped is started, but is not yet ready when this returns.
+    pub async fn remove_fault(&self, active: ActiveFault) -> Result<()> {
+        if active.fault.needs_network() {
+            self.get_network()?.change_fault(&active, -1)?;
+        }
+        try_join_all(
+            active
+                .node_indices
+                .iter()
+                .map(|&index| self.controls[index].remove_fault(active.fault)),
+        )
+        .await?;
+        Ok(())
+    }
+
+    /// Fails if a node exceeded its memory limit or exited without a fault that explains it, or if the proxy failed.
+    pub async fn check_health(&self) -> Result<()> {
+        self.network.iter().try_for_each(Network::check_health)?;
+        try_join_all(self.controls.iter().map(NodeControl::check_health)).await?;
+        Ok(())
+    }
+
+    async fn resolve_target(&self, target: Target) -> Result<&[Arc<Node>]> {
+        let describe_error = || format!("{target:?} does not exist");
+        let group = match target {
+            Target::Relay(index) | Target::RelayLeader(index) | Target::RelayNode(index, _) => {
+                &self.cluster.relays().get(index).with_context(describe_error)?.nodes
+            }
+            Target::Directory | Target::DirectoryLeader | Target::DirectoryNode(_) => {
+                self.cluster.directory_nodes()
+            }
+        };
+        match target {
+            Target::Relay(_) | Target::Directory => Ok(group),
+            Target::RelayLeader(_) | Target::DirectoryLeader => {
+                find_leader(group).await.map(std::slice::from_ref)
+            }
+            Target::RelayNode(_, index) | Target::DirectoryNode(index) => {
+                group.get(index..=index).with_context(describe_error)
+            }
+        }
+    }
+
+    fn get_network(&self) -> Result<&Network> {
+        self.network.as_ref().context("the operation requires a testbed with an emulated network")
+    }
+}
+
+fn create_controls(cluster: &Cluster, spec: &TestbedSpec) -> Result<Vec<NodeControl>> {
+    let library =
+        spec.preload.then(|| install_library(&spec.cluster.root_directory)).transpose()?;
+    let mut core_allocator = CoreAllocator::new()?;
+    let directory_nodes = cluster.directory_nodes().iter().map(|node| (node, None));
+    let relays = cluster.relays().iter().enumerate();
+    let relay_nodes = relays.flat_map(|(index, relay)| {
+        relay.nodes.iter().map(move |node| (node, spec.limits.get(index)))
+    });
+    let mut controls = Vec::new();
+    for (node, limits) in directory_nodes.chain(relay_nodes) {
+        let limits = limits.filter(|_| node.is_local).copied().unwrap_or_default();
+        let mut options = LaunchOptions {
+            wrapper: core_allocator.allocate_cores(&limits)?,
+            environment: Vec::new(),
+        };
+        let mut preload = None;
+        if let Some(library) = library.as_ref().filter(|_| node.is_local) {
+            let control =
+                PreloadControl::create(&node.data_directory, &node.root_directory.join("faults"))?;
+            options.environment = preload.insert(control).build_environment(library);
+        }
+        node.set_launch_options(options);
+        controls.push(NodeControl::new(node.clone(), preload, limits.memory_mib));
+    }
+    Ok(controls)
+}
