@@ -208,6 +208,8 @@ pub enum PullResult {
     Restart,
     /// The route is a standby route and the source is not draining.
     NotDraining,
+    /// The source cannot read part of the account.
+    Damaged,
 }
 
 /// Changes to apply, in order, to the destination's copy of an account.

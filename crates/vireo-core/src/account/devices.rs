@@ -1,0 +1,75 @@
+//! An account's device list.
+
+use vireo_protocol::{AccountId, AccountResponse, ApiError, DeviceList, ErrorCode, Signed};
+use vireo_state::ReadError;
+
+use super::{Account, RequestResult, create_unauthorized_error};
+use crate::partition::Step;
+use crate::store::{DeviceCursor, StorageId};
+use crate::{Output, Result};
+
+impl Step<'_> {
+    pub fn read_devices(&mut self, storage: StorageId) -> Result<Signed<DeviceList>> {
+        self.read_row(&storage.devices_key())?
+            .ok_or_else(|| ReadError(format!("{storage:?} has no device list")))
+    }
+
+    /// Stores `devices`, and a cursor for each active device that `previous` does not have.
+    pub fn write_devices(
+        &mut self,
+        storage: StorageId,
+        previous: Option<&DeviceList>,
+        devices: &Signed<DeviceList>,
+    ) {
+        self.write_row(&storage.devices_key(), devices);
+        let cursor = DeviceCursor { acknowledged_position: 0, last_active_at: self.conditions.now };
+        for device in devices.iter_active() {
+            if !previous.is_some_and(|previous| previous.is_active(device.id)) {
+                self.write_row(&storage.cursor_key(device.id), &cursor);
+            }
+        }
+    }
+
+    pub(super) fn set_devices(
+        &mut self,
+        account: &mut Account,
+        current: &DeviceList,
+        devices: &Signed<DeviceList>,
+    ) -> RequestResult {
+        validate_devices(account.id(), devices)?;
+        if devices.record == *current {
+            return Ok(AccountResponse::Done);
+        }
+        if devices.version <= current.version {
+            let detail = format!(
+                "device list version {} is not above the current {}",
+                devices.version, current.version
+            );
+            return Err(ApiError::new(ErrorCode::DeviceListConflict, detail).into());
+        }
+        self.write_devices(account.storage, Some(current), devices);
+        for device in
+            current.iter_active().map(|device| device.id).filter(|id| !devices.is_active(*id))
+        {
+            self.delete_row(&account.storage.cursor_key(device));
+            self.delete_row(&account.storage.prekeys_key(device));
+            self.set_push_subscription(account, device, None)?;
+            let error = create_unauthorized_error(account.id(), device);
+            self.outputs.push(Output::CloseSessions {
+                account: account.id(),
+                device: Some(device),
+                error,
+            });
+        }
+        self.schedule_trim(account, self.config.timeline_retention)?;
+        Ok(AccountResponse::Done)
+    }
+}
+
+pub(crate) fn validate_devices(account: AccountId, devices: &DeviceList) -> Result<(), ApiError> {
+    if devices.account != account {
+        let detail = format!("the device list belongs to {}; expected {account}", devices.account);
+        return Err(ApiError::new(ErrorCode::InvalidRequest, detail));
+    }
+    devices.validate()
+}

@@ -1,0 +1,269 @@
+//! An active account, and the requests of its devices.
+
+mod collect;
+mod devices;
+mod prekeys;
+mod settings;
+mod timeline;
+
+use vireo_protocol::{
+    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, CommittedRoute, DeviceId,
+    DeviceList, ErrorCode, Signed, Timestamp,
+};
+use vireo_state::ReadError;
+
+pub(crate) use self::devices::validate_devices;
+pub(crate) use self::settings::validate_standby_routes;
+use crate::lookup::Purpose;
+use crate::partition::{Step, get_slot};
+use crate::store::{
+    AccountEntry, Header, Hosting, SlotCounters, Stage, StorageId, build_counters_key,
+    build_entry_key,
+};
+use crate::timer::TimerKind;
+use crate::{RequestId, Result, Rule};
+
+/// A hosted account, loaded for one handler, which calls `save_header` if it changes the header.
+pub(crate) struct Account {
+    pub route: CommittedRoute,
+    pub storage: StorageId,
+    pub header: Header,
+}
+
+impl Account {
+    pub fn id(&self) -> AccountId {
+        self.route.account
+    }
+
+    pub fn is_timer_due_by(&self, kind: TimerKind, due_at: Timestamp) -> bool {
+        self.header.timers[kind as usize].unwrap_or(Timestamp::MAX) <= due_at
+    }
+}
+
+/// Whether this relay serves an account.
+pub(crate) enum Presence {
+    Active(Account),
+    Moving,
+    Moved(Box<CommittedRoute>),
+    /// The relay has never been the home.
+    Unknown,
+    /// The relay cannot tell, because it may have missed a claim.
+    LeaseMissing,
+}
+
+/// Why a device's request failed. A handler refuses before its first write.
+pub(crate) enum RequestError {
+    Refused(ApiError),
+    Damaged(ReadError),
+}
+
+impl From<ApiError> for RequestError {
+    fn from(error: ApiError) -> Self {
+        Self::Refused(error)
+    }
+}
+
+impl From<ReadError> for RequestError {
+    fn from(error: ReadError) -> Self {
+        Self::Damaged(error)
+    }
+}
+
+pub(crate) type RequestResult = Result<AccountResponse, RequestError>;
+
+impl AccountEntry {
+    /// Returns the hosted copy if it is neither fenced nor claimed.
+    pub fn get_active_hosting(&self) -> Option<Hosting> {
+        self.hosting.filter(|hosting| hosting.fence_epoch.is_none() && !self.is_claimed())
+    }
+
+    pub fn get_newest_route(&self) -> Option<CommittedRoute> {
+        self.hosting.map(|hosting| hosting.route).or(self.tombstone.as_deref().copied())
+    }
+
+    pub fn is_claimed(&self) -> bool {
+        self.hosting.is_some_and(|hosting| self.claimed_version > hosting.route.version)
+    }
+}
+
+impl Step<'_> {
+    pub fn handle_request(
+        &mut self,
+        request_id: RequestId,
+        account: AccountId,
+        device: DeviceId,
+        request: AccountRequest,
+    ) -> Result {
+        if let AccountRequest::ReadTimeline(read) = request
+            && read.archived
+        {
+            let result = self.read_archive(account, device, read);
+            return self.send_result(request_id, result);
+        }
+        self.serve_account(request_id, account, |step, account| {
+            let devices = step.read_devices(account.storage)?;
+            if !devices.is_active(device) {
+                return Err(create_unauthorized_error(account.id(), device).into());
+            }
+            match request {
+                AccountRequest::Submit(submit) => step.submit_message(account, device, submit),
+                AccountRequest::GetStatus(key) => {
+                    step.get_message_status(account, key).map(AccountResponse::Status)
+                }
+                AccountRequest::ReadTimeline(read) => step.read_timeline(account, read),
+                AccountRequest::Acknowledge(cursor) => {
+                    step.acknowledge_entries(account, device, cursor)
+                }
+                AccountRequest::GetAccount => step.describe_account(account, device, devices),
+                AccountRequest::SetDevices(new_devices) => {
+                    step.set_devices(account, &devices, &new_devices)
+                }
+                AccountRequest::AddPrekeys(upload) => step.add_prekeys(account, device, upload),
+                AccountRequest::SetStandbyRoutes(routes) => {
+                    step.set_standby_routes(account, routes)
+                }
+                AccountRequest::SetBlocked { sender, blocked } => {
+                    step.set_blocked(account, sender, blocked)
+                }
+                AccountRequest::SetPushSubscription(subscription) => {
+                    step.set_push_subscription(account, device, subscription)
+                }
+                AccountRequest::CloseAccount => step.close_account(account),
+            }
+        })
+    }
+
+    /// Replies with the result of `handler` if the account is active, and otherwise with the cause.
+    fn serve_account(
+        &mut self,
+        request_id: RequestId,
+        account: AccountId,
+        handler: impl FnOnce(&mut Self, &mut Account) -> RequestResult,
+    ) -> Result {
+        let result = match self.get_presence(account)? {
+            Presence::Active(mut account) => handler(self, &mut account),
+            Presence::Moving => Err(create_moving_error().into()),
+            Presence::Moved(route) => Err(ApiError::new_moved(*route).into()),
+            Presence::Unknown => {
+                return self.start_lookup(account, Purpose::RedirectDevice(request_id));
+            }
+            Presence::LeaseMissing => Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "the relay has no lease from the directory",
+            )
+            .into()),
+        };
+        self.send_result(request_id, result)
+    }
+
+    fn send_result(&mut self, request_id: RequestId, result: RequestResult) -> Result {
+        let result = match result {
+            Ok(response) => Ok(response),
+            Err(RequestError::Refused(error)) => Err(error),
+            Err(RequestError::Damaged(error)) => return Err(error),
+        };
+        self.send_reply(request_id, result);
+        Ok(())
+    }
+
+    /// Applies the first rule of every request: only the active home answers for an account.
+    pub fn get_presence(&mut self, account: AccountId) -> Result<Presence> {
+        let entry = self.read_entry(account)?;
+        let may_be_committed =
+            entry.pending.as_ref().is_some_and(|pending| pending.stage != Stage::Copy);
+        let (rule, presence) = match (entry.get_active_hosting(), entry.tombstone) {
+            (Some(hosting), _) if self.conditions.has_lease => {
+                return self.load_account(hosting).map(Presence::Active);
+            }
+            (Some(_), _) => (Rule::LeaseMissing, Presence::LeaseMissing),
+            _ if entry.hosting.is_some() || may_be_committed => {
+                (Rule::AccountMoving, Presence::Moving)
+            }
+            (None, Some(route)) => (Rule::AccountMoved, Presence::Moved(route)),
+            (None, None) => (Rule::AccountUnknown, Presence::Unknown),
+        };
+        self.host.record_rule(rule);
+        Ok(presence)
+    }
+
+    /// Loads an account that is neither fenced nor claimed, for work that no request waits for.
+    pub fn find_active_account(&mut self, account: AccountId) -> Result<Option<Account>> {
+        self.read_entry(account)?
+            .get_active_hosting()
+            .map(|hosting| self.load_account(hosting))
+            .transpose()
+    }
+
+    pub fn load_account(&mut self, hosting: Hosting) -> Result<Account> {
+        let header = self.read_or_default(&hosting.storage.header_key())?;
+        Ok(Account { route: hosting.route, storage: hosting.storage, header })
+    }
+
+    pub fn read_entry(&mut self, account: AccountId) -> Result<AccountEntry> {
+        self.read_or_default(&build_entry_key(account))
+    }
+
+    pub fn save_header(&mut self, account: &Account) {
+        self.write_row(&account.storage.header_key(), &account.header);
+    }
+
+    pub fn update_counters<T>(
+        &mut self,
+        account: AccountId,
+        update: impl FnOnce(&mut SlotCounters) -> T,
+    ) -> Result<T> {
+        let key = build_counters_key(get_slot(account));
+        let mut counters = self.read_or_default(&key)?;
+        let result = update(&mut counters);
+        self.write_row(&key, &counters);
+        Ok(result)
+    }
+
+    fn describe_account(
+        &mut self,
+        account: &Account,
+        device: DeviceId,
+        devices: Signed<DeviceList>,
+    ) -> RequestResult {
+        let prekeys = self.read_or_default(&account.storage.prekeys_key(device))?;
+        Ok(AccountResponse::Account(Box::new(AccountInfo {
+            route: account.route,
+            devices,
+            last_position: account.header.last_position,
+            acknowledged_position: self.update_cursor(account.storage, device, 0)?,
+            pending_message_count: account.header.outbox_count,
+            timeline_bytes: account.header.timeline_bytes,
+            prekey_count: prekeys.one_time_keys.len() as u32,
+            has_fallback_prekey: prekeys.fallback_key.is_some(),
+            standby_homes: self
+                .read_standby_routes(account)?
+                .iter()
+                .map(|route| route.home)
+                .collect(),
+            closed: account.header.is_closed,
+        })))
+    }
+}
+
+pub(crate) fn create_moving_error() -> ApiError {
+    ApiError::new(ErrorCode::Moving, "the account is changing home").with_retry_after_ms(100)
+}
+
+pub(crate) fn create_disk_full_error() -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, "the relay's disk is nearly full")
+        .with_retry_after_ms(5000)
+}
+
+pub(crate) fn check_not_closed(account: &Account) -> Result<(), ApiError> {
+    if account.header.is_closed {
+        return Err(ApiError::new(
+            ErrorCode::AccountClosed,
+            format!("{} has been closed", account.id()),
+        ));
+    }
+    Ok(())
+}
+
+fn create_unauthorized_error(account: AccountId, device: DeviceId) -> ApiError {
+    ApiError::new(ErrorCode::Unauthorized, format!("{device} is not an active device of {account}"))
+}

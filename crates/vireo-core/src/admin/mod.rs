@@ -1,0 +1,143 @@
+//! Operators' queries and their results.
+
+mod answer;
+
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{
+    AccountId, Blob, FlowId, MessageKey, MessageStatus, PlacementStatus, RelayId, Route, Signed,
+};
+
+/// The maximum number of rows that one query reads.
+pub const MAX_ADMIN_ROWS: usize = 512;
+
+/// A read-only query. Those that name no account concern the one partition that they are sent to.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum AdminQuery {
+    /// Answered with `Statistics`.
+    GetStatistics,
+    /// Answered with `Accounts`, which is empty if this relay has no record of the account.
+    GetAccount(AccountId),
+    /// Lists accounts in id order, those that have left included. Partitions are in id order too.
+    /// Answered with `Accounts`, which is empty at the end.
+    ListAccounts {
+        /// The last account of the previous page.
+        after: Option<AccountId>,
+        /// The page size, from 1 to [`MAX_ADMIN_ROWS`].
+        limit: usize,
+    },
+    /// Lists accounts that are arriving or leaving. Answered with `Accounts`.
+    ListMoves,
+    /// Lists flows with unresolved messages. Answered with `Queue`.
+    ListQueue {
+        /// Restricts the list to one peer.
+        peer: Option<RelayId>,
+        /// The cursor of the previous page; empty at first.
+        cursor: Blob,
+    },
+    /// Answered with `Message`.
+    LocateMessage {
+        /// The sending account.
+        sender: AccountId,
+        /// The message's key.
+        key: MessageKey,
+    },
+}
+
+impl AdminQuery {
+    pub(crate) fn account(&self) -> Option<AccountId> {
+        match self {
+            Self::GetAccount(account) | Self::LocateMessage { sender: account, .. } => {
+                Some(*account)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The result of an [`AdminQuery`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AdminResponse {
+    /// The totals of a partition.
+    Statistics(Statistics),
+    /// Accounts.
+    Accounts(Vec<AccountSummary>),
+    /// A page of the queue.
+    Queue {
+        /// The flows; possibly none, even if more follow.
+        flows: Vec<QueuedFlow>,
+        /// The cursor of the next page, if there may be one.
+        cursor: Option<Blob>,
+    },
+    /// Where a message is.
+    Message {
+        /// Its status, or none if this relay does not host the sender or has no record of the key.
+        status: Option<MessageStatus>,
+        /// Its flow, if it is unresolved and among the sender's first [`MAX_ADMIN_ROWS`] such flows.
+        flow: Option<QueuedFlow>,
+    },
+}
+
+/// The totals of a partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statistics {
+    /// The number of hosted accounts, active or not.
+    pub account_count: u64,
+    /// The number of their unresolved messages.
+    pub pending_message_count: u64,
+    /// The number of flows in the scheduler's window.
+    pub loaded_flow_count: u64,
+}
+
+/// This relay's record of an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountSummary {
+    /// The account.
+    pub account: AccountId,
+    /// Whether it is served.
+    pub state: AccountState,
+    /// Its newest route that this relay has stored.
+    pub route: Option<Route>,
+    /// The progress of a pending route to this relay.
+    pub progress: Option<PlacementStatus>,
+    /// The size of its retained timeline entries.
+    pub timeline_bytes: u64,
+    /// The number of its unresolved messages.
+    pub pending_message_count: u64,
+    /// The number of its flow records.
+    pub flow_record_count: u64,
+    /// The standby routes that a drain can offer.
+    pub standby_routes: Vec<Signed<Route>>,
+}
+
+/// Whether a relay serves an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AccountState {
+    /// Hosted and served.
+    Active,
+    /// Hosted and served while another relay copies it.
+    Exporting,
+    /// Hosted but not served, until the directory decides its move.
+    Fenced,
+    /// Hosted but not served, because the account is being recovered.
+    Claimed,
+    /// Being registered, imported or recovered here.
+    Arriving,
+    /// Not hosted any more.
+    Departed,
+}
+
+/// A flow with unresolved messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueuedFlow {
+    /// The flow.
+    pub flow: FlowId,
+    /// The recipient's newest known home, or none before the first successful lookup.
+    pub peer: Option<RelayId>,
+    /// The number of unresolved messages.
+    pub pending_count: u64,
+    /// The lowest unresolved key.
+    pub oldest_key: MessageKey,
+    /// Unresolved messages above this key have never been transmitted.
+    pub transmitted_through: MessageKey,
+}

@@ -1,0 +1,45 @@
+//! Settings of the state machines.
+
+use std::time::Duration;
+
+use vireo_protocol::RelayId;
+use vireo_protocol::limits::PAGE_BYTES;
+
+/// The settings that all partitions of a relay share.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Config {
+    /// This relay.
+    pub relay: RelayId,
+    /// The federation's delivery window.
+    pub delivery_window: Duration,
+    /// How long a timeline keeps an entry that every device has acknowledged, unless it is full.
+    pub timeline_retention: Duration,
+    /// Size of a timeline from which deliveries are answered with `retry_later`.
+    pub max_timeline_bytes: u64,
+    /// Size of an account's unresolved messages from which submits are refused.
+    pub max_outbox_bytes: u64,
+    /// Maximum number of an account's flow records, which bounds what silent peers can leave.
+    pub max_flow_records: u64,
+    /// Size at which a chunk of a move ends; at most [`PAGE_BYTES`].
+    pub chunk_bytes: usize,
+}
+
+impl Config {
+    /// Returns the default settings.
+    pub fn new(relay: RelayId, delivery_window: Duration) -> Self {
+        Self {
+            relay,
+            delivery_window,
+            timeline_retention: Duration::from_secs(24 * 3600),
+            max_timeline_bytes: 2 << 30,
+            max_outbox_bytes: 1 << 30,
+            max_flow_records: 1_000_000,
+            chunk_bytes: PAGE_BYTES,
+        }
+    }
+
+    /// Returns the minimum time between two collections of one account's records.
+    pub(crate) fn collection_interval(&self) -> Duration {
+        (self.delivery_window / 8).max(Duration::from_millis(250))
+    }
+}

@@ -1,0 +1,80 @@
+//! What the state machines need from the process that runs them.
+
+use std::time::Duration;
+
+use vireo_protocol::{AccountId, RelayId, Release, Route, Signed, Timestamp};
+
+use crate::{Mutant, Rule};
+
+/// Non-blocking access to what all partitions of a relay share.
+pub trait Host {
+    /// Returns the cached route of `account`. The cache may drop any entry at any time.
+    fn get_route(&mut self, account: AccountId) -> Option<Route>;
+
+    /// Caches a verified, committed `route`, unless the same or a higher version is cached.
+    fn update_route(&mut self, route: Route);
+
+    /// Returns the state of the link to `peer`, which may be this relay.
+    fn get_link_state(&mut self, peer: RelayId) -> LinkState;
+
+    /// Returns whether one more `Deliver` of any size may be sent to `peer`.
+    ///
+    /// After returning false, the host sends [`crate::Input::CreditAvailable`] when that changes.
+    fn has_credit(&mut self, peer: RelayId, class: TrafficClass) -> bool;
+
+    /// Accounts for a `Deliver` to `peer` that has been added to the outputs.
+    fn consume_credit(&mut self, peer: RelayId, byte_count: usize);
+
+    /// Returns a uniformly distributed number.
+    fn generate_random(&mut self) -> u64;
+
+    /// Signs `release` with the relay's key.
+    fn sign_release(&mut self, release: Release) -> Signed<Release>;
+
+    /// Counts one application of `rule`.
+    fn record_rule(&mut self, rule: Rule);
+
+    /// Selects a deliberate defect, to test a checker. A release build never calls this.
+    fn get_mutant(&self) -> Option<Mutant> {
+        None
+    }
+}
+
+/// The state of the link to a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum LinkState {
+    /// Messages can be sent.
+    Up,
+    /// The link is closed or being opened, and no attempt has failed since it was last up.
+    Connecting,
+    /// The last attempt to open the link failed.
+    Unreachable,
+}
+
+/// The share of a link that a delivery uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum TrafficClass {
+    /// A flow that a submit has just activated.
+    Live,
+    /// A flow that was loaded from the queue on disk.
+    Backlog,
+}
+
+/// The clocks and the health of the relay, read immediately before a batch of inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Conditions {
+    /// The wall clock, which may step.
+    pub now: Timestamp,
+    /// Monotonic time since any fixed instant.
+    pub uptime: Duration,
+    /// False if `now` is over 5 minutes from the directory's clock. This suspends submits, expiry
+    /// and collection.
+    pub is_clock_trusted: bool,
+    /// False if the relay's lease has ended. No account is served without it. A renewal counts only
+    /// after the claims that it carried have been handled.
+    pub has_lease: bool,
+    /// False if the disk is nearly full. This suspends everything that adds messages or accounts.
+    pub has_disk_space: bool,
+    /// True while the operator drains the relay. Only then are standby routes honored.
+    pub is_draining: bool,
+}

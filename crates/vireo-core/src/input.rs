@@ -1,0 +1,182 @@
+//! The events that drive a partition.
+
+use vireo_protocol::{
+    AccountId, AccountRequest, ApiError, CommittedRoute, DeviceId, ErrorCode, KeyQuery,
+    PeerMessage, Placement, PullResult, Register, RelayId, Route, SignatureChecks, Signed, Verdict,
+    Verify,
+};
+
+use crate::placement::add_row_checks;
+use crate::recipient::ReplyAddress;
+use crate::{AdminQuery, Output};
+
+/// Chosen by the runtime and echoed in the one reply to a request.
+pub type RequestId = u64;
+
+/// An event for a partition.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Input {
+    /// A request of a device that has proved possession of its key. The partition checks that the
+    /// device belongs to the account, so `GetAccount` completes a login.
+    Request {
+        /// Echoed in [`Output::Reply`].
+        request_id: RequestId,
+        /// The account that the device acts for.
+        account: AccountId,
+        /// The authenticated device.
+        device: DeviceId,
+        /// The request.
+        request: AccountRequest,
+    },
+    /// A registration, move or recovery that this relay's policy admits. The reply comes when it
+    /// has completed or failed, or after about a second with its progress.
+    Place {
+        /// Echoed in [`Output::Reply`].
+        request_id: RequestId,
+        /// The request.
+        placement: Placement,
+    },
+    /// A query for the keys of an account at this relay. For another account the reply is `moved`.
+    GetKeys {
+        /// Echoed in [`Output::Reply`].
+        request_id: RequestId,
+        /// The query.
+        query: KeyQuery,
+    },
+    /// A message from a relay, possibly this one. Pass an `OfferMove` only if policy admits it.
+    Peer {
+        /// The relay that the link authenticated.
+        peer: RelayId,
+        /// The message.
+        message: PeerMessage,
+    },
+    /// The result of an [`Output::LookUp`].
+    LookedUp {
+        /// The id of the lookup.
+        lookup_id: u64,
+        /// The account of the lookup.
+        account: AccountId,
+        /// The result.
+        result: LookupResult,
+    },
+    /// The value of a register after an [`Output::Directory`] operation. A failed operation needs
+    /// no input and no retry: the partition repeats it.
+    Register {
+        /// The account of the operation.
+        account: AccountId,
+        /// The value, or none if the account is not registered.
+        register: Option<Register>,
+    },
+    /// The directory reports a claim on an account whose home is, or was, this relay.
+    Claim(Signed<Route>),
+    /// For every partition: messages to or from the peer may have been lost, or its link has become
+    /// unreachable. Also serves as "retry now".
+    LinkChanged(RelayId),
+    /// For every partition: the link to the peer has come up or has credit again.
+    CreditAvailable(RelayId),
+    /// An operator's query.
+    Admin {
+        /// Echoed in [`Output::AdminReply`].
+        request_id: RequestId,
+        /// The query.
+        query: AdminQuery,
+    },
+}
+
+/// The result of a route lookup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum LookupResult {
+    /// A route of the account, possibly stale.
+    Found(CommittedRoute),
+    /// A linearizable read that started after the lookup was requested found no such account.
+    NotFound,
+    /// The directory did not answer.
+    Failed,
+}
+
+impl Input {
+    /// Returns the account that selects the partition, or none if every partition is concerned.
+    pub fn account(&self) -> Option<AccountId> {
+        match self {
+            Self::Request { account, .. }
+            | Self::LookedUp { account, .. }
+            | Self::Register { account, .. } => Some(*account),
+            Self::Place { placement, .. } => Some(placement.route.account),
+            Self::GetKeys { query, .. } => Some(query.account),
+            Self::Peer { message, .. } => Some(message.get_target_account()),
+            Self::Claim(route) => Some(route.account),
+            Self::Admin { query, .. } => query.account(),
+            Self::LinkChanged(_) | Self::CreditAvailable(_) => None,
+        }
+    }
+
+    /// Returns the answer, if one is due, for an input that is not handled because of `error`,
+    /// such as an invalid signature or overload.
+    pub fn create_refusal(&self, error: ApiError) -> Option<Output> {
+        self.get_requester()?.create_refusal(error)
+    }
+
+    pub(crate) fn get_requester(&self) -> Option<Requester> {
+        match self {
+            Self::Request { request_id, .. }
+            | Self::Place { request_id, .. }
+            | Self::GetKeys { request_id, .. } => Some(Requester::Device(*request_id)),
+            Self::Admin { request_id, .. } => Some(Requester::Operator(*request_id)),
+            Self::Peer { peer, message: PeerMessage::FlowRequest(request) } => {
+                ReplyAddress::new(*peer, request).map(Requester::Sender)
+            }
+            Self::Peer { peer, message: PeerMessage::Pull(pull) } => {
+                Some(Requester::Destination(*peer, *pull))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Verify for Input {
+    fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
+        match self {
+            Self::Request { request, .. } => request.add_checks(checks),
+            Self::Place { placement, .. } => placement.add_checks(checks),
+            Self::Peer { message, .. } => {
+                message.add_checks(checks);
+                add_row_checks(message, checks);
+            }
+            Self::LookedUp { result: LookupResult::Found(route), .. } => route.add_checks(checks),
+            Self::Register { register, .. } => register.add_checks(checks),
+            Self::Claim(route) => route.add_checks(checks),
+            Self::GetKeys { .. }
+            | Self::LookedUp { .. }
+            | Self::LinkChanged(_)
+            | Self::CreditAvailable(_)
+            | Self::Admin { .. } => {}
+        }
+    }
+}
+
+/// The party that waits for the answer to an input.
+pub(crate) enum Requester {
+    Device(RequestId),
+    Operator(RequestId),
+    Sender(ReplyAddress),
+    Destination(RelayId, vireo_protocol::Pull),
+}
+
+impl Requester {
+    pub(crate) fn create_refusal(self, error: ApiError) -> Option<Output> {
+        let is_damaged = error.code == ErrorCode::DataDamaged;
+        match self {
+            Self::Device(request_id) => Some(Output::Reply { request_id, result: Err(error) }),
+            Self::Operator(request_id) => {
+                Some(Output::AdminReply { request_id, result: Err(error) })
+            }
+            Self::Sender(address) if is_damaged || error.code.is_retryable() => {
+                Some(address.create_reply(Verdict::RetryLater))
+            }
+            Self::Sender(address) => Some(address.create_reply(Verdict::Refused)),
+            Self::Destination(peer, pull) => {
+                is_damaged.then(|| Output::new_pull_reply(peer, &pull, PullResult::Damaged))
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The state machines of a Vireo relay and directory. They perform no I/O: time, randomness,
+//! storage and the network are arguments.
+//!
+//! A relay runs one or more [`Partition`]s. The runtime of each repeats these steps:
+//!
+//! 1. Verify the waiting [`Input`]s and pass each to [`Partition::handle`].
+//! 2. Call [`Partition::poll`].
+//! 3. Commit the writes of both as one atomic batch.
+//! 4. Once that batch and all earlier ones are durable, act on the [`Output`]s in order.
+
+mod account;
+mod admin;
+mod config;
+mod host;
+mod input;
+mod lookup;
+mod mutant;
+mod output;
+mod partition;
+mod placement;
+mod recipient;
+mod register;
+mod rule;
+mod sender;
+mod store;
+mod timer;
+
+pub use admin::*;
+pub use config::Config;
+pub use host::*;
+pub use input::*;
+pub use mutant::Mutant;
+pub use output::Output;
+pub use partition::{Context, Partition, SLOT_COUNT, get_partition_index};
+pub use register::apply_register_operation;
+pub use rule::Rule;
+
+/// The result of a handler, which fails only if stored data is unreadable.
+type Result<T = (), E = vireo_state::ReadError> = std::result::Result<T, E>;

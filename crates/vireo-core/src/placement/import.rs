@@ -1,0 +1,195 @@
+//! The destination's side of a move.
+
+use std::time::Duration;
+
+use vireo_protocol::{
+    AccountId, ApiError, Chunk, Digest, ErrorCode, PeerMessage, PlacementStatus, Pull, PullReply,
+    PullResult, RelayId, Release,
+};
+
+use super::rows::{INITIAL_DIGEST, extend_digest, validate_row};
+use crate::account::create_disk_full_error;
+use crate::partition::{Step, compute_backoff};
+use crate::store::{PendingRoute, Stage, StorageId};
+use crate::{LinkState, Result, Rule};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Import {
+    source: RelayId,
+    /// The outstanding request.
+    pull: Pull,
+    repeat_at: Duration,
+    repeat_count: u32,
+    digest: Digest,
+    copied_bytes: u64,
+    estimated_bytes: u64,
+}
+
+impl Step<'_> {
+    /// Starts to copy the account from `source`, unless a copy is in progress or too many are.
+    pub(super) fn start_import(&mut self, pending: &mut PendingRoute, source: RelayId) {
+        let account = pending.route.account;
+        let imports = &self.memory.transfers.imports;
+        let source_count = imports.values().filter(|import| import.source == source).count();
+        // Each source may have one import, so that unreachable ones cannot exclude the others.
+        if imports.contains_key(&account) || (source_count > 0 && imports.len() >= MAX_IMPORTS) {
+            return;
+        }
+        self.discard_import(account, pending.storage.take());
+        let pull =
+            Pull { route: pending.route, transfer_id: self.host.generate_random(), chunk_index: 0 };
+        let import = Import {
+            source,
+            pull,
+            repeat_at: Duration::ZERO,
+            repeat_count: 0,
+            digest: INITIAL_DIGEST,
+            copied_bytes: 0,
+            estimated_bytes: 0,
+        };
+        self.memory.transfers.imports.insert(account, import);
+        self.repeat_pull(account);
+    }
+
+    pub(super) fn discard_import(&mut self, account: AccountId, storage: Option<StorageId>) {
+        self.memory.transfers.imports.remove(&account);
+        if let Some(storage) = storage {
+            self.schedule_deletion(account, storage);
+        }
+    }
+
+    /// Sends the outstanding request of the account's import, if it is due.
+    pub(super) fn repeat_pull(&mut self, account: AccountId) {
+        let uptime = self.conditions.uptime;
+        let Some(import) = self
+            .memory
+            .transfers
+            .imports
+            .get_mut(&account)
+            .filter(|import| import.repeat_at <= uptime)
+        else {
+            return;
+        };
+        // After a full chunk the next may take seconds to arrive, and a repeat would double it.
+        let is_large = import.copied_bytes >= self.config.chunk_bytes as u64 / 2;
+        let initial_interval = if is_large { MAX_PULL_INTERVAL / 2 } else { MIN_PULL_INTERVAL };
+        import.repeat_at =
+            uptime + compute_backoff(initial_interval, import.repeat_count, MAX_PULL_INTERVAL);
+        import.repeat_count = import.repeat_count.saturating_add(1);
+        let (source, pull) = (import.source, import.pull);
+        self.send_message(source, PeerMessage::Pull(pull));
+    }
+
+    pub(super) fn get_import_progress(&mut self, account: AccountId) -> Option<PlacementStatus> {
+        let &Import { source, copied_bytes, estimated_bytes, .. } =
+            self.memory.transfers.imports.get(&account)?;
+        let source_reachable = self.host.get_link_state(source) == LinkState::Up;
+        Some(PlacementStatus::Copying { source, source_reachable, copied_bytes, estimated_bytes })
+    }
+
+    pub fn handle_pull_reply(&mut self, peer: RelayId, reply: PullReply) -> Result {
+        let account = reply.account;
+        let is_expected = |import: &Import| {
+            (import.source, import.pull.transfer_id, import.pull.chunk_index)
+                == (peer, reply.transfer_id, reply.chunk_index)
+        };
+        if !self.memory.transfers.imports.get(&account).is_some_and(is_expected) {
+            return Ok(());
+        }
+        let mut entry = self.read_entry(account)?;
+        let import = self.memory.transfers.imports.remove(&account);
+        let (Some(import), Some(pending)) = (import, entry.pending.as_deref_mut()) else {
+            return Ok(());
+        };
+        let result = match reply.result {
+            PullResult::Chunk(chunk) => self.apply_chunk(pending, import, chunk)?,
+            PullResult::Restart => {
+                self.start_import(pending, peer);
+                Ok(())
+            }
+            PullResult::NotDraining => Err(ApiError::new(
+                ErrorCode::NotAdmitted,
+                format!("{peer} is not draining, so it refuses a standby route"),
+            )),
+            PullResult::Damaged => Err(ApiError::new(
+                ErrorCode::DataDamaged,
+                format!("{peer} cannot read all of the account's data"),
+            )),
+        };
+        match result {
+            Ok(()) if pending.stage == Stage::Copy => {}
+            Ok(()) => self.send_pending_operation(&entry),
+            Err(error) => self.fail_placement(&mut entry, &error),
+        }
+        self.save_entry(account, &mut entry);
+        self.answer_waiters(account, &entry, false);
+        Ok(())
+    }
+
+    /// Stores a chunk, and requests the next or completes the import. The inner error refuses it.
+    fn apply_chunk(
+        &mut self,
+        pending: &mut PendingRoute,
+        mut import: Import,
+        chunk: Chunk,
+    ) -> Result<Result<(), ApiError>> {
+        let (route, source) = (pending.route.record, import.source);
+        let refuse_export = |cause: &str| {
+            let detail =
+                format!("the export of {} from {source} is invalid: {cause}", route.account);
+            Ok(Err(ApiError::new(ErrorCode::DataDamaged, detail)))
+        };
+        if !self.conditions.has_disk_space {
+            return Ok(Err(create_disk_full_error()));
+        }
+        let storage = match pending.storage {
+            Some(storage) => storage,
+            None => *pending.storage.insert(self.allocate_storage(route.account)?),
+        };
+        import.digest = extend_digest(import.digest, &chunk.rows);
+        for row in chunk.rows {
+            let Some(table) = validate_row(&route, &row) else {
+                return refuse_export("a row is malformed or belongs to another account");
+            };
+            import.copied_bytes +=
+                (row.key.len() + row.value.as_ref().map_or(0, |value| value.len())) as u64;
+            self.write_imported_row(storage, table, row);
+        }
+        if import.copied_bytes > MAX_IMPORT_BYTES {
+            return refuse_export("it exceeds 64 GiB");
+        }
+        let Some(release) = chunk.release else {
+            import.pull.chunk_index += 1;
+            (import.repeat_at, import.repeat_count, import.estimated_bytes) =
+                (Duration::ZERO, 0, chunk.estimated_bytes);
+            self.memory.transfers.imports.insert(route.account, import);
+            self.repeat_pull(route.account);
+            return Ok(Ok(()));
+        };
+        let expected_release = Release {
+            account: route.account,
+            version: route.version - 1,
+            fence_epoch: release.fence_epoch,
+            source,
+            destination: route.home,
+            digest: import.digest,
+        };
+        if *release != expected_release {
+            return refuse_export("the release does not match the move or its rows");
+        }
+        if self.read_row(&storage.header_key())?.is_none()
+            || self.read_row(&storage.devices_key())?.is_none()
+        {
+            return refuse_export("the header or the device list is missing");
+        }
+        self.host.record_rule(Rule::Imported);
+        pending.stage = Stage::Imported(release);
+        Ok(Ok(()))
+    }
+}
+
+/// Bounds the chunks in transit to one partition, which is the moves' share of memory and links.
+const MAX_IMPORTS: usize = 32;
+const MAX_IMPORT_BYTES: u64 = 64 << 30;
+const MIN_PULL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_PULL_INTERVAL: Duration = Duration::from_secs(8);

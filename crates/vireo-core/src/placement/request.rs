@@ -1,0 +1,195 @@
+//! Requests to become an account's home, and their answers.
+
+use vireo_protocol::{
+    AccountId, AccountResponse, ApiError, CommittedRoute, ErrorCode, Placement, PlacementStatus,
+    Route, Signed,
+};
+
+use crate::account::{
+    create_disk_full_error, create_moving_error, validate_devices, validate_standby_routes,
+};
+use crate::partition::Step;
+use crate::store::{AccountEntry, PendingRoute, Stage};
+use crate::{Mutant, RequestId, Result};
+
+impl Step<'_> {
+    pub fn handle_placement(&mut self, request_id: RequestId, placement: &Placement) -> Result {
+        let route = placement.route.record;
+        if let Err(error) = self.validate_placement(placement) {
+            self.send_reply(request_id, Err(error));
+            return Ok(());
+        }
+        let entry = self.start_placement(placement)?;
+        let waiter_count = self.memory.transfers.waiters.get(&route.account).map_or(0, Vec::len);
+        if find_outcome(&entry, &route).is_none()
+            && entry.settle_at.is_some()
+            && waiter_count < MAX_WAITERS_PER_ACCOUNT
+        {
+            self.memory
+                .transfers
+                .waiters
+                .entry(route.account)
+                .or_default()
+                .push((request_id, route));
+        } else {
+            self.send_placement_status(request_id, &entry, &route);
+        }
+        Ok(())
+    }
+
+    pub fn handle_move_offer(&mut self, route: Signed<Route>) -> Result {
+        let placement = Placement { route, initial_state: None };
+        if self.validate_placement(&placement).is_ok() {
+            self.start_placement(&placement)?;
+        }
+        Ok(())
+    }
+
+    /// Answers the waiting requests whose route is decided, or all of them if `is_timeout`.
+    pub(super) fn answer_waiters(
+        &mut self,
+        account: AccountId,
+        entry: &AccountEntry,
+        is_timeout: bool,
+    ) {
+        let is_due = |route: &Route| {
+            is_timeout || entry.settle_at.is_none() || find_outcome(entry, route).is_some()
+        };
+        for (request_id, route) in self.take_waiters(account, is_due) {
+            self.send_placement_status(request_id, entry, &route);
+        }
+    }
+
+    /// Gives up the pending route, and answers the requests that wait for it with `error`.
+    pub(super) fn fail_placement(&mut self, entry: &mut AccountEntry, error: &ApiError) {
+        let Some(pending) = entry.pending.take() else { return };
+        self.discard_import(pending.route.account, pending.storage);
+        for (request_id, _) in
+            self.take_waiters(pending.route.account, |route| *route == *pending.route)
+        {
+            self.send_reply(request_id, Err(error.clone()));
+        }
+    }
+
+    fn validate_placement(&self, placement: &Placement) -> Result<(), ApiError> {
+        let route = &placement.route.record;
+        let refuse_route = |detail: String| Err(ApiError::new(ErrorCode::InvalidRequest, detail));
+        if route.home != self.config.relay {
+            return refuse_route(format!(
+                "the route names {}; this relay is {}",
+                route.home, self.config.relay
+            ));
+        }
+        let is_registration = *route == Route::new(route.account, route.home);
+        let is_valid = match &placement.initial_state {
+            Some(_) => is_registration || (route.incarnation > 1 && !route.standby),
+            None => route.version > 1,
+        };
+        if !is_valid
+            || !(1..=route.version).contains(&route.incarnation)
+            || route.version > MAX_ROUTE_VERSION
+        {
+            return refuse_route(format!(
+                "version {} and incarnation {} are not a registration or recovery with initial_state, or a move without it",
+                route.version, route.incarnation
+            ));
+        }
+        if let Some(initial_state) = &placement.initial_state {
+            validate_devices(route.account, &initial_state.devices)?;
+            validate_standby_routes(route, &initial_state.standby_routes)?;
+        }
+        if self.conditions.has_disk_space { Ok(()) } else { Err(create_disk_full_error()) }
+    }
+
+    /// Durably notes the route, unless it is decided or another one must be decided first.
+    fn start_placement(&mut self, placement: &Placement) -> Result<AccountEntry> {
+        let route = placement.route;
+        let mut entry = self.read_entry(route.account)?;
+        let is_renewal = entry.hosting.is_some_and(|hosting| route.is_move_from(&hosting.route));
+        // Only a copy can be given up: in every other stage the directory may commit the route.
+        let get_priority = |route: &Route| (route.version, route.incarnation, !route.standby);
+        let is_blocked = (is_renewal && (route.standby || entry.get_active_hosting().is_none()))
+            || entry.pending.as_ref().is_some_and(|pending| {
+                pending.stage != Stage::Copy || get_priority(&pending.route) >= get_priority(&route)
+            });
+        if is_blocked || find_outcome(&entry, &route).is_some() {
+            return Ok(entry);
+        }
+        let pending = match &placement.initial_state {
+            _ if is_renewal => PendingRoute { route, storage: None, stage: Stage::Renew },
+            None => PendingRoute { route, storage: None, stage: Stage::Copy },
+            Some(initial_state) => {
+                let stage = if route.version == 1 { Stage::Create } else { Stage::Claim(None) };
+                PendingRoute {
+                    route,
+                    storage: Some(self.create_copy(route.account, initial_state)?),
+                    stage,
+                }
+            }
+        };
+        self.fail_placement(&mut entry, &create_moving_error());
+        entry.pending = Some(Box::new(pending));
+        if self.is_mutant(Mutant::CacheUncommittedRoute) {
+            self.host.update_route(route.record);
+        }
+        self.save_entry(route.account, &mut entry);
+        self.send_pending_operation(&entry);
+        Ok(entry)
+    }
+
+    fn send_placement_status(
+        &mut self,
+        request_id: RequestId,
+        entry: &AccountEntry,
+        route: &Route,
+    ) {
+        let result =
+            find_outcome(entry, route).unwrap_or_else(|| Ok(self.get_placement_progress(entry)));
+        self.send_reply(request_id, result.map(AccountResponse::Placement));
+    }
+
+    pub fn get_placement_progress(&mut self, entry: &AccountEntry) -> PlacementStatus {
+        let progress = entry.pending.as_ref().and_then(|pending| match pending.stage {
+            Stage::Claim(Some(source)) => Some(PlacementStatus::Claiming { source }),
+            Stage::Copy => self.get_import_progress(pending.route.account),
+            _ => None,
+        });
+        progress.unwrap_or(PlacementStatus::AwaitingDirectory)
+    }
+
+    fn take_waiters(
+        &mut self,
+        account: AccountId,
+        is_due: impl Fn(&Route) -> bool,
+    ) -> Vec<(RequestId, Route)> {
+        let waiters = self.memory.transfers.waiters.remove(&account).unwrap_or_default();
+        let (due, remaining): (Vec<_>, Vec<_>) =
+            waiters.into_iter().partition(|(_, route)| is_due(route));
+        if !remaining.is_empty() {
+            self.memory.transfers.waiters.insert(account, remaining);
+        }
+        due
+    }
+}
+
+/// Returns the result of `route` if this relay knows what was committed at or after its version.
+fn find_outcome(entry: &AccountEntry, route: &Route) -> Option<Result<PlacementStatus, ApiError>> {
+    let known = entry.get_newest_route()?;
+    if *route == (Route { standby: route.standby, ..known.route }) {
+        return Some(Ok(PlacementStatus::Complete(known)));
+    }
+    (known.version >= route.version).then(|| Err(create_conflict_error(route, known)))
+}
+
+pub(super) fn create_conflict_error(requested: &Route, current: CommittedRoute) -> ApiError {
+    let detail = format!(
+        "route version {} cannot be committed: the account is at {} with version {} and incarnation {}",
+        requested.version, current.home, current.version, current.incarnation
+    );
+    ApiError::new(ErrorCode::RouteConflict, detail).with_route(current)
+}
+
+/// Further requests get the current progress at once.
+const MAX_WAITERS_PER_ACCOUNT: usize = 8;
+/// The highest integer that every JSON parser represents exactly.
+const MAX_ROUTE_VERSION: u64 = (1 << 53) - 1;

@@ -1,0 +1,263 @@
+//! Decisions from the value of an account's register.
+//!
+//! No decision depends on the success, failure or timeout of a call. Each stays correct for a stale
+//! value, because versions and epochs only rise.
+
+use std::time::Duration;
+
+use vireo_protocol::{
+    AccountId, ApiError, CommittedRoute, ErrorCode, PeerMessage, Register, RegisterOperation, Route,
+};
+
+use super::request::create_conflict_error;
+use crate::lookup::create_not_registered_error;
+use crate::partition::Step;
+use crate::store::{AccountEntry, Hosting, PendingRoute, Stage, StorageId, Timer, build_entry_key};
+use crate::timer::{MAX_RETRY_DELAY, TimerKind, TimerProgress};
+use crate::{Mutant, Output, Result, Rule};
+
+impl Step<'_> {
+    pub fn handle_register(&mut self, account: AccountId, register: Option<Register>) -> Result {
+        let original = self.read_entry(account)?;
+        let mut entry = original.clone();
+        match register {
+            Some(register) if register.route.account == account => {
+                self.host.update_route(register.route.route);
+                if let Some(claim) =
+                    register.claim.filter(|_| register.route.home == self.config.relay)
+                    && claim.version > entry.claimed_version
+                {
+                    self.record_claim(&mut entry, &claim);
+                }
+                self.settle_hosting(&mut entry, &register)?;
+                self.settle_pending_route(&mut entry, &register)?;
+            }
+            None if entry.pending.as_ref().is_some_and(|pending| is_unconfirmed(pending)) => {
+                self.fail_placement(&mut entry, &create_not_registered_error(account));
+            }
+            _ => {}
+        }
+        if entry != original {
+            self.save_entry(account, &mut entry);
+            self.answer_waiters(account, &entry, false);
+        }
+        Ok(())
+    }
+
+    /// A committed route proves that the register once held it, which ends a fence without a read.
+    pub fn handle_route_update(&mut self, route: CommittedRoute) -> Result {
+        self.host.update_route(route.route);
+        let mut entry = self.read_entry(route.account)?;
+        if entry.hosting.is_some_and(|hosting| {
+            hosting.fence_epoch.is_some() && route.version > hosting.route.version
+        }) {
+            self.settle_hosting(&mut entry, &Register { route, fence_epoch: 0, claim: None })?;
+            self.save_entry(route.account, &mut entry);
+            self.answer_waiters(route.account, &entry, false);
+        }
+        Ok(())
+    }
+
+    pub fn handle_claim(&mut self, claim: &Route) -> Result {
+        let mut entry = self.read_entry(claim.account)?;
+        self.record_claim(&mut entry, claim);
+        self.save_entry(claim.account, &mut entry);
+        Ok(())
+    }
+
+    /// Repeats whatever the account's unsettled state waits for.
+    pub fn retry_placement(&mut self, account: AccountId) -> Result {
+        let mut entry = self.read_entry(account)?;
+        if let Some(Hosting { route, storage, fence_epoch: Some(fence_epoch) }) = entry.hosting {
+            if !self.is_fence_timed_out(storage) {
+                self.send_operation(RegisterOperation::Read(account));
+            } else if self.is_mutant(Mutant::UnfenceOnTimeout) {
+                self.unfence_account(&mut entry)?;
+            } else {
+                self.abort_move(&route, fence_epoch);
+            }
+        }
+        if entry.is_claimed() {
+            self.send_operation(RegisterOperation::AcknowledgeClaim {
+                account,
+                version: entry.claimed_version,
+            });
+        }
+        self.send_pending_operation(&entry);
+        self.repeat_pull(account);
+        entry.settle_at = None;
+        self.save_entry(account, &mut entry);
+        self.answer_waiters(account, &entry, true);
+        Ok(())
+    }
+
+    /// Stores `entry`, with a `Settle` timer for as long as it waits for the register.
+    pub(super) fn save_entry(&mut self, account: AccountId, entry: &mut AccountEntry) {
+        let create_timer = |due_at| Timer {
+            kind: TimerKind::Settle,
+            due_at,
+            account,
+            storage: StorageId::default(),
+        };
+        if entry.pending.is_none() && entry.hosting == entry.get_active_hosting() {
+            if let Some(due_at) = entry.settle_at.take() {
+                self.delete_row(&create_timer(due_at).to_key());
+            }
+        } else if entry.settle_at.is_none() {
+            let due_at = *entry.settle_at.insert(self.conditions.now + MAX_RETRY_DELAY);
+            self.write_timer(create_timer(due_at), &TimerProgress::default());
+        }
+        if *entry == AccountEntry::default() {
+            self.delete_row(&build_entry_key(account));
+        } else {
+            self.write_row(&build_entry_key(account), entry);
+        }
+    }
+
+    pub(super) fn send_pending_operation(&mut self, entry: &AccountEntry) {
+        let Some(&PendingRoute { route, stage, .. }) = entry.pending.as_deref() else { return };
+        self.send_operation(match stage {
+            Stage::Create => RegisterOperation::Create(route),
+            Stage::Renew => RegisterOperation::Renew(route),
+            Stage::Copy => RegisterOperation::Read(route.account),
+            Stage::Imported(release) => RegisterOperation::CommitMove { route, release },
+            Stage::Claim(_) => RegisterOperation::Claim(route),
+        });
+    }
+
+    pub(super) fn abort_move(&mut self, route: &Route, fence_epoch: u64) {
+        self.host.record_rule(Rule::MoveAborting);
+        self.send_operation(RegisterOperation::AbortMove {
+            account: route.account,
+            version: route.version,
+            fence_epoch,
+        });
+    }
+
+    pub(super) fn send_operation(&mut self, operation: RegisterOperation) {
+        self.outputs.push(Output::Directory(operation));
+    }
+
+    /// The claim is recorded in every state, because an import may yet turn out to be committed.
+    fn record_claim(&mut self, entry: &mut AccountEntry, claim: &Route) {
+        entry.claimed_version = entry.claimed_version.max(claim.version);
+        self.host.record_rule(Rule::ClaimRecorded);
+        self.send_operation(RegisterOperation::AcknowledgeClaim {
+            account: claim.account,
+            version: claim.version,
+        });
+    }
+
+    fn settle_hosting(&mut self, entry: &mut AccountEntry, register: &Register) -> Result {
+        let Some(hosting) = entry.hosting else { return Ok(()) };
+        let route = register.route;
+        if route.version < hosting.route.version {
+            Ok(())
+        } else if route.version == hosting.route.version {
+            match hosting.fence_epoch {
+                Some(fence_epoch) if register.fence_epoch > fence_epoch => {
+                    self.unfence_account(entry)
+                }
+                Some(_) => Ok(()),
+                None => self.fence_account(entry, register.fence_epoch),
+            }
+        } else if entry
+            .pending
+            .take_if(|pending| pending.stage == Stage::Renew && *pending.route == route.route)
+            .is_some()
+        {
+            self.host.record_rule(Rule::Renewed);
+            self.memory.transfers.exports.remove(&hosting.storage);
+            entry.hosting = Some(Hosting { route, ..hosting });
+            Ok(())
+        } else {
+            // Any other successor has not necessarily received this data.
+            let is_moved =
+                hosting.fence_epoch.is_some() && route.incarnation == hosting.route.incarnation;
+            self.release_copy(entry, route, is_moved)
+        }
+    }
+
+    fn unfence_account(&mut self, entry: &mut AccountEntry) -> Result {
+        let Some(hosting) = &mut entry.hosting else { return Ok(()) };
+        hosting.fence_epoch = None;
+        let mut account = self.load_account(*hosting)?;
+        self.restart_timers(&mut account);
+        self.host.record_rule(Rule::Unfenced);
+        // A fence that ended early, after a restart of either side, delayed little.
+        if self.memory.transfers.is_exporting(account.storage)
+            && self.is_fence_timed_out(account.storage)
+        {
+            self.memory
+                .transfers
+                .cooldowns
+                .insert(account.id(), self.conditions.uptime + FENCE_COOLDOWN);
+        }
+        self.memory.transfers.exports.remove(&account.storage);
+        Ok(())
+    }
+
+    fn settle_pending_route(&mut self, entry: &mut AccountEntry, register: &Register) -> Result {
+        let Some(pending) = entry.pending.as_deref_mut() else { return Ok(()) };
+        let (requested, current) = (pending.route.record, register.route);
+        let is_predecessor = match pending.stage {
+            Stage::Claim(_) => requested == current.recover_at(requested.home),
+            _ => requested.is_move_from(&current),
+        };
+        if current.route == requested
+            && let Some(storage) = pending.storage.filter(|_| pending.stage != Stage::Copy)
+        {
+            let stage = pending.stage;
+            entry.pending = None;
+            self.activate_copy(entry, current, storage, stage)?;
+            if let Stage::Imported(release) = stage {
+                self.send_message(release.source, PeerMessage::RouteUpdate(current));
+            }
+        } else if is_predecessor {
+            self.advance_pending_route(pending, register);
+        } else if current.version + 1 >= requested.version {
+            if let Stage::Imported(_) = pending.stage {
+                self.host.record_rule(Rule::ImportDiscarded);
+                if current.incarnation > requested.incarnation {
+                    // The move may have been committed before the recovery, making this the only copy.
+                    entry.archives.extend(
+                        pending.storage.take().map(|storage| (requested.incarnation, storage)),
+                    );
+                }
+            }
+            self.fail_placement(entry, &create_conflict_error(&requested, current));
+        } else if is_unconfirmed(pending) {
+            // The value may answer an operation from before the request, so a retry can succeed.
+            let detail = format!(
+                "route version {} does not follow the current version {}",
+                requested.version, current.version
+            );
+            self.fail_placement(entry, &ApiError::new(ErrorCode::Moving, detail));
+        }
+        Ok(())
+    }
+
+    /// Continues a route whose predecessor is still the register's route.
+    fn advance_pending_route(&mut self, pending: &mut PendingRoute, register: &Register) {
+        match pending.stage {
+            Stage::Claim(_) => pending.stage = Stage::Claim(Some(register.route.home)),
+            Stage::Imported(release) if register.fence_epoch > release.fence_epoch => {
+                self.host.record_rule(Rule::ImportDiscarded);
+                self.discard_import(pending.route.account, pending.storage.take());
+                pending.stage = Stage::Copy;
+            }
+            _ => {}
+        }
+        if pending.stage == Stage::Copy {
+            self.start_import(pending, register.route.home);
+        }
+    }
+}
+
+/// Returns whether the register has not yet shown that the route's predecessor exists.
+fn is_unconfirmed(pending: &PendingRoute) -> bool {
+    matches!((pending.stage, pending.storage), (Stage::Copy, None) | (Stage::Claim(None), _))
+}
+
+/// After a move that timed out, the account stays active this long, which bounds delivery delay.
+const FENCE_COOLDOWN: Duration = Duration::from_secs(30);

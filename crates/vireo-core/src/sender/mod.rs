@@ -1,0 +1,12 @@
+//! The sender's side of a flow, from submit to verdict.
+
+mod backlog;
+mod expiry;
+mod outbox;
+mod routing;
+mod scheduler;
+mod submit;
+mod transmit;
+mod verdict;
+
+pub(crate) use scheduler::Scheduler;

@@ -1,0 +1,245 @@
+//! The bounded in-memory window over the queues on disk.
+//!
+//! Every flow with unresolved messages has a queue row under its peer. A flow is either loaded
+//! here, or its peer's [`Backlog`] is marked to find it again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::backlog::Backlog;
+use super::outbox::OutboxEntry;
+use crate::TrafficClass;
+use crate::store::OutboxId;
+use vireo_protocol::RelayId;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Scheduler {
+    pub(super) flows: BTreeMap<OutboxId, LoadedFlow>,
+    pub(super) peers: BTreeMap<RelayId, PeerQueue>,
+    /// For each traffic class, the peers that may have work, in round-robin order.
+    runnable_peers: [VecDeque<RelayId>; 2],
+    /// Whether the peers with queue rows from before this start have been found.
+    pub(super) has_discovered_peers: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct LoadedFlow {
+    pub peer: RelayId,
+    pub class: TrafficClass,
+    pub phase: Phase,
+    /// The messages sent in this attempt: always a prefix of the flow's unresolved messages.
+    pub in_flight: VecDeque<OutboxEntry>,
+    /// The maximum length of `in_flight`.
+    pub window: usize,
+    pub attempt: u32,
+    /// The number of failed attempts since the last verdict.
+    pub failure_count: u32,
+    /// When to give up on the reply, the lookup or the delay that the flow waits for.
+    pub timeout_at: Option<Duration>,
+    pub has_refreshed_route: bool,
+    is_ready: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Phase {
+    Delivering,
+    Cancelling,
+    LookingUp,
+    Delayed,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct PeerQueue {
+    classes: [ClassQueue; 2],
+    pub backlog: Backlog,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct ClassQueue {
+    /// The flows that may have something to send, in round-robin order. Entries of flows that were
+    /// unloaded in the meantime are skipped.
+    ready_flows: VecDeque<OutboxId>,
+    loaded_count: usize,
+    is_runnable: bool,
+}
+
+impl Scheduler {
+    pub fn is_idle(&self) -> bool {
+        self.flows.is_empty() && self.peers.values().all(|queue| queue.backlog.is_idle())
+    }
+
+    pub fn count_loaded_flows(&self) -> usize {
+        self.flows.len()
+    }
+
+    /// Marks a flow as having something to send, or leaves it to the backlog if the window is full.
+    ///
+    /// `is_new` says that the flow has no earlier unresolved message, and so is probably not blocked.
+    pub fn load_flow(&mut self, id: OutboxId, peer: RelayId, class: TrafficClass, is_new: bool) {
+        if !self.flows.contains_key(&id) {
+            if self.count_free_entries(peer, class) == 0 {
+                return self.request_scan(peer);
+            }
+            self.get_class_queue(peer, class).loaded_count += 1;
+            let flow = LoadedFlow {
+                peer,
+                class,
+                phase: Phase::Delivering,
+                in_flight: VecDeque::new(),
+                window: if is_new { NEW_FLOW_WINDOW } else { RETRY_WINDOW },
+                attempt: 0,
+                failure_count: 0,
+                timeout_at: None,
+                has_refreshed_route: false,
+                is_ready: false,
+            };
+            self.flows.insert(id, flow);
+        }
+        self.mark_ready(id);
+    }
+
+    /// Returns how many more flows of `class` may be loaded for `peer`.
+    pub(super) fn count_free_entries(&mut self, peer: RelayId, class: TrafficClass) -> usize {
+        let loaded_count = self.get_class_queue(peer, class).loaded_count;
+        let limit = match class {
+            TrafficClass::Live if self.flows.len() < MAX_LOADED_FLOWS => MAX_LIVE_FLOWS_PER_PEER,
+            TrafficClass::Live => MIN_FLOWS_PER_PEER,
+            TrafficClass::Backlog => (MAX_LOADED_FLOWS / 2 / self.peers.len())
+                .clamp(MIN_FLOWS_PER_PEER, MAX_BACKLOG_FLOWS_PER_PEER),
+        };
+        limit.saturating_sub(loaded_count)
+    }
+
+    pub(super) fn mark_ready(&mut self, id: OutboxId) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        if flow.phase == Phase::Delivering && !flow.is_ready {
+            flow.is_ready = true;
+            let (peer, class) = (flow.peer, flow.class);
+            self.get_class_queue(peer, class).ready_flows.push_back(id);
+            self.mark_runnable(peer, class);
+        }
+    }
+
+    /// Forgets a flow that needs no further attempt from this partition's memory.
+    pub(super) fn unload_flow(&mut self, id: OutboxId) -> Option<LoadedFlow> {
+        let flow = self.flows.remove(&id)?;
+        self.get_class_queue(flow.peer, flow.class).loaded_count -= 1;
+        if flow.class == TrafficClass::Backlog {
+            self.mark_runnable(flow.peer, flow.class);
+        }
+        Some(flow)
+    }
+
+    /// Leaves a flow to a later scan of its peer's queue.
+    pub(super) fn evict_flow(&mut self, id: OutboxId) {
+        if let Some(flow) = self.unload_flow(id) {
+            self.request_scan(flow.peer);
+        }
+    }
+
+    /// Starts a new attempt from the flow's first unresolved message, at once or at `retry_at`.
+    pub(super) fn restart_flow(&mut self, id: OutboxId, retry_at: Option<Duration>) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        flow.in_flight.clear();
+        flow.attempt = flow.attempt.wrapping_add(1);
+        flow.timeout_at = retry_at;
+        if retry_at.is_some() {
+            (flow.phase, flow.window) = (Phase::Delayed, RETRY_WINDOW);
+        } else {
+            flow.phase = Phase::Delivering;
+            self.mark_ready(id);
+        }
+    }
+
+    /// Repeats every request to `peer`, and ends the delays of its flows.
+    pub fn restart_peer(&mut self, peer: RelayId) {
+        if !self.peers.contains_key(&peer) {
+            return;
+        }
+        let is_waiting = |flow: &LoadedFlow| {
+            flow.peer == peer && flow.phase != Phase::LookingUp && flow.timeout_at.is_some()
+        };
+        let ids: Vec<OutboxId> =
+            self.flows.iter().filter(|(_, flow)| is_waiting(flow)).map(|(id, _)| *id).collect();
+        ids.into_iter().for_each(|id| self.restart_flow(id, None));
+        self.schedule_peer(peer);
+    }
+
+    pub fn schedule_peer(&mut self, peer: RelayId) {
+        let Some(queue) = self.peers.get(&peer) else { return };
+        let [has_live_flows, has_backlog_flows] =
+            queue.classes.each_ref().map(|queue| !queue.ready_flows.is_empty());
+        if has_backlog_flows || !queue.backlog.is_idle() {
+            self.mark_runnable(peer, TrafficClass::Backlog);
+        }
+        if has_live_flows {
+            self.mark_runnable(peer, TrafficClass::Live);
+        }
+    }
+
+    /// Forgets the peers without work, and schedules the others.
+    pub(super) fn schedule_all_peers(&mut self, uptime: Duration) {
+        self.peers.retain(|_, queue| {
+            let has_backlog = queue.backlog.reset_if_idle(uptime);
+            has_backlog || queue.classes.iter().any(|queue| queue.loaded_count > 0)
+        });
+        let peers: Vec<RelayId> = self.peers.keys().copied().collect();
+        peers.into_iter().for_each(|peer| self.schedule_peer(peer));
+    }
+
+    pub(super) fn request_scan(&mut self, peer: RelayId) {
+        self.peers.entry(peer).or_default().backlog.is_scan_needed = true;
+        self.mark_runnable(peer, TrafficClass::Backlog);
+    }
+
+    pub(super) fn mark_runnable(&mut self, peer: RelayId, class: TrafficClass) {
+        if !std::mem::replace(&mut self.get_class_queue(peer, class).is_runnable, true) {
+            self.runnable_peers[class as usize].push_back(peer);
+        }
+    }
+
+    pub(super) fn has_runnable_peers(&self) -> bool {
+        self.runnable_peers.iter().any(|peers| !peers.is_empty())
+    }
+
+    pub(super) fn pop_runnable_peer(&mut self, class: TrafficClass) -> Option<RelayId> {
+        let peer = self.runnable_peers[class as usize].pop_front()?;
+        self.get_class_queue(peer, class).is_runnable = false;
+        Some(peer)
+    }
+
+    pub(super) fn has_ready_flows(&mut self, peer: RelayId, class: TrafficClass) -> bool {
+        !self.get_class_queue(peer, class).ready_flows.is_empty()
+    }
+
+    pub(super) fn pop_ready_flow(
+        &mut self,
+        peer: RelayId,
+        class: TrafficClass,
+    ) -> Option<OutboxId> {
+        loop {
+            let id = self.get_class_queue(peer, class).ready_flows.pop_front()?;
+            if let Some(flow) = self.flows.get_mut(&id)
+                && (flow.peer, flow.class) == (peer, class)
+                && std::mem::take(&mut flow.is_ready)
+                && flow.phase == Phase::Delivering
+            {
+                return Some(id);
+            }
+        }
+    }
+
+    fn get_class_queue(&mut self, peer: RelayId, class: TrafficClass) -> &mut ClassQueue {
+        &mut self.peers.entry(peer).or_default().classes[class as usize]
+    }
+}
+
+/// Past this many loaded flows (about 500 bytes each), a peer keeps only its minimum.
+const MAX_LOADED_FLOWS: usize = 32_768;
+/// What a peer may load in each class, however many flows other peers hold.
+const MIN_FLOWS_PER_PEER: usize = 64;
+const MAX_LIVE_FLOWS_PER_PEER: usize = 8192;
+const MAX_BACKLOG_FLOWS_PER_PEER: usize = 2048;
+const NEW_FLOW_WINDOW: usize = 2048;
+/// Small, so that probing a blocked flow retransmits little. Each verdict widens it.
+const RETRY_WINDOW: usize = 8;

@@ -1,0 +1,227 @@
+//! Transmission: round robin over peers and their flows, within the links' credits.
+
+use std::time::Duration;
+
+use vireo_protocol::{Envelope, FlowOperation, FlowRequest, MessageKey, PeerMessage, RelayId};
+use vireo_state::ScanLimit;
+
+use super::outbox::Outbox;
+use super::scheduler::{LoadedFlow, Phase};
+use crate::partition::Step;
+use crate::store::{Destination, OutboxId, OutgoingFlow};
+use crate::{LinkState, Mutant, Output, Result, Rule, TrafficClass};
+
+impl Step<'_> {
+    /// Serves a bounded number of flows of each class. Returns whether work remains.
+    pub fn run_scheduler(&mut self) -> bool {
+        if !std::mem::replace(&mut self.memory.scheduler.has_discovered_peers, true) {
+            for slot in self.memory.slots.clone() {
+                let _ = self.run_atomically(|step| step.discover_peers(slot));
+            }
+        }
+        for (class, budget) in
+            [(TrafficClass::Live, LIVE_BUDGET), (TrafficClass::Backlog, BACKLOG_BUDGET)]
+        {
+            let mut work_count = 0;
+            while work_count < budget
+                && let Some(peer) = self.memory.scheduler.pop_runnable_peer(class)
+            {
+                let output_count = self.outputs.len();
+                let flow_count = self.serve_peer(peer, class);
+                work_count += flow_count.max(self.outputs.len() - output_count).max(1);
+            }
+        }
+        self.memory.scheduler.has_runnable_peers()
+    }
+
+    /// Gives `peer` one turn. Returns the number of flows served.
+    fn serve_peer(&mut self, peer: RelayId, class: TrafficClass) -> usize {
+        let is_routed = peer != OutgoingFlow::UNROUTED_PEER;
+        let link_state =
+            if is_routed { self.host.get_link_state(peer) } else { LinkState::Unreachable };
+        if is_routed && link_state != LinkState::Up {
+            self.outputs.push(Output::Connect(peer));
+        }
+        if link_state == LinkState::Connecting {
+            return 0;
+        }
+        for flow_count in 0..FLOWS_PER_TURN {
+            let has_flows = self.memory.scheduler.has_ready_flows(peer, class)
+                || (class == TrafficClass::Backlog && self.load_backlog(peer, link_state));
+            if !has_flows || (link_state == LinkState::Up && !self.host.has_credit(peer, class)) {
+                return flow_count;
+            }
+            if let Some(id) = self.memory.scheduler.pop_ready_flow(peer, class)
+                && self.run_atomically(|step| step.serve_flow(id, peer, link_state)).is_err()
+            {
+                self.memory.scheduler.evict_flow(id);
+            }
+        }
+        self.memory.scheduler.mark_runnable(peer, class);
+        FLOWS_PER_TURN
+    }
+
+    fn serve_flow(&mut self, id: OutboxId, peer: RelayId, link_state: LinkState) -> Result {
+        let entry = self.read_entry(id.flow.sender)?;
+        let Some(hosting) = entry.hosting.filter(|hosting| hosting.storage == id.storage) else {
+            self.delete_row(&id.queue_key(peer));
+            self.memory.scheduler.unload_flow(id);
+            return Ok(());
+        };
+        let mut account = self.load_account(hosting)?;
+        let mut outbox = self.open_outbox(&mut account, id.flow)?;
+        let is_active =
+            entry.get_active_hosting().is_some() || self.is_mutant(Mutant::TransmitWhileFenced);
+        if !is_active || outbox.flow.pending_count == 0 {
+            self.memory.scheduler.unload_flow(id);
+            return Ok(());
+        }
+        let cached_route = self.host.get_route(id.flow.recipient);
+        if let Some(route) = cached_route
+            && self.redirect_flow(&mut outbox, route)?
+        {
+            return Ok(());
+        }
+        let Some(destination) = outbox.flow.destination.filter(|_| link_state == LinkState::Up)
+        else {
+            return self.look_up_recipient(&outbox);
+        };
+        // The stored destination is used at once, but only a cached route follows the change feed.
+        if cached_route.is_none()
+            && !std::mem::replace(&mut self.get_loaded_flow(id).has_refreshed_route, true)
+        {
+            self.refresh_route(id.flow.recipient);
+        }
+        self.transmit_messages(&mut outbox, destination)
+    }
+
+    fn transmit_messages(&mut self, outbox: &mut Outbox<'_>, destination: Destination) -> Result {
+        let id = outbox.id;
+        let loaded = self.get_loaded_flow(id);
+        let (class, in_flight_count) = (loaded.class, loaded.in_flight.len());
+        let mut previous_key = loaded.in_flight.back().map(|entry| entry.key);
+        let unsent_count = (outbox.flow.pending_count as usize).saturating_sub(in_flight_count);
+        let allowed_count = unsent_count.min(loaded.window.saturating_sub(in_flight_count));
+        if allowed_count == 0 {
+            return Ok(());
+        }
+        let envelopes = self.read_unsent(
+            outbox,
+            previous_key.unwrap_or_default(),
+            unsent_count,
+            allowed_count,
+        )?;
+        let Some(first_key) = envelopes.first().map(|envelope| envelope.message.key) else {
+            // A former home exported a `pending_count` that its outbox rows do not match.
+            self.memory.scheduler.unload_flow(id);
+            return Ok(());
+        };
+        if self.is_overdue(first_key) {
+            return if in_flight_count == 0 {
+                self.cancel_overdue_prefix(outbox, destination, first_key)
+            } else {
+                Ok(())
+            };
+        }
+
+        let transmitted_through = outbox.flow.transmitted_through;
+        let mut sent_count = 0;
+        for envelope in envelopes {
+            if sent_count > 0 && !self.host.has_credit(destination.home, class) {
+                break;
+            }
+            let key = envelope.message.key;
+            self.host.consume_credit(destination.home, envelope.byte_count());
+            self.host.record_rule(Rule::Transmitted);
+            if key <= transmitted_through {
+                self.host.record_rule(Rule::Retransmitted);
+            }
+            outbox.flow.transmitted_through = transmitted_through.max(key);
+            self.get_loaded_flow(id).in_flight.push_back((&envelope).into());
+            self.send_flow_request(
+                outbox,
+                destination,
+                FlowOperation::Deliver { envelope, previous_key },
+            );
+            previous_key = Some(key);
+            sent_count += 1;
+        }
+        if outbox.flow.transmitted_through != transmitted_through {
+            self.write_row(&id.flow_key(), &outbox.flow);
+        }
+        if sent_count < allowed_count {
+            self.memory.scheduler.mark_ready(id);
+        }
+        Ok(())
+    }
+
+    /// Reads up to `allowed_count` of the `unsent_count` messages above `after`.
+    fn read_unsent(
+        &mut self,
+        outbox: &Outbox<'_>,
+        after: MessageKey,
+        unsent_count: usize,
+        allowed_count: usize,
+    ) -> Result<Vec<Envelope>> {
+        // A point read costs a tenth of a scan, and usually only the newest message is unsent.
+        if unsent_count == 1
+            && let Some(envelope) = self.read_row(&outbox.id.outbox_key(outbox.flow.last_key))?
+        {
+            return Ok(vec![envelope]);
+        }
+        let limit = ScanLimit { row_count: allowed_count.min(TURN_LIMIT.row_count), ..TURN_LIMIT };
+        self.read_envelopes(outbox, after, limit)
+    }
+
+    pub(super) fn send_flow_request(
+        &mut self,
+        outbox: &Outbox<'_>,
+        destination: Destination,
+        operation: FlowOperation,
+    ) {
+        let timeout_at = self.conditions.uptime + REPLY_TIMEOUT;
+        let loaded = self.get_loaded_flow(outbox.id);
+        loaded.timeout_at.get_or_insert(timeout_at);
+        let request = FlowRequest {
+            sender_route: outbox.account.route,
+            incarnation: destination.incarnation,
+            attempt: loaded.attempt,
+            operation,
+        };
+        self.send_message(destination.home, PeerMessage::FlowRequest(request));
+    }
+
+    /// Ends the delays that are over, and retries the flows whose peer has not answered.
+    pub fn time_out_flows(&mut self) {
+        let uptime = self.conditions.uptime;
+        let flows = self.memory.scheduler.flows.iter();
+        let due_flows = flows
+            .filter(|(_, flow)| flow.timeout_at.is_some_and(|timeout_at| timeout_at <= uptime));
+        let due_flows: Vec<(OutboxId, Phase)> =
+            due_flows.map(|(id, flow)| (*id, flow.phase)).collect();
+        for (id, phase) in due_flows {
+            if phase == Phase::Delayed {
+                self.memory.scheduler.restart_flow(id, None);
+            } else {
+                self.host.record_rule(Rule::FlowTimedOut);
+                self.refresh_route(id.flow.recipient);
+                self.memory.scheduler.evict_flow(id);
+            }
+        }
+        self.memory.scheduler.schedule_all_peers(uptime);
+    }
+
+    /// Returns a flow that the caller has found in the scheduler and has not unloaded since.
+    pub(super) fn get_loaded_flow(&mut self, id: OutboxId) -> &mut LoadedFlow {
+        self.memory.scheduler.flows.get_mut(&id).expect("the flow is loaded")
+    }
+}
+
+/// Links report losses, so this only covers a peer that drops a request silently.
+pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The flows or outputs per poll. Backlog work delays the inputs that wait, so it gets fewer.
+const LIVE_BUDGET: usize = 4096;
+const BACKLOG_BUDGET: usize = 256;
+const FLOWS_PER_TURN: usize = 32;
+/// What one flow may send before the next flow of its peer is served.
+const TURN_LIMIT: ScanLimit = ScanLimit { row_count: 64, byte_count: 128 * 1024 };

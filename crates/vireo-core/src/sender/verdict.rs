@@ -1,0 +1,175 @@
+//! The sender's handling of replies from the recipient's home.
+
+use std::time::Duration;
+
+use vireo_protocol::{
+    FlowId, FlowOperation, FlowReply, FlowRequest, MessageKey, MessageStatus, PeerMessage, RelayId,
+    Verdict,
+};
+
+use super::outbox::{Outbox, OutboxEntry};
+use super::scheduler::Phase;
+use super::transmit::REPLY_TIMEOUT;
+use crate::account::Presence;
+use crate::partition::{Step, compute_backoff};
+use crate::store::OutboxId;
+use crate::{Result, Rule, TrafficClass};
+
+impl Step<'_> {
+    /// Ignores a reply that the flow does not wait for: a repeated request gets the same verdict.
+    pub fn handle_flow_reply(&mut self, peer: RelayId, reply: FlowReply) -> Result {
+        let account = self.find_active_account(reply.flow.sender)?;
+        let Some(mut account) = account.filter(|_| self.conditions.has_lease) else {
+            return Ok(());
+        };
+        let mut outbox = self.open_outbox(&mut account, reply.flow)?;
+        let id = outbox.id;
+        let origin =
+            outbox.flow.destination.map(|destination| (destination.home, destination.incarnation));
+        let Some(loaded) = self
+            .memory
+            .scheduler
+            .flows
+            .get(&id)
+            .filter(|_| origin == Some((peer, reply.incarnation)))
+        else {
+            return Ok(());
+        };
+        let in_flight_index =
+            loaded.in_flight.binary_search_by_key(&reply.key, |entry| entry.key).ok();
+        let is_cancelling = loaded.phase == Phase::Cancelling;
+        let is_current =
+            reply.attempt == loaded.attempt && (is_cancelling || in_flight_index.is_some());
+        match (reply.verdict, in_flight_index) {
+            (Verdict::Delivered, Some(index)) => {
+                self.resolve_in_flight(&mut outbox, index + 1, MessageStatus::Delivered)?
+            }
+            (Verdict::Expired(reason), Some(0)) => {
+                self.resolve_in_flight(&mut outbox, 1, MessageStatus::Expired(reason))?
+            }
+            (Verdict::Cancelled { delivered_through }, _) if is_cancelling => {
+                self.finish_cancellation(&mut outbox, reply.key, delivered_through)?;
+            }
+            (Verdict::Moved(route), _) if route.account == id.flow.recipient => {
+                self.host.update_route(route.route);
+                if self.redirect_flow(&mut outbox, route.route)? {
+                    self.host.record_rule(Rule::Redirected);
+                } else if is_current {
+                    self.retry_flow(id, TRANSIENT_REFUSAL);
+                }
+            }
+            _ if !is_current => {}
+            (Verdict::Moving, _) => self.retry_flow(id, TRANSIENT_REFUSAL),
+            (Verdict::OutOfOrder | Verdict::Expired(_), _) => self.retry_flow(id, BROKEN_PIPELINE),
+            _ => self.retry_flow(id, LASTING_REFUSAL),
+        }
+        Ok(())
+    }
+
+    /// Confirms that no message of `flow` up to `highest_key` is unresolved, if that is so.
+    pub fn handle_retire(
+        &mut self,
+        peer: RelayId,
+        flow: FlowId,
+        incarnation: u64,
+        highest_key: MessageKey,
+    ) -> Result {
+        match self.get_presence(flow.sender)? {
+            Presence::Active(mut account) => {
+                let outbox = self.open_outbox(&mut account, flow)?;
+                if self
+                    .find_pending_key(&outbox, MessageKey::MIN)?
+                    .is_some_and(|key| key <= highest_key)
+                {
+                    self.host.record_rule(Rule::RetireWithheld);
+                    return Ok(());
+                }
+                self.host.record_rule(Rule::RetireConfirmed);
+                let operation = FlowOperation::ConfirmRetire { flow, key: highest_key };
+                let request =
+                    FlowRequest { sender_route: account.route, incarnation, attempt: 0, operation };
+                self.send_message(peer, PeerMessage::FlowRequest(request));
+            }
+            Presence::Moved(route) => self.send_message(peer, PeerMessage::RouteUpdate(*route)),
+            Presence::Moving | Presence::Unknown | Presence::LeaseMissing => {}
+        }
+        Ok(())
+    }
+
+    fn resolve_in_flight(
+        &mut self,
+        outbox: &mut Outbox<'_>,
+        entry_count: usize,
+        status: MessageStatus,
+    ) -> Result {
+        let entries = self.get_loaded_flow(outbox.id).in_flight.range(..entry_count);
+        let verdicts: Vec<(OutboxEntry, MessageStatus)> =
+            entries.map(|entry| (*entry, status)).collect();
+        self.resolve_entries(outbox, &verdicts, true)?;
+        if outbox.flow.pending_count == 0 {
+            self.memory.scheduler.unload_flow(outbox.id);
+            return Ok(());
+        }
+        let timeout_at = self.conditions.uptime + REPLY_TIMEOUT;
+        let loaded = self.get_loaded_flow(outbox.id);
+        loaded.in_flight.drain(..entry_count);
+        loaded.window = (loaded.window + WINDOW_GROWTH * entry_count).min(MAX_WINDOW);
+        loaded.failure_count = 0;
+        loaded.timeout_at = (!loaded.in_flight.is_empty()).then_some(timeout_at);
+        if outbox.flow.pending_count > loaded.in_flight.len() as u64 {
+            self.memory.scheduler.mark_ready(outbox.id);
+        }
+        Ok(())
+    }
+
+    fn retry_flow(&mut self, id: OutboxId, policy: RetryPolicy) {
+        let uptime = self.conditions.uptime;
+        let loaded = self.get_loaded_flow(id);
+        let (class, failure_count) = (loaded.class, loaded.failure_count);
+        loaded.failure_count += 1;
+        // A refused backlog flow leaves at once, so that it cannot hold up the scan of its peer.
+        let is_evicted = failure_count >= policy.max_failure_count
+            || (class == TrafficClass::Backlog && !policy.is_transient);
+        if is_evicted || failure_count >= 2 {
+            // A home that is cut off from the directory cannot tell that the account has left.
+            self.refresh_route(id.flow.recipient);
+        }
+        if is_evicted {
+            return self.memory.scheduler.evict_flow(id);
+        }
+        let exponent = failure_count.checked_sub(policy.immediate_retry_count);
+        let retry_at = exponent.map(|exponent| {
+            uptime + compute_backoff(policy.initial_delay, exponent, MAX_FLOW_DELAY)
+        });
+        self.memory.scheduler.restart_flow(id, retry_at);
+    }
+}
+
+/// How a loaded flow reacts to a refusal. After `max_failure_count` it returns to the backlog.
+#[derive(Clone, Copy)]
+struct RetryPolicy {
+    immediate_retry_count: u32,
+    initial_delay: Duration,
+    max_failure_count: u32,
+    is_transient: bool,
+}
+
+const TRANSIENT_REFUSAL: RetryPolicy = RetryPolicy {
+    immediate_retry_count: 0,
+    initial_delay: Duration::from_millis(50),
+    max_failure_count: 64,
+    is_transient: true,
+};
+/// An earlier message of the attempt expired or was lost.
+const BROKEN_PIPELINE: RetryPolicy = RetryPolicy { immediate_retry_count: 1, ..TRANSIENT_REFUSAL };
+const LASTING_REFUSAL: RetryPolicy = RetryPolicy {
+    immediate_retry_count: 0,
+    initial_delay: Duration::from_millis(500),
+    max_failure_count: 3,
+    is_transient: false,
+};
+const MAX_FLOW_DELAY: Duration = Duration::from_secs(1);
+/// Each verdict widens the window by this many messages, which multiplies it by 8 per round trip.
+const WINDOW_GROWTH: usize = 7;
+/// Allows 50,000 messages per second in one flow at a round trip of 300 ms.
+const MAX_WINDOW: usize = 16_384;

@@ -1,0 +1,274 @@
+//! The layout of stored keys.
+//!
+//! Every key starts with a slot. Rows of the relay continue with a tag below 0x80. Rows of an
+//! account continue with the rest of a [`StorageId`] and a [`Table`].
+
+use std::marker::PhantomData;
+use std::ops::Deref;
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+use strum::{FromRepr, VariantArray};
+use vireo_protocol::{
+    AccountId, DeviceId, DeviceList, Envelope, FlowId, MessageKey, PushSubscription, RelayId,
+    Route, Signed, TimelineEntry, Timestamp,
+};
+use vireo_state::{Keyspace, ReadError};
+
+use super::records::*;
+use crate::Result;
+use crate::partition::get_slot;
+use crate::timer::{TimerKind, TimerProgress};
+
+/// The key, or key prefix, of rows whose values have type `T`.
+pub(crate) struct Key<T> {
+    pub keyspace: Keyspace,
+    bytes: ArrayVec<u8, MAX_KEY_BYTES>,
+    value_type: PhantomData<T>,
+}
+
+impl<T> Key<T> {
+    fn new(keyspace: Keyspace, prefix: &[u8]) -> Self {
+        Self { keyspace, bytes: ArrayVec::new(), value_type: PhantomData }.join(prefix)
+    }
+
+    pub fn join(mut self, suffix: &[u8]) -> Self {
+        self.bytes.try_extend_from_slice(suffix).expect("every key layout fits MAX_KEY_BYTES");
+        self
+    }
+
+    /// Returns the lowest key above every key with this prefix.
+    pub fn get_prefix_end(&self) -> ArrayVec<u8, MAX_KEY_BYTES> {
+        let mut end = self.bytes.clone();
+        let last_index = end.iter().rposition(|byte| *byte != 0xff).expect("a slot is below 0xff");
+        end.truncate(last_index + 1);
+        end[last_index] += 1;
+        end
+    }
+}
+
+impl<T> Deref for Key<T> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Names one copy of one account's data at this relay. It is never reused, so the clean-up of an
+/// old copy cannot delete a newer one.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub(crate) struct StorageId(u64);
+
+impl StorageId {
+    pub const BYTE_COUNT: usize = 8;
+
+    pub fn new(slot: u8, sequence: u64) -> Self {
+        Self(u64::from(slot) << 56 | 1 << 55 | sequence)
+    }
+
+    pub fn from_bytes(bytes: [u8; Self::BYTE_COUNT]) -> Self {
+        Self(u64::from_be_bytes(bytes))
+    }
+
+    pub fn to_bytes(self) -> [u8; Self::BYTE_COUNT] {
+        self.0.to_be_bytes()
+    }
+
+    pub fn table_prefix<T>(self, table: Table) -> Key<T> {
+        Key::new(table.keyspace(), &self.to_bytes()).join(&[table as u8])
+    }
+
+    pub fn header_key(self) -> Key<Header> {
+        self.table_prefix(Table::Header)
+    }
+
+    pub fn devices_key(self) -> Key<Signed<DeviceList>> {
+        self.table_prefix(Table::Devices)
+    }
+
+    pub fn standby_routes_key(self) -> Key<Vec<Signed<Route>>> {
+        self.table_prefix(Table::StandbyRoutes)
+    }
+
+    pub fn push_subscriptions_key(self) -> Key<Vec<(DeviceId, PushSubscription)>> {
+        self.table_prefix(Table::PushSubscriptions)
+    }
+
+    pub fn cursor_key(self, device: DeviceId) -> Key<DeviceCursor> {
+        self.table_prefix(Table::Cursors).join(&device.0)
+    }
+
+    pub fn prekeys_key(self, device: DeviceId) -> Key<DevicePrekeys> {
+        self.table_prefix(Table::Prekeys).join(&device.0)
+    }
+
+    pub fn blocked_sender_key(self, sender: AccountId) -> Key<()> {
+        self.table_prefix(Table::BlockedSenders).join(&sender.0)
+    }
+
+    pub fn key_record_key(self, key: MessageKey) -> Key<KeyRecord> {
+        self.table_prefix(Table::KeyRecords).join(&key.0)
+    }
+
+    pub fn flow_record_key(self, flow: FlowId) -> Key<FlowRecord> {
+        self.table_prefix(Table::FlowRecords).join(&flow.sender.0).join(&flow.device.0)
+    }
+
+    pub fn timeline_key(self, position: u64) -> Key<TimelineEntry> {
+        self.table_prefix(Table::Timeline).join(&position.to_be_bytes())
+    }
+}
+
+/// The tables of an account. Their tags are part of the storage format and of the move protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromRepr, VariantArray)]
+#[repr(u8)]
+pub(crate) enum Table {
+    Header = 0,
+    Devices = 1,
+    StandbyRoutes = 2,
+    PushSubscriptions = 3,
+    Cursors = 4,
+    Prekeys = 5,
+    BlockedSenders = 6,
+    KeyRecords = 7,
+    OutgoingFlows = 8,
+    FlowRecords = 9,
+    Outbox = 10,
+    Timeline = 11,
+}
+
+impl Table {
+    pub fn keyspace(self) -> Keyspace {
+        match self {
+            Self::KeyRecords => Keyspace::MessageKeys,
+            Self::Outbox => Keyspace::Queues,
+            Self::Timeline => Keyspace::Timelines,
+            _ => Keyspace::Records,
+        }
+    }
+}
+
+/// An outgoing flow in one copy of its sender's data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct OutboxId {
+    pub storage: StorageId,
+    pub flow: FlowId,
+}
+
+impl OutboxId {
+    /// Parses the key of an `OutgoingFlows` or `Outbox` row of `sender`.
+    pub fn parse_row_key(sender: AccountId, key: &[u8]) -> Result<Self> {
+        Self::parse_fields(sender, parse_field(key, 0)?, key, TABLE_PREFIX_BYTES)
+    }
+
+    /// Parses a queue row into its peer and its flow.
+    pub fn parse_queue_row(key: &[u8], value: &[u8]) -> Result<(RelayId, Self)> {
+        let id =
+            Self::parse_fields(AccountId(parse_field(value, 0)?), parse_field(key, 34)?, key, 42)?;
+        Ok((RelayId(parse_field(key, 2)?), id))
+    }
+
+    fn parse_fields(
+        sender: AccountId,
+        storage: [u8; 8],
+        key: &[u8],
+        offset: usize,
+    ) -> Result<Self> {
+        let recipient = AccountId(parse_field(key, offset)?);
+        let device = DeviceId(parse_field(key, offset + 32)?);
+        Ok(Self {
+            storage: StorageId::from_bytes(storage),
+            flow: FlowId { sender, device, recipient },
+        })
+    }
+
+    pub fn flow_key(&self) -> Key<OutgoingFlow> {
+        self.join_flow(self.storage.table_prefix(Table::OutgoingFlows))
+    }
+
+    pub fn outbox_prefix(&self) -> Key<Envelope> {
+        self.join_flow(self.storage.table_prefix(Table::Outbox))
+    }
+
+    pub fn outbox_key(&self, key: MessageKey) -> Key<Envelope> {
+        self.outbox_prefix().join(&key.0)
+    }
+
+    /// Returns the key of the row that lists this flow, while it has unresolved messages, under `peer`.
+    pub fn queue_key(&self, peer: RelayId) -> Key<AccountId> {
+        self.join_flow(
+            build_queue_prefix(get_slot(self.flow.sender))
+                .join(&peer.0)
+                .join(&self.storage.to_bytes()),
+        )
+    }
+
+    fn join_flow<T>(&self, key: Key<T>) -> Key<T> {
+        key.join(&self.flow.recipient.0).join(&self.flow.device.0)
+    }
+}
+
+pub(crate) fn build_counters_key(slot: u8) -> Key<SlotCounters> {
+    Key::new(Keyspace::Records, &[slot, 0])
+}
+
+pub(crate) fn build_entry_prefix(slot: u8) -> Key<AccountEntry> {
+    Key::new(Keyspace::Records, &[slot, 1])
+}
+
+pub(crate) fn build_entry_key(account: AccountId) -> Key<AccountEntry> {
+    build_entry_prefix(get_slot(account)).join(&account.0)
+}
+
+pub(crate) fn build_queue_prefix(slot: u8) -> Key<AccountId> {
+    Key::new(Keyspace::Queues, &[slot, 2])
+}
+
+pub(crate) fn build_timer_prefix(slot: u8, kind: TimerKind) -> Key<TimerProgress> {
+    Key::new(Keyspace::Queues, &[slot, 3, kind as u8])
+}
+
+/// A durable timer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timer {
+    pub kind: TimerKind,
+    pub due_at: Timestamp,
+    pub account: AccountId,
+    /// The default value for a `Settle` timer, which concerns every copy of the account.
+    pub storage: StorageId,
+}
+
+impl Timer {
+    pub fn parse_key(kind: TimerKind, key: &[u8]) -> Result<Self> {
+        Ok(Self {
+            kind,
+            due_at: Timestamp(u64::from_be_bytes(parse_field(key, 3)?)),
+            account: AccountId(parse_field(key, 11)?),
+            storage: StorageId::from_bytes(parse_field(key, 43)?),
+        })
+    }
+
+    pub fn to_key(self) -> Key<TimerProgress> {
+        let prefix = build_timer_prefix(get_slot(self.account), self.kind);
+        prefix
+            .join(&self.due_at.0.to_be_bytes())
+            .join(&self.account.0)
+            .join(&self.storage.to_bytes())
+    }
+}
+
+/// Returns the `N` bytes of `bytes` from `offset`.
+pub(crate) fn parse_field<const N: usize>(bytes: &[u8], offset: usize) -> Result<[u8; N]> {
+    let field = bytes.get(offset..).and_then(<[u8]>::first_chunk).copied();
+    field.ok_or_else(|| {
+        ReadError(format!("{} bytes have no field of {N} bytes at offset {offset}", bytes.len()))
+    })
+}
+
+/// The length of a storage id and a table tag.
+pub(crate) const TABLE_PREFIX_BYTES: usize = StorageId::BYTE_COUNT + 1;
+/// The length of a queue key, which is the longest.
+const MAX_KEY_BYTES: usize = 106;

@@ -1,0 +1,215 @@
+//! Durable timers. An account has at most one of each kind, so a message rarely writes one.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use strum::VariantArray;
+use vireo_protocol::Timestamp;
+use vireo_state::ScanLimit;
+
+use crate::Result;
+use crate::account::Account;
+use crate::partition::{Step, get_slot};
+use crate::store::{Timer, build_timer_prefix, decode_value};
+
+/// What a timer does. The first four kinds index `Header::timers`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
+pub(crate) enum TimerKind {
+    /// Expires or cancels overdue messages.
+    Expiry = 0,
+    /// Deletes key records and last keys, and retires flow records.
+    Collect = 1,
+    /// Deletes acknowledged timeline entries.
+    Trim = 2,
+    /// Queues the unresolved flows of an account that has become active.
+    Resume = 3,
+    /// Repeats the next step of a registration, move or recovery.
+    Settle = 4,
+    /// Deletes an obsolete copy of an account.
+    Delete = 5,
+}
+
+/// The position of a timer's work, which is done in bounded steps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TimerProgress {
+    /// The last key that was processed; for `Trim`, the last position to delete.
+    pub cursor: Bytes,
+    /// The earliest time at which a processed row needs the timer again.
+    pub next_due_at: Timestamp,
+}
+
+impl Default for TimerProgress {
+    fn default() -> Self {
+        Self { cursor: Bytes::new(), next_due_at: Timestamp::MAX }
+    }
+}
+
+/// A lower bound of the due times in each timer queue, so that an idle queue is never read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct TimerBounds {
+    first_slot: u8,
+    bounds: Vec<[Timestamp; TimerKind::VARIANTS.len()]>,
+}
+
+impl TimerBounds {
+    pub fn new(slots: Range<u8>) -> Self {
+        Self { first_slot: slots.start, bounds: vec![Default::default(); slots.len()] }
+    }
+
+    fn get_mut(&mut self, slot: u8, kind: TimerKind) -> &mut Timestamp {
+        &mut self.bounds[usize::from(slot - self.first_slot)][kind as usize]
+    }
+}
+
+impl Step<'_> {
+    pub fn write_timer(&mut self, timer: Timer, progress: &TimerProgress) {
+        self.write_row(&timer.to_key(), progress);
+        let bound = self.memory.timer_bounds.get_mut(get_slot(timer.account), timer.kind);
+        *bound = timer.due_at.min(*bound);
+    }
+
+    /// Makes the account's timer of `kind` fire by `due_at`. The caller saves the header.
+    pub fn arm_timer(&mut self, account: &mut Account, kind: TimerKind, due_at: Timestamp) {
+        self.arm_timer_with(account, kind, due_at, &TimerProgress::default());
+    }
+
+    pub fn arm_timer_with(
+        &mut self,
+        account: &mut Account,
+        kind: TimerKind,
+        due_at: Timestamp,
+        progress: &TimerProgress,
+    ) {
+        if account.is_timer_due_by(kind, due_at) {
+            return;
+        }
+        let timer = Timer { kind, due_at, account: account.id(), storage: account.storage };
+        if let Some(due_at) = account.header.timers[kind as usize].replace(due_at) {
+            self.delete_row(&Timer { due_at, ..timer }.to_key());
+        }
+        self.write_timer(timer, progress);
+    }
+
+    /// Schedules the next step of a scan that has reached `cursor`, or else the next scan, no
+    /// sooner than `minimum_interval` from now.
+    pub fn continue_scan(
+        &mut self,
+        account: &mut Account,
+        kind: TimerKind,
+        cursor: Option<Bytes>,
+        next_due_at: Timestamp,
+        minimum_interval: Duration,
+    ) {
+        let now = self.conditions.now;
+        let Some(cursor) = cursor else {
+            return self.arm_timer(account, kind, next_due_at.max(now + minimum_interval));
+        };
+        // A row that is added behind the cursor between two steps does not lower `next_due_at`.
+        let next_due_at = next_due_at.min(now + self.config.delivery_window / 2);
+        self.arm_timer_with(account, kind, now, &TimerProgress { cursor, next_due_at });
+    }
+
+    /// Fires a bounded number of due timers of each queue.
+    pub fn fire_timers(&mut self) {
+        for slot in self.memory.slots.clone() {
+            for &kind in TimerKind::VARIANTS {
+                let bound = *self.memory.timer_bounds.get_mut(slot, kind);
+                if self.get_delay_until(kind, bound).is_zero() {
+                    self.fire_queue(slot, kind, bound);
+                }
+            }
+        }
+    }
+
+    /// Returns the time until a timer may be due.
+    pub fn get_timer_delay(&self) -> Duration {
+        let queues = self
+            .memory
+            .timer_bounds
+            .bounds
+            .iter()
+            .flat_map(|bounds| TimerKind::VARIANTS.iter().zip(bounds));
+        queues
+            .map(|(kind, bound)| self.get_delay_until(*kind, *bound))
+            .min()
+            .unwrap_or(Duration::MAX)
+    }
+
+    fn get_delay_until(&self, kind: TimerKind, due_at: Timestamp) -> Duration {
+        if due_at == Timestamp::MAX {
+            return Duration::MAX;
+        }
+        let delay = due_at.duration_since(self.conditions.now);
+        match kind {
+            TimerKind::Expiry | TimerKind::Collect | TimerKind::Trim => {
+                if self.conditions.is_clock_trusted && self.conditions.has_lease {
+                    delay
+                } else {
+                    Duration::MAX
+                }
+            }
+            // These are never set far ahead, so a long delay means that the clock stepped back.
+            TimerKind::Resume | TimerKind::Settle | TimerKind::Delete => {
+                if delay > MAX_RETRY_DELAY { Duration::ZERO } else { delay }
+            }
+        }
+    }
+
+    fn fire_queue(&mut self, slot: u8, kind: TimerKind, bound: Timestamp) {
+        *self.memory.timer_bounds.get_mut(slot, kind) = Timestamp::MAX;
+        let Ok(timers) = self.run_atomically(|step| step.read_timers(slot, kind, bound)) else {
+            return;
+        };
+        for (index, (timer, progress)) in timers.into_iter().enumerate() {
+            if index == MAX_TIMERS_PER_POLL || !self.get_delay_until(kind, timer.due_at).is_zero() {
+                let bound = self.memory.timer_bounds.get_mut(slot, kind);
+                *bound = timer.due_at.min(*bound);
+                return;
+            }
+            // The deletion precedes the savepoint, so a timer that reads damaged data fires once.
+            self.delete_row(&timer.to_key());
+            let _ = self.run_atomically(|step| step.fire_timer(timer, progress));
+        }
+    }
+
+    fn read_timers(
+        &mut self,
+        slot: u8,
+        kind: TimerKind,
+        bound: Timestamp,
+    ) -> Result<Vec<(Timer, TimerProgress)>> {
+        let after = build_timer_prefix(slot, kind).join(&bound.0.to_be_bytes());
+        let limit = ScanLimit::from_row_count(MAX_TIMERS_PER_POLL + 1);
+        let page = self.scan_prefix(&build_timer_prefix(slot, kind), &after, limit)?;
+        page.rows
+            .iter()
+            .map(|(key, value)| Ok((Timer::parse_key(kind, key)?, decode_value(value)?)))
+            .collect()
+    }
+
+    fn fire_timer(&mut self, timer: Timer, progress: TimerProgress) -> Result {
+        let handler = match timer.kind {
+            TimerKind::Settle => return self.retry_placement(timer.account),
+            TimerKind::Delete => return self.delete_copy(timer, &progress),
+            TimerKind::Expiry => Self::expire_messages,
+            TimerKind::Collect => Self::collect_records,
+            TimerKind::Trim => Self::trim_timeline,
+            TimerKind::Resume => Self::resume_flows,
+        };
+        // The timers of an inactive account lapse; activation arms them all again.
+        let Some(mut account) = self.find_active_account(timer.account)? else { return Ok(()) };
+        let due_at = &mut account.header.timers[timer.kind as usize];
+        if account.storage == timer.storage && *due_at == Some(timer.due_at) {
+            *due_at = None;
+            handler(self, &mut account, progress)?;
+            self.save_header(&account);
+        }
+        Ok(())
+    }
+}
+
+const MAX_TIMERS_PER_POLL: usize = 16;
+/// The longest delay of a `Resume`, `Settle` or `Delete` timer.
+pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
