@@ -1,0 +1,110 @@
+//! The `[replication]` configuration section and the other inputs of a replica.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vireo_storage::StoreConfig;
+
+use crate::ReplicationError;
+
+/// The parameters of [`Replica::open`](crate::Replica::open).
+#[derive(Clone)]
+pub struct ReplicaOptions {
+    /// Holds the database and the log.
+    pub data_directory: PathBuf,
+    /// The `[storage]` section.
+    pub store: StoreConfig,
+    /// The `[replication]` section; `None` on a single node.
+    pub replication: Option<ReplicationConfig>,
+    /// The Ed25519 seed that all nodes of the group share. They accept no other key.
+    pub seed: [u8; 32],
+    /// The local address of outgoing connections.
+    pub source_address: Option<IpAddr>,
+    /// Published to the other nodes as [`Member::service_addresses`](crate::Member).
+    pub service_addresses: Vec<String>,
+}
+
+/// The `[replication]` section. It is the same for a node's first start and all later ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicationConfig {
+    /// The socket address on which this node accepts the other nodes.
+    pub listen: SocketAddr,
+    /// The `host:port` at which the other nodes reach `listen`.
+    pub address: String,
+    /// The `address` of each voter. This node's own is ignored.
+    pub peers: Vec<String>,
+    /// The role that this node requests when it starts.
+    #[serde(default)]
+    pub role: Role,
+    /// The minimum election timeout; 300 ms by default. A failover takes 2.5 to 3 times as long.
+    /// It should be at least five round trips between the voters.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub election_timeout: Option<Duration>,
+}
+
+/// Whether a node counts toward the quorum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Votes, and can become the leader.
+    #[default]
+    Voter,
+    /// Only receives the log. A joining voter has this role until it has caught up.
+    ReadReplica,
+}
+
+impl ReplicationConfig {
+    pub(crate) fn election_timeout(&self) -> Duration {
+        self.election_timeout.unwrap_or(DEFAULT_ELECTION_TIMEOUT)
+    }
+
+    pub(crate) fn validate_values(&self) -> Result<(), ReplicationError> {
+        let timeout = self.election_timeout();
+        if !ELECTION_TIMEOUT_RANGE.contains(&timeout) {
+            return Err(ReplicationError::Config(format!(
+                "replication.election_timeout is {timeout:?}, expected {ELECTION_TIMEOUT_RANGE:?}"
+            )));
+        }
+        let peers = self.peers.iter().map(|address| ("peers", address));
+        for (key, address) in peers.chain([("address", &self.address)]) {
+            let (host, port) = address.rsplit_once(':').unwrap_or_default();
+            if matches!(host, "" | "0.0.0.0" | "[::]")
+                || host.contains('/')
+                || port.parse::<u16>().is_err()
+            {
+                return Err(ReplicationError::Config(format!(
+                    "replication.{key} has {address:?}, expected a reachable \"host:port\""
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn build_raft_config(&self) -> openraft::Config {
+        let timeout_ms = self.election_timeout().as_millis() as u64;
+        openraft::Config {
+            election_timeout_min: timeout_ms,
+            election_timeout_max: timeout_ms * 3 / 2,
+            heartbeat_interval: timeout_ms / 4,
+            enable_pre_vote: Some(true),
+            // A leader that can send but not receive must let its followers' leases expire.
+            quorum_loss_probe_interval: Some(timeout_ms * 4),
+            backoff: Some("25ms 50ms 100ms ...250ms".to_owned()),
+            // `startup` enables elections once this node has caught up, which makes reversion safe.
+            enable_elect: false,
+            enable_leader_restore: Some(false),
+            allow_log_reversion: Some(true),
+            // `retention` triggers snapshots and purges.
+            snapshot_policy: openraft::SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: u64::MAX,
+            ..Default::default()
+        }
+    }
+}
+
+const DEFAULT_ELECTION_TIMEOUT: Duration = Duration::from_millis(300);
+const ELECTION_TIMEOUT_RANGE: std::ops::RangeInclusive<Duration> =
+    Duration::from_millis(20)..=Duration::from_secs(60);

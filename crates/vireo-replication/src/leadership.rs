@@ -1,0 +1,159 @@
+//! Terms: the periods in which this node commits writes.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::impls::ProgressResponder;
+use openraft::{Instant, ReadPolicy};
+use tokio::task::spawn_blocking;
+use tokio_util::sync::CancellationToken;
+use vireo_storage::{CommitError, CommitQueue};
+
+use crate::ReplicationError;
+use crate::membership::{commit_barrier, leave_joint_consensus};
+use crate::node::Node;
+use crate::running::RunningNode;
+use crate::types::{Metrics, Payload, Vote};
+
+/// A period in which only this node writes. It starts with every earlier commit applied.
+///
+/// State derived from a term's writers must be dropped when the term ends.
+#[derive(Clone)]
+pub struct Term {
+    commit_queue: CommitQueue,
+    end: CancellationToken,
+}
+
+impl Term {
+    pub(crate) fn new(commit_queue: CommitQueue) -> Self {
+        Self { commit_queue, end: CancellationToken::new() }
+    }
+
+    /// Returns the queue that creates this term's writers.
+    pub fn commit_queue(&self) -> &CommitQueue {
+        &self.commit_queue
+    }
+
+    /// Resolves when the term has ended.
+    pub async fn wait_for_end(&self) {
+        self.end.cancelled().await;
+    }
+
+    pub(crate) fn signal_end(&self) {
+        self.end.cancel();
+    }
+}
+
+/// Publishes a term whenever this node leads with a quorum.
+pub(crate) async fn run_terms(
+    node: &Node,
+    running: &RunningNode,
+) -> Result<Infallible, ReplicationError> {
+    // The other voters elect a leader within this time, so clients should then look for it.
+    let quorum_timeout = node.config.election_timeout() * 3;
+    loop {
+        running.wait_until(|metrics| has_quorum(metrics, quorum_timeout)).await?;
+        let vote = running.get_metrics().vote;
+        let watch_quorum = async {
+            while has_quorum(&running.get_metrics(), quorum_timeout) {
+                tokio::time::sleep(quorum_timeout / 10).await;
+            }
+        };
+        tokio::select! {
+            result = serve_term(node, running, vote) => result?,
+            result = running.wait_for_leadership_loss(vote) => result?,
+            () = watch_quorum => {}
+            never = complete_membership_changes(running) => match never {},
+        }
+        node.signals.end_term();
+    }
+}
+
+fn has_quorum(metrics: &Metrics, timeout: Duration) -> bool {
+    metrics.state.is_leader()
+        && (metrics.membership_config.voter_ids().eq([metrics.id])
+            || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < timeout))
+}
+
+async fn serve_term(
+    node: &Node,
+    running: &RunningNode,
+    vote: Vote,
+) -> Result<(), ReplicationError> {
+    // The barrier also applies the entries that an earlier term with this vote left in flight.
+    while !commit_barrier(running).await.is_ok_and(|barrier| barrier.vote == Some(vote)) {
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    let queue = QueueGuard(CommitQueue::new(&node.database));
+    tracing::info!(term = vote.leader_id.term, "this node is the leader");
+    node.signals.start_term(Term::new(queue.0.clone()));
+    loop {
+        let queue = queue.0.clone();
+        let take_group = move || {
+            queue.take_group().map(|group| (group.payload().clone(), GroupGuard(Some(group))))
+        };
+        let taken = spawn_blocking(take_group).await.map_err(ReplicationError::from_failure)?;
+        let Some((payload, mut group)) = taken else { return Ok(()) };
+        while !commit_payload(running, vote, &payload).await? {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        group.complete_with(Ok(()));
+    }
+}
+
+/// Returns `false` if the leader of `vote` cannot commit now. While it remains the leader, that
+/// means that the payload was not appended.
+async fn commit_payload(
+    running: &RunningNode,
+    vote: Vote,
+    payload: &Bytes,
+) -> Result<bool, ReplicationError> {
+    if payload.is_empty() {
+        let result = running.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+        return Ok(result.is_ok_and(|read| *read.committed_leader_id() == vote.leader_id));
+    }
+    let (responder, completion) = ProgressResponder::complete_only();
+    let write = running.raft.write(Payload(payload.clone()));
+    let result = write.with_leader(vote.leader_id).responder(responder).await;
+    result.map_err(ReplicationError::from_failure)?;
+    Ok(matches!(completion.await, Ok(Ok(_))))
+}
+
+async fn complete_membership_changes(running: &RunningNode) -> Infallible {
+    loop {
+        tokio::time::sleep(running.request_timeout).await;
+        if let Err(error) = leave_joint_consensus(running).await {
+            tracing::warn!(%error, "cannot complete a membership change");
+        }
+    }
+}
+
+/// Closes the queue when the term's future is dropped.
+struct QueueGuard(CommitQueue);
+
+impl Drop for QueueGuard {
+    fn drop(&mut self) {
+        tracing::info!("this node is no longer the leader");
+        self.0.close(CommitError::NotLeader);
+    }
+}
+
+/// Fails the group in flight when the term's future is dropped.
+struct GroupGuard(Option<vireo_storage::Group>);
+
+impl GroupGuard {
+    fn complete_with(&mut self, result: Result<(), CommitError>) {
+        if let Some(group) = self.0.take() {
+            group.complete(result);
+        }
+    }
+}
+
+impl Drop for GroupGuard {
+    fn drop(&mut self) {
+        self.complete_with(Err(CommitError::NotLeader));
+    }
+}
+
+const RETRY_DELAY: Duration = Duration::from_millis(5);

@@ -1,0 +1,30 @@
+//! Raft replication of a store, for relays and the directory.
+//!
+//! A [`Replica`] hands out one [`Term`] at a time, whose commit queue is durable by local fsync on
+//! a single node and by quorum fsync in a group. See `docs/replication.md`.
+
+mod bootstrap;
+mod config;
+mod error;
+mod leadership;
+mod log;
+mod membership;
+mod network;
+mod node;
+mod node_thread;
+mod replica;
+mod retention;
+mod running;
+mod signals;
+mod startup;
+mod startup_rule;
+mod state_machine;
+mod status;
+mod types;
+
+pub use bootstrap::{Bootstrap, request_bootstrap};
+pub use config::{ReplicaOptions, ReplicationConfig, Role};
+pub use error::ReplicationError;
+pub use leadership::Term;
+pub use replica::Replica;
+pub use status::{Member, Status};

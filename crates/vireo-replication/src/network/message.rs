@@ -1,0 +1,71 @@
+//! The frames of a replication connection.
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Member;
+use crate::startup::Progress;
+use crate::types::{GroupId, Membership, NodeKey, SnapshotMeta, Types, Vote};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered by every node, even while it starts.
+    GetReport,
+    Leader(GroupId, LeaderRequest),
+    Raft(NodeKey, RaftRequest),
+}
+
+/// The leader answers each of these with [`Response::Committed`] once it is complete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LeaderRequest {
+    /// Only commits an empty entry.
+    Barrier,
+    /// Idempotent. Refused until the node has caught up.
+    Join(Member),
+    Remove {
+        address: String,
+    },
+    TransferLeadership {
+        address: String,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum RaftRequest {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
+    StartSnapshot,
+    SnapshotChunk(Bytes),
+    /// Installs the chunks that this connection has carried since `StartSnapshot`.
+    InstallSnapshot(Vote, SnapshotMeta),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    Refused(String),
+    /// `None` from a node that belongs to no group yet.
+    Report(Option<Report>),
+    /// The leader's vote, and an entry that it appended and committed after the request arrived.
+    Committed(Progress),
+    Append(StreamAppendResult<Types>),
+    Vote(VoteResponse<Types>),
+    TransferLeader(TransferLeaderResponse<Types>),
+    ReadyForChunk,
+    Snapshot(SnapshotResponse<Types>),
+}
+
+/// A node's state, including what it has not made durable yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub key: NodeKey,
+    pub progress: Progress,
+    /// The last membership in the node's log, committed or not.
+    pub membership: Membership,
+    pub is_leader: bool,
+}

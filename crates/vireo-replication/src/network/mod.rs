@@ -1,0 +1,18 @@
+//! Requests between the nodes of a group. A connection carries one request at a time.
+
+mod client;
+mod message;
+mod raft_client;
+mod server;
+mod snapshot;
+
+pub(crate) use client::Connector;
+pub(crate) use message::{LeaderRequest, Report};
+pub(crate) use raft_client::RaftClientFactory;
+pub(crate) use server::serve_connections;
+pub(crate) use snapshot::ReceivedSnapshot;
+
+/// The ALPN protocol, which carries the version of [`message`].
+pub(crate) const PROTOCOL: &[u8] = b"vireo-raft/1";
+/// Bounds one group commit, which is normally under 4 MiB. Only holders of the group's key connect.
+const MAX_FRAME_BYTES: usize = 1 << 30;

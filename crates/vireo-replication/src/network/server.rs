@@ -1,0 +1,138 @@
+//! The answering end of replication connections.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use futures_util::{SinkExt, TryStreamExt};
+use openraft::LogIdOptionExt;
+use tokio::task::JoinSet;
+use tokio_util::codec::Framed;
+use vireo_transport::{FrameCodec, Listener, PublicKey, ServerStream};
+
+use super::message::{RaftRequest, Request, Response};
+use super::{MAX_FRAME_BYTES, ReceivedSnapshot};
+use crate::membership::handle_leader_request;
+use crate::node::Node;
+use crate::running::RunningNode;
+use crate::state_machine::Snapshot;
+
+pub(crate) async fn serve_connections(
+    node: &Arc<Node>,
+    mut listener: Listener,
+    group_key: PublicKey,
+) -> Infallible {
+    let mut connections = JoinSet::new();
+    loop {
+        let accepted = listener.accept().await;
+        while connections.try_join_next().is_some() {}
+        let address = accepted.peer_address;
+        if accepted.peer_key != group_key {
+            tracing::warn!(%address, "refused a replication connection with another key");
+        } else if connections.len() >= MAX_CONNECTION_COUNT {
+            tracing::warn!(%address, MAX_CONNECTION_COUNT, "too many replication connections");
+        } else {
+            connections.spawn(serve_connection(node.clone(), accepted.stream));
+        }
+    }
+}
+
+async fn serve_connection(node: Arc<Node>, stream: ServerStream) -> io::Result<()> {
+    let mut connection = Framed::new(stream, FrameCodec::new(MAX_FRAME_BYTES));
+    let mut handler = Handler { node, snapshot: None };
+    while let Some(request) = connection.try_next().await? {
+        let result = handler.handle_request(request).await;
+        connection
+            .send(result.unwrap_or_else(|error| Response::Refused(error.to_string())))
+            .await?;
+    }
+    Ok(())
+}
+
+type Refusal = Box<dyn std::error::Error + Send + Sync>;
+
+struct Handler {
+    node: Arc<Node>,
+    snapshot: Option<ReceivedSnapshot>,
+}
+
+impl Handler {
+    async fn handle_request(&mut self, request: Request) -> Result<Response, Refusal> {
+        let node = self.node.clone();
+        match request {
+            Request::GetReport => Ok(Response::Report(node.create_report())),
+            Request::Leader(group_id, request) => {
+                let running = node.get_running()?;
+                if group_id != running.key.group_id {
+                    return Err("the node belongs to another replication group".into());
+                }
+                Ok(Response::Committed(handle_leader_request(running, request).await?))
+            }
+            Request::Raft(target, request) => {
+                let running = node.get_running()?;
+                if target != running.key {
+                    return Err(format!("expected {target:?}, found {:?}", running.key).into());
+                }
+                self.handle_raft_request(running, request).await
+            }
+        }
+    }
+
+    async fn handle_raft_request(
+        &mut self,
+        running: &RunningNode,
+        request: RaftRequest,
+    ) -> Result<Response, Refusal> {
+        let raft = &running.raft;
+        Ok(match request {
+            RaftRequest::Append(request) => {
+                if !request.entries.is_empty() {
+                    wait_for_apply_capacity(running).await?;
+                }
+                Response::Append(raft.append_entries(request).await?.map_err(Into::into))
+            }
+            RaftRequest::PreVote(request) | RaftRequest::Vote(request)
+                if !running.floor.lock().allows_candidate(request.last_log_id) =>
+            {
+                return Err("the candidate's log is behind this node's start-up floor".into());
+            }
+            RaftRequest::PreVote(request) => Response::Vote(raft.pre_vote(request).await?),
+            RaftRequest::Vote(request) => Response::Vote(raft.vote(request).await?),
+            RaftRequest::TransferLeader(_) if !raft.runtime_config().is_elect_enabled() => {
+                return Err("the node has not caught up".into());
+            }
+            RaftRequest::TransferLeader(request) => {
+                Response::TransferLeader(raft.handle_transfer_leader(request).await?)
+            }
+            RaftRequest::StartSnapshot => {
+                self.snapshot = Some(ReceivedSnapshot::create_in(&self.node.data_directory)?);
+                Response::ReadyForChunk
+            }
+            RaftRequest::SnapshotChunk(chunk) => {
+                self.snapshot.as_mut().ok_or(NO_SNAPSHOT)?.append_chunk(chunk).await?;
+                Response::ReadyForChunk
+            }
+            RaftRequest::InstallSnapshot(vote, meta) => {
+                let snapshot = Some(self.snapshot.take().ok_or(NO_SNAPSHOT)?);
+                Response::Snapshot(
+                    raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?,
+                )
+            }
+        })
+    }
+}
+
+/// Bounds the committed entries that are not applied, which openraft reads into memory at once.
+async fn wait_for_apply_capacity(running: &RunningNode) -> Result<(), Refusal> {
+    let has_capacity = |metrics: &crate::types::Metrics| {
+        let indexes = metrics.last_applied.next_index()..metrics.local_committed.next_index();
+        running.log.count_bytes(indexes) <= MAX_UNAPPLIED_BYTES
+    };
+    Ok(running.wait_until(has_capacity).await?)
+}
+
+/// A leader uses at most three connections to a node, and each other member one or two.
+const MAX_CONNECTION_COUNT: usize = 512;
+/// Also bounds what a new leader must apply before it serves.
+const MAX_UNAPPLIED_BYTES: u64 = 16 << 20;
+const NO_SNAPSHOT: &str = "no snapshot transfer was started on this connection";

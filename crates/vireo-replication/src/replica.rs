@@ -1,0 +1,183 @@
+//! The handle through which an application uses its store, replicated or not.
+
+use std::sync::Arc;
+
+use tokio::sync::{Mutex, watch};
+use vireo_storage::{Database, Store, StoreError};
+
+use crate::bootstrap::{
+    confirm_conversion, create_directory_error, find_peer_with_group, write_request,
+};
+use crate::log::NodeState;
+use crate::membership::send_to_leader;
+use crate::network::LeaderRequest;
+use crate::node_thread::NodeThread;
+use crate::signals::Signals;
+use crate::{Bootstrap, ReplicaOptions, ReplicationConfig, ReplicationError, Status, Term};
+
+/// One node's store. Clones share it, and dropping the last one releases the data directory.
+#[derive(Clone)]
+pub struct Replica(Arc<Shared>);
+
+struct Shared {
+    /// `None` after shutdown.
+    backend: Mutex<Option<Backend>>,
+    database: Database,
+    options: ReplicaOptions,
+    signals: Arc<Signals>,
+}
+
+enum Backend {
+    SingleNode(Store),
+    Replicated(NodeThread),
+}
+
+impl Replica {
+    /// Opens the data directory. A replicated node then catches up in the background.
+    pub async fn open(options: ReplicaOptions) -> Result<Self, ReplicationError> {
+        let signals = Arc::<Signals>::default();
+        let (directory, store_config) = (options.data_directory.clone(), options.store.clone());
+        let (database, backend) = match options.replication.clone() {
+            None if NodeState::read_from(&directory)?.is_some() => {
+                let problem = "belongs to a replication group, but the configuration has no \
+                               [replication] section";
+                return Err(create_directory_error(&directory, problem));
+            }
+            None => {
+                let store = run_blocking(move || Store::open(&directory, &store_config)).await?;
+                signals.start_term(Term::new(store.commit_queue().clone()));
+                (store.database().clone(), Backend::SingleNode(store))
+            }
+            Some(config) => {
+                signals.update_status(|status| status.is_replicated = true);
+                let is_conversion = confirm_conversion(&options, &config).await?;
+                let database = run_blocking(move || match is_conversion {
+                    true => Store::open(&directory, &store_config)?.into_database(),
+                    false => Database::open(&directory, &store_config),
+                })
+                .await?;
+                let mut thread =
+                    NodeThread::bind(&options, config, database.clone(), signals.clone()).await?;
+                thread.start_node().await?;
+                (database, Backend::Replicated(thread))
+            }
+        };
+        Ok(Self(Arc::new(Shared {
+            backend: Mutex::new(Some(backend)),
+            database,
+            options,
+            signals,
+        })))
+    }
+
+    /// Returns the applied state. It may be arbitrarily old until [`Status::is_ready`].
+    pub fn database(&self) -> &Database {
+        &self.0.database
+    }
+
+    /// Returns the current term, or waits until this node holds one.
+    pub async fn wait_for_term(&self) -> Result<Term, ReplicationError> {
+        let mut terms = self.0.signals.term.subscribe();
+        let term = async { terms.wait_for(Option::is_some).await.ok()?.clone() };
+        tokio::select! {
+            biased;
+            error = self.wait_for_failure() => Err(error),
+            Some(term) = term => Ok(term),
+        }
+    }
+
+    /// Returns a receiver of the current status and its changes.
+    pub fn subscribe_status(&self) -> watch::Receiver<Status> {
+        self.0.signals.status.subscribe()
+    }
+
+    /// Removes the member at `address`, through the leader. The removed node joins again if it is
+    /// restarted.
+    pub async fn remove_member(&self, address: &str) -> Result<(), ReplicationError> {
+        self.send_to_leader(LeaderRequest::Remove { address: address.to_owned() }).await
+    }
+
+    /// Makes the voter at `address` the leader.
+    pub async fn transfer_leadership(&self, address: &str) -> Result<(), ReplicationError> {
+        self.send_to_leader(LeaderRequest::TransferLeadership { address: address.to_owned() }).await
+    }
+
+    /// Makes a running single node the only voter of a new group, which other nodes can then join.
+    ///
+    /// The current term ends, and the next starts after one checkpoint. Every later
+    /// [`Self::open`] needs `config`.
+    pub async fn enable_replication(
+        &self,
+        config: ReplicationConfig,
+    ) -> Result<(), ReplicationError> {
+        // A task, so that cancelling this call cannot leave the replica without a backend.
+        let conversion = tokio::spawn(self.clone().convert_backend(config));
+        conversion.await.map_err(ReplicationError::from_failure)?
+    }
+
+    /// Resolves once the replica has stopped; with [`ReplicationError::Closed`] after a shutdown.
+    pub async fn wait_for_failure(&self) -> ReplicationError {
+        tokio::select! {
+            biased;
+            error = self.0.database.wait_for_failure() => error.into(),
+            error = self.0.signals.stop_reason.wait() => error.clone(),
+        }
+    }
+
+    /// Transfers leadership if this node leads a group, ends the term, and closes the log.
+    pub async fn shut_down(&self) {
+        let backend = self.0.backend.lock().await.take();
+        let result = tokio::task::spawn_blocking(move || drop(backend)).await;
+        let reason =
+            result.map_or_else(ReplicationError::from_failure, |()| ReplicationError::Closed);
+        self.0.signals.record_stop(reason);
+    }
+
+    async fn send_to_leader(&self, request: LeaderRequest) -> Result<(), ReplicationError> {
+        let node = match &*self.0.backend.lock().await {
+            Some(Backend::Replicated(thread)) => thread.node.upgrade(),
+            Some(Backend::SingleNode(_)) => {
+                return Err(ReplicationError::from_refusal("this node is not replicated"));
+            }
+            None => None,
+        };
+        let node = node.ok_or(ReplicationError::Closed)?;
+        send_to_leader(&node, request).await.map(drop).map_err(ReplicationError::Refused)
+    }
+
+    async fn convert_backend(self, config: ReplicationConfig) -> Result<(), ReplicationError> {
+        let Shared { backend, database, options, signals } = &*self.0;
+        let mut backend = backend.lock().await;
+        if !matches!(*backend, Some(Backend::SingleNode(_))) {
+            return Err(ReplicationError::from_refusal("replication is already enabled"));
+        }
+        if let Some(address) = find_peer_with_group(options, &config).await {
+            let reason = format!("peer {address:?} already belongs to a replication group");
+            return Err(ReplicationError::Refused(reason));
+        }
+        let mut thread =
+            NodeThread::bind(options, config, database.clone(), signals.clone()).await?;
+        // This checkpoint runs while the node still serves, which shortens the one that does not.
+        let database = database.clone();
+        run_blocking(move || database.write_checkpoint()).await?;
+        write_request(&options.data_directory, Bootstrap::NewGroup)?;
+
+        signals.update_status(|status| status.is_replicated = true);
+        signals.end_term();
+        let start = async {
+            if let Some(Backend::SingleNode(store)) = backend.take() {
+                run_blocking(move || store.into_database()).await?;
+            }
+            thread.start_node().await
+        };
+        start.await.inspect_err(|error| signals.record_stop(error.clone()))?;
+        *backend = Some(Backend::Replicated(thread));
+        Ok(())
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
+) -> Result<T, ReplicationError> {
+    Ok(tokio::task::spawn_blocking(operation).await.map_err(ReplicationError::from_failure)??)
+}

@@ -1,0 +1,153 @@
+//! Nodes that start with an old, empty or foreign disk.
+
+use bytes::Bytes;
+use vireo_replication::{Bootstrap, Role};
+
+use crate::fixture::Group;
+
+#[tokio::test]
+async fn each_erased_node_replaces_its_predecessor() {
+    let mut group = Group::start_voters(3).await;
+    for index in 0..3 {
+        let previous_id = group.get_status(index).members[index].node_id;
+        group.stop_nodes([index]).await;
+        group.erase_disk(index);
+        group.write_rows(10).await;
+        group.start_nodes([index]).await;
+        group.verify_rows_when_ready(index).await;
+        group.verify_roles(&[Role::Voter; 3]).await;
+        assert_ne!(group.get_status(index).members[index].node_id, previous_id);
+    }
+}
+
+#[tokio::test]
+async fn nodes_catch_up_beyond_the_entry_cache_and_the_retained_log() {
+    let mut group = Group::start_voters(3).await;
+    group.stop_nodes([2]).await;
+    let value = Bytes::from_iter(rand::random_iter().take(256 << 10));
+    for _ in 0..280 {
+        group.write_row(value.clone()).await;
+    }
+    group.start_nodes([2]).await;
+    group.verify_rows_when_ready(2).await;
+    group.replicas.values().for_each(|replica| replica.database().write_checkpoint().unwrap());
+    // A purge is the only reason for a stable follower to rewrite its state file.
+    let state_path = group.options[2].data_directory.join("raft-state");
+    let state = std::fs::read(&state_path).unwrap();
+    while std::fs::read(&state_path).unwrap() == state {
+        group.write_row(value.clone()).await;
+    }
+    group.stop_nodes(0..3).await;
+    group.erase_disk(1);
+    group.start_nodes(0..3).await;
+    group.verify_rows_when_ready(1).await;
+    group.verify_rows().await;
+}
+
+#[tokio::test]
+async fn old_disk_and_lagging_node_elect_no_leader() {
+    let mut group = Group::start_voters(3).await;
+    group.stop_nodes([1]).await;
+    group.copy_disk(1);
+    group.start_nodes([1]).await;
+    group.verify_rows().await;
+    group.stop_nodes([2]).await;
+    group.write_rows(10).await;
+    group.stop_nodes([1, 0]).await;
+    group.restore_disk(1);
+
+    group.start_nodes([1, 2]).await;
+    group.assert_no_node_serves().await;
+    group.start_nodes([0]).await;
+    group.verify_rows_when_ready(1).await;
+    group.verify_rows().await;
+}
+
+#[tokio::test]
+async fn disk_from_before_the_group_grew_does_not_elect_itself() {
+    let mut group = Group::new(3);
+    group.request_bootstrap(0, Bootstrap::NewGroup);
+    group.start_nodes([0]).await;
+    group.write_rows(3).await;
+    group.stop_nodes([0]).await;
+    group.copy_disk(0);
+    group.start_nodes(0..3).await;
+    group.verify_rows().await;
+    group.write_rows(3).await;
+    group.stop_nodes(0..3).await;
+    group.restore_disk(0);
+
+    group.start_nodes([0]).await;
+    group.assert_no_node_serves().await;
+    group.start_nodes([1, 2]).await;
+    group.verify_rows_when_ready(0).await;
+}
+
+#[tokio::test]
+async fn restored_bootstrap_request_does_not_create_a_second_group() {
+    let mut group = Group::start_voters(3).await;
+    group.stop_nodes([0]).await;
+    group.erase_disk(0);
+    group.request_bootstrap(0, Bootstrap::NewGroup);
+    group.start_nodes([0]).await;
+    group.verify_rows_when_ready(0).await;
+}
+
+#[tokio::test]
+async fn restored_backup_joins_as_a_new_node() {
+    let mut group = Group::start_voters(3).await;
+    group.replicas[&0].database().write_backup(&group.get_copy_path(2)).unwrap();
+    group.write_rows(5).await;
+    group.stop_nodes([2]).await;
+    group.restore_disk(2);
+    group.start_nodes([2]).await;
+    group.verify_rows_when_ready(2).await;
+    group.verify_roles(&[Role::Voter; 3]).await;
+}
+
+#[tokio::test]
+async fn empty_nodes_do_not_bootstrap_by_themselves() {
+    let mut group = Group::new(3);
+    group.start_nodes(0..3).await;
+    group.assert_no_node_serves().await;
+}
+
+#[tokio::test]
+async fn forced_bootstrap_recovers_from_one_survivor() {
+    let mut group = Group::start_voters(3).await;
+    group.verify_rows().await;
+    group.stop_nodes(0..3).await;
+    group.request_bootstrap(2, Bootstrap::Forced);
+    group.start_nodes([2]).await;
+    group.write_rows(5).await;
+    group.stop_nodes([2]).await;
+
+    // The two other nodes are a majority of the old group, and must not revive it.
+    group.start_nodes(0..3).await;
+    group.assert_no_node_serves().await;
+    group.stop_nodes([0, 1]).await;
+    group.erase_disk(0);
+    group.erase_disk(1);
+    group.start_nodes([0, 1]).await;
+    group.verify_rows().await;
+    group.verify_roles(&[Role::Voter; 3]).await;
+}
+
+#[tokio::test]
+async fn configuration_must_match_the_data_directory() {
+    let mut group = Group::start_voters(2).await;
+    group.stop_nodes([1]).await;
+    group.get_config(1).address = "no-port".into();
+    group.assert_start_fails(1, "replication.address has \"no-port\"").await;
+    let config = group.get_config(1);
+    config.address = format!("{}:17009", config.listen.ip());
+    group.assert_start_fails(1, "belongs to the node at").await;
+
+    let config = group.options[1].replication.take();
+    group.assert_start_fails(1, "has no [replication] section").await;
+    group.erase_disk(1);
+    group.start_nodes([1]).await;
+    group.stop_nodes([1]).await;
+    group.options[1].replication = config;
+    group.assert_start_fails(1, "holds the data of an unreplicated node").await;
+}

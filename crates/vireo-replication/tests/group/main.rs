@@ -1,0 +1,6 @@
+//! Replication groups in one process, on real sockets and disks.
+
+mod disks;
+mod failover;
+mod fixture;
+mod membership;

@@ -1,0 +1,81 @@
+//! Growth, role changes and removals.
+
+use std::time::Duration;
+
+use vireo_replication::Role::{ReadReplica, Voter};
+
+use crate::fixture::{Group, assert_error};
+
+#[tokio::test]
+async fn running_single_node_grows_to_three() {
+    let mut group = Group::new(3);
+    let config = group.options[0].replication.take().unwrap();
+    group.start_nodes([0]).await;
+    group.write_rows(10).await;
+
+    let occupied_socket = std::net::TcpListener::bind(config.listen).unwrap();
+    assert_error(group.replicas[&0].enable_replication(config.clone()).await, "cannot listen");
+    drop(occupied_socket);
+    group.write_rows(10).await;
+
+    group.replicas[&0].enable_replication(config.clone()).await.unwrap();
+    assert_error(group.replicas[&0].enable_replication(config).await, "already enabled");
+    group.write_rows(10).await;
+    group.start_nodes([1, 2]).await;
+    group.write_rows(100).await;
+    group.verify_rows().await;
+    group.stop_nodes([0]).await;
+    group.write_rows(10).await;
+    group.verify_rows().await;
+}
+
+#[tokio::test]
+async fn roles_follow_the_configuration_and_members_can_be_removed() {
+    let mut group = Group::start_voters(4).await;
+    group.stop_nodes([3]).await;
+    group.get_config(3).role = ReadReplica;
+    group.options[3].service_addresses = vec!["changed".into()];
+    group.start_nodes([3]).await;
+    group.verify_roles(&[Voter, Voter, Voter, ReadReplica]).await;
+    assert_eq!(group.get_status(0).members[3].service_addresses, ["changed"]);
+    group.write_rows(5).await;
+    group.verify_rows().await;
+
+    let replica = group.replicas[&1].clone();
+    assert_error(replica.transfer_leadership(group.get_address(3)).await, "is not a voter");
+    assert_error(replica.remove_member("absent:1").await, "no member has address \"absent:1\"");
+    replica.transfer_leadership(group.get_address(2)).await.unwrap();
+    group.wait_until("the transfer", || group.get_status(2).is_leader.then_some(())).await;
+    for index in [3, 2] {
+        replica.remove_member(group.get_address(index)).await.unwrap();
+        group.stop_nodes([index]).await;
+    }
+    group.write_rows(5).await;
+    group.verify_roles(&[Voter, Voter]).await;
+    group.verify_rows().await;
+}
+
+#[tokio::test]
+async fn removal_that_would_leave_no_quorum_is_refused() {
+    let mut group = Group::start_voters(3).await;
+    group.stop_nodes([2]).await;
+    // A member counts as responsive for 1.2 s after its last answer.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let replica = &group.replicas[&group.find_leader().await];
+    assert_error(replica.remove_member(group.get_address(1)).await, "would leave no quorum");
+    replica.remove_member(group.get_address(2)).await.unwrap();
+    group.verify_roles(&[Voter, Voter]).await;
+}
+
+#[tokio::test]
+async fn node_with_another_key_cannot_join() {
+    let mut group = Group::start_voters(3).await;
+    group.stop_nodes([2]).await;
+    group.erase_disk(2);
+    let members = group.get_status(0).members;
+    group.options[2].seed = [8; 32];
+    group.start_nodes([2]).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(group.get_status(0).members, members);
+    assert_eq!(group.get_status(2).members, []);
+}
