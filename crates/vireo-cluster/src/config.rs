@@ -6,6 +6,7 @@ use anyhow::Result;
 use humantime::format_duration;
 use toml::{Table, Value, toml};
 use vireo_protocol::{FederationInfo, SecretKey};
+use vireo_replication::{Bootstrap, request_bootstrap};
 
 use crate::{ClusterSpec, Listener, Node, RelaySpec, address::NodeAddresses};
 
@@ -40,7 +41,7 @@ pub(crate) fn write_node_files(
             federation,
         )?;
         if is_founder {
-            anyhow::bail!("vireo-replication has not landed, so no Raft group can be bootstrapped");
+            request_bootstrap(&node.data_directory, Bootstrap::NewGroup)?;
         }
     }
     Ok(fs::write(&node.config_path, config.to_string())?)
