@@ -1,10 +1,12 @@
 //! The `vireo` command line: argument parsing and dispatch to the command modules.
 
+mod dev;
 mod directory;
 pub mod error;
 mod logging;
 mod operator;
 pub mod output;
+mod signals;
 mod user;
 
 use std::{path::PathBuf, process::ExitCode};
@@ -81,6 +83,8 @@ enum Command {
     /// Found, run or administer the federation's directory
     #[command(subcommand)]
     Directory(DirectoryCommand),
+    /// Run a local federation, one process per node, until interrupted
+    Dev(dev::Arguments),
     /// Print a shell completion script
     Completions {
         /// Shell for which to generate the script
@@ -112,6 +116,7 @@ fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Command::Directory(DirectoryCommand::Manage(command)) => {
             block_on(directory::run_command(command, &context))
         }
+        Command::Dev(arguments) => block_on(dev::run_command(arguments, output)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "vireo", &mut script);

@@ -1,0 +1,167 @@
+//! `vireo dev`: a local federation for development.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use vireo_cluster::{Cluster, ClusterSpec, Node};
+use vireo_protocol::SecretKey;
+
+use crate::{error::CodedError, output::Output, signals::create_shutdown_token};
+
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Directory for configs, keys, logs and data; an earlier federation in it is resumed
+    #[arg(long = "data-dir", value_name = "DIR")]
+    data_directory: PathBuf,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// The options that cannot change when a federation is resumed.
+#[derive(clap::Args, PartialEq, Serialize, Deserialize)]
+struct Settings {
+    /// Number of relays
+    #[arg(long = "relays", value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    relay_count: u16,
+    /// Number of nodes per relay
+    #[arg(long = "replicas", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=5))]
+    replica_count: u16,
+    /// Time after which an undelivered message expires
+    #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_delivery_window)]
+    delivery_window: Duration,
+}
+
+pub(crate) async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
+    let Arguments { data_directory, settings } = arguments;
+    let shutdown = create_shutdown_token()?;
+    let _lock = lock_directory(&data_directory)?;
+    let description_path = data_directory.join("cluster.json");
+    remove_description(&description_path)?;
+
+    let mut spec =
+        ClusterSpec::new(std::env::current_exe()?, &data_directory, settings.relay_count.into());
+    spec.key_seed = load_key_seed(&data_directory, &settings)?;
+    spec.delivery_window = settings.delivery_window;
+    spec.relays.iter_mut().for_each(|relay| relay.replica_count = settings.replica_count.into());
+    let cluster = Cluster::create(&spec)?;
+    let result =
+        shutdown.run_until_cancelled(supervise_cluster(&cluster, &description_path, output)).await;
+    cluster.stop().await?;
+    remove_description(&description_path)?;
+    result.unwrap_or(Ok(()))
+}
+
+/// Starts the cluster, then reaps and reports nodes that exit. Returns only on an error.
+async fn supervise_cluster(
+    cluster: &Cluster,
+    description_path: &Path,
+    output: Output,
+) -> Result<()> {
+    cluster.start().await?;
+    let description = describe_cluster(cluster)?;
+    let temporary_path = description_path.with_extension("tmp");
+    fs::write(&temporary_path, format!("{description:#}\n"))?;
+    fs::rename(temporary_path, description_path)?;
+    let relays = cluster.relays().iter().enumerate();
+    let lines: Vec<_> = relays
+        .map(|(index, relay)| {
+            format!("relay {index}  {}  {}", relay.url, relay.nodes[0].config_path.display())
+        })
+        .collect();
+    output.print_result(&description, lines.join("\n"))?;
+    output.print_note(format_args!(
+        "\nThe federation is ready; {} describes it. Ctrl-C stops it. In another terminal:\n  vireo --profile alice account create --relay {}",
+        description_path.display(),
+        cluster.relays()[0].url
+    ));
+
+    let mut running_nodes: Vec<_> = cluster.nodes().collect();
+    loop {
+        tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+        for node in running_nodes.extract_if(.., |node| node.pid().is_none()) {
+            output.print_note(format_args!(
+                "{} has exited and stays down; its log is {}",
+                node.name,
+                node.log_path().display()
+            ));
+        }
+    }
+}
+
+fn describe_cluster(cluster: &Cluster) -> Result<Value> {
+    let describe_node = |node: &Arc<Node>| {
+        // These fail for a path that is not UTF-8, on which `json!` would panic.
+        let (config, data_directory) =
+            (serde_json::to_value(&node.config_path)?, serde_json::to_value(&node.data_directory)?);
+        Ok(
+            json!({ "pid": node.pid(), "config": config, "data_dir": data_directory, "metrics_url": node.metrics_url }),
+        )
+    };
+    let describe_nodes =
+        |nodes: &[Arc<Node>]| nodes.iter().map(describe_node).collect::<Result<Vec<_>>>();
+    let mut relays = Vec::new();
+    for relay in cluster.relays() {
+        relays.push(json!({ "id": relay.id, "url": relay.url, "urls": relay.urls, "nodes": describe_nodes(&relay.nodes)? }));
+    }
+    Ok(json!({ "directory": describe_nodes(cluster.directory_nodes())?, "relays": relays }))
+}
+
+/// The description exists only while the federation is ready, so scripts can wait for it.
+fn remove_description(path: &Path) -> Result<()> {
+    if path.exists() {
+        fs::remove_file(path)?;
+    }
+    Ok(())
+}
+
+fn lock_directory(directory: &Path) -> Result<File> {
+    let file =
+        fs::create_dir_all(directory).and_then(|()| File::create(directory.join("dev.lock")));
+    let file =
+        file.with_context(|| format!("cannot write to --data-dir {}", directory.display()))?;
+    file.try_lock().map_err(|_| {
+        CodedError::new(
+            "in_use",
+            format!("another `vireo dev` is running in {}", directory.display()),
+        )
+    })?;
+    Ok(file)
+}
+
+/// Returns the seed of the federation in `directory`, which is created on first use.
+fn load_key_seed(directory: &Path, settings: &Settings) -> Result<[u8; 32]> {
+    let (key_path, settings_path) = (directory.join("dev.key"), directory.join("dev.json"));
+    if !key_path.exists() {
+        fs::write(&settings_path, serde_json::to_vec(settings)?)?;
+        vireo_config::write_key_file(&key_path, &SecretKey::generate())?;
+    }
+    let saved: Settings = File::open(&settings_path)
+        .and_then(|file| Ok(serde_json::from_reader(file)?))
+        .with_context(|| format!("cannot read {}", settings_path.display()))?;
+    if saved != *settings {
+        let detail = format!(
+            "{} holds a federation with --relays {} --replicas {} --delivery-window {:?}; repeat those options or use another --data-dir",
+            directory.display(),
+            saved.relay_count,
+            saved.replica_count,
+            humantime::format_duration(saved.delivery_window).to_string()
+        );
+        bail!(CodedError::new("settings_conflict", detail));
+    }
+    Ok(vireo_config::read_key_file(&key_path)?.to_seed())
+}
+
+fn parse_delivery_window(text: &str) -> Result<Duration> {
+    let window = humantime::parse_duration(text)?;
+    anyhow::ensure!(window >= Duration::from_secs(1), "expected at least 1s");
+    Ok(window)
+}

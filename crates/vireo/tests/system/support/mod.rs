@@ -1,0 +1,44 @@
+//! Federations, accounts and waiting functions for the tests.
+
+mod account;
+mod cli;
+mod federation;
+mod socket;
+
+use std::{panic::Location, time::Duration};
+
+pub use account::TestAccount;
+pub use cli::{BINARY, CliOutput, run_cli};
+pub use federation::TestFederation;
+pub use socket::RawSocket;
+
+/// Limit on any single wait. It only ends a failing test, so it allows for a busy machine.
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Awaits `future`, and panics with the caller's location after [`TIMEOUT`].
+#[track_caller]
+pub fn apply_timeout<T>(future: impl Future<Output = T>) -> impl Future<Output = T> {
+    let caller = Location::caller();
+    let future = Box::pin(future);
+    async move {
+        tokio::time::timeout(TIMEOUT, future)
+            .await
+            .unwrap_or_else(|_| panic!("timeout after {TIMEOUT:?} at {caller}"))
+    }
+}
+
+/// Polls `condition` until it holds, and panics with the caller's location after [`TIMEOUT`].
+#[track_caller]
+pub fn wait_until(mut condition: impl AsyncFnMut() -> bool) -> impl Future<Output = ()> {
+    apply_timeout(async move {
+        while !condition().await {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    })
+}
+
+/// Returns the texts `"{prefix} 0"` to `"{prefix} {count - 1}"`.
+pub fn generate_texts(prefix: &str, count: usize) -> Vec<String> {
+    (0..count).map(|index| format!("{prefix} {index}")).collect()
+}
