@@ -102,7 +102,10 @@ impl Step<'_> {
         }
         self.serve_account(request_id, account, |step, account| {
             let devices = step.read_devices(account.storage)?;
-            if !devices.is_active(device) {
+            // The account key signs the device list, so it may also read and replace it.
+            let is_account_key = device.0 == account.id().0
+                && matches!(request, AccountRequest::GetAccount | AccountRequest::SetDevices(_));
+            if !devices.is_active(device) && !is_account_key {
                 return Err(create_unauthorized_error(account.id(), device).into());
             }
             match request {
