@@ -1,6 +1,8 @@
 //! The Raft log and vote, stored in `raft/` under the data directory.
 
 mod index;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::io;

@@ -1,0 +1,75 @@
+use openraft::EntryPayload;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::types::Payload;
+
+/// The entries that the log must hold.
+#[derive(Default)]
+struct Expected {
+    last_purged: Option<LogId>,
+    log_ids: Vec<LogId>,
+    vote: Option<Vote>,
+}
+
+/// Every fifth entry is large, so that entries leave the cache and segments are reused.
+fn create_entry(log_id: LogId) -> Entry {
+    let repeat_count = if log_id.index.is_multiple_of(5) { 200_000 } else { 1 };
+    let payload = Payload(log_id.to_string().repeat(repeat_count).into());
+    Entry { log_id, payload: EntryPayload::Normal(payload) }
+}
+
+async fn run_random_operation(log: &mut RaftLog, expected: &mut Expected, random: &mut StdRng) {
+    let position = random.random_range(0..=expected.log_ids.len());
+    let log_id = expected.log_ids[..position].last().copied().or(expected.last_purged);
+    let vote = expected.vote.unwrap_or(Vote::new(1, 1));
+    match (random.random_range(0..12), log_id) {
+        (0, _) => {
+            let next_vote = expected.vote.insert(Vote::new(vote.leader_id.term + 1, 1));
+            log.save_vote(next_vote).await.unwrap();
+            log.truncate_after(log_id).await.unwrap();
+            expected.log_ids.truncate(position);
+        }
+        (1, Some(log_id)) => {
+            log.purge(log_id).await.unwrap();
+            expected.log_ids.drain(..position);
+            expected.last_purged = Some(log_id);
+        }
+        _ => {
+            let start = expected.log_ids.last().copied().or(expected.last_purged).next_index();
+            let indexes = start..start + random.random_range(1..8);
+            let log_ids = Vec::from_iter(indexes.map(|index| LogId::new(vote.leader_id, index)));
+            log.append(log_ids.iter().copied().map(create_entry), IOFlushed::noop()).await.unwrap();
+            expected.log_ids.extend(log_ids);
+        }
+    }
+}
+
+async fn verify_log(log: &mut RaftLog, expected: &Expected) {
+    assert_eq!(log.get_vote(), expected.vote);
+    assert_eq!(log.get_log_state().await.unwrap().last_purged_log_id, expected.last_purged);
+    let entries = log.try_get_log_entries(..).await.unwrap();
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.log_id)), expected.log_ids);
+    for entry in entries {
+        assert!(postcard::to_stdvec(&entry) == postcard::to_stdvec(&create_entry(entry.log_id)));
+    }
+}
+
+#[test]
+fn appends_truncations_and_purges_survive_reopening() {
+    let directory = tempfile::tempdir().unwrap();
+    NodeState::create_in(directory.path(), NodeKey { group_id: 1, node_id: 1 }, "host:1").unwrap();
+    let (mut expected, mut random) = (Expected::default(), StdRng::seed_from_u64(1));
+    for _ in 0..15 {
+        // Dropping the runtime waits for the log's writer.
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+            let state = NodeState::read_from(directory.path()).unwrap().unwrap();
+            let mut log = RaftLog::open(directory.path(), state).unwrap();
+            for _ in 0..10 {
+                verify_log(&mut log, &expected).await;
+                run_random_operation(&mut log, &mut expected, &mut random).await;
+            }
+        });
+    }
+}
