@@ -1,5 +1,7 @@
 //! The library's errors, classified by the responsible party.
 
+use std::path::PathBuf;
+
 use vireo_protocol::{ApiError, ErrorCode};
 
 /// The result of a library call.
@@ -27,6 +29,12 @@ pub enum Error {
     /// The profile cannot be read or written.
     #[error("{0}")]
     Profile(String),
+    /// The profile has no account yet.
+    #[error("profile {0:?} has no account")]
+    NoAccount(PathBuf),
+    /// The profile already has an account.
+    #[error("profile {0:?} already has an account")]
+    AccountExists(PathBuf),
     /// The operation needs the account key, and this device does not have it.
     #[error("this device does not have the account key; use the device that created the account")]
     MissingAccountKey,
@@ -36,6 +44,24 @@ pub enum Error {
 }
 
 impl Error {
+    /// Returns a stable identifier in snake case: the relay's code, or the variant's name.
+    pub fn to_code(&self) -> String {
+        match self {
+            Self::Refused(error) | Self::LoginRefused(error) => {
+                return serde_json::json!(error.code).as_str().unwrap_or_default().to_owned();
+            }
+            Self::Unreachable(_) => "unreachable",
+            Self::RelayMisbehaved(_) => "relay_misbehaved",
+            Self::InvalidArgument(_) => "invalid_argument",
+            Self::Profile(_) => "profile",
+            Self::NoAccount(_) => "no_account",
+            Self::AccountExists(_) => "account_exists",
+            Self::MissingAccountKey => "missing_account_key",
+            Self::Closed => "closed",
+        }
+        .to_owned()
+    }
+
     /// Returns whether a relay refused the request with `code`.
     pub fn is_refusal(&self, code: ErrorCode) -> bool {
         matches!(self, Self::Refused(error) if error.code == code)

@@ -1,6 +1,52 @@
-//! Client library for Vireo.
+//! End-to-end encrypted, exactly-once messaging on a Vireo federation.
+//!
+//! A [`Client`] is one device of one account. It keeps its keys, outbox and history in a profile
+//! directory, and handles retries, deduplication, routing and ratchets. Calls retry without limit:
+//! bound them with `tokio::time::timeout`.
+//!
+//! ```no_run
+//! # async fn run(recipient: vireo_client::AccountId) -> vireo_client::Result<()> {
+//! use vireo_client::{Client, Draft, EntryKind};
+//!
+//! let client = Client::open_or_create("profile", "https://relay.example", None).await?;
+//! let saved = client.send(Draft::new(recipient, "hello")).await?;
+//! println!("{:?}", client.wait_for_outcome(saved.key).await?);
+//!
+//! let mut timeline = client.stream_timeline(None);
+//! loop {
+//!     if let EntryKind::Message { sender, content, .. } = timeline.next_entry().await?.kind {
+//!         println!("{sender}: {content:?}");
+//!     }
+//! }
+//! # }
+//! ```
 
+mod account;
+mod client;
+mod crypto;
+mod devices;
+mod entry;
 mod error;
+mod inbox;
+mod key_export;
+mod link;
+mod maintenance;
+mod outbox;
+mod outcomes;
+mod profile;
+mod sending;
 pub mod session;
+mod timeline;
 
+pub use account::ProgressCallback;
+pub use client::Client;
+pub use entry::{Entry, EntryKind};
 pub use error::{Error, Result};
+pub use link::{LinkCode, LinkRequest};
+pub use sending::{Draft, MAX_CONTENT_BYTES, Outgoing};
+pub use session::Saved;
+pub use timeline::Timeline;
+pub use vireo_protocol::{
+    AccountId, AccountInfo, ApiError, CommittedRoute, Cursor, Device, DeviceId, ErrorCode,
+    ExpiryReason, MessageKey, MessageStatus, PlacementStatus, PushSubscription, RelayId, Timestamp,
+};

@@ -6,9 +6,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
 use vireo_protocol::{
-    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, Cursor, KeyBundle, KeyQuery,
-    MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, Request, Response, SecretKey,
-    Signed, TimelineEntry, TimelinePage, Timestamp,
+    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, CommittedRoute, Cursor,
+    KeyBundle, KeyQuery, MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, Request,
+    Response, SecretKey, Signed, TimelineEntry, TimelinePage, Timestamp,
 };
 
 use super::driver::{Command, Driver};
@@ -77,6 +77,14 @@ pub struct SessionState {
 }
 
 impl SessionState {
+    /// Returns whether the device is logged in, or the home's refusal of it.
+    pub fn get_login_status(&self) -> Result<bool> {
+        match &self.last_error {
+            Some(error @ Error::LoginRefused(_)) => Err(error.clone()),
+            _ => Ok(self.login.is_some()),
+        }
+    }
+
     /// Returns the time on the home's clock.
     pub fn get_relay_time(&self) -> Timestamp {
         Timestamp(Timestamp::now().0.saturating_add_signed(self.clock_offset_ms))
@@ -140,16 +148,16 @@ impl DeviceSession {
     /// Waits until the device is logged in, and returns the response to that login.
     pub async fn wait_for_login(&self) -> Result<Arc<AccountInfo>> {
         let mut receiver = self.state.clone();
-        loop {
-            match &*receiver.borrow_and_update() {
-                SessionState { login: Some(info), .. } => return Ok(info.clone()),
-                SessionState { last_error: Some(error @ Error::LoginRefused(_)), .. } => {
-                    return Err(error.clone());
-                }
-                _ => {}
-            }
-            receiver.changed().await.map_err(|_| Error::Closed)?;
-        }
+        let state = receiver.wait_for(|state| state.get_login_status() != Ok(false)).await;
+        let state = state.map_err(|_| Error::Closed)?;
+        state.get_login_status().and(state.login.clone().ok_or(Error::Closed))
+    }
+
+    /// Waits until the home refuses the device, for example because it has been revoked.
+    pub async fn wait_for_login_refusal(&self) -> Error {
+        let mut receiver = self.state.clone();
+        let state = receiver.wait_for(|state| state.get_login_status().is_err()).await;
+        state.ok().and_then(|state| state.last_error.clone()).unwrap_or(Error::Closed)
     }
 
     /// Queues messages, which are saved in call order for each recipient. Each is retried under its
@@ -186,6 +194,11 @@ impl DeviceSession {
     /// Raises the device's cursor at the home, without waiting for the response.
     pub fn acknowledge(&self, cursor: Cursor) {
         self.send_command(Command::Acknowledge(cursor));
+    }
+
+    /// Connects to the home that `route` names, if it is valid and newer than the session's.
+    pub fn update_route(&self, route: CommittedRoute) {
+        self.send_command(Command::UpdateRoute(Box::new(route)));
     }
 
     /// Closes the connection and connects again.

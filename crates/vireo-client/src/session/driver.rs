@@ -9,8 +9,8 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 use vireo_protocol::{
-    AccountRequest, AccountResponse, Cursor, ErrorCode, MessageKey, MessageStatus, RelayFrame,
-    Request, Response,
+    AccountRequest, AccountResponse, CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus,
+    RelayFrame, Request, Response,
 };
 
 use super::connection::Reply;
@@ -28,6 +28,7 @@ pub(super) enum Command {
     Call(Box<Request>, Reply),
     Subscribe(Cursor, mpsc::Sender<Push>),
     Acknowledge(Cursor),
+    UpdateRoute(Box<CommittedRoute>),
     ResetConnection,
 }
 
@@ -232,6 +233,9 @@ impl Driver {
             }
             Command::Acknowledge(cursor) => {
                 self.unsent_acknowledgement = self.unsent_acknowledgement.max(Some(cursor));
+            }
+            Command::UpdateRoute(route) => {
+                self.is_reset_requested |= self.connector.update_route(&route)
             }
             Command::ResetConnection => self.is_reset_requested = true,
         }

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::{
-    AccountId, CommittedRoute, FederationId, FederationInfo, RelayDescriptor, RelayId, Request,
-    Response, Signed, Verify,
+    AccountId, CommittedRoute, DeviceList, FederationId, FederationInfo, RelayDescriptor, RelayId,
+    Request, Response, Signed, Verify,
 };
 
 use super::connection::SharedConnection;
@@ -121,6 +121,20 @@ impl Federation {
             Ok(verified) => Ok(verified.into_inner()),
             Err(error) => Err(Error::RelayMisbehaved(error.to_string())),
         }
+    }
+
+    pub(crate) fn verify_device_list(
+        &self,
+        account: AccountId,
+        devices: Signed<DeviceList>,
+    ) -> Result<Signed<DeviceList>> {
+        if devices.account != account {
+            return Err(Error::RelayMisbehaved(format!(
+                "got the device list of {}, expected that of {account}",
+                devices.account
+            )));
+        }
+        self.verify_record(devices)
     }
 
     /// Connects to the first node of `relay` that accepts, other than `excluded_url`.

@@ -141,7 +141,7 @@ impl Connector {
     }
 
     /// Adopts `route` if it is valid and raises the version, so that redirects cannot loop.
-    fn update_route(&self, route: &CommittedRoute) -> bool {
+    pub fn update_route(&self, route: &CommittedRoute) -> bool {
         self.state.send_if_modified(|state| {
             let is_newer = route.account == self.account
                 && route.version > state.route_version

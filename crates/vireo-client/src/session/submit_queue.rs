@@ -33,7 +33,7 @@ pub enum Submission {
 }
 
 /// The home has saved a message durably.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Saved {
     /// The message's key.
     pub key: MessageKey,

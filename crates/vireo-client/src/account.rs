@@ -1,0 +1,214 @@
+//! Creating, moving, recovering and configuring the account.
+
+use std::path::Path;
+
+use tokio::time::sleep;
+use vireo_protocol::{
+    AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, Device, DeviceList,
+    ErrorCode, PlacementStatus, PushSubscription, RelayId, Route, SecretKey, Signed, Timestamp,
+};
+
+use crate::client::IncompleteProfile;
+use crate::profile::device_lists::load_own_device_list;
+use crate::profile::properties::Location;
+use crate::session::{Federation, RelayUrl, SessionOptions};
+use crate::{Client, Error, Result};
+
+/// Gets each intermediate status of a registration, move or recovery, and each retried error.
+pub type ProgressCallback<'a> = &'a (dyn Fn(Result<PlacementStatus>) + Sync);
+
+impl Client {
+    /// Opens the profile in `directory`; if it has no account, creates one at `relay_url`.
+    pub async fn open_or_create(
+        directory: impl AsRef<Path>,
+        relay_url: &str,
+        invite: Option<String>,
+    ) -> Result<Self> {
+        let log_error = |progress| {
+            if let Err(error) = progress {
+                tracing::warn!(%error, "retrying the registration");
+            }
+        };
+        match Self::open(directory.as_ref()).await {
+            Err(Error::NoAccount(directory)) => {
+                Self::create(directory, relay_url, invite, &log_error).await
+            }
+            result => result,
+        }
+    }
+
+    /// Creates a profile in `directory` and registers a new account at `relay_url`. Repeating an
+    /// interrupted call finishes it.
+    pub async fn create(
+        directory: impl AsRef<Path>,
+        relay_url: &str,
+        invite: Option<String>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<Self> {
+        let url = relay_url.parse()?;
+        let profile = IncompleteProfile::create(directory.as_ref(), None, None).await?;
+        let (federation, home) = discover_federation(&url, on_progress).await?;
+        let account_key =
+            SecretKey::from_seed(profile.identity.account_seed.ok_or(Error::MissingAccountKey)?);
+        let account = profile.identity.account;
+        let devices =
+            DeviceList { account, version: 1, devices: vec![profile.identity.to_device()] };
+        let placement = federation.sign_initial_placement(
+            &account_key,
+            Route::new(account, home),
+            devices.clone(),
+            &[],
+        );
+        let route = match federation.place_account(placement, invite, on_progress).await {
+            // An interrupted call registered the account at another relay.
+            Err(Error::Refused(ApiError {
+                code: ErrorCode::RouteConflict,
+                route: Some(route),
+                ..
+            })) => *route,
+            result => result?,
+        };
+        let location = Location::new(&federation, route.home, 0);
+        profile.complete(location, account_key.sign(federation.id(), devices)).await
+    }
+
+    /// Gets the account's route, devices and counters from its home.
+    pub async fn get_account(&self) -> Result<AccountInfo> {
+        self.context.fetch_account().await
+    }
+
+    /// Moves the account, with its mail, to the relay at `relay_url`. Once that relay has the
+    /// request, the move goes on without this device.
+    pub async fn move_to(
+        &self,
+        relay_url: &str,
+        invite: Option<String>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<CommittedRoute> {
+        let (context, federation) = (&self.context, &self.context.federation);
+        let account_key = context.get_account_key()?;
+        let destination = discover_destination(federation, relay_url, on_progress).await?;
+        // Either the home or the directory may be unreachable.
+        let current = tokio::select! {
+            info = context.fetch_account() => info?.route,
+            Ok(Some(route)) = federation.look_up_route(context.account) => route,
+        };
+        if current.home == destination {
+            return Ok(context.fetch_account().await?.route);
+        }
+        let placement = federation.sign_move(account_key, *current, destination);
+        let route = federation.place_account(placement, invite, on_progress).await?;
+        context.session.update_route(route);
+        context.maintain_account().await?;
+        Ok(route)
+    }
+
+    /// Claims the account for the relay at `relay_url` without the cooperation of its home.
+    ///
+    /// Mail that only the old home has is lost. If that home does not answer, the claim takes
+    /// effect when its lease ends.
+    pub async fn recover_at(
+        &self,
+        relay_url: &str,
+        invite: Option<String>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<CommittedRoute> {
+        let context = &self.context;
+        let account = context.account;
+        let list =
+            context.profile.read(move |database| load_own_device_list(database, account)).await?;
+        let claim = Claim {
+            account_key: context.get_account_key()?,
+            devices: list.record.devices,
+            relay_url,
+            invite,
+        };
+        let (route, _) = claim.submit(&context.federation, on_progress).await?;
+        context.session.update_route(route);
+        context.maintain_account().await?;
+        Ok(route)
+    }
+
+    /// Blocks or unblocks `sender`. Its messages expire with the reason `sender_blocked`.
+    pub async fn set_blocked(&self, sender: AccountId, blocked: bool) -> Result<()> {
+        self.context.session.update_account(AccountRequest::SetBlocked { sender, blocked }).await
+    }
+
+    /// Sets or removes the Web Push endpoint that wakes this device while it is offline.
+    pub async fn set_push_subscription(
+        &self,
+        subscription: Option<PushSubscription>,
+    ) -> Result<()> {
+        self.context.session.update_account(AccountRequest::SetPushSubscription(subscription)).await
+    }
+
+    /// Closes the account permanently. Messages to it expire with the reason `account_closed`.
+    pub async fn close_account(&self) -> Result<()> {
+        self.context.session.update_account(AccountRequest::CloseAccount).await
+    }
+}
+
+/// A request to recover an account.
+pub(crate) struct Claim<'a> {
+    pub account_key: &'a SecretKey,
+    pub devices: Vec<Device>,
+    pub relay_url: &'a str,
+    pub invite: Option<String>,
+}
+
+impl Claim<'_> {
+    /// Waits until the new home serves the account, and returns its route and device list.
+    pub async fn submit(
+        self,
+        federation: &Federation,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<(CommittedRoute, Signed<DeviceList>)> {
+        let account = self.account_key.to_id();
+        let destination = discover_destination(federation, self.relay_url, on_progress).await?;
+        let current = retry_request(on_progress, || federation.look_up_route(account)).await?;
+        let current = current.ok_or_else(|| {
+            ApiError::new(ErrorCode::AccountNotFound, format!("{account} is not registered"))
+        })?;
+        // The lost home may have had a later list than this device has seen, which senders cache.
+        let devices = DeviceList { account, version: Timestamp::now().0, devices: self.devices };
+        let route = current.recover_at(destination);
+        let placement =
+            federation.sign_initial_placement(self.account_key, route, devices.clone(), &[]);
+        let route = federation.place_account(placement, self.invite, on_progress).await?;
+        Ok((route, self.account_key.sign(federation.id(), devices)))
+    }
+}
+
+pub(crate) async fn discover_federation(
+    url: &RelayUrl,
+    on_progress: ProgressCallback<'_>,
+) -> Result<(Federation, RelayId)> {
+    retry_request(on_progress, || Federation::discover(url, SessionOptions::default())).await
+}
+
+async fn discover_destination(
+    federation: &Federation,
+    relay_url: &str,
+    on_progress: ProgressCallback<'_>,
+) -> Result<RelayId> {
+    let url = relay_url.parse()?;
+    retry_request(on_progress, || federation.discover_relay(&url)).await
+}
+
+async fn retry_request<T, F: Future<Output = Result<T>>>(
+    on_progress: ProgressCallback<'_>,
+    request: impl Fn() -> F,
+) -> Result<T> {
+    let mut failure_count = 0;
+    loop {
+        match request().await {
+            Err(error) if error.is_retryable() => {
+                let delay = SessionOptions::default().compute_retry_delay(failure_count, &error);
+                on_progress(Err(error));
+                sleep(delay).await;
+                failure_count += 1;
+            }
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Opening and closing a client.
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use tokio::sync::{Mutex, mpsc};
+use tokio::task::JoinSet;
+use vireo_protocol::{AccountId, DeviceId, DeviceList, MessageKey, SecretKey, Signed};
+
+use crate::crypto::opener::Recipient;
+use crate::crypto::prekeys::create_identity;
+use crate::crypto::sealer::Sender;
+use crate::inbox::Inbox;
+use crate::outbox::{EnqueueRequest, run_outbox};
+use crate::outcomes::Outcomes;
+use crate::profile::Profile;
+use crate::profile::device_lists::store_device_list;
+use crate::profile::properties::{Identity, Location, Property};
+use crate::session::{DeviceConfig, DeviceSession, Federation};
+use crate::{Error, Result};
+
+/// One device of one account. Clones share a connection, which closes with the last of them.
+///
+/// Several processes may open one profile at once, and each may be killed at any point.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) context: Arc<Context>,
+    pub(crate) outbox: mpsc::Sender<EnqueueRequest>,
+    pub(crate) outcomes: Arc<Outcomes>,
+    /// Started on first use, so that a client that only sends downloads nothing.
+    pub(crate) inbox: Arc<OnceLock<Inbox>>,
+    _tasks: Arc<JoinSet<()>>,
+}
+
+/// What the client's tasks share.
+pub(crate) struct Context {
+    pub profile: Profile,
+    pub federation: Federation,
+    pub session: DeviceSession,
+    pub account: AccountId,
+    pub account_key: Option<SecretKey>,
+    pub device_key: SecretKey,
+    /// Held during account maintenance; `true` once a pass has succeeded.
+    pub is_maintained: Mutex<bool>,
+}
+
+impl Client {
+    /// Opens the profile in `directory` without waiting for the network. In the background, the
+    /// client connects and sends what an earlier process left in the outbox.
+    pub async fn open(directory: impl AsRef<Path>) -> Result<Self> {
+        Self::start(Profile::open(directory.as_ref(), false).await?).await
+    }
+
+    /// Returns the account's id, which is its permanent address.
+    pub fn account(&self) -> AccountId {
+        self.context.account
+    }
+
+    /// Returns this device's id.
+    pub fn device(&self) -> DeviceId {
+        self.context.device_key.to_id()
+    }
+
+    /// Returns the last error that the client retried, to explain why a call has not returned.
+    pub fn last_error(&self) -> Option<Error> {
+        self.context.session.state().borrow().last_error.clone()
+    }
+
+    async fn start(profile: Profile) -> Result<Self> {
+        let stored = profile.read(|database| {
+            Ok((Identity::load(database)?, Location::load(database)?, MessageKey::load(database)?))
+        });
+        let (Some(identity), Some(location), last_key) = stored.await? else {
+            return Err(Error::NoAccount(profile.directory));
+        };
+        let federation = location.to_federation()?;
+        let (account, device_key) = (identity.account, identity.to_device_key());
+        let (resolution_sender, resolutions) = mpsc::channel(MAX_QUEUED_RESOLUTIONS);
+        let config = DeviceConfig {
+            receipt: location.receipt,
+            last_key: last_key.unwrap_or_default(),
+            resolutions: Some(resolution_sender),
+            ..DeviceConfig::new(account, device_key.clone(), location.home, location.route_version)
+        };
+        let context = Arc::new(Context {
+            profile,
+            session: DeviceSession::start(&federation, config),
+            federation,
+            account,
+            account_key: identity.account_seed.map(SecretKey::from_seed),
+            device_key,
+            is_maintained: Mutex::new(false),
+        });
+        let (outbox, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let outcomes = Arc::new(Outcomes::new());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(run_outbox(context.clone(), requests));
+        tasks.spawn(outcomes.clone().record_resolutions(resolutions));
+        tasks.spawn(context.clone().run_maintenance());
+        Ok(Self { context, outbox, outcomes, inbox: Arc::default(), _tasks: Arc::new(tasks) })
+    }
+}
+
+impl Context {
+    pub fn get_account_key(&self) -> Result<&SecretKey> {
+        self.account_key.as_ref().ok_or(Error::MissingAccountKey)
+    }
+
+    /// Returns `None` while disconnected, because keys are assigned just before transmission.
+    pub fn get_sender(&self) -> Option<Sender> {
+        let state = self.session.state().borrow();
+        Some(Sender {
+            federation: self.federation.id(),
+            account: self.account,
+            device_key: self.device_key.clone(),
+            incarnation: state.login.as_ref()?.route.incarnation,
+            now: state.get_relay_time(),
+        })
+    }
+
+    pub fn to_recipient(&self) -> Recipient {
+        let device = self.device_key.to_id();
+        Recipient { federation: self.federation.id(), account: self.account, device }
+    }
+}
+
+/// A profile that has device keys and no home yet.
+pub(crate) struct IncompleteProfile {
+    pub profile: Profile,
+    pub identity: Identity,
+}
+
+impl IncompleteProfile {
+    /// Creates a device of `account`, or of a new account. An interrupted attempt keeps its keys.
+    pub async fn create(
+        directory: &Path,
+        account: Option<AccountId>,
+        account_seed: Option<[u8; 32]>,
+    ) -> Result<Self> {
+        let profile = Profile::open(directory, true).await?;
+        let directory = directory.to_owned();
+        let identity = profile.write(move |database| {
+            if Location::load(database)?.is_some() {
+                return Err(Error::AccountExists(directory));
+            }
+            match (Identity::load(database)?, account) {
+                (Some(stored), None) if stored.account_seed.is_some() => Ok(stored),
+                (Some(stored), Some(account)) if stored.account == account => {
+                    Ok(Identity { account_seed: account_seed.or(stored.account_seed), ..stored })
+                }
+                (_, Some(account)) => create_identity(database, account, account_seed),
+                (_, None) => {
+                    let account_key = SecretKey::generate();
+                    create_identity(database, account_key.to_id(), Some(account_key.to_seed()))
+                }
+            }
+        });
+        Ok(Self { identity: identity.await?, profile })
+    }
+
+    /// Stores the account's location, starts the client and publishes its prekeys.
+    pub async fn complete(self, location: Location, devices: Signed<DeviceList>) -> Result<Client> {
+        let Self { profile, identity } = self;
+        let store = profile.write(move |database| {
+            identity.store(database)?;
+            store_device_list(database, &devices)?;
+            location.store(database)
+        });
+        store.await?;
+        let client = Client::start(profile).await?;
+        client.context.maintain_account_once().await?;
+        Ok(client)
+    }
+}
+
+const MAX_QUEUED_REQUESTS: usize = 1024;
+const MAX_QUEUED_RESOLUTIONS: usize = 16 * 1024;

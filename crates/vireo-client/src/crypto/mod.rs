@@ -1,0 +1,10 @@
+//! End-to-end encryption inside profile transactions. `docs/encryption.md` describes the scheme.
+
+pub(crate) mod inheritance;
+pub(crate) mod opener;
+pub(crate) mod payload;
+pub(crate) mod prekeys;
+pub(crate) mod ratchets;
+pub(crate) mod sealer;
+#[cfg(test)]
+mod tests;

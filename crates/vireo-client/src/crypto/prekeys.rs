@@ -1,0 +1,101 @@
+//! This device's Olm account and the prekeys that it publishes.
+
+use rusqlite::Connection;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use vireo_protocol::{
+    AccountId, DeviceId, EncryptionKey, FederationId, Prekey, PrekeyUpload, SecretKey,
+};
+use vodozemac::olm::Account;
+
+use crate::profile::properties::{Identity, Property, PublishedPrekeys};
+use crate::profile::sql::Statements;
+use crate::{Error, Result};
+
+/// Generates and stores the keys of a new device of `account`.
+pub(crate) fn create_identity(
+    database: &Connection,
+    account: AccountId,
+    account_seed: Option<[u8; 32]>,
+) -> Result<Identity> {
+    let mut olm_account = Account::new();
+    olm_account.generate_fallback_key();
+    for key in olm_account.fallback_key().into_values() {
+        PublishedPrekeys { sequence: 0, fallback_key: EncryptionKey(key.to_bytes()) }
+            .store(database)?;
+    }
+    let device_key = SecretKey::generate();
+    store_olm_account(database, device_key.to_id(), &olm_account)?;
+    let encryption_key = EncryptionKey(olm_account.curve25519_key().to_bytes());
+    let identity =
+        Identity { account, account_seed, device_seed: device_key.to_seed(), encryption_key };
+    identity.store(database)?;
+    Ok(identity)
+}
+
+/// Generates and stores `count` one-time keys.
+pub(crate) fn generate_one_time_keys(
+    database: &Connection,
+    device: DeviceId,
+    count: usize,
+) -> Result<Vec<EncryptionKey>> {
+    let mut olm_account = load_olm_account(database, device)?;
+    let keys = olm_account.generate_one_time_keys(count).created;
+    olm_account.mark_keys_as_published();
+    store_olm_account(database, device, &olm_account)?;
+    Ok(keys.iter().map(|key| EncryptionKey(key.to_bytes())).collect())
+}
+
+/// Builds the next upload: `count` new one-time keys and the fallback key.
+pub(crate) fn create_prekey_upload(
+    database: &Connection,
+    federation: FederationId,
+    device_key: &SecretKey,
+    count: usize,
+) -> Result<PrekeyUpload> {
+    let device = device_key.to_id();
+    let mut published = PublishedPrekeys::load(database)?.ok_or_else(create_missing_keys_error)?;
+    published.sequence += 1;
+    published.store(database)?;
+    let one_time_keys = generate_one_time_keys(database, device, count)?;
+    let keys =
+        one_time_keys.into_iter().map(|key| (key, false)).chain([(published.fallback_key, true)]);
+    let prekeys =
+        keys.map(|(key, fallback)| device_key.sign(federation, Prekey { device, key, fallback }));
+    Ok(PrekeyUpload { sequence: published.sequence, prekeys: prekeys.collect() })
+}
+
+pub(super) fn load_olm_account(database: &Connection, owner: DeviceId) -> Result<Account> {
+    let sql = "SELECT pickle FROM olm_accounts WHERE owner = ?";
+    let row = database.query_rows::<(String,)>(sql, [owner.0])?.pop();
+    Ok(Account::from_pickle(decode_pickle(&row.ok_or_else(create_missing_keys_error)?.0)?))
+}
+
+pub(super) fn store_olm_account(
+    database: &Connection,
+    owner: DeviceId,
+    account: &Account,
+) -> Result<()> {
+    database.execute_cached(
+        "INSERT INTO olm_accounts (owner, pickle) VALUES (?1, ?2) ON CONFLICT DO UPDATE SET pickle = ?2",
+        (owner.0, encode_pickle(&account.pickle())?),
+    )?;
+    Ok(())
+}
+
+pub(super) fn encode_pickle(pickle: &impl Serialize) -> Result<String> {
+    serde_json::to_string(pickle).map_err(convert_pickle_error)
+}
+
+pub(super) fn decode_pickle<T: DeserializeOwned>(text: &str) -> Result<T> {
+    serde_json::from_str(text).map_err(convert_pickle_error)
+}
+
+/// Omits the error's text, which may quote a secret.
+fn convert_pickle_error(error: serde_json::Error) -> Error {
+    Error::Profile(format!("a stored ratchet is damaged at column {}", error.column()))
+}
+
+fn create_missing_keys_error() -> Error {
+    Error::Profile("the profile has no encryption keys".to_owned())
+}

@@ -1,0 +1,200 @@
+//! The Olm sessions that one transaction uses: loaded on first use, stored once at its end.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{AccountId, DeviceId, EncryptionKey, Timestamp};
+use vodozemac::olm::{Account, OlmMessage, Session, SessionConfig};
+
+use super::payload::{SessionTag, WrappedKey};
+use super::prekeys::{decode_pickle, encode_pickle, load_olm_account, store_olm_account};
+use crate::Result;
+use crate::profile::sql::{Encoded, Statements};
+
+/// The other end of a session. It includes the account, because any account can list any device id.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Peer {
+    pub account: AccountId,
+    pub device: DeviceId,
+}
+
+pub(super) struct Ratchets<'a> {
+    database: &'a Connection,
+    device: DeviceId,
+    accounts: HashMap<DeviceId, Account>,
+    sessions: HashMap<SessionId, LoadedSession>,
+    sending_tags: HashMap<Peer, SessionTag>,
+    use_count: u64,
+}
+
+/// The owner, the peer and the tag.
+type SessionId = (DeviceId, Peer, SessionTag);
+
+struct LoadedSession {
+    session: Session,
+    can_send: bool,
+    /// The value of `use_count` at the last use; 0 if the session is unchanged.
+    use_index: u64,
+}
+
+impl<'a> Ratchets<'a> {
+    pub fn new(database: &'a Connection, device: DeviceId) -> Self {
+        let (accounts, sessions, sending_tags) = Default::default();
+        Self { database, device, accounts, sessions, sending_tags, use_count: 0 }
+    }
+
+    /// Selects the most recently used session with `peer` that can send, if there is one.
+    pub fn select_sending_session(&mut self, peer: Peer) -> Result<bool> {
+        if !self.sending_tags.contains_key(&peer) {
+            let sql = "SELECT tag FROM olm_sessions WHERE owner = ? AND peer = ? AND can_send
+                       AND used_at > ? ORDER BY id DESC LIMIT 1";
+            let oldest_use = Timestamp::now() - MAX_SENDING_IDLE_TIME;
+            let parameters = (self.device.0, Encoded(peer), oldest_use.0);
+            if let Some(tag) = self.database.query_value(sql, parameters)?
+                && self
+                    .load_session((self.device, peer, tag))?
+                    .is_some_and(|loaded| loaded.can_send)
+            {
+                self.sending_tags.insert(peer, tag);
+            }
+        }
+        Ok(self.sending_tags.contains_key(&peer))
+    }
+
+    /// Starts and selects a session. Keys that are not valid X25519 keys start none.
+    pub fn start_session(
+        &mut self,
+        peer: Peer,
+        identity_key: EncryptionKey,
+        prekey: EncryptionKey,
+    ) -> Result<()> {
+        let account = self.load_account(self.device)?;
+        if let Ok(session) =
+            account.create_outbound_session(SESSION_CONFIG, identity_key.0.into(), prekey.0.into())
+        {
+            let base_key = session.session_keys().base_key.to_bytes();
+            let tag = std::array::from_fn(|index| base_key[index]);
+            let loaded = LoadedSession { session, can_send: true, use_index: 0 };
+            self.sessions.insert((self.device, peer, tag), loaded);
+            self.sending_tags.insert(peer, tag);
+        }
+        Ok(())
+    }
+
+    /// Wraps `content_key` in the selected session with `peer`, if there is one.
+    pub fn wrap_key(&mut self, peer: Peer, content_key: &[u8; 32]) -> Option<WrappedKey> {
+        let session_tag = *self.sending_tags.get(&peer)?;
+        let loaded = self.sessions.get_mut(&(self.device, peer, session_tag))?;
+        let message = loaded.session.encrypt(content_key).ok();
+        self.use_count += 1;
+        loaded.use_index = self.use_count;
+        loaded.can_send = match &message {
+            Some(OlmMessage::Normal(message)) => message.chain_index() < MAX_CHAIN_INDEX,
+            Some(OlmMessage::PreKey(message)) => message.message().chain_index() < MAX_CHAIN_INDEX,
+            None => false,
+        };
+        if !loaded.can_send {
+            self.sending_tags.remove(&peer);
+        }
+        let (message_type, message) = message?.to_parts();
+        Some(WrappedKey { device: peer.device, session_tag, message_type, message: message.into() })
+    }
+
+    /// Unwraps a content key from `peer`. The inner error says why the key is unreadable.
+    pub fn unwrap_key(
+        &mut self,
+        peer: Peer,
+        identity_key: EncryptionKey,
+        wrapped: &WrappedKey,
+    ) -> Result<Result<Vec<u8>, String>> {
+        let message = match OlmMessage::from_parts(wrapped.message_type, &wrapped.message) {
+            Ok(message) => message,
+            Err(error) => return Ok(Err(error.to_string())),
+        };
+        // A device that writes to its own account holds both ends of one session.
+        let is_loopback = peer.device == wrapped.device;
+        let tag = wrapped.session_tag.map(|byte| if is_loopback { !byte } else { byte });
+        let id = (wrapped.device, peer, tag);
+        self.use_count += 1;
+        let use_index = self.use_count;
+        if let Some(loaded) = self.load_session(id)? {
+            let result = loaded.session.decrypt(&message).inspect(|_| loaded.use_index = use_index);
+            return Ok(result.map_err(|error| error.to_string()));
+        }
+        let OlmMessage::PreKey(message) = message else {
+            return Ok(Err("this device does not have the message's session".to_owned()));
+        };
+        let account = self.load_account(wrapped.device)?;
+        let result =
+            account.create_inbound_session(SESSION_CONFIG, identity_key.0.into(), &message);
+        Ok(result.map_err(|error| error.to_string()).map(|created| {
+            let loaded =
+                LoadedSession { session: created.session, can_send: !is_loopback, use_index };
+            self.sessions.insert(id, loaded);
+            created.plaintext
+        }))
+    }
+
+    pub fn store_changes(self) -> Result<()> {
+        for (owner, account) in &self.accounts {
+            store_olm_account(self.database, *owner, account)?;
+        }
+        let mut used: Vec<_> =
+            self.sessions.iter().filter(|(_, loaded)| loaded.use_index > 0).collect();
+        used.sort_by_key(|(_, loaded)| loaded.use_index);
+        for ((owner, peer, tag), loaded) in used {
+            let pickle = encode_pickle(&loaded.session.pickle())?;
+            self.database.execute_cached(
+                "REPLACE INTO olm_sessions VALUES (NULL, ?, ?, ?, ?, ?, ?)",
+                (owner.0, Encoded(peer), tag, pickle, loaded.can_send, Timestamp::now().0),
+            )?;
+        }
+        Ok(())
+    }
+
+    fn load_account(&mut self, owner: DeviceId) -> Result<&mut Account> {
+        Ok(match self.accounts.entry(owner) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(load_olm_account(self.database, owner)?),
+        })
+    }
+
+    fn load_session(&mut self, id: SessionId) -> Result<Option<&mut LoadedSession>> {
+        let entry = match self.sessions.entry(id) {
+            Entry::Occupied(entry) => return Ok(Some(entry.into_mut())),
+            Entry::Vacant(entry) => entry,
+        };
+        let (owner, peer, tag) = id;
+        let sql =
+            "SELECT pickle, can_send FROM olm_sessions WHERE owner = ? AND peer = ? AND tag = ?";
+        let mut rows =
+            self.database.query_rows::<(String, bool)>(sql, (owner.0, Encoded(peer), tag))?;
+        let Some((pickle, can_send)) = rows.pop() else { return Ok(None) };
+        let session = Session::from_pickle(decode_pickle(&pickle)?);
+        Ok(Some(entry.insert(LoadedSession { session, can_send, use_index: 0 })))
+    }
+}
+
+/// Deletes expired inherited keys, and sessions that have long been superseded.
+///
+/// `read_through` is the time of the last entry read, so that unread entries keep their keys.
+pub(crate) fn delete_obsolete_keys(database: &Connection, read_through: Timestamp) -> Result<()> {
+    database.execute_cached("DELETE FROM olm_accounts WHERE expires_at < ?", [read_through.0])?;
+    database.execute_cached(
+        "DELETE FROM olm_sessions WHERE owner NOT IN (SELECT owner FROM olm_accounts)
+         OR (used_at < ? AND id NOT IN (SELECT max(id) FROM olm_sessions GROUP BY owner, peer))",
+        [(read_through - SESSION_RETENTION).0],
+    )?;
+    Ok(())
+}
+
+const SESSION_CONFIG: SessionConfig = SessionConfig::version_1();
+/// A receiver skips at most 2,000 messages of a chain. Ending each chain earlier lets it read on
+/// after any number of expired messages.
+const MAX_CHAIN_INDEX: u64 = 1990;
+/// Far below `SESSION_RETENTION`, so that the peer still has a session that is used for sending.
+const MAX_SENDING_IDLE_TIME: Duration = Duration::from_secs(90 * 24 * 3600);
+const SESSION_RETENTION: Duration = Duration::from_secs(365 * 24 * 3600);

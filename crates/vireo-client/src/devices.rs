@@ -1,0 +1,84 @@
+//! Changing the account's device list.
+
+use vireo_protocol::{AccountRequest, Device, DeviceId, DeviceList, ErrorCode, SecretKey, Signed};
+
+use crate::session::{DeviceSession, Federation};
+use crate::{Client, Error, Result};
+
+impl Client {
+    /// Lists the account's devices, with the most recently revoked ones.
+    pub async fn list_devices(&self) -> Result<Vec<Device>> {
+        Ok(self.get_account().await?.devices.record.devices)
+    }
+
+    /// Revokes another device: the home refuses its logins, and senders stop encrypting for it.
+    pub async fn revoke_device(&self, device: DeviceId) -> Result<()> {
+        if device == self.device() {
+            return Err(Error::InvalidArgument(format!(
+                "{device} is this device; revoke it from another device, or close the account"
+            )));
+        }
+        let context = &self.context;
+        let revoke = |devices: &mut Vec<Device>| {
+            let index = devices.iter().position(|listed| listed.id == device).ok_or_else(|| {
+                Error::InvalidArgument(format!("{device} is not a device of this account"))
+            })?;
+            let revoked = Device { revoked: true, ..devices.remove(index) };
+            if devices.iter().filter(|listed| listed.revoked).count() >= MAX_REVOKED_DEVICES
+                && let Some(oldest_index) = devices.iter().position(|listed| listed.revoked)
+            {
+                devices.remove(oldest_index);
+            }
+            devices.push(revoked);
+            Ok(())
+        };
+        update_devices(&context.federation, &context.session, context.get_account_key()?, revoke)
+            .await?;
+        context.fetch_account().await.map(drop)
+    }
+}
+
+/// Adds `device` to the list unless it is listed, and returns the list.
+pub(crate) async fn add_device(
+    federation: &Federation,
+    session: &DeviceSession,
+    account_key: &SecretKey,
+    device: Device,
+) -> Result<Signed<DeviceList>> {
+    let add = |devices: &mut Vec<Device>| {
+        match devices.iter().find(|listed| listed.id == device.id) {
+            None => devices.push(device),
+            Some(listed) if *listed == device => {}
+            Some(_) => {
+                let detail = format!("{} has been revoked; use a new profile", device.id);
+                return Err(Error::InvalidArgument(detail));
+            }
+        }
+        Ok(())
+    };
+    update_devices(federation, session, account_key, add).await
+}
+
+/// Applies `change` to the home's list, again if another device changes it concurrently.
+async fn update_devices(
+    federation: &Federation,
+    session: &DeviceSession,
+    account_key: &SecretKey,
+    change: impl Fn(&mut Vec<Device>) -> Result<()>,
+) -> Result<Signed<DeviceList>> {
+    loop {
+        let current = session.get_account().await?.devices;
+        let mut list = federation.verify_device_list(account_key.to_id(), current)?.record;
+        change(&mut list.devices)?;
+        list.version += 1;
+        list.validate()?;
+        let list = account_key.sign(federation.id(), list);
+        match session.update_account(AccountRequest::SetDevices(list.clone())).await {
+            Err(error) if error.is_refusal(ErrorCode::DeviceListConflict) => {}
+            result => return result.map(|()| list),
+        }
+    }
+}
+
+/// Bounds the list that each message carries.
+pub(crate) const MAX_REVOKED_DEVICES: usize = 16;

@@ -1,0 +1,255 @@
+//! The task that checks, decrypts and stores the entries that the home pushes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use rusqlite::Connection;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+use vireo_protocol::{
+    Cursor, Event, FederationId, InvalidSignature, TimelineEntry, Timestamp, verify_batch,
+};
+
+use crate::client::Context;
+use crate::crypto::opener::{OpenError, Opener, Recipient, create_unreadable_error};
+use crate::crypto::ratchets::delete_obsolete_keys;
+use crate::profile::history::{insert_entry, load_cursor};
+use crate::profile::properties::Property;
+use crate::profile::run_blocking;
+use crate::session::Push;
+use crate::{Entry, EntryKind, Error, Result};
+
+pub(crate) struct Inbox {
+    /// The last stored entry, or why the task is not storing entries; `None` at the start.
+    pub progress: watch::Receiver<Option<Result<Cursor>>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Inbox {
+    pub fn start(context: Arc<Context>) -> Self {
+        let (sender, progress) = watch::channel(None);
+        let task = tokio::spawn(async move {
+            while let Err(error) = receive_entries(&context, &sender).await {
+                sender.send_replace(Some(Err(error)));
+                tokio::time::sleep(RESTART_DELAY).await;
+            }
+        });
+        Self { progress, _task: AbortOnDropHandle::new(task) }
+    }
+}
+
+async fn receive_entries(
+    context: &Context,
+    progress: &watch::Sender<Option<Result<Cursor>>>,
+) -> Result<()> {
+    let recipient = context.to_recipient();
+    let mut cursor = context.profile.read(load_cursor).await?;
+    progress.send_replace(Some(Ok(cursor)));
+    let mut pushes = context.session.subscribe(cursor, MAX_BATCH_ENTRIES * MAX_VERIFYING_BATCHES);
+    let mut batches = stream::poll_fn(move |context| pushes.poll_recv(context))
+        .ready_chunks(MAX_BATCH_ENTRIES)
+        .map(move |pushes| {
+            let items = check_positions(&mut cursor, pushes);
+            run_blocking(move || Ok(verify_signatures(recipient.federation, items?)))
+        })
+        .buffered(MAX_VERIFYING_BATCHES)
+        .ready_chunks(MAX_VERIFYING_BATCHES);
+    let mut collect_at = Instant::now();
+    loop {
+        let verified = tokio::select! {
+            verified = batches.next() => verified.ok_or(Error::Closed)?,
+            error = context.session.wait_for_login_refusal() => return Err(error),
+        };
+        let is_collecting = collect_at <= Instant::now();
+        let items: Vec<_> =
+            verified.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+        if is_collecting && !items.is_empty() {
+            collect_at = Instant::now() + COLLECTION_INTERVAL;
+        }
+        let store =
+            move |database: &Connection| store_items(database, recipient, items, is_collecting);
+        let stored = context.profile.write(store).await?;
+        context.session.acknowledge(stored);
+        progress.send_replace(Some(Ok(stored)));
+    }
+}
+
+#[derive(Debug)]
+enum Item {
+    /// An entry, and the result of verifying its signature.
+    Entry(TimelineEntry, Result<(), InvalidSignature>),
+    /// A range of positions that the home no longer has.
+    Dropped { first_position: u64, last: Cursor },
+}
+
+/// Checks that `pushes` continue the timeline from `cursor`, and advances it.
+fn check_positions(cursor: &mut Cursor, pushes: Vec<Push>) -> Result<Vec<Item>> {
+    let mut items = Vec::new();
+    for push in pushes {
+        match push {
+            Push::Started { incarnation, first_retained_position, last_position } => {
+                let end = Cursor { incarnation, position: last_position };
+                if end < *cursor || first_retained_position.saturating_sub(1) > last_position {
+                    return Err(Error::RelayMisbehaved(format!(
+                        "the timeline has positions {first_retained_position} to {last_position} of incarnation {incarnation}, and this device has read position {} of incarnation {}",
+                        cursor.position, cursor.incarnation
+                    )));
+                }
+                *cursor = Cursor { incarnation, position: 0 }.max(*cursor);
+                let first_position = cursor.position.saturating_add(1);
+                if first_retained_position > first_position {
+                    cursor.position = first_retained_position - 1;
+                    items.push(Item::Dropped { first_position, last: *cursor });
+                }
+            }
+            Push::Entry(entry) => {
+                cursor.position = cursor.position.saturating_add(1);
+                if (entry.incarnation, entry.position) != (cursor.incarnation, cursor.position) {
+                    return Err(Error::RelayMisbehaved(format!(
+                        "got position {} of incarnation {}, expected position {} of incarnation {}",
+                        entry.position, entry.incarnation, cursor.position, cursor.incarnation
+                    )));
+                }
+                items.push(Item::Entry(entry, Ok(())));
+            }
+        }
+    }
+    Ok(items)
+}
+
+fn verify_signatures(federation: FederationId, mut items: Vec<Item>) -> Vec<Item> {
+    let mut envelopes = Vec::new();
+    let mut signature_results = Vec::new();
+    for item in &mut items {
+        if let Item::Entry(TimelineEntry { event: Event::Message(envelope), .. }, result) = item {
+            envelopes.push(&*envelope);
+            signature_results.push(result);
+        }
+    }
+    let verified = verify_batch(federation, envelopes, &|_| false);
+    for (result, verified) in signature_results.into_iter().zip(verified) {
+        *result = verified.map(drop).map_err(|(_, error)| error);
+    }
+    items
+}
+
+/// Stores the items that no other process has stored, and returns the history's cursor.
+fn store_items(
+    database: &Connection,
+    recipient: Recipient,
+    items: Vec<Item>,
+    is_collecting: bool,
+) -> Result<Cursor> {
+    let mut stored = load_cursor(database)?;
+    let mut opener = Opener::new(database, recipient)?;
+    let mut read_through = None;
+    for item in items {
+        let entry = match item {
+            Item::Entry(TimelineEntry { incarnation, position, appended_at, event }, signature) => {
+                let cursor = Cursor { incarnation, position };
+                if cursor <= stored {
+                    continue;
+                }
+                read_through = Some(appended_at.min(Timestamp::now()));
+                Entry { cursor, appended_at, kind: open_event(&mut opener, event, signature)? }
+            }
+            Item::Dropped { last, .. } if last <= stored => continue,
+            Item::Dropped { first_position, last } => {
+                let kind = EntryKind::Dropped { first_position };
+                Entry { cursor: last, appended_at: Timestamp::now(), kind }
+            }
+        };
+        insert_entry(database, &entry)?;
+        stored = entry.cursor;
+    }
+    opener.store_changes()?;
+    if stored != load_cursor(database)? {
+        stored.store(database)?;
+    }
+    if let (true, Some(read_through)) = (is_collecting, read_through) {
+        delete_obsolete_keys(database, read_through)?;
+    }
+    Ok(stored)
+}
+
+fn open_event(
+    opener: &mut Opener<'_>,
+    event: Event,
+    signature: Result<(), InvalidSignature>,
+) -> Result<EntryKind> {
+    let message = match event {
+        Event::Message(envelope) => envelope.message,
+        Event::Expired { flow, key, reason } => {
+            return Ok(EntryKind::Expired { recipient: flow.recipient, key, reason });
+        }
+        Event::Unknown { flow, key } => {
+            return Ok(EntryKind::Unknown { recipient: flow.recipient, key });
+        }
+        Event::Reset => return Ok(EntryKind::Reset),
+    };
+    match signature.map_err(create_unreadable_error).and_then(|()| opener.open_message(&message)) {
+        Ok(kind) => Ok(kind),
+        Err(OpenError::Unreadable(reason)) => Ok(EntryKind::Unreadable {
+            claimed_sender: message.flow.sender,
+            key: message.key,
+            reason,
+        }),
+        Err(OpenError::Profile(error)) => Err(error),
+    }
+}
+
+const MAX_BATCH_ENTRIES: usize = 256;
+/// Batches whose signatures are verified in parallel and that share a transaction.
+const MAX_VERIFYING_BATCHES: usize = 4;
+const RESTART_DELAY: Duration = Duration::from_secs(2);
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CURSOR: Cursor = Cursor { incarnation: 1, position: 4 };
+
+    fn create_entry(incarnation: u64, position: u64) -> Push {
+        let appended_at = Timestamp(0);
+        Push::Entry(TimelineEntry { incarnation, position, appended_at, event: Event::Reset })
+    }
+
+    fn create_start(incarnation: u64, first_retained_position: u64, last_position: u64) -> Push {
+        Push::Started { incarnation, first_retained_position, last_position }
+    }
+
+    #[test]
+    fn detects_repeated_reordered_skipped_and_truncated_positions() {
+        for pushes in [
+            vec![create_entry(1, 5), create_entry(1, 5)],
+            vec![create_entry(1, 6), create_entry(1, 5)],
+            vec![create_entry(1, 5), create_entry(1, 7)],
+            vec![create_entry(2, 5)],
+            vec![create_start(1, 1, 3)],
+            vec![create_start(1, 9, 7)],
+        ] {
+            let result = check_positions(&mut { CURSOR }, pushes.clone());
+            assert!(matches!(result, Err(Error::RelayMisbehaved(_))), "{pushes:?}");
+        }
+    }
+
+    #[test]
+    fn reports_dropped_positions_and_restarts_at_a_new_incarnation() {
+        let mut cursor = CURSOR;
+        let pushes = vec![
+            create_start(1, 8, 8),
+            create_entry(1, 8),
+            create_start(2, 1, 1),
+            create_entry(2, 1),
+        ];
+        let items = check_positions(&mut cursor, pushes).unwrap();
+        assert!(matches!(
+            items[..],
+            [Item::Dropped { first_position: 5, last: Cursor { position: 7, .. } }, _, _]
+        ));
+        assert_eq!(cursor, Cursor { incarnation: 2, position: 1 });
+    }
+}

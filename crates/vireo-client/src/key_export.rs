@@ -1,0 +1,125 @@
+//! The account key under a passphrase, from which a new device can be created.
+
+use std::path::Path;
+
+use argon2::{Algorithm, Argon2, Params, Version};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{SecretKey, decode, encode};
+
+use crate::account::Claim;
+use crate::client::IncompleteProfile;
+use crate::crypto::payload::{decrypt_once, encrypt_once};
+use crate::devices::add_device;
+use crate::profile::properties::{Location, Property};
+use crate::profile::run_blocking;
+use crate::session::{DeviceConfig, DeviceSession};
+use crate::{Client, Error, ProgressCallback, Result};
+
+#[derive(Serialize, Deserialize)]
+struct KeyExport {
+    account_seed: [u8; 32],
+    location: Location,
+}
+
+impl Client {
+    /// Returns the account key as one line of text, encrypted under `passphrase`.
+    pub async fn export_key(&self, passphrase: &str) -> Result<String> {
+        if passphrase.is_empty() {
+            return Err(Error::InvalidArgument("the passphrase is empty".to_owned()));
+        }
+        let account_seed = self.context.get_account_key()?.to_seed();
+        let profile = &self.context.profile;
+        let location = profile.read(Location::load).await?;
+        let location = location.ok_or_else(|| Error::NoAccount(profile.directory.clone()))?;
+        let salt = rand::random();
+        let key = derive_key(passphrase, salt).await?;
+        let ciphertext =
+            encrypt_once(&key, PREFIX.as_bytes(), &encode(&KeyExport { account_seed, location }));
+        Ok(format!("{PREFIX}{}", BASE64_STANDARD.encode([&salt[..], &ciphertext].concat())))
+    }
+
+    /// Creates a profile in `directory` as a new device of the exported account. It reads the
+    /// messages that arrive from now on.
+    pub async fn import_key(
+        directory: impl AsRef<Path>,
+        export: &str,
+        passphrase: &str,
+    ) -> Result<Self> {
+        let (profile, account_key, location) =
+            prepare_import(directory.as_ref(), export, passphrase).await?;
+        let federation = location.to_federation()?;
+        // The home accepts the account key itself as a device that may change the device list.
+        let config = DeviceConfig::new(account_key.to_id(), account_key.clone(), location.home, 0);
+        let session = DeviceSession::start(&federation, config);
+        let info = session.get_account().await?;
+        let cursor =
+            crate::Cursor { incarnation: info.route.incarnation, position: info.last_position };
+        profile.profile.write(move |database| cursor.store(database)).await?;
+        let devices =
+            add_device(&federation, &session, &account_key, profile.identity.to_device()).await?;
+        profile.complete(Location::new(&federation, info.route.home, 0), devices).await
+    }
+
+    /// Creates a profile in `directory` from an exported key and recovers the account at
+    /// `relay_url`, like [`Client::recover_at`]. The new device replaces all others.
+    pub async fn recover_from_key(
+        directory: impl AsRef<Path>,
+        export: &str,
+        passphrase: &str,
+        relay_url: &str,
+        invite: Option<String>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<Self> {
+        let (profile, account_key, location) =
+            prepare_import(directory.as_ref(), export, passphrase).await?;
+        let federation = location.to_federation()?;
+        let devices = vec![profile.identity.to_device()];
+        let claim = Claim { account_key: &account_key, devices, relay_url, invite };
+        let (route, devices) = claim.submit(&federation, on_progress).await?;
+        profile.complete(Location::new(&federation, route.home, 0), devices).await
+    }
+}
+
+async fn prepare_import(
+    directory: &Path,
+    export: &str,
+    passphrase: &str,
+) -> Result<(IncompleteProfile, SecretKey, Location)> {
+    let text: String = export.trim_start_matches('\u{feff}').split_whitespace().collect();
+    let bytes = text.strip_prefix(PREFIX).and_then(|text| BASE64_STANDARD.decode(text).ok());
+    let (salt, ciphertext) =
+        bytes.as_deref().and_then(<[u8]>::split_first_chunk).ok_or_else(|| {
+            Error::InvalidArgument(format!("the exported key is not `{PREFIX}` followed by base64"))
+        })?;
+    let key = derive_key(passphrase, *salt).await?;
+    let KeyExport { account_seed, location } = decrypt_once(&key, PREFIX.as_bytes(), ciphertext)
+        .and_then(|plaintext| decode(&plaintext).ok())
+        .ok_or_else(|| {
+            Error::InvalidArgument(
+                "the passphrase is wrong, or the exported key is damaged".to_owned(),
+            )
+        })?;
+    let account_key = SecretKey::from_seed(account_seed);
+    let profile =
+        IncompleteProfile::create(directory, Some(account_key.to_id()), Some(account_seed));
+    Ok((profile.await?, account_key, location))
+}
+
+/// Argon2id with RFC 9106's second recommended parameters: 64 MiB, 3 passes and 4 lanes.
+async fn derive_key(passphrase: &str, salt: [u8; 16]) -> Result<[u8; 32]> {
+    let passphrase = passphrase.to_owned();
+    run_blocking(move || {
+        let mut key = [0; 32];
+        Params::new(64 * 1024, 3, 4, None)
+            .map(|parameters| Argon2::new(Algorithm::Argon2id, Version::V0x13, parameters))
+            .and_then(|argon2| argon2.hash_password_into(passphrase.as_bytes(), &salt, &mut key))
+            .map_err(|error| {
+                Error::InvalidArgument(format!("cannot hash the passphrase: {error}"))
+            })?;
+        Ok(key)
+    })
+    .await
+}
+
+const PREFIX: &str = "vireo-account-key-1:";

@@ -1,0 +1,261 @@
+//! Linking a device: the new device shows a code, and a device with the account key approves it.
+
+use std::fmt;
+use std::path::Path;
+use std::str::FromStr;
+use std::time::Duration;
+
+use bech32::primitives::decode::CheckedHrpstring;
+use bech32::{Bech32m, Hrp};
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{
+    AccountId, Device, EncryptionKey, Event, Message, Prekey, Timestamp, decode, encode,
+};
+
+use crate::account::discover_federation;
+use crate::client::IncompleteProfile;
+use crate::crypto::inheritance::InheritedState;
+use crate::crypto::opener::{OpenError, Opener, Recipient};
+use crate::crypto::payload::{Payload, Purpose};
+use crate::crypto::prekeys::generate_one_time_keys;
+use crate::crypto::sealer::{Sealer, Sender};
+use crate::devices::add_device;
+use crate::entry::START_CURSOR;
+use crate::profile::device_lists::{load_own_device_list, store_device_list};
+use crate::profile::outbox::{RowId, insert_draft, load_result};
+use crate::profile::properties::{Identity, Location, Property};
+use crate::session::{DeviceConfig, DeviceSession, Federation, Push};
+use crate::{Client, DeviceId, Draft, Error, MAX_CONTENT_BYTES, ProgressCallback, Result};
+
+/// The public keys of a device that asks to join an account. It holds no secret, and is valid for
+/// 10 minutes. Approve only a code that you read from your own device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkCode {
+    /// Detects a code that was made for another account.
+    account_prefix: [u8; 4],
+    device: Device,
+    prekey: EncryptionKey,
+    expires_at: Timestamp,
+}
+
+/// A new device that waits for [`Client::approve_link`].
+pub struct LinkRequest {
+    code: LinkCode,
+    profile: IncompleteProfile,
+    federation: Federation,
+    session: DeviceSession,
+}
+
+impl Client {
+    /// Creates a profile in `directory` for a new device of `account`. `relay_url` is any relay of
+    /// the account's federation.
+    pub async fn request_link(
+        directory: impl AsRef<Path>,
+        relay_url: &str,
+        account: AccountId,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<LinkRequest> {
+        let url = relay_url.parse()?;
+        let profile = IncompleteProfile::create(directory.as_ref(), Some(account), None).await?;
+        let (federation, relay) = discover_federation(&url, on_progress).await?;
+        let identity = profile.identity.clone();
+        let config = DeviceConfig::new(account, identity.to_device_key(), relay, 0);
+        let code =
+            profile.profile.write(move |database| LinkCode::create(database, &identity)).await?;
+        Ok(LinkRequest {
+            code,
+            profile,
+            session: DeviceSession::start(&federation, config),
+            federation,
+        })
+    }
+
+    /// Adds the device that shows `code` to the account, and sends it the keys that it needs.
+    ///
+    /// With `share_account_key` it can also move the account and link or revoke devices, and
+    /// revoking it does not take that power away.
+    pub async fn approve_link(&self, code: &LinkCode, share_account_key: bool) -> Result<DeviceId> {
+        let context = &self.context;
+        let account_key = context.get_account_key()?;
+        code.validate(context.account, Timestamp::now())?;
+        let devices =
+            add_device(&context.federation, &context.session, account_key, code.device).await?;
+        let sender = loop {
+            context.session.wait_for_login().await?;
+            if let Some(sender) = context.get_sender() {
+                break sender;
+            }
+        };
+        let (device, code) = (code.device.id, code.clone());
+        let account_seed = share_account_key.then(|| account_key.to_seed());
+        let last_row_id = context.profile.write(move |database| {
+            store_device_list(database, &devices)?;
+            seal_inherited_state(database, &sender, &code, account_seed)
+        });
+        let id = last_row_id.await?;
+        // An empty request makes the outbox load the sealed rows.
+        self.enqueue(Vec::new()).await?;
+        loop {
+            match context.profile.read(move |database| load_result(database, id)).await? {
+                Some(result) => return Ok(result.map(|_| device)?),
+                None => tokio::time::sleep(RESULT_POLL_INTERVAL).await,
+            }
+        }
+    }
+}
+
+impl LinkRequest {
+    /// Returns the code to give to [`Client::approve_link`].
+    pub fn code(&self) -> &LinkCode {
+        &self.code
+    }
+
+    /// Waits until the code has been approved, and returns the new device's client.
+    pub async fn wait_for_approval(mut self) -> Result<Client> {
+        let parts = self.receive_parts().await?;
+        let mut identity = self.profile.identity.clone();
+        let recipient = Recipient {
+            federation: self.federation.id(),
+            account: identity.account,
+            device: self.code.device.id,
+        };
+        let location = Location::new(&self.federation, self.session.state().borrow().home, 0);
+        let stored_location = location.clone();
+        // The parts can be decrypted once, so the same transaction completes the profile.
+        let open = self.profile.profile.write(move |database| {
+            identity.account_seed = open_inherited_state(database, recipient, &parts)?;
+            identity.store(database)?;
+            stored_location.store(database)?;
+            Ok((load_own_device_list(database, identity.account)?, identity))
+        });
+        let devices;
+        (devices, self.profile.identity) = open.await?;
+        drop(self.session);
+        self.profile.complete(location, devices).await
+    }
+
+    /// Searches the timeline for a complete set of parts from this account to this device.
+    async fn receive_parts(&self) -> Result<Vec<Message>> {
+        let mut pushes = self.session.subscribe(START_CURSOR, MAX_QUEUED_ENTRIES);
+        let mut parts = Vec::new();
+        loop {
+            if let Push::Entry(entry) = pushes.recv().await.ok_or(Error::Closed)?
+                && let Event::Message(envelope) = entry.event
+                && envelope.message.flow.sender == self.profile.identity.account
+                && let Ok(Payload { purpose, .. }) = decode(&envelope.message.ciphertext)
+                && let Purpose::DeviceLink { device, part_index, part_count } = purpose
+                && device == self.code.device.id
+            {
+                parts.truncate(part_index);
+                parts.push(self.federation.verify_record(envelope)?.message);
+                if parts.len() == part_count {
+                    return Ok(parts);
+                }
+            }
+        }
+    }
+}
+
+/// Seals this device's state for the device of `code`, and returns the last outbox row.
+pub(crate) fn seal_inherited_state(
+    database: &Connection,
+    sender: &Sender,
+    code: &LinkCode,
+    account_seed: Option<[u8; 32]>,
+) -> Result<RowId> {
+    let state = encode(&InheritedState::load(database, account_seed)?);
+    let device = code.device.id;
+    let mut sealer = Sealer::new(database, sender)?;
+    // A repeated approval goes on in the first one's session, because the prekey is used once.
+    for missing in sealer.select_sessions(sender.account, &[code.device])? {
+        let prekey = Prekey { device, key: code.prekey, fallback: false };
+        sealer.start_session(sender.account, missing, &[prekey])?;
+    }
+    let part_count = state.len().div_ceil(MAX_CONTENT_BYTES);
+    let mut id = 0;
+    for (part_index, part) in state.chunks(MAX_CONTENT_BYTES).enumerate() {
+        id = insert_draft(database, &Draft::new(sender.account, ""))??;
+        let purpose = Purpose::DeviceLink { device, part_index, part_count };
+        sealer.encrypt_row(id, sender.account, &[code.device], purpose, part);
+    }
+    sealer.store_changes()?;
+    Ok(id)
+}
+
+/// Stores the state in `parts`, and returns the account key if it was shared.
+pub(crate) fn open_inherited_state(
+    database: &Connection,
+    recipient: Recipient,
+    parts: &[Message],
+) -> Result<Option<[u8; 32]>> {
+    let create_error = |cause: String| {
+        Error::InvalidArgument(format!("the approval is unreadable; link a new profile: {cause}"))
+    };
+    let mut opener = Opener::new(database, recipient)?;
+    let mut bytes = Vec::new();
+    for part in parts {
+        match opener.decrypt_message(part) {
+            Ok(content) => bytes.extend(content),
+            Err(OpenError::Unreadable(reason)) => return Err(create_error(reason)),
+            Err(OpenError::Profile(error)) => return Err(error),
+        }
+    }
+    opener.store_changes()?;
+    let state: InheritedState = decode(&bytes).map_err(|error| create_error(error.to_string()))?;
+    let account_seed = state.account_seed;
+    state.store(database)?;
+    Ok(account_seed)
+}
+
+impl LinkCode {
+    pub(crate) fn create(database: &Connection, identity: &Identity) -> Result<Self> {
+        let device = identity.to_device();
+        Ok(Self {
+            account_prefix: std::array::from_fn(|index| identity.account.0[index]),
+            device,
+            prekey: generate_one_time_keys(database, device.id, 1)?[0],
+            expires_at: Timestamp::now() + CODE_LIFETIME,
+        })
+    }
+
+    pub(crate) fn validate(&self, account: AccountId, now: Timestamp) -> Result<()> {
+        let detail = if !account.0.starts_with(&self.account_prefix) {
+            format!("the link code is for an account other than {account}")
+        } else if now > self.expires_at {
+            "the link code has expired; request a new one on the new device".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(Error::InvalidArgument(detail))
+    }
+}
+
+impl fmt::Display for LinkCode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        bech32::encode_to_fmt::<Bech32m, _>(formatter, CODE_PREFIX, &encode(self))
+            .map_err(|_| fmt::Error)
+    }
+}
+
+impl FromStr for LinkCode {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let text: String = text.split_whitespace().collect();
+        CheckedHrpstring::new::<Bech32m>(&text)
+            .ok()
+            .filter(|parsed| parsed.hrp() == CODE_PREFIX)
+            .and_then(|parsed| decode(&parsed.byte_iter().collect::<Vec<u8>>()).ok())
+            .ok_or_else(|| {
+                let detail =
+                    "invalid link code: expected `link1` and a valid checksum; check for a typo";
+                Error::InvalidArgument(detail.to_owned())
+            })
+    }
+}
+
+const CODE_PREFIX: Hrp = Hrp::parse_unchecked("link");
+const CODE_LIFETIME: Duration = Duration::from_secs(600);
+const RESULT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_QUEUED_ENTRIES: usize = 64;

@@ -1,0 +1,136 @@
+//! Keeps prekeys, standby routes and the stored location current.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{interval, timeout};
+use vireo_protocol::{AccountInfo, AccountRequest};
+
+use crate::client::Context;
+use crate::crypto::prekeys::create_prekey_upload;
+use crate::profile::device_lists::store_device_list;
+use crate::profile::outbox::delete_finished_rows;
+use crate::profile::properties::{Location, Property};
+use crate::{Client, Error, Result};
+
+impl Client {
+    /// Finishes refilling prekeys and stores the home's last receipt. A short-lived program calls
+    /// this before it exits; omitting it loses no message.
+    pub async fn close(self) -> Result<()> {
+        if self.context.session.state().borrow().login.is_some() {
+            // The next process repeats a pass that fails.
+            let _ = timeout(CLOSE_TIMEOUT, self.context.maintain_account_once()).await;
+        }
+        self.context.store_location().await
+    }
+}
+
+impl Context {
+    /// Maintains the account after each login and periodically.
+    pub async fn run_maintenance(self: Arc<Self>) {
+        let mut state = self.session.state().clone();
+        let mut collection_timer = interval(COLLECTION_INTERVAL);
+        let mut last_login = None;
+        loop {
+            let new_login = async {
+                let is_new =
+                    state.wait_for(|state| state.login.is_some() && state.login != last_login);
+                drop(timeout(MAINTENANCE_INTERVAL, is_new).await);
+            };
+            let result = tokio::select! {
+                () = new_login => {
+                    last_login = state.borrow().login.clone();
+                    self.maintain_account().await
+                }
+                _ = collection_timer.tick() => self.profile.write(delete_finished_rows).await,
+            };
+            if let Err(error) = result {
+                tracing::warn!(%error, "account maintenance failed");
+            }
+        }
+    }
+
+    pub async fn maintain_account(&self) -> Result<()> {
+        *self.is_maintained.lock().await = false;
+        self.maintain_account_once().await
+    }
+
+    /// Runs a pass unless one has succeeded.
+    pub async fn maintain_account_once(&self) -> Result<()> {
+        let mut is_maintained = self.is_maintained.lock().await;
+        if !*is_maintained {
+            let info = self.fetch_account().await?;
+            self.store_location().await?;
+            if !info.closed {
+                self.refill_prekeys(&info).await?;
+                self.renew_standby_routes(&info).await?;
+            }
+            *is_maintained = true;
+        }
+        Ok(())
+    }
+
+    /// Gets the account from its home, verifies it and stores its device list.
+    pub async fn fetch_account(&self) -> Result<AccountInfo> {
+        let info = self.session.get_account().await?;
+        self.federation.verify_record(&info.route)?;
+        let devices = self.federation.verify_device_list(self.account, info.devices.clone())?;
+        self.profile.write(move |database| store_device_list(database, &devices)).await?;
+        Ok(*info)
+    }
+
+    async fn store_location(&self) -> Result<()> {
+        let state = self.session.state().borrow().clone();
+        let mut location = Location::new(&self.federation, state.home, state.route_version);
+        location.receipt = state.receipt;
+        if !state.directory_addresses.is_empty() {
+            location.federation.directory_addresses = state.directory_addresses;
+        }
+        let store = self.profile.write(move |database| match Location::load(database)? {
+            Some(stored) if stored == location || stored.route_version > location.route_version => {
+                Ok(())
+            }
+            _ => location.store(database),
+        });
+        store.await
+    }
+
+    async fn refill_prekeys(&self, info: &AccountInfo) -> Result<()> {
+        let missing_count = TARGET_PREKEY_COUNT.saturating_sub(info.prekey_count as usize);
+        if info.has_fallback_prekey && missing_count < TARGET_PREKEY_COUNT / 4 {
+            return Ok(());
+        }
+        let (federation, device_key) = (self.federation.id(), self.device_key.clone());
+        let upload = self.profile.write(move |database| {
+            create_prekey_upload(database, federation, &device_key, missing_count)
+        });
+        self.session.update_account(AccountRequest::AddPrekeys(upload.await?)).await
+    }
+
+    async fn renew_standby_routes(&self, info: &AccountInfo) -> Result<()> {
+        let (Some(account_key), []) = (&self.account_key, &info.standby_homes[..]) else {
+            return Ok(());
+        };
+        let homes = match self.federation.sample_relays(info.route.home).await {
+            Ok(homes) => homes,
+            // The next pass asks again.
+            Err(Error::Refused(_) | Error::Unreachable(_)) => return Ok(()),
+            Err(error) => return Err(error),
+        };
+        let routes = self.federation.sign_standby_routes(account_key, *info.route, &homes);
+        if routes.is_empty() {
+            return Ok(());
+        }
+        match self.session.update_account(AccountRequest::SetStandbyRoutes(routes)).await {
+            // The account has moved again, and the login at its new home starts another pass.
+            Err(Error::Refused(error)) => tracing::debug!(%error, "standby routes were refused"),
+            result => result?,
+        }
+        Ok(())
+    }
+}
+
+const TARGET_PREKEY_COUNT: usize = 100;
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(120);
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -1,0 +1,54 @@
+//! The local copy of the timeline.
+
+use rusqlite::Connection;
+use vireo_protocol::Cursor;
+
+use super::properties::Property;
+use super::sql::{Encoded, Statements};
+use crate::entry::START_CURSOR;
+use crate::{Entry, EntryKind, Result};
+
+/// Returns the cursor of the last stored entry.
+pub(crate) fn load_cursor(database: &Connection) -> Result<Cursor> {
+    Ok(Cursor::load(database)?.unwrap_or(START_CURSOR))
+}
+
+pub(crate) fn insert_entry(database: &Connection, entry: &Entry) -> Result<()> {
+    let parameters = (entry.cursor.incarnation, entry.cursor.position, Encoded(entry));
+    database.execute_cached("INSERT INTO history VALUES (?, ?, ?)", parameters)?;
+    Ok(())
+}
+
+/// Loads one page of the entries after `after`.
+pub(crate) fn load_entries(database: &Connection, after: Cursor) -> Result<Vec<Entry>> {
+    let mut statement = database.prepare_cached(
+        "SELECT entry FROM history WHERE (incarnation, position) > (?, ?)
+         ORDER BY incarnation, position",
+    )?;
+    let mut rows = statement.query(convert_to_parameters(after))?;
+    let mut entries = Vec::new();
+    let mut byte_count = 0;
+    while entries.len() < MAX_PAGE_ENTRIES
+        && byte_count < MAX_PAGE_BYTES
+        && let Some(row) = rows.next()?
+    {
+        let Encoded::<Entry>(entry) = row.get(0)?;
+        if let EntryKind::Message { content, .. } = &entry.kind {
+            byte_count += content.len();
+        }
+        entries.push(entry);
+    }
+    Ok(entries)
+}
+
+pub(crate) fn delete_entries(database: &Connection, through: Cursor) -> Result<usize> {
+    let sql = "DELETE FROM history WHERE (incarnation, position) <= (?, ?)";
+    database.execute_cached(sql, convert_to_parameters(through))
+}
+
+fn convert_to_parameters(cursor: Cursor) -> [i64; 2] {
+    [cursor.incarnation, cursor.position].map(|value| value.try_into().unwrap_or(i64::MAX))
+}
+
+const MAX_PAGE_ENTRIES: usize = 1024;
+const MAX_PAGE_BYTES: usize = 4 * 1024 * 1024;

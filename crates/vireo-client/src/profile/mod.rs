@@ -1,0 +1,130 @@
+//! The profile: one SQLite database that several processes may use at once.
+//!
+//! No process caches a ratchet between transactions. A ratchet step commits together with the
+//! envelope or the history entry that it produced.
+
+pub(crate) mod contacts;
+pub(crate) mod device_lists;
+pub(crate) mod history;
+pub(crate) mod outbox;
+pub(crate) mod properties;
+pub(crate) mod sql;
+
+use std::fs::{DirBuilder, OpenOptions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rusqlite::{Connection, TransactionBehavior};
+use tokio::sync::Mutex;
+
+use crate::{Error, Result};
+
+#[derive(Clone)]
+pub(crate) struct Profile {
+    pub directory: PathBuf,
+    writer: Arc<Mutex<Connection>>,
+    /// Separate, so that a read does not wait for an fsync.
+    reader: Arc<Mutex<Connection>>,
+}
+
+impl Profile {
+    /// Opens the profile in `directory`, creating it only if `may_create`.
+    pub async fn open(directory: &Path, may_create: bool) -> Result<Self> {
+        let directory = directory.to_owned();
+        run_blocking(move || {
+            let path = directory.join(DATABASE_FILE_NAME);
+            if !may_create && !path.exists() {
+                return Err(Error::NoAccount(directory));
+            }
+            let _lock = create_and_lock_files(&directory, &path).map_err(|error| {
+                Error::Profile(format!("cannot open profile {directory:?}: {error}"))
+            })?;
+            let writer = open_connection(&path)?;
+            initialize_schema(&writer, &path)?;
+            let reader = Arc::new(Mutex::new(open_connection(&path)?));
+            Ok(Self { directory, writer: Arc::new(Mutex::new(writer)), reader })
+        })
+        .await
+    }
+
+    /// Runs `operation` in a transaction that is durable on return. An error rolls it back.
+    pub async fn write<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        run_transaction(&self.writer, TransactionBehavior::Immediate, operation).await
+    }
+
+    /// Runs `operation` on a snapshot.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        run_transaction(&self.reader, TransactionBehavior::Deferred, operation).await
+    }
+}
+
+/// Runs `operation` on the runtime's blocking pool.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(operation).await.map_err(|_| Error::Closed)?
+}
+
+async fn run_transaction<T: Send + 'static>(
+    connection: &Arc<Mutex<Connection>>,
+    behavior: TransactionBehavior,
+    operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let mut connection = connection.clone().lock_owned().await;
+    run_blocking(move || {
+        let transaction = connection.transaction_with_behavior(behavior)?;
+        let value = operation(&transaction)?;
+        transaction.commit()?;
+        Ok(value)
+    })
+    .await
+}
+
+/// The lock serializes initialization: SQLite does not wait for a change of the journal mode.
+fn create_and_lock_files(directory: &Path, database_path: &Path) -> io::Result<std::fs::File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    let lock = std::fs::File::open(directory)?;
+    lock.lock()?;
+    // Closing a descriptor of an existing database would release this process's SQLite locks.
+    if !database_path.exists() {
+        OpenOptions::new().write(true).create_new(true).mode(0o600).open(database_path)?;
+        lock.sync_all()?;
+    }
+    Ok(lock)
+}
+
+fn open_connection(path: &Path) -> Result<Connection> {
+    let connection = Connection::open(path)?;
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.set_prepared_statement_cache_capacity(MAX_CACHED_STATEMENTS);
+    connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA secure_delete = FAST")?;
+    Ok(connection)
+}
+
+fn initialize_schema(connection: &Connection, path: &Path) -> Result<()> {
+    match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+        0 => Ok(connection.execute_batch(&format!(
+            "PRAGMA journal_mode = WAL; BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
+        ))?),
+        FORMAT_VERSION => Ok(()),
+        version => Err(Error::Profile(format!(
+            "{path:?} has format version {version}, and this release reads version {FORMAT_VERSION}; upgrade Vireo"
+        ))),
+    }
+}
+
+pub(crate) const SCHEMA: &str = include_str!("schema.sql");
+const FORMAT_VERSION: i64 = 1;
+const DATABASE_FILE_NAME: &str = "profile.sqlite";
+/// Maximum wait for another process's transaction.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_CACHED_STATEMENTS: usize = 64;

@@ -1,0 +1,107 @@
+//! Values that a profile has once.
+
+use rusqlite::Connection;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{
+    AccountId, Cursor, Device, EncryptionKey, FederationInfo, MessageKey, Receipt, RelayDescriptor,
+    RelayId, SecretKey, Signed,
+};
+
+use super::sql::{Encoded, Statements};
+use crate::Result;
+use crate::session::{Federation, SessionOptions};
+
+pub(crate) trait Property: Serialize + DeserializeOwned {
+    const NAME: &'static str;
+
+    fn load(database: &Connection) -> Result<Option<Self>> {
+        database.query_value("SELECT value FROM properties WHERE name = ?", [Self::NAME])
+    }
+
+    fn store(&self, database: &Connection) -> Result<()> {
+        database
+            .execute_cached("REPLACE INTO properties VALUES (?, ?)", (Self::NAME, Encoded(self)))?;
+        Ok(())
+    }
+}
+
+/// The device's keys. Stored before any relay learns of them.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub account: AccountId,
+    pub account_seed: Option<[u8; 32]>,
+    pub device_seed: [u8; 32],
+    pub encryption_key: EncryptionKey,
+}
+
+impl Identity {
+    pub fn to_device_key(&self) -> SecretKey {
+        SecretKey::from_seed(self.device_seed)
+    }
+
+    pub fn to_device(&self) -> Device {
+        let id = self.to_device_key().to_id();
+        Device { id, encryption_key: self.encryption_key, revoked: false }
+    }
+}
+
+impl Property for Identity {
+    const NAME: &'static str = "identity";
+}
+
+/// Where the account was last seen. Its presence marks the profile as complete.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Location {
+    pub federation: FederationInfo,
+    pub home: RelayId,
+    pub route_version: u64,
+    pub descriptor: Option<Signed<RelayDescriptor>>,
+    pub receipt: Option<Signed<Receipt>>,
+}
+
+impl Location {
+    pub fn new(federation: &Federation, home: RelayId, route_version: u64) -> Self {
+        let descriptor = federation.get_descriptor(home).map(|descriptor| (*descriptor).clone());
+        Self {
+            federation: federation.info().clone(),
+            home,
+            route_version,
+            descriptor,
+            receipt: None,
+        }
+    }
+
+    pub fn to_federation(&self) -> Result<Federation> {
+        let federation = Federation::new(self.federation.clone(), SessionOptions::default());
+        if let Some(descriptor) = &self.descriptor {
+            federation.add_descriptor(descriptor.clone())?;
+        }
+        Ok(federation)
+    }
+}
+
+impl Property for Location {
+    const NAME: &'static str = "location";
+}
+
+/// The last entry that the history has stored.
+impl Property for Cursor {
+    const NAME: &'static str = "cursor";
+}
+
+/// The last key that this device assigned.
+impl Property for MessageKey {
+    const NAME: &'static str = "last_key";
+}
+
+/// The state of this device's prekey uploads.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PublishedPrekeys {
+    pub sequence: u64,
+    pub fallback_key: EncryptionKey,
+}
+
+impl Property for PublishedPrekeys {
+    const NAME: &'static str = "published_prekeys";
+}

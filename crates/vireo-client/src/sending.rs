@@ -1,0 +1,94 @@
+//! The calls that send messages.
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use vireo_protocol::{AccountId, ApiError};
+
+use crate::outbox::EnqueueRequest;
+use crate::{Client, Error, Result, Saved};
+
+/// Maximum length of a message. It leaves 12 KiB of an envelope for the keys of 32 devices.
+pub const MAX_CONTENT_BYTES: usize = 244 * 1024;
+
+/// A message to send.
+#[derive(Clone)]
+pub struct Draft {
+    /// The receiving account.
+    pub recipient: AccountId,
+    /// The plaintext, of at most [`MAX_CONTENT_BYTES`].
+    pub content: Bytes,
+    /// Any string. Sending again from this profile with the same key and content returns the
+    /// original result and sends nothing; other content is refused with `key_conflict`.
+    pub idempotency_key: Option<String>,
+}
+
+impl Draft {
+    /// Creates a draft without an idempotency key.
+    pub fn new(recipient: AccountId, content: impl Into<Bytes>) -> Self {
+        Self { recipient, content: content.into(), idempotency_key: None }
+    }
+
+    /// Sets the idempotency key.
+    pub fn with_key(self, idempotency_key: impl Into<String>) -> Self {
+        Self { idempotency_key: Some(idempotency_key.into()), ..self }
+    }
+}
+
+/// A message in the profile's outbox. Dropping this does not cancel it.
+pub struct Outgoing(oneshot::Receiver<Result<Saved>>);
+
+impl Outgoing {
+    /// Waits until the home has saved the message.
+    pub async fn wait_until_saved(self) -> Result<Saved> {
+        self.0.await.map_err(|_| Error::Closed)?
+    }
+}
+
+impl Client {
+    /// Sends a message and waits until the home has saved it. Concurrent calls are batched.
+    ///
+    /// If the call is cancelled or the process is killed, the message may still be sent. With an
+    /// idempotency key it is safe to call again.
+    pub async fn send(&self, draft: Draft) -> Result<Saved> {
+        self.enqueue(vec![draft]).await?.pop().ok_or(Error::Closed)?.wait_until_saved().await
+    }
+
+    /// Sends `content` to each of `recipients`, and returns the result for each, in order.
+    pub async fn send_to_many(
+        &self,
+        recipients: &[AccountId],
+        content: impl Into<Bytes>,
+        idempotency_key: Option<&str>,
+    ) -> Result<Vec<Result<Saved>>> {
+        let content = content.into();
+        let drafts = recipients.iter().map(|&recipient| Draft {
+            recipient,
+            content: content.clone(),
+            idempotency_key: idempotency_key.map(|key| format!("{key}/{recipient}")),
+        });
+        let mut results = Vec::new();
+        for outgoing in self.enqueue(drafts.collect()).await? {
+            results.push(outgoing.wait_until_saved().await);
+        }
+        Ok(results)
+    }
+
+    /// Writes `drafts` to the profile's outbox in one transaction, without waiting for the network.
+    ///
+    /// After this returns, each is sent in order for its recipient, by this process or by the next
+    /// that opens the profile.
+    pub async fn enqueue(&self, drafts: Vec<Draft>) -> Result<Vec<Outgoing>> {
+        for draft in &drafts {
+            ApiError::check_limit("message length", draft.content.len(), MAX_CONTENT_BYTES)?;
+        }
+        let (waiters, outgoing) = drafts
+            .iter()
+            .map(|_| oneshot::channel())
+            .map(|(waiter, result)| (waiter, Outgoing(result)))
+            .unzip();
+        let (committed, commit) = oneshot::channel();
+        let request = EnqueueRequest { drafts, waiters, committed };
+        self.outbox.send(request).await.map_err(|_| Error::Closed)?;
+        commit.await.map_err(|_| Error::Closed)?.map(|()| outgoing)
+    }
+}

@@ -1,0 +1,96 @@
+//! Reading the timeline. Applications read only what the profile has durably stored.
+
+use std::collections::VecDeque;
+
+use tokio::sync::watch;
+use vireo_protocol::{AccountRequest, Cursor};
+
+use crate::entry::START_CURSOR;
+use crate::inbox::Inbox;
+use crate::profile::history::{delete_entries, load_entries};
+use crate::{Client, Entry, Error, Result};
+
+/// Every entry after a cursor, once and in order: first the stored ones, then new ones.
+pub struct Timeline {
+    client: Client,
+    /// The last entry loaded into `loaded`.
+    cursor: Option<Cursor>,
+    loaded: VecDeque<Entry>,
+    progress: watch::Receiver<Option<Result<Cursor>>>,
+}
+
+impl Timeline {
+    /// Waits for the next entry. Cancel safe.
+    ///
+    /// Fails if the device is revoked, the profile cannot be written, or the home repeats, reorders
+    /// or skips a position.
+    pub async fn next_entry(&mut self) -> Result<Entry> {
+        loop {
+            if let Some(entry) = self.loaded.pop_front() {
+                return Ok(entry);
+            }
+            let progress = self.progress.borrow_and_update().clone();
+            self.loaded = self.client.read_history(self.cursor).await?.into();
+            match self.loaded.back() {
+                Some(last) => self.cursor = Some(last.cursor),
+                None => {
+                    progress.transpose()?;
+                    self.progress.changed().await.map_err(|_| Error::Closed)?;
+                }
+            }
+        }
+    }
+
+    /// Waits for the next entry, and returns it with those that are available at once. Cancel safe.
+    pub async fn next_entries(&mut self) -> Result<Vec<Entry>> {
+        let first = self.next_entry().await?;
+        Ok(std::iter::once(first).chain(self.loaded.drain(..)).collect())
+    }
+}
+
+impl Client {
+    /// Streams the entries after `after`, or from the start.
+    pub fn stream_timeline(&self, after: Option<Cursor>) -> Timeline {
+        let progress = self.start_inbox();
+        Timeline { client: self.clone(), cursor: after, loaded: VecDeque::new(), progress }
+    }
+
+    /// Stores every entry that the home has now, and returns the cursor of the last.
+    pub async fn synchronize(&self) -> Result<Cursor> {
+        let mut progress = self.start_inbox();
+        let session = &self.context.session;
+        let info = session.get_account().await?;
+        let end = Cursor { incarnation: info.route.incarnation, position: info.last_position };
+        let is_finished = |progress: &Option<Result<Cursor>>| {
+            progress
+                .as_ref()
+                .is_some_and(|result| !result.as_ref().is_ok_and(|stored| *stored < end))
+        };
+        progress.wait_for(is_finished).await.map_err(|_| Error::Closed)?.clone().transpose()?;
+        // The inbox does not wait for its acknowledgement, which a process that exits would lose.
+        if info.acknowledged_position < end.position {
+            match session.update_account(AccountRequest::Acknowledge(end)).await {
+                Err(Error::Refused(error)) => {
+                    tracing::debug!(%error, "the acknowledgement was refused")
+                }
+                result => result?,
+            }
+        }
+        Ok(end)
+    }
+
+    /// Reads one page of the stored entries after `after`, without the network. Empty at the end.
+    pub async fn read_history(&self, after: Option<Cursor>) -> Result<Vec<Entry>> {
+        let after = after.unwrap_or(START_CURSOR);
+        self.context.profile.read(move |database| load_entries(database, after)).await
+    }
+
+    /// Deletes the stored entries up to `through` for good, and returns their number.
+    pub async fn delete_history(&self, through: Cursor) -> Result<usize> {
+        self.context.profile.write(move |database| delete_entries(database, through)).await
+    }
+
+    fn start_inbox(&self) -> watch::Receiver<Option<Result<Cursor>>> {
+        self.inbox.get_or_init(|| Inbox::start(self.context.clone())).progress.clone()
+    }
+}
