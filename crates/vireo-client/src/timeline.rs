@@ -7,7 +7,7 @@ use vireo_protocol::{AccountRequest, Cursor};
 
 use crate::entry::START_CURSOR;
 use crate::inbox::Inbox;
-use crate::profile::history::{delete_entries, load_entries};
+use crate::profile::history::{delete_entries, load_cursor, load_entries};
 use crate::{Client, Entry, Error, Result};
 
 /// Every entry after a cursor, once and in order: first the stored ones, then new ones.
@@ -83,6 +83,11 @@ impl Client {
     pub async fn read_history(&self, after: Option<Cursor>) -> Result<Vec<Entry>> {
         let after = after.unwrap_or(START_CURSOR);
         self.context.profile.read(move |database| load_entries(database, after)).await
+    }
+
+    /// Returns the cursor of the last entry that the profile has stored, without the network.
+    pub async fn get_history_cursor(&self) -> Result<Cursor> {
+        self.context.profile.read(load_cursor).await
     }
 
     /// Deletes the stored entries up to `through` for good, and returns their number.

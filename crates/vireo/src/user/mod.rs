@@ -1,10 +1,69 @@
 //! Commands for the user of an account.
 
+mod account;
+mod chat;
+mod contact;
+mod device;
+mod invocation;
+mod key_file;
+mod send;
+mod timeline;
+
+use self::invocation::{Invocation, TimeoutOption};
 use crate::Context;
 
 #[derive(clap::Subcommand)]
-pub(crate) enum Command {}
+pub(crate) enum Command {
+    /// Create, show, move, recover or close the profile's account
+    Account(WithTimeout<Group<account::Command>>),
+    /// Send an encrypted message
+    Send(WithTimeout<send::Arguments>),
+    /// Show whether a sent message has been delivered
+    Status(WithTimeout<send::StatusArguments>),
+    /// Fetch and print received messages
+    Timeline(WithTimeout<timeline::Arguments>),
+    /// Exchange messages with one contact interactively
+    Chat(WithTimeout<chat::Arguments>),
+    /// Name or block other accounts
+    Contact(WithTimeout<Group<contact::Command>>),
+    /// Link, list or revoke the account's devices
+    Device(WithTimeout<Group<device::Command>>),
+}
 
-pub(crate) async fn run_command(command: Command, _context: &Context) -> anyhow::Result<()> {
-    match command {}
+#[derive(clap::Args)]
+pub(crate) struct WithTimeout<T: clap::Args> {
+    #[command(flatten)]
+    arguments: T,
+    #[command(flatten)]
+    timeout: TimeoutOption,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Group<T: clap::Subcommand> {
+    #[command(subcommand)]
+    command: T,
+}
+
+pub(crate) async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> {
+    match command {
+        Command::Account(command) => command.run(context, account::run_command).await,
+        Command::Send(command) => command.run(context, send::send_messages).await,
+        Command::Status(command) => command.run(context, send::show_status).await,
+        Command::Timeline(command) => command.run(context, timeline::print_timeline).await,
+        Command::Chat(command) => command.run(context, chat::run_chat).await,
+        Command::Contact(command) => command.run(context, contact::run_command).await,
+        Command::Device(command) => command.run(context, device::run_command).await,
+    }
+}
+
+impl<T: clap::Args> WithTimeout<T> {
+    async fn run(
+        self,
+        context: &Context,
+        handler: impl AsyncFnOnce(T, &Invocation) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let invocation = Invocation::new(context, self.timeout)?;
+        let result = handler(self.arguments, &invocation).await;
+        invocation.finish(result).await
+    }
 }

@@ -1,0 +1,143 @@
+//! `vireo account`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::json;
+use vireo_client::{Client, CommittedRoute};
+
+use super::key_file::{PassphraseOption, read_text_file, write_private_file};
+use super::{Group, Invocation};
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Create an account at a relay
+    Create {
+        /// URL of the relay
+        #[arg(long, value_name = "URL")]
+        relay: String,
+        /// Invite code from the relay's operator
+        #[arg(long, value_name = "CODE")]
+        invite: Option<String>,
+    },
+    /// Show the account's id and home
+    Show,
+    /// Move the account and its mail to another relay
+    Move(Destination),
+    /// Leave a home that has vanished or refuses a move; mail that only it holds is lost
+    Recover {
+        #[command(flatten)]
+        destination: Destination,
+        /// Recover into a new profile from this exported key, replacing all devices
+        #[arg(long, value_name = "FILE")]
+        key_file: Option<PathBuf>,
+        #[command(flatten)]
+        passphrase: PassphraseOption,
+    },
+    /// Write the account key to a new file, encrypted under a passphrase
+    Export(KeyFile),
+    /// Make a new profile a device of an exported account
+    Import(KeyFile),
+    /// Close the account permanently
+    Close {
+        /// Confirm that the account can never be used again
+        #[arg(long, required = true)]
+        yes: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Destination {
+    /// URL of the new home
+    #[arg(long, value_name = "URL")]
+    to: String,
+    /// Invite code from the new home's operator
+    #[arg(long, value_name = "CODE")]
+    invite: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct KeyFile {
+    /// File with the encrypted key
+    file: PathBuf,
+    #[command(flatten)]
+    passphrase: PassphraseOption,
+}
+
+pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) -> Result<()> {
+    let directory = &invocation.profile_directory;
+    let on_progress = |progress| invocation.show_progress(progress);
+    let client = match group.command {
+        Command::Create { relay, invite } => {
+            let create = Client::create(directory, &relay, invite, &on_progress);
+            invocation.wait_for("the registration", create).await?
+        }
+        Command::Show => Client::open(directory).await?,
+        Command::Move(Destination { to, invite }) => {
+            let request = invocation.open_client().await?.move_to(&to, invite, &on_progress);
+            return print_route(invocation, invocation.wait_long_for("the move", request).await?);
+        }
+        Command::Recover { destination: Destination { to, invite }, key_file: None, .. } => {
+            let request = invocation.open_client().await?.recover_at(&to, invite, &on_progress);
+            return print_route(
+                invocation,
+                invocation.wait_long_for("the recovery", request).await?,
+            );
+        }
+        Command::Recover {
+            destination: Destination { to, invite },
+            key_file: Some(file),
+            passphrase,
+        } => {
+            let (export, passphrase) = (read_text_file(&file)?, passphrase.read(false)?);
+            let request = Client::recover_from_key(
+                directory,
+                &export,
+                &passphrase,
+                &to,
+                invite,
+                &on_progress,
+            );
+            invocation.wait_long_for("the recovery", request).await?
+        }
+        Command::Export(KeyFile { file, passphrase }) => {
+            let client = invocation.open_client().await?;
+            write_private_file(&file, &client.export_key(&passphrase.read(true)?).await?)?;
+            let value = json!({ "account": client.account(), "file": file.to_string_lossy() });
+            return invocation
+                .output
+                .print_result(&value, format_args!("wrote {}", file.display()));
+        }
+        Command::Import(KeyFile { file, passphrase }) => {
+            let (export, passphrase) = (read_text_file(&file)?, passphrase.read(false)?);
+            let goal = "the account's home (if it is gone, use `account recover --key-file`)";
+            invocation.wait_for(goal, Client::import_key(directory, &export, &passphrase)).await?
+        }
+        Command::Close { .. } => {
+            let client = invocation.open_client().await?;
+            invocation.wait_for("the home", client.close_account()).await?;
+            let value = json!({ "account": client.account(), "closed": true });
+            return invocation.output.print_result(&value, "the account is closed");
+        }
+    };
+    show_account(invocation, client).await
+}
+
+pub(super) async fn show_account(invocation: &Invocation, client: Client) -> Result<()> {
+    let info = invocation.wait_for("the home", invocation.set_client(client).get_account()).await?;
+    print_route(invocation, info.route)
+}
+
+fn print_route(invocation: &Invocation, route: CommittedRoute) -> Result<()> {
+    let value = json!({
+        "account": route.account,
+        "home": route.home,
+        "route_version": route.version,
+        "incarnation": route.incarnation,
+    });
+    let text = format!(
+        "account        {}\nhome           {}\nroute version  {}",
+        route.account, route.home, route.version
+    );
+    invocation.output.print_result(&value, text)
+}

@@ -1,0 +1,168 @@
+//! What all user commands share: the profile, the timeout, progress and the wording of errors.
+
+use std::path::PathBuf;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+use vireo_client::{Client, Error, ErrorCode, PlacementStatus};
+
+use crate::Context;
+use crate::error::CodedError;
+use crate::output::{Output, escape_text};
+
+#[derive(clap::Args)]
+pub(super) struct TimeoutOption {
+    /// How long to retry, such as 30s or 5m [default: 30s; 10m to move, recover or link]
+    #[arg(long, global = true, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+}
+
+pub(super) struct Invocation {
+    pub output: Output,
+    pub profile_directory: PathBuf,
+    timeout: Option<Duration>,
+    client: OnceLock<Client>,
+    progress: ProgressBar,
+}
+
+impl Invocation {
+    pub fn new(context: &Context, option: TimeoutOption) -> Result<Self> {
+        let profile_directory =
+            context.profile.clone().or_else(get_default_profile).ok_or_else(|| {
+                CodedError::new("usage", "the home directory is unknown; pass --profile DIR")
+            })?;
+        Ok(Self {
+            output: context.output,
+            profile_directory,
+            timeout: option.timeout,
+            client: OnceLock::new(),
+            progress: ProgressBar::hidden().with_style(ProgressStyle::default_spinner()),
+        })
+    }
+
+    pub async fn open_client(&self) -> Result<&Client> {
+        Ok(self.set_client(Client::open(&self.profile_directory).await?))
+    }
+
+    /// Keeps `client`, to close it when the command ends.
+    pub fn set_client(&self, client: Client) -> &Client {
+        self.client.get_or_init(|| client)
+    }
+
+    /// Waits for `operation` until the timeout. `goal` completes "timed out waiting for".
+    pub async fn wait_for<T>(
+        &self,
+        goal: &str,
+        operation: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T> {
+        self.apply_timeout(DEFAULT_TIMEOUT, goal, operation).await
+    }
+
+    /// Like [`Self::wait_for`], for an operation that copies data or waits for a person.
+    pub async fn wait_long_for<T>(
+        &self,
+        goal: &str,
+        operation: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T> {
+        self.apply_timeout(DEFAULT_LONG_TIMEOUT, goal, operation).await
+    }
+
+    /// Shows `progress` on a terminal, and keeps it for the timeout's error.
+    pub fn show_progress(&self, progress: Result<PlacementStatus, Error>) {
+        let message = match progress {
+            Ok(PlacementStatus::Copying { source, source_reachable: false, .. }) => {
+                format!(
+                    "the current home {source} is unreachable; the move goes on when it is back"
+                )
+            }
+            Ok(PlacementStatus::Copying { copied_bytes, estimated_bytes, .. }) => {
+                let style = ProgressStyle::with_template("{msg} {bar:30} {bytes}/{total_bytes}");
+                self.progress.set_style(style.expect("the template is a valid constant"));
+                self.progress.set_length(estimated_bytes.max(copied_bytes));
+                self.progress.set_position(copied_bytes);
+                "copying the account".to_owned()
+            }
+            Ok(PlacementStatus::Claiming { source }) => {
+                format!("the claim takes effect when {source} acknowledges it or loses its lease")
+            }
+            Ok(_) => "waiting for the directory".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        if !self.output.is_json() && self.progress.message().is_empty() {
+            self.progress.set_draw_target(ProgressDrawTarget::stderr());
+        }
+        self.progress.set_message(escape_text(&message));
+    }
+
+    /// Closes the client, and gives a library error its code and a remedy.
+    pub async fn finish(mut self, result: Result<()>) -> Result<()> {
+        let closed = match self.client.take() {
+            Some(client) => client.close().await,
+            None => Ok(()),
+        };
+        result.and(closed.map_err(Into::into)).map_err(convert_error)
+    }
+
+    async fn apply_timeout<T>(
+        &self,
+        default_timeout: Duration,
+        goal: &str,
+        operation: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T> {
+        let timeout = self.timeout.unwrap_or(default_timeout);
+        let result = tokio::time::timeout(timeout, operation).await;
+        let progress = Some(self.progress.message()).filter(|message| !message.is_empty());
+        if progress.is_some() {
+            self.progress.finish_and_clear();
+        }
+        if let Ok(result) = result {
+            return Ok(result?);
+        }
+        let cause = progress.or_else(|| Some(self.client.get()?.last_error()?.to_string()));
+        let cause = cause.map(|cause| format!(": {cause}")).unwrap_or_default();
+        let timeout = humantime::format_duration(timeout);
+        Err(CodedError::new(
+            "timeout",
+            format!("timed out after {timeout} waiting for {goal}{cause}"),
+        )
+        .into())
+    }
+}
+
+/// Gives an error of the client library its code and says what to do next.
+pub(super) fn convert_error(error: anyhow::Error) -> anyhow::Error {
+    let Some(error) = error.downcast_ref::<Error>() else { return error };
+    let remedy = match error {
+        Error::NoAccount(_) => {
+            "; run `vireo account create --relay URL`, or pass another --profile"
+        }
+        Error::AccountExists(_) => "; see `vireo account show`, or pass another --profile",
+        Error::LoginRefused(_) => "; if it was revoked, run `vireo device link` in a new profile",
+        Error::RelayMisbehaved(_) => {
+            "; report this to its operator, or run `vireo account recover`"
+        }
+        Error::Refused(refusal) => match refusal.code {
+            ErrorCode::NotAdmitted => {
+                "; ask the relay's operator for a code and pass it as --invite"
+            }
+            ErrorCode::KeyConflict => "; use a new --key for a new message",
+            ErrorCode::RouteConflict => {
+                "; see `vireo account show`, then repeat the command if needed"
+            }
+            _ => "",
+        },
+        _ => "",
+    };
+    CodedError::new(error.to_code(), format!("{error}{remedy}")).into()
+}
+
+fn get_default_profile() -> Option<PathBuf> {
+    let configured =
+        std::env::var_os("XDG_DATA_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    Some(configured.or_else(|| Some(std::env::home_dir()?.join(".local/share")))?.join("vireo"))
+}
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const DEFAULT_LONG_TIMEOUT: Duration = Duration::from_secs(600);

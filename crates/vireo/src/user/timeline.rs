@@ -1,0 +1,149 @@
+//! `vireo timeline`.
+
+use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+use vireo_client::{Client, Cursor, Entry, EntryKind};
+
+use super::Invocation;
+use super::contact::Contacts;
+use super::send::describe_expiry;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Start after this position of the latest incarnation, or after INCARNATION:POSITION
+    #[arg(long, value_name = "POSITION", value_parser = parse_position)]
+    after: Option<(Option<u64>, u64)>,
+    /// Keep printing entries as they arrive
+    #[arg(long)]
+    follow: bool,
+    /// Print only the entries stored in the profile, without waiting for the home
+    #[arg(long, conflicts_with = "follow")]
+    offline: bool,
+}
+
+pub(super) async fn print_timeline(arguments: Arguments, invocation: &Invocation) -> Result<()> {
+    let client = invocation.open_client().await?;
+    let contacts = Contacts::load(client).await?;
+    let mut end = None;
+    if !arguments.follow && !arguments.offline {
+        end = Some(invocation.wait_for("the home (try --offline)", client.synchronize()).await?);
+    }
+    let mut after = resolve_cursor(client, &arguments).await?;
+    if arguments.follow {
+        let mut timeline = client.stream_timeline(after);
+        loop {
+            print_entry(invocation, &contacts, &timeline.next_entry().await?)?;
+        }
+    }
+    while end.is_none() || after < end {
+        let entries = client.read_history(after).await?;
+        let Some(last) = entries.last() else { break };
+        after = Some(last.cursor);
+        entries.iter().try_for_each(|entry| print_entry(invocation, &contacts, entry))?;
+    }
+    Ok(())
+}
+
+pub(super) fn print_entry(
+    invocation: &Invocation,
+    contacts: &Contacts,
+    entry: &Entry,
+) -> Result<()> {
+    let text = fmt::from_fn(|formatter| {
+        let position = match entry.cursor {
+            Cursor { incarnation: 1, position } => position.to_string(),
+            Cursor { incarnation, position } => format!("{incarnation}:{position}"),
+        };
+        let time = UNIX_EPOCH + Duration::from_millis(entry.appended_at.0.min(MAX_RFC3339_TIME_MS));
+        let time = humantime::format_rfc3339_seconds(time);
+        write!(formatter, "{position:>4}  {time}  {}", describe_entry(contacts, &entry.kind))
+    });
+    invocation.output.print_result(&convert_to_json(entry), text)
+}
+
+pub(super) fn describe_entry(contacts: &Contacts, kind: &EntryKind) -> String {
+    match kind {
+        EntryKind::Message { sender, content, .. } => {
+            let text = match str::from_utf8(content) {
+                // The prefix keeps a line of the text from imitating another entry.
+                Ok(text) => text.replace('\n', "\n    | "),
+                Err(_) => format!("({} bytes of binary data; use --json)", content.len()),
+            };
+            format!("{}: {text}", contacts.format_account(*sender))
+        }
+        EntryKind::Expired { recipient, key, reason } => {
+            let recipient = contacts.format_account(*recipient);
+            format!("* message {key} to {recipient} expired: {}", describe_expiry(*reason))
+        }
+        EntryKind::Unknown { recipient, key } => {
+            let recipient = contacts.format_account(*recipient);
+            format!("* the outcome of message {key} to {recipient} was lost with a relay")
+        }
+        EntryKind::Reset => {
+            "* the account was recovered; earlier unread messages may be lost".to_owned()
+        }
+        EntryKind::DeviceLinked { device } => format!("* {device} was linked"),
+        EntryKind::Unreadable { claimed_sender, key, reason } => {
+            let sender = contacts.format_account(*claimed_sender);
+            format!("* message {key}, which claims to be from {sender}, is unreadable: {reason}")
+        }
+        EntryKind::Dropped { first_position } => {
+            format!("* the entries from position {first_position} are no longer retained")
+        }
+    }
+}
+
+pub(super) fn convert_to_json(entry: &Entry) -> Value {
+    let mut value = match &entry.kind {
+        EntryKind::Message { sender, device, key, content } => {
+            let mut value = json!({ "kind": "message", "sender": sender, "device": device, "message_key": key });
+            match str::from_utf8(content) {
+                Ok(text) => value["text"] = text.into(),
+                Err(_) => value["base64"] = BASE64_STANDARD.encode(content).into(),
+            }
+            value
+        }
+        EntryKind::Expired { recipient, key, reason } => {
+            json!({ "kind": "expired", "recipient": recipient, "message_key": key, "reason": reason })
+        }
+        EntryKind::Unknown { recipient, key } => {
+            json!({ "kind": "unknown", "recipient": recipient, "message_key": key })
+        }
+        EntryKind::Reset => json!({ "kind": "reset" }),
+        EntryKind::DeviceLinked { device } => json!({ "kind": "device_linked", "device": device }),
+        EntryKind::Unreadable { claimed_sender, key, reason } => {
+            json!({ "kind": "unreadable", "claimed_sender": claimed_sender, "message_key": key, "reason": reason })
+        }
+        EntryKind::Dropped { first_position } => {
+            json!({ "kind": "dropped", "first_position": first_position })
+        }
+    };
+    value["incarnation"] = entry.cursor.incarnation.into();
+    value["position"] = entry.cursor.position.into();
+    value["appended_at_ms"] = entry.appended_at.0.into();
+    value
+}
+
+async fn resolve_cursor(client: &Client, arguments: &Arguments) -> Result<Option<Cursor>> {
+    let Some((incarnation, position)) = arguments.after else { return Ok(None) };
+    let incarnation = match incarnation {
+        Some(incarnation) => incarnation,
+        None if arguments.follow => client.get_account().await?.route.incarnation,
+        None => client.get_history_cursor().await?.incarnation,
+    };
+    Ok(Some(Cursor { incarnation, position }))
+}
+
+fn parse_position(text: &str) -> Result<(Option<u64>, u64), std::num::ParseIntError> {
+    Ok(match text.split_once(':') {
+        Some((incarnation, position)) => (Some(incarnation.parse()?), position.parse()?),
+        None => (None, text.parse()?),
+    })
+}
+
+/// The last second of the year 9999.
+const MAX_RFC3339_TIME_MS: u64 = 253_402_300_799_000;
