@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::num::NonZeroU16;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -30,6 +31,17 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
 /// Interprets a relative `path` as relative to the directory of the file `config_path`.
 pub fn resolve_path(config_path: &Path, path: &mut PathBuf) {
     *path = get_parent_directory(config_path).join(&path);
+}
+
+/// Returns an error that names `key` unless `address` is a `host:port` that others can dial.
+pub fn validate_address(key: &str, address: &str) -> Result<(), String> {
+    let (host, port) = address.rsplit_once(':').unwrap_or_default();
+    let is_valid_host = !matches!(host, "" | "0.0.0.0" | "[::]")
+        && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_[]:".contains(&byte));
+    if !is_valid_host || port.parse::<NonZeroU16>().is_err() {
+        return Err(format!("key `{key}` has {address:?}, expected a reachable \"host:port\""));
+    }
+    Ok(())
 }
 
 /// Reads a file that [`write_key_file`] wrote.

@@ -148,6 +148,8 @@ pub struct NodeStatus {
     pub leader: Option<String>,
     /// Every node of the directory.
     pub members: Vec<DirectoryMember>,
+    /// The sequence number of the newest change feed entry that the node has applied.
+    pub change_sequence: u64,
     /// The federation's delivery window.
     pub delivery_window_ms: u64,
     /// The node's clock.

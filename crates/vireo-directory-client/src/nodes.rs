@@ -33,6 +33,8 @@ struct Topology {
     leader: Option<(u64, String)>,
     last_probe_time: Option<Instant>,
     last_error: Option<String>,
+    /// The highest `change_sequence` before the last probe. A node below it is lagging.
+    expected_sequence: u64,
 }
 
 struct Node {
@@ -41,6 +43,8 @@ struct Node {
     /// Present while the node is ready and responsive.
     round_trip: Option<Duration>,
     unanswered_probe_time: Option<Instant>,
+    change_sequence: u64,
+    is_lagging: bool,
     /// Spreads clients over nodes at a similar distance.
     tie_breaker: u32,
 }
@@ -139,6 +143,8 @@ impl NodePool {
             return;
         }
         topology.last_probe_time = Some(Instant::now());
+        let sequences = topology.nodes.values().map(|node| node.change_sequence);
+        topology.expected_sequence = sequences.max().unwrap_or(0);
         for (address, node) in &mut topology.nodes {
             match node.unanswered_probe_time {
                 Some(time) if time.elapsed() > PROBE_TIMEOUT => node.round_trip = None,
@@ -165,7 +171,9 @@ impl NodePool {
 
     fn handle_status(&self, address: &str, status: &NodeStatus, round_trip: Option<Duration>) {
         let mut topology = self.topology.lock();
+        let is_lagging = status.change_sequence < topology.expected_sequence;
         if let Some(node) = topology.nodes.get_mut(address) {
+            (node.change_sequence, node.is_lagging) = (status.change_sequence, is_lagging);
             node.round_trip = round_trip.or(node.round_trip).filter(|_| status.is_ready);
             node.unanswered_probe_time = None;
         }
@@ -194,14 +202,14 @@ impl NodePool {
 }
 
 impl Topology {
-    /// Returns the leader, or the nearest responsive node.
+    /// Returns the leader, or the nearest responsive node that is not lagging.
     fn select_node(&self, needs_leader: bool) -> Option<&String> {
         if needs_leader {
             return self.leader.as_ref().map(|(_, address)| address);
         }
         let ranked_nodes = self.nodes.iter().filter_map(|(address, node)| {
             let distance = node.round_trip?.as_millis() / ROUND_TRIP_RESOLUTION.as_millis();
-            Some((distance, node.tie_breaker, address))
+            Some((node.is_lagging, distance, node.tie_breaker, address))
         });
         ranked_nodes.min().map(|(.., address)| address)
     }
@@ -222,6 +230,8 @@ impl Topology {
                 connection: None,
                 round_trip: None,
                 unanswered_probe_time: None,
+                change_sequence: 0,
+                is_lagging: false,
                 tie_breaker: rand::random(),
             }
         })
@@ -259,8 +269,8 @@ const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
 const SLOW_CALL_DURATION: Duration = Duration::from_millis(500);
 /// The time between probes while a call is slow or has no node.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// The time between probes otherwise. They find a nearer node that has restarted.
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(30);
+/// The time between probes otherwise. They find a nearer node, or one that has lost the leader.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// A node that has not answered a probe for this long receives no stale reads.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
 /// Nodes whose round-trip times fall in one interval of this length count as equally near.

@@ -1,0 +1,91 @@
+//! The configuration file of a directory node.
+
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vireo_config::{ConfigError, load_toml, resolve_path};
+use vireo_metrics::MetricsConfig;
+use vireo_protocol::limits::DEFAULT_DELIVERY_WINDOW;
+use vireo_replication::ReplicationConfig;
+use vireo_storage::StoreConfig;
+
+/// The default of [`DirectoryConfig::lease_duration`].
+pub const DEFAULT_LEASE_DURATION: Duration = Duration::from_hours(24);
+
+/// The settings of one directory node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DirectoryConfig {
+    /// The federation's secret key, which all directory nodes share.
+    pub key_file: PathBuf,
+    /// The node's store.
+    pub data_directory: PathBuf,
+    /// The socket address on which the node accepts relays and devices.
+    pub listen: SocketAddr,
+    /// The `host:port` at which they reach `listen`.
+    pub address: String,
+    /// The local address of connections to other directory nodes.
+    pub source_address: Option<IpAddr>,
+    /// The federation's delivery window. It must equal the value in the federation file.
+    #[serde(default = "get_default_delivery_window", with = "humantime_serde")]
+    pub delivery_window: Duration,
+    /// How long a relay serves without reaching the directory, and so how long an account waits to
+    /// recover from a relay that has vanished.
+    #[serde(default = "get_default_lease_duration", with = "humantime_serde")]
+    pub lease_duration: Duration,
+    /// Admits every relay that connects, which saves `vireo directory admit`. Off by default,
+    /// because an admitted relay can register any number of accounts; turn it on in a private
+    /// network. See `journal/directory.md`.
+    #[serde(default)]
+    pub open_admission: bool,
+    /// The `[metrics]` section.
+    #[serde(default)]
+    pub metrics: MetricsConfig,
+    /// The `[storage]` section.
+    #[serde(default)]
+    pub storage: StoreConfig,
+    /// The `[replication]` section. A directory of one node is a group with one voter.
+    pub replication: ReplicationConfig,
+}
+
+impl DirectoryConfig {
+    /// Reads and validates the file at `path`. Paths in it are relative to the file.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = load_toml(path)?;
+        resolve_path(path, &mut config.key_file);
+        resolve_path(path, &mut config.data_directory);
+        config.validate_values().map_err(|cause| ConfigError::new_invalid(path, cause))?;
+        Ok(config)
+    }
+
+    /// Returns an error that names the first key with an invalid value.
+    pub fn validate_values(&self) -> Result<(), String> {
+        let durations =
+            [("delivery_window", self.delivery_window), ("lease_duration", self.lease_duration)];
+        for (key, duration) in durations {
+            if !DURATION_RANGE.contains(&duration) {
+                return Err(format!("key `{key}` is {duration:?}, expected 2 seconds to 10 years"));
+            }
+        }
+        vireo_config::validate_address("address", &self.address)
+    }
+
+    pub(crate) fn delivery_window_ms(&self) -> u64 {
+        self.delivery_window.as_millis() as u64
+    }
+}
+
+fn get_default_delivery_window() -> Duration {
+    DEFAULT_DELIVERY_WINDOW
+}
+
+fn get_default_lease_duration() -> Duration {
+    DEFAULT_LEASE_DURATION
+}
+
+/// The minimum is two renewal intervals.
+const DURATION_RANGE: RangeInclusive<Duration> =
+    Duration::from_secs(2)..=Duration::from_hours(10 * 366 * 24);

@@ -1,0 +1,16 @@
+//! The directory node. `docs/directory.md` describes its data and its protocol.
+//!
+//! Every node answers queries from its applied state. The leader also owns the one writer, and
+//! answers a write only once it is durable on a quorum.
+
+mod config;
+mod leader;
+mod metrics;
+mod node;
+mod queries;
+mod rows;
+mod server;
+mod service;
+
+pub use config::{DEFAULT_LEASE_DURATION, DirectoryConfig};
+pub use node::{NodeError, run};

@@ -1,0 +1,47 @@
+//! The Prometheus metrics of a directory node.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use vireo_metrics::{Registry, create_registry, register_gauge_fn};
+use vireo_replication::Replica;
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    pub lookups: Counter,
+    pub register_operations: Counter,
+    pub lease_renewals: Counter,
+    pub refused_connections: Counter,
+    pub connections: Gauge,
+}
+
+impl Metrics {
+    pub fn build_registry(&self, replica: &Replica) -> Registry {
+        let mut registry = create_registry();
+        let counters = [
+            ("lookups", "Accounts whose route was requested", &self.lookups),
+            ("register_operations", "Requested register operations", &self.register_operations),
+            ("lease_renewals", "Requested lease renewals", &self.lease_renewals),
+            ("refused_connections", "Connections over the limit", &self.refused_connections),
+        ];
+        for (name, help, counter) in counters {
+            registry.register(format!("directory_{name}"), help, counter.clone());
+        }
+        registry.register(
+            "directory_connections",
+            "Open client connections",
+            self.connections.clone(),
+        );
+        let status = replica.subscribe_status();
+        register_gauge_fn(&mut registry, "leader", "1 if this node is the leader", move || {
+            status.borrow().is_leader.into()
+        });
+        let database = replica.database().clone();
+        register_gauge_fn(
+            &mut registry,
+            "storage_bytes",
+            "Size of the store's tables",
+            move || database.collect_statistics().disk_bytes as f64,
+        );
+        registry
+    }
+}

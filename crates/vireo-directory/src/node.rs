@@ -1,0 +1,66 @@
+//! Starts and stops a directory node.
+
+use std::io;
+use std::sync::Arc;
+
+use tokio_util::sync::CancellationToken;
+use vireo_config::{ConfigError, read_key_file};
+use vireo_directory_client::DIRECTORY_PROTOCOL;
+use vireo_metrics::serve_metrics;
+use vireo_protocol::FederationId;
+use vireo_replication::{Replica, ReplicaOptions, ReplicationError};
+use vireo_transport::{Identity, Listener, bind_tcp_listener};
+
+use crate::DirectoryConfig;
+use crate::server::serve_clients;
+use crate::service::Service;
+
+/// Runs a node until `shutdown` is cancelled or its store fails.
+pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result<(), NodeError> {
+    let key = read_key_file(&config.key_file)?;
+    let identity = Identity::from_seed(&key.to_seed());
+    let listener = Listener::bind(config.listen, &identity, DIRECTORY_PROTOCOL)?;
+    let metrics_listener = config.metrics.listen.map(bind_tcp_listener).transpose()?;
+    let replica = Replica::open(ReplicaOptions {
+        data_directory: config.data_directory.clone(),
+        store: config.storage.clone(),
+        replication: Some(config.replication.clone()),
+        seed: key.to_seed(),
+        source_address: config.source_address,
+        service_addresses: vec![config.address.clone()],
+    })
+    .await?;
+    tracing::info!(federation = %key.to_id::<FederationId>(), %config.listen, "directory node started");
+
+    let service = Arc::new(Service::new(config, key, replica));
+    let serve_metrics = async {
+        let Some(listener) = metrics_listener else { return std::future::pending().await };
+        let (registry, service) =
+            (service.metrics.build_registry(&service.replica), service.clone());
+        let check_readiness = move || service.check_readiness().map_err(|error| error.detail);
+        serve_metrics(listener, registry, check_readiness).await
+    };
+    let result = tokio::select! {
+        () = shutdown.cancelled() => Ok(()),
+        error = service.replica.wait_for_failure() => Err(error.into()),
+        error = service.follow_terms() => Err(error.into()),
+        result = serve_metrics => result.map_err(NodeError::from),
+        never = serve_clients(listener, service.clone()) => match never {},
+    };
+    service.replica.shut_down().await;
+    result
+}
+
+/// Why a directory node cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// The key file cannot be read.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// A listener failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The store or its replication failed.
+    #[error(transparent)]
+    Replication(#[from] ReplicationError),
+}

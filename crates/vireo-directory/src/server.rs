@@ -1,0 +1,130 @@
+//! Accepts connections and exchanges frames on them.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_util::codec::{FramedRead, FramedWrite};
+use vireo_directory_client::{Request, RequestFrame, ResponseFrame, UNSOLICITED_REQUEST_ID};
+use vireo_protocol::limits::MAX_FRAME_BYTES;
+use vireo_transport::{Accepted, FrameCodec, Listener};
+
+use crate::service::{Caller, Service};
+
+/// The limits of a class of clients. Devices cannot exhaust those of the relays.
+struct Limits {
+    connection_count: usize,
+    /// After this time the node closes a connection. A client that is still active reconnects.
+    connection_lifetime: Duration,
+    /// Requests of all connections whose response is being computed or written.
+    total_request_count: usize,
+    /// The node stops reading a connection that has this many unanswered requests.
+    connection_request_count: usize,
+    request_bytes: usize,
+}
+
+struct ClientClass {
+    limits: Limits,
+    connection_permits: Arc<Semaphore>,
+    request_permits: Arc<Semaphore>,
+}
+
+impl ClientClass {
+    fn new(limits: Limits) -> Arc<Self> {
+        Arc::new(Self {
+            connection_permits: Arc::new(Semaphore::new(limits.connection_count)),
+            request_permits: Arc::new(Semaphore::new(limits.total_request_count)),
+            limits,
+        })
+    }
+}
+
+/// Serves clients until the future is dropped, which closes their connections.
+pub(crate) async fn serve_clients(mut listener: Listener, service: Arc<Service>) -> Infallible {
+    let (relays, devices) = (ClientClass::new(RELAY_LIMITS), ClientClass::new(DEVICE_LIMITS));
+    let mut connections = JoinSet::new();
+    loop {
+        service.metrics.connections.set(connections.len() as i64);
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            Some(_) = connections.join_next() => continue,
+        };
+        let class =
+            if service.is_federation_member(accepted.peer_key) { &relays } else { &devices };
+        let Ok(permit) = class.connection_permits.clone().try_acquire_owned() else {
+            service.metrics.refused_connections.inc();
+            continue;
+        };
+        let peer_address = accepted.peer_address;
+        let connection = serve_connection(accepted, service.clone(), class.clone());
+        let connection = timeout(class.limits.connection_lifetime, connection);
+        connections.spawn(async move {
+            if let Ok(Err(error)) = connection.await {
+                tracing::debug!(%peer_address, %error, "closed a client connection");
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn serve_connection(
+    accepted: Accepted,
+    service: Arc<Service>,
+    class: Arc<ClientClass>,
+) -> io::Result<()> {
+    let caller = Caller { key: accepted.peer_key, connection: Arc::new(()) };
+    let (reader, writer) = tokio::io::split(accepted.stream);
+    let mut frames =
+        FramedRead::new(reader, FrameCodec::<RequestFrame>::new(class.limits.request_bytes));
+    let mut responses = FramedWrite::new(writer, FrameCodec::<ResponseFrame>::new(MAX_FRAME_BYTES));
+    let mut status = service.replica.subscribe_status();
+    let mut requests = JoinSet::new();
+    loop {
+        let (request_id, result, _permit) = tokio::select! {
+            frame = frames.next(), if requests.len() < class.limits.connection_request_count => {
+                let Some(RequestFrame { request_id, request }) = frame.transpose()? else {
+                    return Ok(());
+                };
+                // A probe measures the network, so it does not queue behind other requests.
+                if request == Request::GetStatus {
+                    (request_id, service.get_status(), None)
+                } else {
+                    let (service, caller) = (service.clone(), caller.clone());
+                    let permit = class.request_permits.clone().acquire_owned();
+                    requests.spawn(async move {
+                        let permit = permit.await.ok();
+                        (request_id, service.handle_request(caller, request).await, permit)
+                    });
+                    continue;
+                }
+            }
+            Some(response) = requests.join_next() => response?,
+            Ok(()) = status.changed() => (UNSOLICITED_REQUEST_ID, service.get_status(), None),
+        };
+        timeout(WRITE_TIMEOUT, responses.send(ResponseFrame { request_id, result })).await??;
+    }
+}
+
+/// Sized for 4,000 relays of three nodes.
+const RELAY_LIMITS: Limits = Limits {
+    connection_count: 12_288,
+    connection_lifetime: Duration::MAX,
+    total_request_count: 8192,
+    connection_request_count: 64,
+    request_bytes: MAX_FRAME_BYTES,
+};
+/// Devices use the directory only when their home is unreachable. The largest lookup fits.
+const DEVICE_LIMITS: Limits = Limits {
+    connection_count: 4096,
+    connection_lifetime: Duration::from_secs(15),
+    total_request_count: 256,
+    connection_request_count: 4,
+    request_bytes: 65 * 1024,
+};
+/// A client that does not read a response within this time is disconnected.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);

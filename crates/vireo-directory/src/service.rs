@@ -1,0 +1,264 @@
+//! Authorizes each request and runs it on the reader or the leader, with bounded concurrency.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use vireo_directory_client::{
+    Admission, Consistency, DirectoryMember, MAX_OPERATION_COUNT, NodeStatus, Query, RelayRequest,
+    Request, Response,
+};
+use vireo_protocol::{ApiError, ErrorCode, RegisterOperation, RelayId, SecretKey, Timestamp};
+use vireo_replication::{Member, Replica, ReplicationError, Role};
+use vireo_storage::Urgency;
+use vireo_transport::PublicKey;
+
+use crate::DirectoryConfig;
+use crate::leader::{Leader, prepare_operations};
+use crate::metrics::Metrics;
+use crate::queries::answer_query;
+use crate::rows::{CHANGE_SEQUENCE, RELAYS};
+
+/// The state that all connections of a node share.
+pub(crate) struct Service {
+    pub replica: Replica,
+    pub metrics: Metrics,
+    config: Arc<DirectoryConfig>,
+    key: SecretKey,
+    leader: Mutex<Option<Arc<Mutex<Leader>>>>,
+    query_permits: Semaphore,
+    /// One for each core, held during signature work.
+    compute_permits: Semaphore,
+    /// One for each register operation, held until it is durable.
+    operation_permits: Semaphore,
+}
+
+/// An authenticated client.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub key: PublicKey,
+    /// Identifies the connection, and is dropped with it.
+    pub connection: Arc<()>,
+}
+
+impl Caller {
+    pub fn relay(&self) -> RelayId {
+        RelayId(self.key)
+    }
+}
+
+impl Service {
+    pub fn new(config: DirectoryConfig, key: SecretKey, replica: Replica) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        Self {
+            replica,
+            metrics: Metrics::default(),
+            config: Arc::new(config),
+            key,
+            leader: Mutex::new(None),
+            query_permits: Semaphore::new(MAX_CONCURRENT_QUERY_COUNT),
+            compute_permits: Semaphore::new(core_count),
+            operation_permits: Semaphore::new(MAX_PENDING_OPERATION_COUNT),
+        }
+    }
+
+    /// Serves writes during each term of this node, until the replica stops.
+    pub async fn follow_terms(&self) -> ReplicationError {
+        loop {
+            let term = match self.replica.wait_for_term().await {
+                Ok(term) => term,
+                Err(error) => return error,
+            };
+            let writer = term.commit_queue().create_writer();
+            match Leader::new(self.config.clone(), self.key.clone(), writer) {
+                Ok(leader) => *self.leader.lock() = Some(Arc::new(Mutex::new(leader))),
+                Err(error) => return ReplicationError::Failed(error.detail),
+            }
+            tracing::info!("this node leads the directory");
+            term.wait_for_end().await;
+            *self.leader.lock() = None;
+        }
+    }
+
+    pub async fn handle_request(
+        &self,
+        caller: Caller,
+        request: Request,
+    ) -> Result<Response, ApiError> {
+        match request {
+            Request::GetStatus => self.get_status(),
+            Request::Read(query, consistency) => self.handle_query(query, consistency).await,
+            Request::Relay(request) => self.handle_relay_request(caller, request).await,
+            _ if caller.key != self.key.to_id::<PublicKey>() => Err(ApiError::new(
+                ErrorCode::Unauthorized,
+                "the request needs the federation's key",
+            )),
+            Request::SetAdmission { relay, is_admitted } => {
+                let admission = if is_admitted { Admission::Admitted } else { Admission::Revoked };
+                self.run_on_leader(Urgency::Immediate, move |leader| {
+                    leader.set_admission(relay, admission)
+                })
+                .await
+            }
+            Request::RemoveMember { address } => self.remove_member(&address).await,
+        }
+    }
+
+    pub fn get_status(&self) -> Result<Response, ApiError> {
+        let status = self.replica.subscribe_status().borrow().clone();
+        let describe_member = |member: &Member| {
+            let address = member.service_addresses.first()?.clone();
+            Some(DirectoryMember { address, is_voter: member.role == Role::Voter })
+        };
+        let change_sequence = CHANGE_SEQUENCE.get(&mut self.replica.database().reader(), &[])?;
+        Ok(Response::Status(NodeStatus {
+            is_ready: status.is_ready,
+            term: status.term,
+            leader: status.leader.as_ref().and_then(describe_member).map(|leader| leader.address),
+            members: status.members.iter().filter_map(describe_member).collect(),
+            change_sequence: change_sequence.unwrap_or(0),
+            delivery_window_ms: self.config.delivery_window_ms(),
+            time: Timestamp::now(),
+        }))
+    }
+
+    pub fn check_readiness(&self) -> Result<(), ApiError> {
+        match self.replica.subscribe_status().borrow().is_ready {
+            true => Ok(()),
+            false => Err(create_unavailable_error("the node has not caught up with the directory")),
+        }
+    }
+
+    /// Returns whether `key` is the federation's or may act as a relay.
+    pub fn is_federation_member(&self, key: PublicKey) -> bool {
+        let record = RELAYS.get(&mut self.replica.database().reader(), &key).unwrap_or_default();
+        key == self.key.to_id::<PublicKey>()
+            || record.map_or(self.config.open_admission, |record| {
+                record.admission == Admission::Admitted
+            })
+    }
+
+    async fn handle_query(
+        &self,
+        query: Query,
+        consistency: Consistency,
+    ) -> Result<Response, ApiError> {
+        match consistency {
+            Consistency::Stale => self.check_readiness()?,
+            Consistency::Linearizable => self.confirm_leadership().await?,
+        }
+        if let Query::Routes(accounts) = &query {
+            self.metrics.lookups.inc_by(accounts.len() as u64);
+        }
+        let _permit = self.query_permits.acquire().await;
+        let mut reader = self.replica.database().reader();
+        run_blocking(move || answer_query(&mut reader, query)).await?
+    }
+
+    async fn handle_relay_request(
+        &self,
+        caller: Caller,
+        request: RelayRequest,
+    ) -> Result<Response, ApiError> {
+        let relay = caller.relay();
+        match request {
+            RelayRequest::ApplyOperations(operations) => {
+                self.apply_operations(relay, operations).await
+            }
+            RelayRequest::PublishDescriptor(descriptor) => {
+                self.run_on_leader(Urgency::Immediate, move |leader| {
+                    leader.publish_descriptor(relay, descriptor)
+                })
+                .await
+            }
+            RelayRequest::RenewLease(update) => {
+                self.metrics.lease_renewals.inc();
+                // Routine renewals of all relays share an fsync. A relay that starts waits for its own.
+                let is_starting = update.is_some_and(|update| update.expected.is_some());
+                let urgency = if is_starting { Urgency::Immediate } else { Urgency::Lazy };
+                self.run_on_leader(urgency, move |leader| leader.renew_lease(&caller, update)).await
+            }
+            RelayRequest::Decommission { successor } => {
+                self.run_on_leader(Urgency::Immediate, move |leader| {
+                    leader.decommission_relay(&caller, successor)
+                })
+                .await
+            }
+        }
+    }
+
+    async fn apply_operations(
+        &self,
+        caller: RelayId,
+        operations: Vec<RegisterOperation>,
+    ) -> Result<Response, ApiError> {
+        ApiError::check_limit("operation count", operations.len(), MAX_OPERATION_COUNT)?;
+        self.get_leader()?;
+        if !self.is_federation_member(caller.0) {
+            // An empty batch gives the authoritative refusal without any signature work.
+            self.run_on_leader(Urgency::Lazy, move |leader| {
+                leader.apply_operations(caller, Vec::new())
+            })
+            .await?;
+        }
+        self.metrics.register_operations.inc_by(operations.len() as u64);
+        let _permits = self.operation_permits.acquire_many(operations.len() as u32).await;
+        let operations = {
+            let (_permit, key) = (self.compute_permits.acquire().await, self.key.clone());
+            run_blocking(move || prepare_operations(&key, operations)).await?
+        };
+        self.run_on_leader(Urgency::Immediate, move |leader| {
+            leader.apply_operations(caller, operations)
+        })
+        .await
+    }
+
+    async fn remove_member(&self, address: &String) -> Result<Response, ApiError> {
+        self.confirm_leadership().await?;
+        let members = self.replica.subscribe_status().borrow().members.clone();
+        for member in members.iter().filter(|member| member.service_addresses.contains(address)) {
+            self.replica.remove_member(&member.address).await.map_err(create_unavailable_error)?;
+        }
+        Ok(Response::Done)
+    }
+
+    /// On success, the applied state includes every write that completed before the call.
+    async fn confirm_leadership(&self) -> Result<(), ApiError> {
+        self.run_on_leader(Urgency::Immediate, |_| Ok(Response::Done)).await.map(drop)
+    }
+
+    async fn run_on_leader(
+        &self,
+        urgency: Urgency,
+        handle_request: impl FnOnce(&mut Leader) -> Result<Response, ApiError> + Send + 'static,
+    ) -> Result<Response, ApiError> {
+        let leader = self.get_leader()?;
+        let (result, ticket) =
+            run_blocking(move || leader.lock().run_transaction(urgency, handle_request)).await?;
+        ticket.await.map_err(create_unavailable_error)?;
+        result
+    }
+
+    fn get_leader(&self) -> Result<Arc<Mutex<Leader>>, ApiError> {
+        self.leader
+            .lock()
+            .clone()
+            .ok_or_else(|| create_unavailable_error("the node is not the leader"))
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, ApiError> {
+    tokio::task::spawn_blocking(work).await.map_err(create_unavailable_error)
+}
+
+fn create_unavailable_error(cause: impl ToString) -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, cause.to_string())
+}
+
+/// Enough threads to keep an SSD busy with cold lookups.
+const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
+/// Sustains 200,000 operations a second at a commit latency of 300 ms, in about 60 MiB.
+const MAX_PENDING_OPERATION_COUNT: usize = 65_536;
