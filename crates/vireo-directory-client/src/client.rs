@@ -15,7 +15,7 @@ use vireo_transport::{DialPolicy, Dialer, Identity};
 use crate::nodes::NodePool;
 use crate::{
     ChangePage, Consistency, MAX_OPERATION_COUNT, MAX_RELAY_COUNT, NodeStatus, OperationResult,
-    Query, ReceiptUpdate, RelayRecord, RelayRequest, Renewal, Request, Response,
+    ProbeResult, Query, ReceiptUpdate, RelayRecord, RelayRequest, Renewal, Request, Response,
 };
 
 /// A client of one directory. Clones share its connections, which open on demand.
@@ -194,6 +194,14 @@ impl DirectoryClient {
     ) -> Result<Renewal, DirectoryError> {
         match self.call(Request::Relay(RelayRequest::RenewLease(update))).await? {
             Response::Renewal(renewal) => Ok(renewal),
+            _ => Err(DirectoryError::UnexpectedResponse),
+        }
+    }
+
+    /// Returns whether the directory can reach each address that this relay has published.
+    pub async fn probe_relay(&self) -> Result<Vec<ProbeResult>, DirectoryError> {
+        match self.call(Request::Relay(RelayRequest::ProbeAddresses)).await? {
+            Response::Probes(results) => Ok(results),
             _ => Err(DirectoryError::UnexpectedResponse),
         }
     }

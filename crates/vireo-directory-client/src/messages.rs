@@ -101,6 +101,8 @@ pub enum RelayRequest {
         /// A new relay that inherits the admission.
         successor: Option<RelayId>,
     },
+    /// Makes the leader connect to each address of the relay's descriptor. Answered with `Probes`.
+    ProbeAddresses,
 }
 
 /// A conditional write of a relay's receipt.
@@ -132,6 +134,17 @@ pub enum Response {
     Registers(Vec<OperationResult>),
     /// The answer to a lease renewal.
     Renewal(Renewal),
+    /// The result for each probed address.
+    Probes(Vec<ProbeResult>),
+}
+
+/// Whether the directory can open a TCP connection to one address of a relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeResult {
+    /// A peer address or client URL of the descriptor.
+    pub address: String,
+    /// Why the connection failed.
+    pub error: Option<String>,
 }
 
 /// The register's value after an operation, or the error of an operation that was not applied.

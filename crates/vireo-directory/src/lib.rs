@@ -8,6 +8,7 @@ mod leader;
 mod metrics;
 mod node;
 mod queries;
+mod reachability;
 mod rows;
 mod server;
 mod service;

@@ -18,6 +18,7 @@ use crate::DirectoryConfig;
 use crate::leader::{Leader, prepare_operations};
 use crate::metrics::Metrics;
 use crate::queries::answer_query;
+use crate::reachability::probe_descriptor;
 use crate::rows::{CHANGE_SEQUENCE, RELAYS};
 
 /// The state that all connections of a node share.
@@ -32,6 +33,7 @@ pub(crate) struct Service {
     compute_permits: Semaphore,
     /// One for each register operation, held until it is durable.
     operation_permits: Semaphore,
+    probe_permits: Semaphore,
 }
 
 /// An authenticated client.
@@ -57,6 +59,7 @@ impl Service {
             config: Arc::new(config),
             key,
             leader: Mutex::new(None),
+            probe_permits: Semaphore::new(MAX_CONCURRENT_PROBE_COUNT),
             query_permits: Semaphore::new(MAX_CONCURRENT_QUERY_COUNT),
             compute_permits: Semaphore::new(core_count),
             operation_permits: Semaphore::new(MAX_PENDING_OPERATION_COUNT),
@@ -179,6 +182,7 @@ impl Service {
                 let urgency = if is_starting { Urgency::Immediate } else { Urgency::Lazy };
                 self.run_on_leader(urgency, move |leader| leader.renew_lease(&caller, update)).await
             }
+            RelayRequest::ProbeAddresses => self.probe_addresses(relay).await,
             RelayRequest::Decommission { successor } => {
                 self.run_on_leader(Urgency::Immediate, move |leader| {
                     leader.decommission_relay(&caller, successor)
@@ -196,11 +200,8 @@ impl Service {
         ApiError::check_limit("operation count", operations.len(), MAX_OPERATION_COUNT)?;
         self.get_leader()?;
         if !self.is_federation_member(caller.0) {
-            // An empty batch gives the authoritative refusal without any signature work.
-            self.run_on_leader(Urgency::Lazy, move |leader| {
-                leader.apply_operations(caller, Vec::new())
-            })
-            .await?;
+            // The refusal precedes any signature work.
+            self.check_admission(caller).await?;
         }
         self.metrics.register_operations.inc_by(operations.len() as u64);
         let _permits = self.operation_permits.acquire_many(operations.len() as u32).await;
@@ -210,6 +211,23 @@ impl Service {
         };
         self.run_on_leader(Urgency::Immediate, move |leader| {
             leader.apply_operations(caller, operations)
+        })
+        .await
+    }
+
+    async fn probe_addresses(&self, relay: RelayId) -> Result<Response, ApiError> {
+        self.check_admission(relay).await?;
+        let record = RELAYS.get(&mut self.replica.database().reader(), &relay.0)?;
+        let Some(descriptor) = record.and_then(|record| record.descriptor) else {
+            return Err(ApiError::new(ErrorCode::NotFound, format!("{relay} has no descriptor")));
+        };
+        let _permit = self.probe_permits.acquire().await;
+        Ok(Response::Probes(probe_descriptor(&self.config.address, &descriptor).await))
+    }
+
+    async fn check_admission(&self, relay: RelayId) -> Result<Response, ApiError> {
+        self.run_on_leader(Urgency::Lazy, move |leader| {
+            leader.authorize_relay(relay).map(|_| Response::Done)
         })
         .await
     }
@@ -260,5 +278,6 @@ fn create_unavailable_error(cause: impl ToString) -> ApiError {
 
 /// Enough threads to keep an SSD busy with cold lookups.
 const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
+const MAX_CONCURRENT_PROBE_COUNT: usize = 8;
 /// Sustains 200,000 operations a second at a commit latency of 300 ms, in about 60 MiB.
 const MAX_PENDING_OPERATION_COUNT: usize = 65_536;

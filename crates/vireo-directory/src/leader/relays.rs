@@ -71,7 +71,7 @@ impl Leader {
     }
 
     /// Returns the record of `relay` if it is admitted.
-    pub(super) fn authorize_relay(&mut self, relay: RelayId) -> Result<RelayRecord, ApiError> {
+    pub fn authorize_relay(&mut self, relay: RelayId) -> Result<RelayRecord, ApiError> {
         match RELAYS.get(&mut self.writer, &relay.0)? {
             Some(record) if record.admission == Admission::Admitted => Ok(record),
             Some(record) if record.admission == Admission::Decommissioned => {
