@@ -14,7 +14,7 @@ use crate::account::Account;
 use crate::partition::{Step, get_slot};
 use crate::store::{Timer, build_timer_prefix, decode_value};
 
-/// What a timer does. The first four kinds index `Header::timers`.
+/// What a timer does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub(crate) enum TimerKind {
     /// Expires or cancels overdue messages.
@@ -29,6 +29,11 @@ pub(crate) enum TimerKind {
     Settle = 4,
     /// Deletes an obsolete copy of an account.
     Delete = 5,
+}
+
+impl TimerKind {
+    /// The kinds that belong to an active copy, in the order of `Header::timers`.
+    pub const ACCOUNT_KINDS: [Self; 4] = [Self::Expiry, Self::Collect, Self::Trim, Self::Resume];
 }
 
 /// The position of a timer's work, which is done in bounded steps.
@@ -85,11 +90,21 @@ impl Step<'_> {
         if account.is_timer_due_by(kind, due_at) {
             return;
         }
-        let timer = Timer { kind, due_at, account: account.id(), storage: account.storage };
-        if let Some(due_at) = account.header.timers[kind as usize].replace(due_at) {
-            self.delete_row(&Timer { due_at, ..timer }.to_key());
-        }
-        self.write_timer(timer, progress);
+        self.cancel_timer(account, kind);
+        account.header.timers[kind as usize] = Some(due_at);
+        self.write_timer(
+            Timer { kind, due_at, account: account.id(), storage: account.storage },
+            progress,
+        );
+    }
+
+    /// Deletes the account's timer of `kind`, and returns when it was due.
+    pub fn cancel_timer(&mut self, account: &mut Account, kind: TimerKind) -> Option<Timestamp> {
+        let due_at = account.header.timers[kind as usize].take()?;
+        self.delete_row(
+            &Timer { kind, due_at, account: account.id(), storage: account.storage }.to_key(),
+        );
+        Some(due_at)
     }
 
     /// Schedules the next step of a scan that has reached `cursor`, or else the next scan, no

@@ -23,6 +23,11 @@ impl MemoryState {
         self.savepoint_index = 0;
     }
 
+    /// Returns whether there has been a write since the last `sync`.
+    pub fn has_unsynced_writes(&self) -> bool {
+        !self.undo_log.is_empty()
+    }
+
     /// Reverts every write since the last `sync`.
     pub fn drop_unsynced_writes(&mut self) {
         self.savepoint_index = 0;

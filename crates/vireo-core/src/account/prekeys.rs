@@ -29,7 +29,7 @@ impl Step<'_> {
                 if one_time_key.is_some() {
                     step.write_row(&key, &stored);
                 }
-                prekeys.extend(one_time_key.or(stored.fallback_key));
+                prekeys.extend(one_time_key.into_iter().chain(stored.fallback_key));
             }
             Ok(AccountResponse::Keys(KeyBundle { devices, prekeys }))
         })

@@ -1,7 +1,7 @@
 //! The life cycle of one copy of an account's data: creation, activation, release and deletion.
 
 use strum::VariantArray;
-use vireo_protocol::{AccountId, ApiError, CommittedRoute, Event, InitialState, Timestamp};
+use vireo_protocol::{AccountId, ApiError, CommittedRoute, Event, InitialState};
 
 use crate::account::Account;
 use crate::partition::{Step, get_slot};
@@ -69,9 +69,10 @@ impl Step<'_> {
 
     /// Arms every timer of an account that was inactive, and saves the header.
     pub(super) fn restart_timers(&mut self, account: &mut Account) {
-        let previous_timers = std::mem::take(&mut account.header.timers);
-        for kind in [TimerKind::Expiry, TimerKind::Collect, TimerKind::Trim] {
-            self.arm_timer(account, kind, previous_timers[kind as usize].unwrap_or(Timestamp::MAX));
+        for kind in TimerKind::ACCOUNT_KINDS {
+            if let Some(due_at) = self.cancel_timer(account, kind) {
+                self.arm_timer(account, kind, due_at);
+            }
         }
         if account.header.outbox_count > 0 {
             self.arm_timer(account, TimerKind::Resume, self.conditions.now);
@@ -87,7 +88,10 @@ impl Step<'_> {
         is_moved: bool,
     ) -> Result {
         let Some(hosting) = entry.hosting.take() else { return Ok(()) };
-        let account = self.load_account(hosting)?;
+        let mut account = self.load_account(hosting)?;
+        for kind in TimerKind::ACCOUNT_KINDS {
+            self.cancel_timer(&mut account, kind);
+        }
         self.update_counters(account.id(), |counters| {
             counters.account_count -= 1;
             counters.pending_message_count =

@@ -60,6 +60,15 @@ impl Step<'_> {
         }
     }
 
+    /// Answers the requests that wait behind another pending route although `current` has decided them.
+    pub(super) fn refuse_superseded_waiters(&mut self, current: CommittedRoute) {
+        for (request_id, route) in
+            self.take_waiters(current.account, |route| route.version <= current.version)
+        {
+            self.send_reply(request_id, Err(create_conflict_error(&route, current)));
+        }
+    }
+
     /// Gives up the pending route, and answers the requests that wait for it with `error`.
     pub(super) fn fail_placement(&mut self, entry: &mut AccountEntry, error: &ApiError) {
         let Some(pending) = entry.pending.take() else { return };

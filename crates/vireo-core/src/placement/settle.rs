@@ -41,6 +41,9 @@ impl Step<'_> {
             self.save_entry(account, &mut entry);
             self.answer_waiters(account, &entry, false);
         }
+        if let Some(register) = register {
+            self.refuse_superseded_waiters(register.route);
+        }
         Ok(())
     }
 
@@ -119,9 +122,10 @@ impl Step<'_> {
         self.send_operation(match stage {
             Stage::Create => RegisterOperation::Create(route),
             Stage::Renew => RegisterOperation::Renew(route),
-            Stage::Copy => RegisterOperation::Read(route.account),
+            // A claim is sent only in a stage that is never given up, because it may be committed later.
+            Stage::Copy | Stage::Claim(None) => RegisterOperation::Read(route.account),
             Stage::Imported(release) => RegisterOperation::CommitMove { route, release },
-            Stage::Claim(_) => RegisterOperation::Claim(route),
+            Stage::Claim(Some(_)) => RegisterOperation::Claim(route),
         });
     }
 
@@ -168,7 +172,10 @@ impl Step<'_> {
         {
             self.host.record_rule(Rule::Renewed);
             self.memory.transfers.exports.remove(&hosting.storage);
-            entry.hosting = Some(Hosting { route, ..hosting });
+            let mut account =
+                self.load_account(*entry.hosting.insert(Hosting { route, ..hosting }))?;
+            // The renewal may have won against a claim, during which the timers lapsed.
+            self.restart_timers(&mut account);
             Ok(())
         } else {
             // Any other successor has not necessarily received this data.
@@ -240,7 +247,10 @@ impl Step<'_> {
     /// Continues a route whose predecessor is still the register's route.
     fn advance_pending_route(&mut self, pending: &mut PendingRoute, register: &Register) {
         match pending.stage {
-            Stage::Claim(_) => pending.stage = Stage::Claim(Some(register.route.home)),
+            Stage::Claim(None) => {
+                pending.stage = Stage::Claim(Some(register.route.home));
+                self.send_operation(RegisterOperation::Claim(pending.route));
+            }
             Stage::Imported(release) if register.fence_epoch > release.fence_epoch => {
                 self.host.record_rule(Rule::ImportDiscarded);
                 self.discard_import(pending.route.account, pending.storage.take());

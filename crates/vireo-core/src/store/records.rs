@@ -55,7 +55,7 @@ pub(crate) enum Stage {
     Renew,
     Copy,
     Imported(Signed<Release>),
-    /// Holds the current home once the directory has the claim.
+    /// Holds the current home once the register has shown it; only then is the claim sent.
     Claim(Option<RelayId>),
 }
 
