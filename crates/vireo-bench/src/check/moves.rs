@@ -1,0 +1,73 @@
+//! Invariants on moves: completion, route versions, final homes and former homes.
+
+use vireo_protocol::ErrorCode;
+
+use super::{Invariant, Run, Violations};
+use crate::records::{MoveOrigin, MoveRecord};
+use crate::schedule::AccountIndex;
+
+pub fn check_moves(run: &Run<'_>, account: AccountIndex, violations: &mut Violations) {
+    let moves = run.environment.get_moves(account);
+    let is_complete = |record: &MoveRecord| {
+        record.get_route_version().is_some() && record.answered_at <= run.records.drain_end
+    };
+    for record in moves {
+        let has_lost_conflict = record.origin == MoveOrigin::ConcurrentDevice
+            && record.result == Some(Err(ErrorCode::RouteConflict))
+            && moves
+                .iter()
+                .any(|other| other.requested_at == record.requested_at && is_complete(other));
+        if !is_complete(record) && !has_lost_conflict {
+            violations.add_violation(
+                Invariant::Completion,
+                format_args!("not complete by the end of the drain: {record:?}"),
+            );
+        }
+    }
+    for pair in moves.windows(2) {
+        if let Some(version) = pair[0].get_route_version()
+            && pair[1].get_route_version() == Some(version)
+        {
+            violations.add_violation(
+                Invariant::SingleHome,
+                format_args!(
+                    "two moves of account {account} completed with route version {version}"
+                ),
+            );
+        }
+    }
+
+    let devices = run.schedule.population.get_devices(account);
+    let audits = devices.filter_map(|device| run.records.devices.get(&device)?.audit);
+    // Without a result for each request the home is not known, but the devices must still agree.
+    let is_home_known = moves.iter().all(|record| record.result.is_some());
+    let mut expected_home =
+        is_home_known.then(|| run.environment.get_home(account, run.records.audit_end));
+    for audit in audits {
+        let expected_home = *expected_home.get_or_insert(audit.home);
+        if audit.home != expected_home {
+            violations.add_violation(
+                Invariant::SingleHome,
+                format_args!("a device of account {account} reached relay {} at the audit, expected {expected_home}", audit.home),
+            );
+        }
+    }
+}
+
+pub fn check_probes(run: &Run<'_>, violations: &mut Violations) {
+    for probe in &run.records.probes {
+        let is_moving_back = run.environment.get_moves(probe.account).iter().any(|record| {
+            record.destination == probe.relay
+                && record.requested_at <= probe.answered_at
+                && record.get_route_version().is_none_or(|version| version > probe.former_version)
+        });
+        let has_newer_route =
+            probe.refusal.is_some() && probe.supplied_version > Some(probe.former_version);
+        if !has_newer_route && !is_moving_back {
+            violations.add_violation(
+                Invariant::SingleHome,
+                format_args!("a former home did not refuse with a newer route: {probe:?}"),
+            );
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Samples the resources and counters of every node during the load and drain phases.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+use vireo_cluster::{Cluster, Node};
+
+use crate::time::{Clock, MILLISECOND, SECOND, Time, from_seconds, to_seconds};
+use crate::workload::Workload;
+
+/// The directory and the largest relays, up to this many nodes, are sampled every second.
+const DETAILED_NODE_COUNT: usize = 32;
+/// The sampling interval of the other nodes.
+const COARSE_INTERVAL: Time = 5 * SECOND;
+const OUTBOX_METRIC: &str = "vireo_outbox_messages";
+
+/// The figures of one node.
+#[derive(Default, Serialize)]
+pub struct NodeReport {
+    pub name: String,
+    /// The node's relay; `None` for a directory node.
+    pub relay: Option<usize>,
+    /// CPU time between the end of the warmup and the end of the load phase.
+    pub cpu_time_s: f64,
+    /// Includes setup, but not the audit.
+    pub peak_resident_bytes: u64,
+    /// Bytes sent to peers for each message that the relay saved or appended.
+    pub network_bytes_per_message: f64,
+    /// The increase of each Prometheus counter over the load and drain phases, summed over labels.
+    pub counters: BTreeMap<String, f64>,
+    pub samples: Vec<NodeSample>,
+}
+
+/// One node at one time. The optional values are absent if the node did not answer.
+#[derive(Serialize)]
+pub struct NodeSample {
+    pub time_s: f64,
+    /// CPU time since the start of the load phase.
+    pub cpu_time_s: f64,
+    pub resident_bytes: u64,
+    pub storage_bytes: u64,
+    pub outbox_message_count: Option<u64>,
+    pub account_count: Option<u64>,
+    /// Messages appended since the start of the load phase.
+    pub appended_message_count: u64,
+}
+
+/// Samples all nodes until `drain_ended`.
+pub async fn monitor_nodes(
+    workload: &Workload,
+    cluster: &Cluster,
+    clock: Clock,
+    drain_ended: &CancellationToken,
+) -> Vec<NodeReport> {
+    let directory_nodes = cluster.directory_nodes().iter().map(|node| (node, None));
+    let relays = cluster.relays().iter().enumerate();
+    let relay_nodes =
+        relays.flat_map(|(index, relay)| relay.nodes.iter().map(move |node| (node, Some(index))));
+    let window = [from_seconds(workload.warmup_s), workload.get_duration()];
+    let mut tasks = JoinSet::new();
+    for (index, (node, relay)) in directory_nodes.chain(relay_nodes).enumerate() {
+        let report = NodeReport { name: node.name.clone(), relay, ..NodeReport::default() };
+        let monitor = Monitor { node: node.clone(), report, last_values: BTreeMap::new() };
+        // Distinct intervals keep hundreds of nodes from being scraped at the same moment.
+        let interval = if index < DETAILED_NODE_COUNT {
+            SECOND
+        } else {
+            COARSE_INTERVAL + index as Time * MILLISECOND
+        };
+        let drain_ended = drain_ended.clone();
+        tasks.spawn(async move {
+            (index, monitor.run_sampling(clock, interval, window, drain_ended).await)
+        });
+    }
+    BTreeMap::from_iter(tasks.join_all().await).into_values().collect()
+}
+
+/// Returns whether every relay that `exists` has a ready node and no unresolved outgoing message.
+pub async fn are_outboxes_empty(cluster: &Cluster, exists: impl Fn(usize) -> bool) -> bool {
+    let read_length = async |node: &Arc<Node>| match node.is_ready().await {
+        true => node.fetch_metrics().await.ok().map(|metrics| metrics.sum(OUTBOX_METRIC) as u64),
+        false => None,
+    };
+    let relays = cluster.relays().iter().enumerate().filter(|&(index, _)| exists(index));
+    let lengths =
+        join_all(relays.map(|(_, relay)| join_all(relay.nodes.iter().map(read_length)))).await;
+    lengths.into_iter().all(|node_lengths| node_lengths.into_iter().flatten().max() == Some(0))
+}
+
+struct Monitor {
+    node: Arc<Node>,
+    report: NodeReport,
+    /// The counters at the last successful sample.
+    last_values: BTreeMap<String, f64>,
+}
+
+const CPU_METRIC: &str = "vireo_process_cpu_seconds_total";
+const RESIDENT_METRIC: &str = "vireo_process_resident_memory_bytes";
+const PEAK_RESIDENT_METRIC: &str = "vireo_process_peak_resident_memory_bytes";
+const STORAGE_METRIC: &str = "vireo_storage_bytes";
+const APPENDED_METRIC: &str = "vireo_messages_appended_total";
+
+impl Monitor {
+    /// Samples at multiples of `interval`, at both ends of `window` and at the end of the drain.
+    async fn run_sampling(
+        mut self,
+        clock: Clock,
+        interval: Time,
+        window: [Time; 2],
+        drain_ended: CancellationToken,
+    ) -> NodeReport {
+        let mut time = 0;
+        while drain_ended.run_until_cancelled(clock.sleep_until(time)).await.is_some() {
+            self.take_sample(time).await;
+            let next_tick = (clock.now() / interval + 1) * interval;
+            time =
+                window.into_iter().filter(|&boundary| boundary > time).fold(next_tick, Time::min);
+        }
+        self.take_sample(clock.now()).await;
+        let [start, end] = window.map(|boundary| {
+            let sample =
+                self.report.samples.iter().find(|sample| sample.time_s >= to_seconds(boundary));
+            sample.map_or(0.0, |sample| sample.cpu_time_s)
+        });
+        let message_count =
+            self.get_counter("vireo_messages_saved_total") + self.get_counter(APPENDED_METRIC);
+        let network_bytes_per_message =
+            self.get_counter("vireo_peer_sent_bytes_total") / message_count.max(1.0);
+        NodeReport { cpu_time_s: end - start, network_bytes_per_message, ..self.report }
+    }
+
+    async fn take_sample(&mut self, time: Time) {
+        let values = self.read_values().await;
+        for (name, &value) in values.iter().filter(|(name, _)| name.ends_with("_total")) {
+            let initial = if self.report.samples.is_empty() { value } else { 0.0 };
+            let last_value = self.last_values.insert(name.clone(), value).unwrap_or(initial);
+            // A counter that fell was reset by a restart.
+            *self.report.counters.entry(name.clone()).or_default() +=
+                if value >= last_value { value - last_value } else { value };
+        }
+        let get_gauge = |name: &str| values.get(name).map(|&value| value as u64);
+        self.report.peak_resident_bytes =
+            self.report.peak_resident_bytes.max(get_gauge(PEAK_RESIDENT_METRIC).unwrap_or(0));
+        self.report.samples.push(NodeSample {
+            time_s: to_seconds(time),
+            cpu_time_s: self.get_counter(CPU_METRIC),
+            resident_bytes: get_gauge(RESIDENT_METRIC).unwrap_or(0),
+            storage_bytes: get_gauge(STORAGE_METRIC).unwrap_or(0),
+            outbox_message_count: get_gauge(OUTBOX_METRIC),
+            account_count: get_gauge("vireo_accounts"),
+            appended_message_count: self.get_counter(APPENDED_METRIC) as u64,
+        });
+    }
+
+    /// Returns the node's metrics by name. For a local node the kernel supplies the resource
+    /// figures, so they do not depend on the node's answer.
+    async fn read_values(&self) -> BTreeMap<String, f64> {
+        let usage = self.node.is_local.then(|| self.node.read_usage());
+        let mut values = BTreeMap::<String, f64>::new();
+        for (series, value) in self.node.fetch_metrics().await.unwrap_or_default().samples {
+            *values.entry(series.split('{').next().unwrap_or_default().to_owned()).or_default() +=
+                value;
+        }
+        if let Some(usage) = usage {
+            let measured = [
+                (CPU_METRIC, usage.cpu_time.as_secs_f64()),
+                (RESIDENT_METRIC, usage.resident_bytes as f64),
+                (PEAK_RESIDENT_METRIC, usage.peak_resident_bytes as f64),
+                (STORAGE_METRIC, self.node.measure_storage_bytes() as f64),
+            ];
+            values.extend(measured.map(|(name, value)| (name.to_owned(), value)));
+        }
+        values
+    }
+
+    fn get_counter(&self, name: &str) -> f64 {
+        self.report.counters.get(name).copied().unwrap_or_default()
+    }
+}

@@ -1,0 +1,155 @@
+//! Translates a workload and the command line into the federation to start.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use sha2::{Digest, Sha256};
+use vireo_cluster::{ClusterSpec, Placement};
+use vireo_faults::{NetworkSpec, ProxyPlacement, ResourceLimits, Testbed, TestbedSpec};
+
+use super::faults::convert_fault;
+use crate::cli::NodeArguments;
+use crate::workload::{Network, SITE_COUNT, Workload, get_relay_value};
+
+/// Each proxied connection takes two descriptors; this fits a limit of 20,000 with churn.
+const CONNECTIONS_PER_PROXY: usize = 5_000;
+/// One proxy process forwards the four hops of this many messages a second.
+const MESSAGE_RATE_PER_PROXY: f64 = 5_000.0;
+
+/// Starts the nodes that belong on this machine: all of them without `--hosts`, otherwise those
+/// of `local_host`.
+pub async fn start_testbed(
+    workload: &Workload,
+    arguments: &NodeArguments,
+    directory: &Path,
+    local_host: Option<&str>,
+) -> Result<Testbed> {
+    let program = std::env::current_exe()?;
+    let binary = arguments.vireo_binary.clone().unwrap_or_else(|| program.with_file_name("vireo"));
+    ensure!(
+        binary.is_file(),
+        "{} does not exist; run `cargo build --release` or pass --vireo-binary",
+        binary.display()
+    );
+    let mut cluster = ClusterSpec::new(binary, directory, workload.relays.count);
+    cluster.delivery_window = Duration::from_secs_f64(workload.relays.delivery_window_s);
+    cluster.directory_voter_count = workload.directory.voter_count;
+    cluster.directory_read_replica_count = workload.directory.read_replica_count;
+    for (index, relay) in cluster.relays.iter_mut().enumerate() {
+        relay.replica_count = get_relay_value(&workload.relays.replica_counts, index).unwrap_or(1);
+        relay.config_overrides = workload.relays.config.clone();
+    }
+    let limits = workload.get_relay_shares().into_iter().enumerate().map(|(index, load_weight)| {
+        ResourceLimits {
+            core_count: get_relay_value(&workload.relays.core_limits, index),
+            memory_mib: get_relay_value(&workload.relays.memory_limits_mib, index),
+            load_weight,
+        }
+    });
+    let mut spec = TestbedSpec { cluster, limits: limits.collect(), network: None, preload: false };
+    if arguments.hosts.is_empty() {
+        let faults: Vec<_> = workload.schedule_faults().iter().map(convert_fault).collect();
+        spec.preload = faults.iter().any(|fault| fault.needs_preload());
+        if workload.network != Network::default()
+            || faults.iter().any(|fault| fault.needs_network())
+        {
+            let process_count = count_proxy_processes(workload);
+            let proxy = ProxyPlacement::Processes {
+                program,
+                arguments: vec!["proxy".into()],
+                process_count,
+            };
+            spec.network = Some(NetworkSpec { proxy, ..NetworkSpec::default() });
+        }
+    } else {
+        assign_hosts(&mut spec.cluster, workload, arguments, local_host)?;
+    }
+    Testbed::start(spec).await.context("cannot start the federation")
+}
+
+/// Applies the round trips of `network`, which setup runs without.
+pub fn apply_round_trips(testbed: &Testbed, network: &Network) -> Result<()> {
+    if *network == Network::default() {
+        return Ok(());
+    }
+    let convert = |round_trip_ms: f64| Duration::from_secs_f64(round_trip_ms / 1000.0);
+    let site_round_trips = network.site_round_trip_ms.map(|row| row.map(convert).to_vec());
+    testbed.set_round_trips(&site_round_trips, convert(network.client_round_trip_ms))
+}
+
+fn count_proxy_processes(workload: &Workload) -> usize {
+    let connection_count =
+        workload.relays.count.pow(2) / 2 + workload.estimate_online_device_count();
+    connection_count
+        .div_ceil(CONNECTIONS_PER_PROXY)
+        .max((workload.get_peak_rate() / MESSAGE_RATE_PER_PROXY) as usize + 1)
+}
+
+fn assign_hosts(
+    cluster: &mut ClusterSpec,
+    workload: &Workload,
+    arguments: &NodeArguments,
+    local_host: Option<&str>,
+) -> Result<()> {
+    let mut hosts = arguments.hosts.clone();
+    hosts.extend(
+        arguments.directory_hosts.iter().filter(|host| !arguments.hosts.contains(host)).cloned(),
+    );
+    let find_host = |name: &str| {
+        hosts
+            .iter()
+            .position(|host| host == name)
+            .with_context(|| format!("--host {name:?} is not in --hosts or --directory-hosts"))
+    };
+    let directory_hosts = if arguments.directory_hosts.is_empty() {
+        &arguments.hosts
+    } else {
+        &arguments.directory_hosts
+    };
+    cluster.directory_host_indices =
+        directory_hosts.iter().map(|host| find_host(host)).collect::<Result<_>>()?;
+    for (relay, host_index) in cluster
+        .relays
+        .iter_mut()
+        .zip(balance_relays(&workload.get_relay_shares(), arguments.hosts.len()))
+    {
+        relay.host_index = host_index;
+    }
+    cluster.key_seed = Sha256::digest(arguments.key_seed.as_deref().unwrap_or_default()).into();
+    let local_host_index = local_host.map(find_host).transpose()?;
+    cluster.placement =
+        Placement::Hosts { hosts, local_host_index, first_port: arguments.first_port };
+    Ok(())
+}
+
+/// Returns for each relay the least loaded host of its site.
+fn balance_relays(shares: &[f64], host_count: usize) -> Vec<usize> {
+    // Commits and links cost a small relay more per message, which this fixed load stands for.
+    let process_load = 1.0 / shares.len() as f64;
+    let site_count = SITE_COUNT.min(host_count);
+    let mut loads = vec![0.0_f64; host_count];
+    let assign_relay = |(relay, share): (usize, &f64)| {
+        let site = relay % site_count;
+        let candidates = (site..host_count).step_by(site_count);
+        let host = candidates
+            .min_by(|&first, &second| loads[first].total_cmp(&loads[second]))
+            .unwrap_or(site);
+        loads[host] += share + process_load;
+        host
+    };
+    shares.iter().enumerate().map(assign_relay).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relays_go_to_the_least_loaded_host_of_their_site() {
+        let mut shares = [0.05; 9];
+        shares[0] = 0.6;
+        assert_eq!(balance_relays(&shares, 5), [0, 1, 2, 3, 4, 1, 2, 3, 4]);
+        assert_eq!(balance_relays(&shares, 9), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
+    }
+}

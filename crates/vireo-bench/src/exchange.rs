@@ -1,0 +1,285 @@
+//! Ordered messages between the shards and the coordinator of one run.
+//!
+//! Each participant has one TCP connection to a router in the coordinator's process. The messages
+//! are records and barriers; every participant runs its own fixed sequence of phases. There is no
+//! authentication, so the router listens on loopback unless the command line gives an address.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::time::{Clock, Time};
+
+const MAX_FRAME_BYTES: usize = 1 << 30;
+/// Participants advance in lockstep, so a queue holds a few messages from each source.
+const QUEUE_CAPACITY: usize = 16;
+/// A shard on another machine may start this long before the coordinator.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(300);
+const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The clock offset is taken from the fastest of this many round trips.
+const CLOCK_SAMPLE_COUNT: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+enum Frame {
+    Hello {
+        index: usize,
+        shard_count: usize,
+    },
+    ClockRequest,
+    ClockResponse(Time),
+    /// `peer` is the destination on the way to the router, and the source on the way from it.
+    Message {
+        peer: usize,
+        body: Bytes,
+    },
+}
+
+/// One participant's connection. Shards have the indices `0..shard_count`, and the coordinator
+/// has the index `shard_count`.
+pub struct Exchange {
+    /// The router's clock, as estimated by this participant.
+    pub clock: Clock,
+    shard_count: usize,
+    writer: FrameWriter,
+    inboxes: Vec<mpsc::Receiver<Bytes>>,
+    _reader_task: AbortOnDropHandle<Result<()>>,
+}
+
+impl Exchange {
+    /// Connects to the router at `address` as participant `index`.
+    pub async fn connect(address: &str, index: usize, shard_count: usize) -> Result<Self> {
+        let deadline = Instant::now() + CONNECT_TIMEOUT;
+        let stream = loop {
+            match TcpStream::connect(address).await {
+                Err(error)
+                    if error.kind() == std::io::ErrorKind::ConnectionRefused
+                        && Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(CONNECT_RETRY_DELAY).await;
+                }
+                result => {
+                    break result.with_context(|| {
+                        format!("cannot connect to the coordinator at {address}")
+                    })?;
+                }
+            }
+        };
+        let (mut reader, mut writer) = split_stream(stream)?;
+        writer.write_frame(&Frame::Hello { index, shard_count }).await?;
+        let clock = estimate_clock(&mut reader, &mut writer).await?;
+        let (senders, inboxes): (Vec<_>, _) =
+            (0..=shard_count).map(|_| mpsc::channel(QUEUE_CAPACITY)).unzip();
+        let reader_task = tokio::spawn(async move {
+            while let Frame::Message { peer, body } = reader.read_frame().await? {
+                senders
+                    .get(peer)
+                    .context("message from an unknown participant")?
+                    .send(body)
+                    .await?;
+            }
+            Ok(())
+        });
+        Ok(Self {
+            clock,
+            shard_count,
+            writer,
+            inboxes,
+            _reader_task: AbortOnDropHandle::new(reader_task),
+        })
+    }
+
+    /// Shard: sends `value` to the coordinator's [`Self::gather_values`] and returns the value of
+    /// its next [`Self::broadcast_value`].
+    pub async fn call_coordinator<R: DeserializeOwned>(
+        &mut self,
+        value: &impl Serialize,
+    ) -> Result<R> {
+        self.send_value(self.shard_count, value).await?;
+        self.receive_value(self.shard_count).await
+    }
+
+    /// Shard: sends its last value to the coordinator and waits for the end of the run.
+    pub async fn finish_run(mut self, value: &impl Serialize) -> Result<()> {
+        self.send_value(self.shard_count, value).await?;
+        self.inboxes[self.shard_count].recv().await;
+        Ok(())
+    }
+
+    /// Shard: sends `values[i]` to shard `i` and returns the value from each shard.
+    pub async fn exchange_values<T: Serialize + DeserializeOwned>(
+        &mut self,
+        values: Vec<T>,
+    ) -> Result<Vec<T>> {
+        for (destination, value) in values.into_iter().enumerate() {
+            self.send_value(destination, &value).await?;
+        }
+        self.gather_values().await
+    }
+
+    /// Sends `value` to every shard.
+    pub async fn broadcast_value(&mut self, value: &impl Serialize) -> Result<()> {
+        for destination in 0..self.shard_count {
+            self.send_value(destination, value).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the next value from every shard.
+    pub async fn gather_values<T: DeserializeOwned>(&mut self) -> Result<Vec<T>> {
+        let mut values = Vec::with_capacity(self.shard_count);
+        for source in 0..self.shard_count {
+            values.push(self.receive_value(source).await?);
+        }
+        Ok(values)
+    }
+
+    async fn send_value(&mut self, peer: usize, value: &impl Serialize) -> Result<()> {
+        self.writer
+            .write_frame(&Frame::Message { peer, body: postcard::to_stdvec(value)?.into() })
+            .await
+    }
+
+    async fn receive_value<T: DeserializeOwned>(&mut self, source: usize) -> Result<T> {
+        let body = self.inboxes[source]
+            .recv()
+            .await
+            .context("a shard or the coordinator exited before the end of the run")?;
+        postcard::from_bytes(&body)
+            .with_context(|| format!("malformed message from participant {source}"))
+    }
+}
+
+/// Starts the router on `address` and returns the bound address and the task. When one
+/// participant disconnects, the task closes all connections, so that no participant waits forever.
+pub async fn start_router(
+    address: &str,
+    shard_count: usize,
+) -> Result<(SocketAddr, AbortOnDropHandle<Result<()>>)> {
+    let listener =
+        TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let bound_address = listener.local_addr()?;
+    Ok((bound_address, AbortOnDropHandle::new(tokio::spawn(route_messages(listener, shard_count)))))
+}
+
+async fn route_messages(listener: TcpListener, expected_shard_count: usize) -> Result<()> {
+    let clock = Clock::new(Instant::now(), 0);
+    let (senders, mut receivers): (Vec<_>, Vec<_>) = (0..=expected_shard_count)
+        .map(|_| mpsc::channel::<Frame>(QUEUE_CAPACITY))
+        .map(|(sender, receiver)| (sender, Some(receiver)))
+        .unzip();
+    let mut tasks = JoinSet::<Result<()>>::new();
+    loop {
+        let (stream, _) = tokio::select! {
+            accepted = listener.accept() => accepted?,
+            Some(result) = tasks.join_next() => return result?,
+        };
+        let (mut reader, mut writer) = split_stream(stream)?;
+        let Frame::Hello { index, shard_count } = reader.read_frame().await? else { continue };
+        ensure!(
+            shard_count == expected_shard_count,
+            "shard {index} has --shard-count {shard_count}, expected {expected_shard_count}"
+        );
+        let receiver = receivers.get_mut(index).and_then(Option::take);
+        let mut receiver = receiver
+            .with_context(|| format!("--shard-index {index} is repeated or out of range"))?;
+        tasks.spawn(async move {
+            while let Some(frame) = receiver.recv().await {
+                writer.write_frame(&frame).await?;
+            }
+            Ok(())
+        });
+        let senders = senders.clone();
+        tasks.spawn(async move {
+            loop {
+                let (destination, frame) = match reader
+                    .read_frame()
+                    .await
+                    .with_context(|| format!("shard {index} exited"))?
+                {
+                    Frame::Message { peer, body } => (peer, Frame::Message { peer: index, body }),
+                    _ => (index, Frame::ClockResponse(clock.now())),
+                };
+                senders
+                    .get(destination)
+                    .context("message to an unknown participant")?
+                    .send(frame)
+                    .await?;
+            }
+        });
+    }
+}
+
+async fn estimate_clock(reader: &mut FrameReader, writer: &mut FrameWriter) -> Result<Clock> {
+    let mut samples = Vec::new();
+    for _ in 0..CLOCK_SAMPLE_COUNT {
+        let sent_at = Instant::now();
+        writer.write_frame(&Frame::ClockRequest).await?;
+        if let Frame::ClockResponse(time) = reader.read_frame().await? {
+            let round_trip = sent_at.elapsed();
+            samples.push((round_trip, Clock::new(sent_at + round_trip / 2, time)));
+        }
+    }
+    let fastest = samples.into_iter().min_by_key(|sample| sample.0);
+    Ok(fastest.context("the coordinator sent no clock response")?.1)
+}
+
+struct FrameReader(FramedRead<OwnedReadHalf, LengthDelimitedCodec>);
+
+impl FrameReader {
+    async fn read_frame(&mut self) -> Result<Frame> {
+        Ok(postcard::from_bytes(&self.0.next().await.context("connection closed")??)?)
+    }
+}
+
+struct FrameWriter(FramedWrite<OwnedWriteHalf, LengthDelimitedCodec>);
+
+impl FrameWriter {
+    async fn write_frame(&mut self, frame: &Frame) -> Result<()> {
+        Ok(self.0.send(Bytes::from(postcard::to_stdvec(frame)?)).await?)
+    }
+}
+
+fn split_stream(stream: TcpStream) -> Result<(FrameReader, FrameWriter)> {
+    stream.set_nodelay(true)?;
+    let (reader, writer) = stream.into_split();
+    let codec = *LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES);
+    Ok((FrameReader(codec.new_read(reader)), FrameWriter(codec.new_write(writer))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn routes_values_and_reports_disconnected_shard() {
+        let (address, _router) = start_router("127.0.0.1:0", 2).await.unwrap();
+        let address = address.to_string();
+        let mut first = Exchange::connect(&address, 0, 2).await.unwrap();
+        let mut second = Exchange::connect(&address, 1, 2).await.unwrap();
+        let received =
+            tokio::try_join!(first.exchange_values(vec![1, 2]), second.exchange_values(vec![3, 4]));
+        assert_eq!(received.unwrap(), (vec![1, 3], vec![2, 4]));
+        drop(second);
+        let error = first.gather_values::<u8>().await.unwrap_err();
+        assert!(error.to_string().contains("exited"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn refuses_mismatched_shard_count() {
+        let (address, router) = start_router("127.0.0.1:0", 2).await.unwrap();
+        assert!(Exchange::connect(&address.to_string(), 0, 3).await.is_err());
+        let error = router.await.unwrap().unwrap_err();
+        assert_eq!(error.to_string(), "shard 0 has --shard-count 3, expected 2");
+    }
+}

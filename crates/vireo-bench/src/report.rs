@@ -1,0 +1,279 @@
+//! The verdict and the figures of one run, as text and as JSON.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use crate::check::{CriterionResult, Findings, Violations};
+use crate::coordinator::{FaultReport, NodeReport};
+use crate::distribution::Summary;
+use crate::phases::ShardResult;
+use crate::workload::{Metric, Workload};
+
+/// A run whose p99 scheduling lag exceeds this is invalid.
+const MAX_SCHEDULING_LAG_MS: f64 = 10.0;
+const MIB: f64 = 1024.0 * 1024.0;
+
+/// What the coordinator has collected at the end of a run. [`Report`] describes the fields.
+pub struct RunResults {
+    pub schedule_hash: String,
+    pub start_unix_time_ms: u64,
+    pub drain_time_s: f64,
+    pub is_drained: bool,
+    pub node_error: Option<String>,
+    pub faults: Vec<FaultReport>,
+    pub nodes: Vec<NodeReport>,
+    pub shards: Vec<ShardResult>,
+}
+
+/// The outcome of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Verdict {
+    /// All invariants and criteria hold.
+    Pass,
+    /// An invariant or a criterion does not hold, or a node failed.
+    Fail,
+    /// The driver fell behind its schedule, so the criteria say nothing.
+    Invalid,
+    /// A fault or an operation could not be applied.
+    Incomplete,
+}
+
+/// The report of one run. Rates and metrics cover the load phase after the warmup.
+#[derive(Serialize)]
+pub struct Report {
+    pub workload: String,
+    pub rate_multiplier: f64,
+    pub schedule_hash: String,
+    /// The start of the load phase.
+    pub start_unix_time_ms: u64,
+    pub verdict: Verdict,
+    pub violations: Violations,
+    /// The faults and operations that could not be applied.
+    pub unapplied: Vec<String>,
+    /// A node that exceeded its memory limit or exited without a fault.
+    pub node_error: Option<String>,
+    pub criteria: Vec<CriterionResult>,
+    /// Unique messages that were scheduled in a second and reached their recipient's timeline.
+    pub messages_per_second: f64,
+    /// The same messages per CPU-second of all relay and directory processes.
+    pub messages_per_cpu_second: f64,
+    pub relay_core_usage: f64,
+    pub directory_core_usage: f64,
+    pub shard_core_usages: Vec<f64>,
+    pub scheduling_lag_ms: Summary,
+    /// The length of the drain phase.
+    pub drain_time_s: f64,
+    /// Whether the drain phase ended with nothing pending.
+    pub is_drained: bool,
+    /// The operations that the checker has seen, in all phases.
+    pub counts: BTreeMap<String, u64>,
+    pub metrics: BTreeMap<Metric, Summary>,
+    pub faults: Vec<FaultReport>,
+    pub seconds: Vec<SecondReport>,
+    pub nodes: Vec<NodeReport>,
+}
+
+/// What clients observed in one second.
+#[derive(Serialize)]
+pub struct SecondReport {
+    time_s: i64,
+    scheduled_count: u64,
+    saved_count: u64,
+    receipt_count: u64,
+    delivery_delay_ms: Summary,
+}
+
+impl Report {
+    /// Merges the results of a run.
+    pub fn new(workload: &Workload, rate_multiplier: f64, results: RunResults) -> Self {
+        let shard_core_usages = results.shards.iter().map(|shard| shard.core_usage).collect();
+        let mut findings = Findings::default();
+        results.shards.into_iter().for_each(|shard| findings.merge_from(shard.findings));
+        let Findings { violations, counts, failures, measurements } = findings;
+        let failed_operations =
+            failures.iter().map(|(description, count)| format!("{description} ({count} times)"));
+        let failed_faults = results
+            .faults
+            .iter()
+            .filter_map(|fault| Some(format!("fault {:?}: {}", fault.name, fault.error.as_ref()?)));
+        let window_s = workload.duration_s - workload.warmup_s;
+        let [directory_cpu_time_s, relay_cpu_time_s]: [f64; 2] = [false, true].map(|is_relay| {
+            results
+                .nodes
+                .iter()
+                .filter(|node| node.relay.is_some() == is_relay)
+                .map(|node| node.cpu_time_s)
+                .sum()
+        });
+        let seconds = measurements.seconds.iter().map(|(&time_s, second)| SecondReport {
+            time_s,
+            scheduled_count: second.scheduled_count,
+            saved_count: second.saved_count,
+            receipt_count: second.receipt_count,
+            delivery_delay_ms: second.delivery_delay_ms.to_summary(),
+        });
+        let report = Self {
+            workload: workload.name.clone(),
+            rate_multiplier,
+            schedule_hash: results.schedule_hash,
+            start_unix_time_ms: results.start_unix_time_ms,
+            verdict: Verdict::Fail,
+            violations,
+            unapplied: failed_operations.chain(failed_faults).collect(),
+            node_error: results.node_error,
+            criteria: measurements.evaluate_criteria(workload),
+            messages_per_second: measurements.appended_count as f64 / window_s,
+            messages_per_cpu_second: measurements.appended_count as f64
+                / (relay_cpu_time_s + directory_cpu_time_s),
+            relay_core_usage: relay_cpu_time_s / window_s,
+            directory_core_usage: directory_cpu_time_s / window_s,
+            shard_core_usages,
+            scheduling_lag_ms: measurements.scheduling_lag_ms.to_summary(),
+            drain_time_s: results.drain_time_s,
+            is_drained: results.is_drained,
+            counts,
+            metrics: measurements
+                .metrics
+                .iter()
+                .map(|(&metric, samples)| (metric, samples.to_summary()))
+                .collect(),
+            seconds: seconds.collect(),
+            faults: results.faults,
+            nodes: results.nodes,
+        };
+        Self { verdict: report.compute_verdict(), ..report }
+    }
+
+    /// Returns the summary of `metric`, which is all zeros without samples.
+    pub fn get_metric(&self, metric: Metric) -> Summary {
+        self.metrics.get(&metric).copied().unwrap_or_default()
+    }
+
+    /// Returns the highest peak resident memory of a relay node, in MiB.
+    pub fn get_peak_resident_mib(&self) -> f64 {
+        self.get_relay_peaks_mib().last().copied().unwrap_or_default()
+    }
+
+    fn get_relay_peaks_mib(&self) -> Vec<f64> {
+        let relay_nodes = self.nodes.iter().filter(|node| node.relay.is_some());
+        let mut peaks: Vec<_> =
+            relay_nodes.map(|node| node.peak_resident_bytes as f64 / MIB).collect();
+        peaks.sort_by(f64::total_cmp);
+        peaks
+    }
+
+    fn compute_verdict(&self) -> Verdict {
+        if !self.violations.0.is_empty() || self.node_error.is_some() {
+            Verdict::Fail
+        } else if !self.unapplied.is_empty() {
+            Verdict::Incomplete
+        } else if self.scheduling_lag_ms.p99 > MAX_SCHEDULING_LAG_MS {
+            Verdict::Invalid
+        } else if self.criteria.iter().all(|criterion| criterion.holds) {
+            Verdict::Pass
+        } else {
+            Verdict::Fail
+        }
+    }
+
+    fn format_findings(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let counts: Vec<_> = self
+            .counts
+            .iter()
+            .map(|(name, count)| format!("{count} {}", name.replace('_', " ")))
+            .collect();
+        writeln!(formatter, "checked: {}, {} faults", counts.join(", "), self.faults.len())?;
+        for (&invariant, violation) in &self.violations.0 {
+            writeln!(formatter, "invariant {invariant} VIOLATED {} times:", violation.count)?;
+            violation.examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))?;
+        }
+        if self.violations.0.is_empty() {
+            writeln!(formatter, "invariants: no violation")?;
+        }
+        self.node_error
+            .iter()
+            .try_for_each(|error| writeln!(formatter, "node failure: {error}"))?;
+        self.unapplied
+            .iter()
+            .try_for_each(|description| writeln!(formatter, "not applied: {description}"))?;
+        for CriterionResult { name, metric, statistic, value, maximum, sample_count, holds } in
+            &self.criteria
+        {
+            let outcome = if *holds { "holds" } else { "FAILS" };
+            writeln!(
+                formatter,
+                "criterion {name:?} {outcome}: {statistic} of {metric} is {value:.1}, maximum {maximum} ({sample_count} samples)"
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "workload {:?}, rate multiplier {:.3}, schedule {:.16}",
+            self.workload, self.rate_multiplier, self.schedule_hash
+        )?;
+        self.format_findings(formatter)?;
+        let drain_outcome = if self.is_drained { "" } else { " (timed out)" };
+        writeln!(
+            formatter,
+            "drain: {:.1} s{drain_outcome}; scheduling lag p99: {:.2} ms",
+            self.drain_time_s, self.scheduling_lag_ms.p99
+        )?;
+        let driver_core_usage: f64 = self.shard_core_usages.iter().sum();
+        writeln!(
+            formatter,
+            "cores: relays {:.2}, directory {:.2}, driver {driver_core_usage:.2}",
+            self.relay_core_usage, self.directory_core_usage
+        )?;
+        let peaks = self.get_relay_peaks_mib();
+        writeln!(
+            formatter,
+            "peak resident memory: largest relay {:.0} MiB, median relay {:.0} MiB",
+            self.get_peak_resident_mib(),
+            peaks[peaks.len() / 2]
+        )?;
+        let Summary { p50, p99, max, .. } = self.get_metric(Metric::DeliveryDelayMs);
+        writeln!(formatter, "delivery delay: p50 {p50:.2} ms, p99 {p99:.2} ms, max {max:.0} ms")?;
+        writeln!(
+            formatter,
+            "{}: {:.0} messages/s, {:.0} messages/CPU-second",
+            self.verdict, self.messages_per_second, self.messages_per_cpu_second
+        )
+    }
+}
+
+/// The `--report` file, which is created before the run so that a wrong path fails at once.
+pub struct ReportFile(Option<File>);
+
+impl ReportFile {
+    /// Creates the file at `path`, if one is given.
+    pub fn create(path: Option<&Path>) -> Result<Self> {
+        path.map(create_file).transpose().map(Self)
+    }
+
+    /// Writes `report` to the file as JSON and to stdout as text.
+    pub fn publish_report(self, report: &(impl Serialize + Display)) -> Result<()> {
+        if let Some(mut file) = self.0 {
+            writeln!(file, "{}", serde_json::to_string_pretty(report)?)
+                .context("cannot write the report")?;
+        }
+        Ok(write!(std::io::stdout(), "{report}")?)
+    }
+}
+
+/// Creates an output file.
+pub fn create_file(path: &Path) -> Result<File> {
+    File::create(path).with_context(|| format!("cannot create {}", path.display()))
+}

@@ -1,0 +1,93 @@
+//! Contact lists, generated on first use.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::population::{AccountIndex, Population};
+use crate::random::Generator;
+use crate::workload::{Graph, Workload};
+
+/// After this many repeated draws the candidates with most of the weight are exhausted, and the
+/// next contact is drawn uniformly from the cohort.
+const MAX_REJECTION_COUNT: usize = 64;
+
+/// The contact lists of all senders into one recipient cohort.
+pub struct ContactGraph<'a> {
+    parameters: &'a Graph,
+    population: &'a Population,
+    members: &'a [AccountIndex],
+    /// Sum of the activity weights before each member, followed by the total.
+    cumulative_weights: Vec<f64>,
+    generator: Generator,
+    contact_lists: FxHashMap<AccountIndex, Vec<AccountIndex>>,
+}
+
+impl<'a> ContactGraph<'a> {
+    /// Creates the graph into the cohort with `cohort_index`.
+    pub fn new(workload: &'a Workload, population: &'a Population, cohort_index: usize) -> Self {
+        let members = &population.cohort_members[cohort_index];
+        let sums = members.iter().scan(0.0, |sum, &account| {
+            *sum += f64::from(population.activity_weights[account as usize]);
+            Some(*sum)
+        });
+        Self {
+            parameters: &workload.graph,
+            population,
+            members,
+            cumulative_weights: std::iter::once(0.0).chain(sums).collect(),
+            generator: Generator::for_table(workload.seed, "graph", 0)
+                .derive_for(!(cohort_index as u64)),
+            contact_lists: FxHashMap::default(),
+        }
+    }
+
+    /// Returns the contact list of `sender`, which is the same in every stream.
+    pub fn get_contacts(&mut self, sender: AccountIndex) -> &[AccountIndex] {
+        if !self.contact_lists.contains_key(&sender) {
+            self.contact_lists.insert(sender, self.generate_contacts(sender));
+        }
+        &self.contact_lists[&sender]
+    }
+
+    /// Returns the number of members other than `sender`.
+    pub fn count_candidates(&self, sender: AccountIndex) -> usize {
+        self.members.len() - usize::from(self.members.binary_search(&sender).is_ok())
+    }
+
+    fn generate_contacts(&self, sender: AccountIndex) -> Vec<AccountIndex> {
+        let parameters = self.parameters;
+        let mut generator = self.generator.derive_for(sender.into());
+        let length = parameters.median_contact_count
+            * generator.sample_log_normal(parameters.contact_count_sigma);
+        let length = (length.round() as usize)
+            .clamp(1, parameters.max_contact_count)
+            .min(self.count_candidates(sender));
+        let local_accounts = self.population.get_accounts(self.population.get_initial_home(sender));
+        let local_range = [local_accounts.start, local_accounts.end]
+            .map(|bound| self.members.partition_point(|&member| member < bound));
+
+        let mut contacts = Vec::with_capacity(length);
+        let mut excluded = FxHashSet::from_iter([sender]);
+        while contacts.len() < length {
+            let is_local = generator.sample_bool(parameters.same_relay_fraction)
+                && local_range[0] < local_range[1];
+            let range = if is_local { local_range } else { [0, self.members.len()] };
+            let mut draws = (0..).map(|attempt| match attempt {
+                ..MAX_REJECTION_COUNT => self.sample_by_weight(&mut generator, range),
+                _ => self.members[generator.sample_index(self.members.len())],
+            });
+            contacts.extend(draws.find(|&contact| excluded.insert(contact)));
+        }
+        contacts
+    }
+
+    fn sample_by_weight(
+        &self,
+        generator: &mut Generator,
+        [start, end]: [usize; 2],
+    ) -> AccountIndex {
+        let target =
+            generator.sample_range([self.cumulative_weights[start], self.cumulative_weights[end]]);
+        self.members
+            [start + self.cumulative_weights[start + 1..end].partition_point(|&sum| sum <= target)]
+    }
+}

@@ -1,0 +1,205 @@
+//! The audit phase: reads timelines, gets statuses and joins the records of all shards.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::timeout;
+use vireo_protocol::ReadTimeline;
+use vireo_protocol::limits::MAX_PAGE_ENTRIES;
+
+use super::driver::Driver;
+use super::setup::{get_device_concurrency, interleave_relays};
+use crate::check::{Environment, join};
+use crate::exchange::Exchange;
+use crate::random::Generator;
+use crate::records::{AuditRead, MoveOrigin, MoveRecord, Records};
+use crate::schedule::{AccountIndex, DeviceIndex};
+use crate::time::{NEVER, Time};
+
+/// The fraction of the devices without unread messages, and of the received messages, to audit.
+const SAMPLE_FRACTION: f64 = 0.01;
+/// A relay that leaves a request unanswered for this long is left out of the rest of the audit.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// Status queries in flight on one connection.
+const STATUS_BATCH_LENGTH: usize = 256;
+
+/// Runs the audit together with the other shards, and returns the complete records.
+pub async fn run_audit(driver: &Arc<Driver>, exchange: &mut Exchange) -> Result<Records> {
+    let schedule = &driver.schedule;
+    let own_moves = driver.records.lock().moves.clone();
+    let audit = Audit {
+        driver,
+        environment: Environment::new(schedule, &own_moves),
+        failed_relays: Mutex::default(),
+    };
+    let mut generator = Generator::for_table(schedule.workload.seed, "audit", 0);
+    let is_window_short = schedule.workload.get_delivery_window()
+        <= exchange.clock.now() + schedule.workload.get_clock_tolerance();
+
+    audit
+        .read_timelines(|account| {
+            generator.sample_bool(SAMPLE_FRACTION) || audit.has_moved(account)
+        })
+        .await;
+    audit.exchange_receipts(exchange).await?;
+    let unconfirmed_senders =
+        audit.query_statuses(|| is_window_short || generator.sample_bool(SAMPLE_FRACTION)).await;
+    // After every shard's queries, a second read finds the messages and expiry reports that were
+    // appended since the first, so that a late outcome is not mistaken for a loss.
+    exchange.exchange_values(vec![(); schedule.shard.count]).await?;
+    audit.read_timelines(|account| unconfirmed_senders.contains(&account)).await;
+    audit.exchange_receipts(exchange).await?;
+
+    let mut moves = audit.list_drained_accounts();
+    moves.extend_from_slice(&own_moves);
+    let mut records = {
+        // Sends that outlasted the drain may still complete, and need their records.
+        let mut shared = driver.records.lock();
+        let sends =
+            if driver.pending_operations.is_empty() { Vec::new() } else { shared.sends.clone() };
+        std::mem::replace(&mut *shared, Records { sends, ..Records::default() })
+    };
+    records.audit_end = driver.get_clock().now();
+    records.moves = exchange.exchange_values(vec![moves; schedule.shard.count]).await?.concat();
+    join::resolve_expiries(schedule, &mut records);
+    let summaries = exchange.exchange_values(join::export_summaries(schedule, &records)).await?;
+    join::import_summaries(schedule, &mut records, summaries)?;
+    Ok(records)
+}
+
+struct Audit<'a> {
+    driver: &'a Arc<Driver>,
+    environment: Environment<'a>,
+    failed_relays: Mutex<FxHashSet<usize>>,
+}
+
+impl Audit<'_> {
+    /// Reads to the end on each device that has unread messages or whose account `is_selected`.
+    async fn read_timelines(&self, mut is_selected: impl FnMut(AccountIndex) -> bool) {
+        let mut devices = Vec::new();
+        for account in self.driver.schedule.get_own_accounts() {
+            let is_selected = is_selected(account);
+            let account_devices = self.driver.schedule.population.get_devices(account);
+            let selected = account_devices
+                .filter(|&device| is_selected || self.driver.has_unread_messages(device));
+            devices.extend(selected.map(|device| (account, device)));
+        }
+        self.visit_accounts(devices, async |_, device| self.read_timeline(device).await).await;
+    }
+
+    async fn read_timeline(&self, device: DeviceIndex) -> Result<()> {
+        let connection = self.driver.get_connection(device);
+        let last_position = loop {
+            let read = ReadTimeline {
+                after: self.driver.get_cursor(device),
+                limit: MAX_PAGE_ENTRIES,
+                archived: false,
+            };
+            let page = timeout(REQUEST_TIMEOUT, connection.session.read_timeline(read)).await??;
+            page.entries.iter().for_each(|entry| self.driver.record_entry(device, entry));
+            let position = self.driver.get_cursor(device).position;
+            if position >= page.last_position || position <= read.after.position {
+                break page.last_position;
+            }
+        };
+        let state = connection.session.state().borrow();
+        let home = self.driver.identities.relays.iter().position(|&relay| relay == state.home);
+        let home = home.with_context(|| format!("{} is not a relay of this run", state.home))?;
+        let read = AuditRead { home, route_version: state.route_version, last_position };
+        self.driver.records.lock().devices.entry(device).or_default().audit = Some(read);
+        Ok(())
+    }
+
+    /// Gets the status of each saved message that was not received or `is_sampled`, and returns
+    /// the senders of the former.
+    async fn query_statuses(
+        &self,
+        mut is_sampled: impl FnMut() -> bool,
+    ) -> FxHashSet<AccountIndex> {
+        let mut unconfirmed_senders = FxHashSet::default();
+        let mut queries: FxHashMap<_, Vec<_>> = FxHashMap::default();
+        for (index, send) in self.driver.records.lock().sends.iter().enumerate() {
+            let sender = self.driver.schedule.outgoing[index].sender;
+            if send.summary.saved_at != NEVER && (is_sampled() || !send.is_received) {
+                queries.entry(sender).or_default().push((index, send.summary.key));
+                unconfirmed_senders.extend((!send.is_received).then_some(sender));
+            }
+        }
+        let query_account = async |account, queries: Vec<(usize, _)>| {
+            let connection = self
+                .driver
+                .get_connection(self.driver.schedule.population.get_devices(account).start);
+            for batch in queries.chunks(STATUS_BATCH_LENGTH) {
+                let requests = batch.iter().map(|&(_, key)| connection.session.get_status(key));
+                for (&(index, _), result) in
+                    batch.iter().zip(timeout(REQUEST_TIMEOUT, join_all(requests)).await?)
+                {
+                    let status = self.driver.extract_answer("get status", result);
+                    self.driver.records.lock().sends[index].status = status;
+                }
+            }
+            Ok(())
+        };
+        self.visit_accounts(queries.into_iter().collect(), query_account).await;
+        unconfirmed_senders
+    }
+
+    /// Calls `visit` for each item whose account is on a relay that exists and answers.
+    async fn visit_accounts<T>(
+        &self,
+        mut items: Vec<(AccountIndex, T)>,
+        visit: impl AsyncFn(AccountIndex, T) -> Result<()>,
+    ) {
+        items.retain(|&(account, _)| !self.environment.is_destroyed(account));
+        interleave_relays(&mut items);
+        let visit_item = async |(account, item)| {
+            let home = self.environment.get_home(account, Time::MAX);
+            if self.failed_relays.lock().contains(&home) {
+                return;
+            }
+            if let Err(error) = visit(account, item).await {
+                self.failed_relays.lock().insert(home);
+                self.driver.records.lock().add_failure(format!("audit of relay {home}: {error}"));
+            }
+        };
+        stream::iter(items)
+            .for_each_concurrent(get_device_concurrency(self.driver), visit_item)
+            .await;
+    }
+
+    async fn exchange_receipts(&self, exchange: &mut Exchange) -> Result<()> {
+        let receipts = join::export_receipts(&self.driver.schedule, &self.driver.records.lock());
+        let receipts = exchange.exchange_values(receipts).await?;
+        join::import_receipts(&self.driver.schedule, &mut self.driver.records.lock(), receipts);
+        Ok(())
+    }
+
+    fn has_moved(&self, account: AccountIndex) -> bool {
+        !self.environment.get_moves(account).is_empty()
+            || self.environment.find_decommission(account).is_some()
+    }
+
+    /// Returns a move for each account that the audit found away from its decommissioned home.
+    fn list_drained_accounts(&self) -> Vec<MoveRecord> {
+        let (schedule, records) = (&self.driver.schedule, self.driver.records.lock());
+        let describe_move = |account| {
+            let fault = self.environment.find_decommission(account)?;
+            let read =
+                records.devices.get(&schedule.population.get_devices(account).start)?.audit?;
+            Some(MoveRecord {
+                account,
+                destination: read.home,
+                origin: MoveOrigin::Drain,
+                requested_at: fault.start,
+                answered_at: fault.end.min(records.drain_end),
+                result: Some(Ok(read.route_version)),
+            })
+        };
+        schedule.get_own_accounts().filter_map(describe_move).collect()
+    }
+}

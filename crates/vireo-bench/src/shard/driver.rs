@@ -1,0 +1,137 @@
+//! The state that the tasks of a shard share.
+//!
+//! A shard has one thread. The mutexes only satisfy the adapter's `Send` callbacks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use vireo_client::session::{Federation, SessionOptions};
+use vireo_protocol::ErrorCode;
+
+use super::connection::DeviceState;
+use super::identities::Identities;
+use super::pacer::Action;
+use super::reader::Reader;
+use crate::phases::Layout;
+use crate::random::Generator;
+use crate::records::{Content, Records, SendRecord};
+use crate::schedule::{DeviceIndex, Schedule};
+use crate::time::{Clock, Time};
+
+/// One shard's clients.
+pub struct Driver {
+    pub schedule: Schedule,
+    pub identities: Identities,
+    pub federation: Federation,
+    /// The generator of the `[client]` table.
+    pub client_generator: Generator,
+    pub records: Mutex<Records>,
+    /// The devices that have connected so far.
+    pub devices: Mutex<FxHashMap<DeviceIndex, DeviceState>>,
+    /// The devices that are online.
+    pub readers: Mutex<FxHashMap<DeviceIndex, Reader>>,
+    /// The actions of each device whose replacement is being added to the account.
+    pub deferred_actions: Mutex<FxHashMap<DeviceIndex, Vec<Action>>>,
+    /// The operations for which the drain phase waits.
+    pub pending_operations: TaskTracker,
+    drain_ended: CancellationToken,
+    clock: Mutex<Clock>,
+}
+
+impl Driver {
+    /// Creates the driver. `clock` is the coordinator's.
+    pub fn new(schedule: Schedule, layout: Layout, clock: Clock) -> Self {
+        let client = &schedule.workload.client;
+        let [initial_backoff, max_backoff] =
+            client.retry_backoff_ms.map(|delay_ms| Duration::from_millis(delay_ms.into()));
+        let options = SessionOptions {
+            request_timeout: Duration::from_millis(client.request_timeout_ms.into()),
+            initial_backoff,
+            max_backoff,
+            retry_jitter: client.retry_jitter,
+            reset_on_close: true,
+            ..SessionOptions::default()
+        };
+        Self {
+            identities: Identities::new(&layout, &schedule),
+            federation: Federation::new(layout.federation, options),
+            client_generator: Generator::for_table(schedule.workload.seed, "client", 0),
+            records: Mutex::new(Records {
+                sends: vec![SendRecord::default(); schedule.outgoing.len()],
+                ..Records::default()
+            }),
+            devices: Mutex::default(),
+            readers: Mutex::default(),
+            deferred_actions: Mutex::default(),
+            pending_operations: TaskTracker::new(),
+            drain_ended: CancellationToken::new(),
+            clock: Mutex::new(clock),
+            schedule,
+        }
+    }
+
+    /// Returns the clock, which reads run time once [`Self::set_start_time`] has been called.
+    pub fn get_clock(&self) -> Clock {
+        *self.clock.lock()
+    }
+
+    /// Makes `start_time` on the coordinator's clock the time 0 of the run.
+    pub fn set_start_time(&self, start_time: Time) {
+        let mut clock = self.clock.lock();
+        *clock = clock.with_origin(start_time);
+        self.records.lock().shift_times(start_time);
+    }
+
+    /// Runs `operation` in the background until it completes or the drain phase ends.
+    pub fn spawn_operation<F>(self: &Arc<Self>, operation: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.pending_operations
+            .spawn(self.drain_ended.clone().run_until_cancelled_owned(operation(self.clone())));
+    }
+
+    /// Returns the relay's answer in `result`. Any other error makes the run incomplete.
+    pub fn extract_answer<T>(
+        &self,
+        operation: &str,
+        result: vireo_client::Result<T>,
+    ) -> Option<Result<T, ErrorCode>> {
+        match result {
+            Ok(value) => Some(Ok(value)),
+            Err(vireo_client::Error::Refused(refusal)) => Some(Err(refusal.code)),
+            Err(error) => {
+                self.records.lock().add_failure(format!("{operation}: {error}"));
+                None
+            }
+        }
+    }
+
+    /// Returns whether no operation is pending and every online device has all its messages.
+    pub fn is_idle(&self) -> bool {
+        self.pending_operations.is_empty()
+            && !self.readers.lock().keys().any(|&device| self.has_unread_messages(device))
+    }
+
+    /// Returns whether `device` has observed fewer messages than are scheduled for its account.
+    pub fn has_unread_messages(&self, device: DeviceIndex) -> bool {
+        let records = self.records.lock();
+        let messages = records
+            .get_observations(device)
+            .iter()
+            .filter(|entry| matches!(entry.content, Content::Message { .. }));
+        messages.count()
+            < self.schedule.get_incoming_range(self.schedule.population.get_account(device)).len()
+    }
+
+    /// Stops the background operations and the subscriptions.
+    pub fn end_drain(&self, drain_end: Time) {
+        self.records.lock().drain_end = drain_end;
+        self.drain_ended.cancel();
+        self.readers.lock().clear();
+    }
+}

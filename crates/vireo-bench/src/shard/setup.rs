@@ -1,0 +1,135 @@
+//! The setup phase: accounts, preload messages and the initially online devices.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use futures_util::{TryStreamExt, stream};
+use tokio::sync::oneshot;
+use tokio_util::task::TaskTracker;
+use vireo_protocol::limits::MAX_STANDBY_ROUTES;
+use vireo_protocol::{DeviceList, Route};
+
+use super::driver::Driver;
+use super::sender::send_messages;
+use crate::schedule::AccountIndex;
+
+/// A setup operation that takes this long ends the run.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(300);
+/// Registrations in flight over all shards, divided among the relays by size.
+const REGISTRATION_CONCURRENCY: f64 = 16_384.0;
+/// Devices that connect or send preload messages at once, over all shards.
+const DEVICE_CONCURRENCY: usize = 1024;
+/// Each shard gets at least this many, so that setup scales with the number of machines.
+const MIN_SHARD_CONCURRENCY: usize = 64;
+/// Preload messages in flight on one device.
+const PRELOAD_BATCH_LENGTH: usize = 128;
+
+/// Registers this shard's accounts through the client API.
+pub async fn register_accounts(driver: &Driver) -> Result<()> {
+    let schedule = &driver.schedule;
+    let registrations =
+        schedule.workload.get_relay_shares().into_iter().enumerate().map(|(relay, share)| {
+            let accounts = schedule
+                .population
+                .get_accounts(relay)
+                .filter(|&account| schedule.shard.owns_account(account));
+            let concurrency =
+                (share * REGISTRATION_CONCURRENCY / schedule.shard.count as f64) as usize + 4;
+            run_operations(accounts, concurrency, move |account| {
+                register_account(driver, account, relay)
+            })
+        });
+    try_join_all(registrations).await.context("cannot register the accounts")?;
+    Ok(())
+}
+
+/// Sends this shard's preload messages and waits for their results.
+pub async fn send_preload(driver: &Arc<Driver>) -> Result<()> {
+    let get_device = |index: &usize| driver.schedule.outgoing[*index].device;
+    let mut indices: Vec<_> = (0..driver.schedule.count_preload_messages()).collect();
+    indices.sort_by_cached_key(get_device);
+    let mut queues: Vec<_> =
+        indices.chunk_by(|first, second| get_device(first) == get_device(second)).collect();
+    queues.sort_by_key(|queue| std::cmp::Reverse(queue.len()));
+    let send_queue = async |queue: &[usize]| {
+        let (connection, tracker) =
+            (driver.get_connection(get_device(&queue[0])), TaskTracker::new());
+        tracker.close();
+        for batch in queue.chunks(PRELOAD_BATCH_LENGTH) {
+            send_messages(&connection, batch.iter().copied(), &tracker);
+            tokio::time::timeout(OPERATION_TIMEOUT, tracker.wait())
+                .await
+                .context("cannot send the preload messages")?;
+        }
+        Ok(())
+    };
+    stream::iter(queues.into_iter().map(Ok))
+        .try_for_each_concurrent(get_device_concurrency(driver) / 4, send_queue)
+        .await
+}
+
+/// Connects this shard's initially online devices and waits until they have caught up.
+pub async fn connect_devices(driver: &Arc<Driver>) -> Result<()> {
+    let sessions = driver.schedule.presence.sessions.iter();
+    let initial = sessions
+        .filter(|session| session.start < 0 && driver.schedule.shard.owns_account(session.account));
+    let mut devices: Vec<_> = initial.map(|session| session.device).collect();
+    interleave_relays(&mut devices);
+    let connect = |device| async move {
+        let (sender, caught_up) = oneshot::channel();
+        driver.start_reader(device, Some(sender));
+        Ok(caught_up.await?)
+    };
+    run_operations(devices, get_device_concurrency(driver), connect)
+        .await
+        .context("cannot connect the initially online devices")
+}
+
+/// Returns how many devices this shard connects at once in an untimed phase.
+pub fn get_device_concurrency(driver: &Driver) -> usize {
+    (DEVICE_CONCURRENCY / driver.schedule.shard.count).max(MIN_SHARD_CONCURRENCY)
+}
+
+/// Shuffles work that is sorted by relay, so that all relays are busy at once.
+pub fn interleave_relays<T>(items: &mut [T]) {
+    rand::seq::SliceRandom::shuffle(items, &mut rand::rng());
+}
+
+async fn register_account(driver: &Driver, account: AccountIndex, relay: usize) -> Result<()> {
+    let Driver { schedule, identities, federation, .. } = driver;
+    let account_key = identities.derive_account_key(account);
+    let route = Route::new(account_key.to_id(), identities.relays[relay]);
+    let devices = schedule
+        .population
+        .get_devices(account)
+        .map(|device| identities.derive_device(device, 0))
+        .collect();
+    let devices = DeviceList { account: route.account, version: 1, devices };
+    let standby_range = schedule.get_cohort(account).and_then(|cohort| cohort.standby_relay_range);
+    let standby_relays =
+        standby_range.map(|range| schedule.workload.resolve_relay_range(range)).unwrap_or_default();
+    let mut generator = driver.client_generator.derive_for(u64::from(account) << 32);
+    let standby_relays = generator.sample_subset(
+        standby_relays.filter(|&other| other != relay).collect(),
+        MAX_STANDBY_ROUTES,
+    );
+    let standby_homes: Vec<_> =
+        standby_relays.into_iter().map(|relay| identities.relays[relay]).collect();
+    let placement = federation.sign_initial_placement(&account_key, route, devices, &standby_homes);
+    federation.place_account(placement, None, drop).await?;
+    Ok(())
+}
+
+async fn run_operations<T, F: Future<Output = Result<()>>>(
+    items: impl IntoIterator<Item = T>,
+    concurrency: usize,
+    start_operation: impl Fn(T) -> F,
+) -> Result<()> {
+    let run_operation =
+        async |item| tokio::time::timeout(OPERATION_TIMEOUT, start_operation(item)).await?;
+    stream::iter(items.into_iter().map(Ok))
+        .try_for_each_concurrent(concurrency, run_operation)
+        .await
+}
