@@ -12,9 +12,6 @@ use vireo_protocol::limits::DEFAULT_DELIVERY_WINDOW;
 use vireo_replication::ReplicationConfig;
 use vireo_storage::StoreConfig;
 
-/// The default of [`DirectoryConfig::lease_duration`].
-pub const DEFAULT_LEASE_DURATION: Duration = Duration::from_hours(24);
-
 /// The settings of one directory node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -61,21 +58,24 @@ impl DirectoryConfig {
         Ok(config)
     }
 
-    /// Returns an error that names the first key with an invalid value.
-    pub fn validate_values(&self) -> Result<(), String> {
-        let durations =
-            [("delivery_window", self.delivery_window), ("lease_duration", self.lease_duration)];
-        for (key, duration) in durations {
-            if !DURATION_RANGE.contains(&duration) {
-                return Err(format!("key `{key}` is {duration:?}, expected 2 seconds to 10 years"));
-            }
-        }
+    fn validate_values(&self) -> Result<(), String> {
+        validate_duration("delivery_window", self.delivery_window)?;
+        validate_duration("lease_duration", self.lease_duration)?;
         vireo_config::validate_address("address", &self.address)
     }
 
-    pub(crate) fn delivery_window_ms(&self) -> u64 {
+    /// Returns the delivery window in milliseconds.
+    pub fn delivery_window_ms(&self) -> u64 {
         self.delivery_window.as_millis() as u64
     }
+}
+
+/// Returns an error that names `key` unless `duration` is a valid delivery window or lease.
+pub fn validate_duration(key: &str, duration: Duration) -> Result<(), String> {
+    if !DURATION_RANGE.contains(&duration) {
+        return Err(format!("key `{key}` is {duration:?}, expected 2 seconds to 10 years"));
+    }
+    Ok(())
 }
 
 fn get_default_delivery_window() -> Duration {
@@ -83,7 +83,7 @@ fn get_default_delivery_window() -> Duration {
 }
 
 fn get_default_lease_duration() -> Duration {
-    DEFAULT_LEASE_DURATION
+    Duration::from_hours(24)
 }
 
 /// The minimum is two renewal intervals.

@@ -13,5 +13,5 @@ mod rows;
 mod server;
 mod service;
 
-pub use config::{DEFAULT_LEASE_DURATION, DirectoryConfig};
+pub use config::{DirectoryConfig, validate_duration};
 pub use node::{NodeError, run};

@@ -1,10 +1,85 @@
 //! Subcommands of `vireo directory`, except `run`.
 
+mod administration;
+mod setup;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use vireo_protocol::RelayId;
+
+use self::administration::Administrator;
 use crate::Context;
 
 #[derive(clap::Subcommand)]
-pub(crate) enum Command {}
+pub(crate) enum Command {
+    /// Found a federation: write its key, its public file and the files of each directory node
+    Init(setup::InitOptions),
+    /// Write the files of one more node, which joins when it starts
+    AddNode(setup::AddNodeOptions),
+    /// Remove a node from the directory; a removed node joins again if it is restarted
+    RemoveNode {
+        /// The node's address, as `status` shows it
+        address: String,
+        #[command(flatten)]
+        node: NodeOption,
+    },
+    /// Show the directory's nodes and its leader
+    Status(NodeOption),
+    /// List the federation's relays
+    Relays(NodeOption),
+    /// Admit a relay to the federation
+    Admit(RelayOption),
+    /// Withdraw a relay's admission, so that it gets no further lease
+    Revoke(RelayOption),
+    /// Write a federation file with the addresses of the current nodes
+    Export {
+        /// The file to create
+        file: PathBuf,
+        #[command(flatten)]
+        node: NodeOption,
+    },
+    /// Make this stopped node the only voter, after a majority of the voters is lost for good
+    ForceBootstrap {
+        /// Confirm that changes which this node never received are lost
+        #[arg(long, required = true)]
+        yes: bool,
+        #[command(flatten)]
+        node: NodeOption,
+    },
+}
 
-pub(crate) async fn run_command(command: Command, _context: &Context) -> anyhow::Result<()> {
-    match command {}
+#[derive(clap::Args)]
+pub(crate) struct NodeOption {
+    /// Configuration file of a directory node
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct RelayOption {
+    /// The relay's id, as `vireo relay init` prints it
+    relay: RelayId,
+    #[command(flatten)]
+    node: NodeOption,
+}
+
+pub(crate) async fn run_command(command: Command, context: &Context) -> Result<()> {
+    let output = context.output;
+    let connect = |node: NodeOption| Administrator::new(&node.config, output);
+    match command {
+        Command::Init(options) => setup::found_federation(options, output),
+        Command::AddNode(options) => setup::add_node(options, output),
+        Command::RemoveNode { address, node } => connect(node)?.remove_node(address).await,
+        Command::Status(node) => connect(node)?.print_status().await,
+        Command::Relays(node) => connect(node)?.print_relays().await,
+        Command::Admit(RelayOption { relay, node }) => {
+            connect(node)?.set_admission(relay, true).await
+        }
+        Command::Revoke(RelayOption { relay, node }) => {
+            connect(node)?.set_admission(relay, false).await
+        }
+        Command::Export { file, node } => connect(node)?.export_federation(&file).await,
+        Command::ForceBootstrap { node, yes: _ } => setup::force_bootstrap(&node.config, output),
+    }
 }

@@ -1,6 +1,7 @@
 //! Tests on real processes, in one binary so that the support code is compiled once.
 
 mod delivery;
+mod directory;
 mod expiry;
 mod move_crashes;
 mod moves;

@@ -1,0 +1,111 @@
+//! Commands that a holder of the federation's key sends to the running directory.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use vireo_config::{read_key_file, write_federation_file};
+use vireo_directory::DirectoryConfig;
+use vireo_directory_client::{ClientOptions, DirectoryClient};
+use vireo_protocol::{FederationInfo, RelayId};
+
+use crate::error::CodedError;
+use crate::output::Output;
+
+pub(super) struct Administrator {
+    client: DirectoryClient,
+    output: Output,
+}
+
+impl Administrator {
+    pub fn new(config_path: &Path, output: Output) -> Result<Self> {
+        let config = DirectoryConfig::load(config_path)?;
+        let key = read_key_file(&config.key_file)?;
+        let federation = FederationInfo {
+            id: key.to_id(),
+            delivery_window_ms: config.delivery_window_ms(),
+            directory_addresses: vec![config.address],
+        };
+        let client = DirectoryClient::new(federation, ClientOptions { key, ..Default::default() });
+        Ok(Self { client, output })
+    }
+
+    pub async fn print_status(&self) -> Result<()> {
+        let status = self.client.get_status().await?;
+        self.output.print_note(format_args!(
+            "{}, term {}",
+            self.client.get_federation().id,
+            status.term
+        ));
+        for member in status.members {
+            let role = if member.is_voter { "voter" } else { "read_replica" };
+            let is_leader = status.leader.as_ref() == Some(&member.address);
+            self.output.print_result(
+                &json!({ "address": member.address, "role": role, "leader": is_leader }),
+                format_args!("{:<12}  {}", if is_leader { "leader" } else { role }, member.address),
+            )?;
+        }
+        Ok(())
+    }
+
+    pub async fn print_relays(&self) -> Result<()> {
+        let records = self.client.list_relays().await?;
+        if records.is_empty() {
+            self.output.print_note("No relay has been admitted; see `vireo directory admit`.");
+        }
+        for record in records {
+            let urls = record
+                .descriptor
+                .map(|descriptor| descriptor.record.client_urls)
+                .unwrap_or_default();
+            let admission = format!("{:?}", record.admission).to_lowercase();
+            self.output.print_result(
+                &json!({ "relay": record.relay, "admission": record.admission, "urls": urls }),
+                format_args!(
+                    "{}  {admission:<14}  {}",
+                    record.relay,
+                    urls.join(" ").escape_debug()
+                ),
+            )?;
+        }
+        Ok(())
+    }
+
+    pub async fn set_admission(&self, relay: RelayId, is_admitted: bool) -> Result<()> {
+        self.client.set_admission(relay, is_admitted).await?;
+        let admission = if is_admitted { "admitted" } else { "revoked" };
+        self.output.print_result(
+            &json!({ "relay": relay, "admission": admission }),
+            format_args!("{relay} is {admission}."),
+        )
+    }
+
+    pub async fn remove_node(&self, address: String) -> Result<()> {
+        let members = self.client.get_status().await?.members;
+        ensure!(
+            members.iter().any(|member| member.address == address),
+            CodedError::new(
+                "not_found",
+                format!("{address:?} is not a node of the directory; see `vireo directory status`")
+            )
+        );
+        self.client.remove_member(address.clone()).await?;
+        self.output.print_result(
+            &json!({ "removed": address }),
+            format_args!("Removed {address}. Stop its process and delete its files."),
+        )
+    }
+
+    pub async fn export_federation(&self, path: &Path) -> Result<()> {
+        let members = self.client.get_status().await?.members;
+        let directory_addresses = members.into_iter().map(|member| member.address).collect();
+        write_federation_file(
+            path,
+            &FederationInfo { directory_addresses, ..self.client.get_federation() },
+        )?;
+        self.output.print_result(
+            &json!({ "federation_file": path.to_string_lossy() }),
+            format_args!("Wrote {}.", path.display()),
+        )
+    }
+}

@@ -1,0 +1,126 @@
+//! The `vireo directory` commands, in the order in which an operator uses them.
+
+use std::path::Path;
+
+use tokio::process::{Child, Command};
+use vireo_cluster::PortReservation;
+use vireo_config::read_federation_file;
+use vireo_protocol::ErrorCode;
+
+use super::{MockRelay, get_refusal_code};
+use crate::support::{BINARY, CliOutput, run_cli, wait_until};
+
+#[tokio::test]
+async fn operator_founds_a_federation_admits_a_relay_and_replaces_every_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    let ports = [(); 3].map(|()| reserve_consecutive_ports());
+    let [first, second, third] = ports.each_ref().map(|ports| ports[0].address().to_string());
+    run_command(root, &format!("init --node {first} --output-directory ROOT"))
+        .await
+        .expect_success();
+    run_command(root, &format!("init --node {first} --output-directory ROOT"))
+        .await
+        .expect_error("already_exists");
+    let first_node = start_node(root, "node-1");
+    let config = "--config ROOT/node-1/directory.toml";
+
+    let relay = MockRelay::new(&read_federation_file(&root.join("federation.toml")).unwrap());
+    assert_eq!(get_refusal_code(relay.client.renew_lease(None).await), ErrorCode::NotAdmitted);
+    assert_eq!(
+        get_refusal_code(relay.client.set_admission(relay.id, true).await),
+        ErrorCode::Unauthorized
+    );
+    assert_eq!(
+        get_refusal_code(relay.client.remove_member(first.clone()).await),
+        ErrorCode::Unauthorized
+    );
+    run_command(root, &format!("admit {} {config}", relay.id)).await.expect_success();
+    let (key, route) = relay.register_account().await;
+
+    run_command(root, &format!("add-node {config} --node {second} --output-directory ROOT/voter"))
+        .await
+        .expect_success();
+    run_command(
+        root,
+        &format!("add-node {config} --node {third} --read-replica --output-directory ROOT/replica"),
+    )
+    .await
+    .expect_success();
+    let _nodes = [start_node(root, "voter"), start_node(root, "replica")];
+    wait_until(async || {
+        let members = run_command(root, &format!("status {config}")).await.expect_success();
+        members.len() == 3 && members.iter().filter(|member| member["role"] == "voter").count() == 2
+    })
+    .await;
+    let config = "--config ROOT/voter/directory.toml";
+    run_command(root, &format!("remove-node {first} {config}")).await.expect_success();
+    drop(first_node);
+
+    // The relay's federation file names only the removed node.
+    relay.renew_route(&key, route).await;
+    wait_until(async || {
+        let addresses = relay.client.get_federation().directory_addresses;
+        addresses.len() == 2 && addresses.contains(&second) && addresses.contains(&third)
+    })
+    .await;
+    run_command(root, &format!("export ROOT/current.toml {config}")).await.expect_success();
+    assert_eq!(
+        read_federation_file(&root.join("current.toml")).unwrap(),
+        relay.client.get_federation()
+    );
+
+    run_command(root, &format!("revoke {} {config}", relay.id)).await.expect_success();
+    assert_eq!(get_refusal_code(relay.client.renew_lease(None).await), ErrorCode::NotAdmitted);
+    assert_eq!(
+        run_command(root, &format!("relays {config}")).await.expect_success()[0]["admission"],
+        "revoked"
+    );
+}
+
+#[tokio::test]
+async fn init_refuses_invalid_values_and_writes_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    for (arguments, expected) in [
+        ("--node 0.0.0.0", "reachable"),
+        ("--node localhost:65535", "port from 1"),
+        ("--node localhost --node localhost:7401", "differ by at least 3"),
+        ("--node localhost --lease-duration 1s", "lease_duration"),
+    ] {
+        let output =
+            run_command(directory.path(), &format!("init {arguments} --output-directory ROOT"))
+                .await;
+        let detail = output.expect_error("usage");
+        assert!(detail.contains(expected), "{detail}");
+    }
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+/// Runs `vireo directory` with `arguments`, in which `ROOT` stands for `root`.
+async fn run_command(root: &Path, arguments: &str) -> CliOutput {
+    let arguments: Vec<_> = arguments
+        .split(' ')
+        .map(|argument| argument.replace("ROOT", root.to_str().unwrap()))
+        .collect();
+    run_cli(
+        &["directory"].into_iter().chain(arguments.iter().map(String::as_str)).collect::<Vec<_>>(),
+        "",
+    )
+    .await
+}
+
+fn start_node(root: &Path, name: &str) -> Child {
+    let config_path = root.join(name).join("directory.toml");
+    let mut command = Command::new(BINARY);
+    command.args(["directory", "run", "--config"]).arg(config_path).env("VIREO_LOG", "off");
+    command.kill_on_drop(true).spawn().unwrap()
+}
+
+fn reserve_consecutive_ports() -> Vec<PortReservation> {
+    loop {
+        let first_port = rand::random_range(10_000..30_000);
+        if let Ok(ports) = (first_port..first_port + 3).map(PortReservation::bind).collect() {
+            return ports;
+        }
+    }
+}
