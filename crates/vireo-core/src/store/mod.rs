@@ -1,5 +1,7 @@
 //! Typed access to the stored state.
 
+#[cfg(test)]
+mod golden_tests;
 mod keys;
 mod records;
 
