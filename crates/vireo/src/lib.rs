@@ -1,9 +1,11 @@
 //! The `vireo` command line: argument parsing and dispatch to the command modules.
 
+mod demo;
 mod dev;
 mod directory;
 pub mod error;
 mod logging;
+mod node;
 mod operator;
 pub mod output;
 mod signals;
@@ -17,6 +19,8 @@ use crate::{error::CodedError, logging::LogFormat, output::Output};
 
 /// Exit code for arguments that do not parse.
 const USAGE_EXIT_CODE: u8 = 2;
+/// Worker threads of every command except a node, which has one per core.
+const COMMAND_THREAD_COUNT: usize = 2;
 
 /// Parses the process arguments, runs the command and reports its error, if any.
 pub fn run_command_line() -> ExitCode {
@@ -25,7 +29,7 @@ pub fn run_command_line() -> ExitCode {
         Err(error) => return report_usage_error(error),
     };
     let output = Output::new(arguments.json);
-    match run_command(arguments, output) {
+    match start_runtime(arguments, output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output.print_error(&error);
@@ -73,6 +77,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Send messages through an account move and relay crashes on a temporary federation
+    Demo,
     #[command(flatten)]
     User(user::Command),
     /// Set up or run a relay node
@@ -100,39 +106,49 @@ enum RelayCommand {
 
 #[derive(Subcommand)]
 enum DirectoryCommand {
+    /// Run one directory node in the foreground
+    Run(node::Arguments),
     #[command(flatten)]
     Manage(directory::Command),
 }
 
-fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    logging::init_logging(arguments.log_format, "error")?;
+fn start_runtime(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let is_node = matches!(arguments.command, Command::Directory(DirectoryCommand::Run(_)));
+    logging::init_logging(arguments.log_format, if is_node { node::LOG_FILTER } else { "error" })?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if !is_node {
+        builder.worker_threads(COMMAND_THREAD_COUNT);
+    }
+    let runtime = builder.enable_all().build()?;
     let context = Context { output, profile: arguments.profile };
-    match arguments.command {
-        Command::User(command) => block_on(user::run_command(command, &context)),
-        Command::Operator(command) => block_on(operator::run_command(command, &context)),
+    let result = runtime.block_on(run_command(arguments.command, &context));
+    // A pending read of stdin cannot be cancelled and would block an orderly shutdown.
+    runtime.shutdown_background();
+    result
+}
+
+async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> {
+    match command {
+        Command::Demo => demo::run_command(context.output).await,
+        Command::User(command) => user::run_command(command, context).await,
+        Command::Operator(command) => operator::run_command(command, context).await,
         Command::Relay(RelayCommand::Manage(command)) => {
-            block_on(operator::run_relay_command(command, &context))
+            operator::run_relay_command(command, context).await
+        }
+        Command::Directory(DirectoryCommand::Run(arguments)) => {
+            node::run_directory(arguments).await
         }
         Command::Directory(DirectoryCommand::Manage(command)) => {
-            block_on(directory::run_command(command, &context))
+            directory::run_command(command, context).await
         }
-        Command::Dev(arguments) => block_on(dev::run_command(arguments, output)),
+        Command::Dev(arguments) => dev::run_command(arguments, context.output).await,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "vireo", &mut script);
             let script = String::from_utf8(script)?;
-            output.print_result(&serde_json::json!({ "script": script }), &script)
+            context.output.print_result(&serde_json::json!({ "script": script }), &script)
         }
     }
-}
-
-fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    let result = runtime.block_on(command);
-    // A pending read of stdin cannot be cancelled and would block an orderly shutdown.
-    runtime.shutdown_background();
-    result
 }
 
 fn report_usage_error(error: clap::Error) -> ExitCode {

@@ -1,0 +1,28 @@
+//! `vireo relay run` and `vireo directory run`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use crate::{error::CodedError, signals::create_shutdown_token};
+
+/// Default log filter of a node. Raft logs each failed request, which the node summarizes itself.
+pub(crate) const LOG_FILTER: &str = "warn,vireo=info,openraft=off";
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The node's config file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub(crate) async fn run_directory(arguments: Arguments) -> Result<()> {
+    let config =
+        vireo_directory::DirectoryConfig::load(&arguments.config).map_err(convert_config_error)?;
+    vireo_cluster::raise_open_file_limit()?;
+    Ok(vireo_directory::run(config, create_shutdown_token()?).await?)
+}
+
+fn convert_config_error(error: impl Into<anyhow::Error>) -> CodedError {
+    CodedError::new("invalid_config", format!("{:#}", error.into()))
+}
