@@ -96,9 +96,9 @@ impl Step<'_> {
             (export.pull, export.chunk) = (pull, None);
         }
         if pull.chunk_index != export.pull.chunk_index {
-            return Ok(());
-        }
-        if let Some(chunk) = export.chunk.clone() {
+            // The destination ignores this unless a replayed request has restarted the export.
+            self.outputs.push(Output::new_pull_reply(peer, &pull, PullResult::Restart));
+        } else if let Some(chunk) = export.chunk.clone() {
             self.outputs.push(Output::new_pull_reply(peer, &pull, PullResult::Chunk(chunk)));
         } else if export.remaining_chunk_count == 0 && export.fenced_at.is_none() {
             self.send_operation(RegisterOperation::Read(pull.route.account));

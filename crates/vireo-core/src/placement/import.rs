@@ -172,10 +172,14 @@ impl Step<'_> {
             fence_epoch: release.fence_epoch,
             source,
             destination: route.home,
-            digest: import.digest,
+            digest: release.digest,
         };
         if *release != expected_release {
-            return refuse_export("the release does not match the move or its rows");
+            return refuse_export("the release belongs to another move");
+        }
+        if release.digest != import.digest {
+            // The chunks come from two exports. The next read of the register starts the copy again.
+            return Ok(Ok(()));
         }
         if self.read_row(&storage.header_key())?.is_none()
             || self.read_row(&storage.devices_key())?.is_none()

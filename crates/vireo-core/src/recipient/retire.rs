@@ -9,7 +9,7 @@ use super::IncomingFlow;
 use crate::account::Account;
 use crate::lookup::Purpose;
 use crate::partition::Step;
-use crate::{LinkState, Mutant, Result, Rule};
+use crate::{Mutant, Result, Rule};
 
 impl Step<'_> {
     /// Asks the sender's home to confirm. The next collection repeats an unanswered request.
@@ -26,8 +26,10 @@ impl Step<'_> {
         self.host.record_rule(Rule::RetireRequested);
         let message =
             PeerMessage::Retire { flow, incarnation: account.route.incarnation, highest_key };
+        // After unanswered requests, the cached home may be gone or no longer know the sender.
+        let cache_timeout = self.config.delivery_window + 2 * self.config.collection_interval();
         match self.host.get_route(flow.sender) {
-            Some(route) if self.host.get_link_state(route.home) != LinkState::Unreachable => {
+            Some(route) if self.conditions.now < highest_key.timestamp() + cache_timeout => {
                 self.send_message(route.home, message);
                 Ok(())
             }

@@ -1,0 +1,168 @@
+//! One checker for each promise. They observe what relays release, not how they decide.
+
+mod idempotency;
+mod order;
+mod outcome;
+
+use std::fmt;
+
+use vireo_core::Output;
+use vireo_protocol::{
+    AccountRequest, AccountResponse, Cursor, ErrorCode, Event, ReadTimeline, Route,
+};
+
+use self::idempotency::IdempotencyChecker;
+use self::order::OrderChecker;
+use self::outcome::OutcomeChecker;
+use crate::directory::Registers;
+use crate::node::{Effect, Node};
+
+/// What a run can violate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Property {
+    /// P1: a saved message is appended once or reported expired, never both.
+    ExactlyOnce,
+    /// P2: a retry returns the original result, and different content is refused.
+    Idempotency,
+    /// P3: flows keep their order, and positions have no gaps.
+    Order,
+    /// P4: only the relay with the highest route version accepts messages.
+    SingleHome,
+    /// P5: a move loses nothing and delays delivery by at most 60 s.
+    LosslessMove,
+    /// Once faults stop, messages resolve, moves end and deduplication state is collected.
+    Liveness,
+}
+
+/// A broken property.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Violation {
+    /// The property.
+    pub property: Property,
+    /// The evidence.
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.property, self.detail)
+    }
+}
+
+pub type CheckResult = Result<(), Violation>;
+
+/// Returns a violation of the property unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $property:ident, $($detail:tt)+) => {
+        if !$condition {
+            return Err($crate::Violation { property: $crate::Property::$property, detail: format!($($detail)+) });
+        }
+    };
+}
+pub(crate) use ensure;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Checkers {
+    pub outcomes: OutcomeChecker,
+    pub submits: IdempotencyChecker,
+    timelines: OrderChecker,
+}
+
+impl Checkers {
+    /// Checks an effect that `node` releases.
+    pub fn observe_effect(
+        &mut self,
+        effect: &Effect,
+        node: &Node,
+        registers: &Registers,
+    ) -> CheckResult {
+        self.submits.observe_clock(node);
+        match (&effect.output, &effect.request) {
+            (Output::Appended { account, entry }, _) => {
+                if let Event::Message(envelope) = &entry.event {
+                    self.submits.check_saved(*account, envelope)?;
+                }
+                self.outcomes.observe_event(&entry.event, registers)?;
+                self.timelines.observe_entry(*account, entry)
+            }
+            (Output::Resolved { flow, key, status }, _) => {
+                self.outcomes.observe_status(*flow, *key, *status, registers)
+            }
+            (Output::Reply { result, .. }, Some((_, AccountRequest::Submit(submit)))) => {
+                self.submits.observe_result(submit, result)?;
+                let Ok(AccountResponse::Saved(status)) = result else { return Ok(()) };
+                self.outcomes.observe_status(
+                    submit.envelope.message.flow,
+                    submit.envelope.message.key,
+                    *status,
+                    registers,
+                )
+            }
+            (
+                Output::Reply { result: Ok(AccountResponse::Timeline(page)), .. },
+                Some((account, _)),
+            ) => self.timelines.check_page(*account, page),
+            (
+                Output::Reply { result: Ok(_), .. },
+                Some((account, AccountRequest::Acknowledge(cursor))),
+            ) => {
+                self.timelines.observe_acknowledgement(*account, *cursor);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks that the home, whose effects have all been observed, holds the whole account (P5).
+    pub fn audit_home(
+        &mut self,
+        node: &mut Node,
+        route: Route,
+        registers: &Registers,
+    ) -> CheckResult {
+        let Route { account, incarnation, .. } = route;
+        self.submits.observe_clock(node);
+        let read = ReadTimeline {
+            after: Cursor { incarnation, position: 0 },
+            limit: u32::MAX,
+            archived: false,
+        };
+        match node.read_account(account, AccountRequest::ReadTimeline(read)) {
+            Ok(AccountResponse::Timeline(page)) => self.timelines.check_page(account, &page)?,
+            result => {
+                ensure!(false, LosslessMove, "reading the timeline of {account} gave {result:?}")
+            }
+        }
+        for (flow, key) in self.submits.list_saved_messages(route) {
+            match node.read_account(account, AccountRequest::GetStatus(key)) {
+                Ok(AccountResponse::Status(status)) => {
+                    self.outcomes.observe_status(flow, key, status, registers)?
+                }
+                Err(error)
+                    if error.code == ErrorCode::KeyTooOld && self.submits.may_be_collected(key) =>
+                {
+                    ensure!(
+                        self.outcomes.is_resolved(flow, key),
+                        ExactlyOnce,
+                        "unresolved {key} was collected"
+                    );
+                }
+                result => ensure!(false, LosslessMove, "the status of saved {key} is {result:?}"),
+            }
+            self.outcomes.check_reported(flow, key)?;
+        }
+        Ok(())
+    }
+}
+
+/// Checks that a relay that serves `route` is the home that the register names (P4).
+pub fn check_single_home(route: Route, registers: &Registers) -> CheckResult {
+    let current = registers.get_route(route.account);
+    // A home keeps serving while it commits the next version with itself as the home.
+    ensure!(
+        current == Some(route) || current == Some(route.move_to(route.home)),
+        SingleHome,
+        "{route:?} is served, but the register has {current:?}"
+    );
+    Ok(())
+}

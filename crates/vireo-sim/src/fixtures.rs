@@ -1,0 +1,74 @@
+//! Identifiers and records with placeholder signatures.
+
+use vireo_protocol::{
+    AccountId, CommittedRoute, Device, DeviceId, DeviceList, EncryptionKey, Envelope, FlowId,
+    InitialState, Message, MessageKey, Placement, RelayId, Route, Signature, Signed, Timestamp,
+};
+
+/// The wall-clock time at which every run starts.
+pub const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
+pub const DEVICES_PER_ACCOUNT: usize = 2;
+
+pub fn create_relay_id(index: usize) -> RelayId {
+    RelayId([index as u8 + 1; 32])
+}
+
+pub fn get_relay_index(relay: RelayId) -> usize {
+    usize::from(relay.0[0]) - 1
+}
+
+/// Spreads consecutive indexes over the slots.
+pub fn create_account_id(index: usize) -> AccountId {
+    let mut bytes = [index as u8; 32];
+    bytes[0] = (index as u8).wrapping_mul(0x86);
+    AccountId(bytes)
+}
+
+pub fn get_account_index(account: AccountId) -> usize {
+    account.0[1].into()
+}
+
+pub fn create_device_id(index: usize) -> DeviceId {
+    DeviceId([index as u8; 32])
+}
+
+pub fn sign_record<T>(record: T) -> Signed<T> {
+    Signed { record, signature: SIGNATURE }
+}
+
+pub fn commit_route(route: Signed<Route>) -> CommittedRoute {
+    CommittedRoute {
+        route: route.record,
+        account_signature: SIGNATURE,
+        directory_signature: SIGNATURE,
+    }
+}
+
+pub fn create_envelope(flow: FlowId, key: MessageKey, content: u8) -> Envelope {
+    Envelope {
+        message: Message { flow, key, ciphertext: vec![content].into() },
+        proof: Vec::new(),
+        signature: SIGNATURE,
+    }
+}
+
+pub fn create_move(route: Route) -> Placement {
+    Placement { route: sign_record(route), initial_state: None }
+}
+
+/// Creates the request for a registration or a recovery.
+pub fn create_initial_placement(route: Route) -> Placement {
+    let create_device = |index| Device {
+        id: create_device_id(index),
+        encryption_key: EncryptionKey([0; 32]),
+        revoked: false,
+    };
+    let devices = (0..DEVICES_PER_ACCOUNT).map(create_device).collect();
+    let devices = sign_record(DeviceList { account: route.account, version: 1, devices });
+    Placement {
+        route: sign_record(route),
+        initial_state: Some(InitialState { devices, standby_routes: Vec::new() }),
+    }
+}
+
+const SIGNATURE: Signature = Signature([0; 64]);

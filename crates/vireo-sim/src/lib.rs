@@ -1,0 +1,18 @@
+//! Checks the five promises against the production state machines of `vireo-core`, by seeded
+//! simulation ([`run_campaign`]) and by exhaustive search ([`check_model`]).
+//!
+//! Networks, disks, clocks, devices and the directory's consensus are simulated. Signatures are not
+//! computed.
+
+mod campaign;
+mod checker;
+mod directory;
+mod fixtures;
+mod model;
+mod node;
+mod simulation;
+
+pub use campaign::{Report, find_violation, run_campaign};
+pub use checker::{Property, Violation};
+pub use model::{Bounds, ModelResult, check_model};
+pub use simulation::{Options, Outcome, run_seed};

@@ -1,0 +1,237 @@
+//! A simulated relay: production partitions over a disk and a host in memory.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use vireo_core::{
+    AccountState, AccountSummary, AdminQuery, AdminResponse, Conditions, Config, Context, Host,
+    Input, LinkState, Mutant, Output, Partition, Rule, TrafficClass, get_partition_index,
+};
+use vireo_protocol::{
+    AccountId, AccountRequest, AccountResponse, ApiError, RelayId, Release, Route, Signed, Verified,
+};
+use vireo_state::MemoryState;
+
+use crate::fixtures::{START_TIME, create_device_id, sign_record};
+
+/// How often each rule has fired, by discriminant.
+pub type RuleCounts = [u64; Rule::ALL.len()];
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub config: Config,
+    pub conditions: Conditions,
+    pub disk: MemoryState,
+    pub shared: SharedState,
+    partitions: Vec<Partition>,
+}
+
+/// The state behind the relay's [`Host`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SharedState {
+    pub routes: BTreeMap<AccountId, Route>,
+    /// The links that are not up.
+    pub link_states: BTreeMap<RelayId, LinkState>,
+    /// The number of deliveries that may be sent, or none for no limit.
+    pub credit: Option<u32>,
+    pub mutant: Option<Mutant>,
+    random_counter: u64,
+}
+
+/// An output, with the request that it answers if the answer was immediate.
+#[derive(Clone, Debug)]
+pub struct Effect {
+    pub output: Output,
+    pub request: Option<(AccountId, AccountRequest)>,
+}
+
+/// Collects the results of calls to a node.
+pub struct Batch {
+    pub effects: Vec<Effect>,
+    pub rule_counts: RuleCounts,
+}
+
+impl Default for Batch {
+    fn default() -> Self {
+        Self { effects: Vec::new(), rule_counts: [0; Rule::ALL.len()] }
+    }
+}
+
+impl Node {
+    pub fn new(config: Config, partition_count: usize, mutant: Option<Mutant>) -> Self {
+        let conditions = Conditions {
+            now: START_TIME,
+            uptime: Duration::ZERO,
+            is_clock_trusted: true,
+            has_lease: true,
+            has_disk_space: true,
+            is_draining: false,
+        };
+        let shared = SharedState {
+            routes: BTreeMap::new(),
+            link_states: BTreeMap::new(),
+            credit: None,
+            mutant,
+            random_counter: 0,
+        };
+        let mut node = Self {
+            config,
+            conditions,
+            disk: MemoryState::default(),
+            shared,
+            partitions: Vec::new(),
+        };
+        node.restart_process(partition_count);
+        node
+    }
+
+    /// Loses memory and unsynced writes.
+    pub fn restart_process(&mut self, partition_count: usize) {
+        self.disk.drop_unsynced_writes();
+        self.shared.routes.clear();
+        let create_partition = |index| Partition::new(self.config.clone(), index, partition_count);
+        self.partitions = (0..partition_count).map(create_partition).collect();
+    }
+
+    pub fn handle_input(&mut self, input: &Input, batch: &mut Batch) {
+        let request = match input {
+            Input::Request { account, request, .. } => Some((*account, request.clone())),
+            _ => None,
+        };
+        let target_index =
+            input.account().map(|account| get_partition_index(account, self.partitions.len()));
+        for index in (0..self.partitions.len())
+            .filter(|index| target_index.is_none_or(|target| target == *index))
+        {
+            let input = Verified::assume(input.clone());
+            self.call_partition(index, &request, batch, |partition, context| {
+                partition.handle(context, input)
+            });
+        }
+    }
+
+    /// Returns the delay until the next poll.
+    pub fn poll_partitions(&mut self, batch: &mut Batch) -> Duration {
+        let delays = (0..self.partitions.len())
+            .map(|index| self.call_partition(index, &None, batch, Partition::poll));
+        delays.min().expect("a node has a partition")
+    }
+
+    pub fn summarize_account(&mut self, account: AccountId) -> Option<AccountSummary> {
+        match self
+            .run_query(&Input::Admin { request_id: 0, query: AdminQuery::GetAccount(account) })
+            .pop()
+        {
+            Some(Output::AdminReply {
+                result: Ok(AdminResponse::Accounts(mut accounts)), ..
+            }) => accounts.pop(),
+            output => panic!("expected an account summary, got {output:?}"),
+        }
+    }
+
+    /// Returns the route under which the relay would accept the account's messages, given a lease.
+    pub fn get_served_route(&mut self, account: AccountId) -> Option<Route> {
+        let summary = self.summarize_account(account)?;
+        summary
+            .route
+            .filter(|_| matches!(summary.state, AccountState::Active | AccountState::Exporting))
+    }
+
+    /// Executes a read-only request for an account that the relay serves.
+    pub fn read_account(
+        &mut self,
+        account: AccountId,
+        request: AccountRequest,
+    ) -> Result<AccountResponse, ApiError> {
+        match self
+            .run_query(&Input::Request {
+                request_id: 0,
+                account,
+                device: create_device_id(0),
+                request,
+            })
+            .pop()
+        {
+            Some(Output::Reply { result, .. }) => result,
+            output => panic!("expected a reply, got {output:?}"),
+        }
+    }
+
+    pub fn run_query(&mut self, input: &Input) -> Vec<Output> {
+        let mut batch = Batch::default();
+        self.handle_input(input, &mut batch);
+        batch.effects.into_iter().map(|effect| effect.output).collect()
+    }
+
+    fn call_partition<T>(
+        &mut self,
+        index: usize,
+        request: &Option<(AccountId, AccountRequest)>,
+        batch: &mut Batch,
+        call: impl FnOnce(&mut Partition, &mut Context<'_>) -> T,
+    ) -> T {
+        let mut outputs = Vec::new();
+        let mut host = NodeHost { shared: &mut self.shared, rule_counts: &mut batch.rule_counts };
+        let mut context = Context {
+            state: &mut self.disk,
+            host: &mut host,
+            conditions: self.conditions,
+            outputs: &mut outputs,
+        };
+        let result = call(&mut self.partitions[index], &mut context);
+        batch
+            .effects
+            .extend(outputs.into_iter().map(|output| Effect { output, request: request.clone() }));
+        result
+    }
+}
+
+struct NodeHost<'a> {
+    shared: &'a mut SharedState,
+    rule_counts: &'a mut RuleCounts,
+}
+
+impl Host for NodeHost<'_> {
+    fn get_route(&mut self, account: AccountId) -> Option<Route> {
+        self.shared.routes.get(&account).copied()
+    }
+
+    fn update_route(&mut self, route: Route) {
+        let cached = self.shared.routes.entry(route.account).or_insert(route);
+        if route.version > cached.version {
+            *cached = route;
+        }
+    }
+
+    fn get_link_state(&mut self, peer: RelayId) -> LinkState {
+        self.shared.link_states.get(&peer).copied().unwrap_or(LinkState::Up)
+    }
+
+    fn has_credit(&mut self, _peer: RelayId, _class: TrafficClass) -> bool {
+        self.shared.credit != Some(0)
+    }
+
+    fn consume_credit(&mut self, _peer: RelayId, _byte_count: usize) {
+        self.shared.credit = self
+            .shared
+            .credit
+            .map(|credit| credit.checked_sub(1).expect("a delivery needs credit"));
+    }
+
+    fn generate_random(&mut self) -> u64 {
+        self.shared.random_counter += 1;
+        self.shared.random_counter
+    }
+
+    fn sign_release(&mut self, release: Release) -> Signed<Release> {
+        sign_record(release)
+    }
+
+    fn record_rule(&mut self, rule: Rule) {
+        self.rule_counts[rule as usize] += 1;
+    }
+
+    fn get_mutant(&self) -> Option<Mutant> {
+        self.shared.mutant
+    }
+}

@@ -1,0 +1,186 @@
+//! Faults that last for an interval.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use vireo_core::{Input, LinkState};
+
+use super::network::Endpoint;
+use super::profile::choose_value;
+use super::{Event, Simulation};
+use crate::checker::CheckResult;
+use crate::fixtures::create_relay_id;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    /// A power loss.
+    Crash,
+    /// The last relay and its disk are gone for good.
+    Destroy,
+    Pause,
+    /// Drops packets from the relay to the remote endpoint.
+    BlockOutbound,
+    /// Drops packets from the remote endpoint to the relay.
+    BlockInbound,
+    /// Drops packets between the relay and everything but devices.
+    Isolate,
+    ClockStep,
+    FullDisk,
+    SlowDisk,
+    ClearRouteCache,
+    StaleReplica,
+    Drain,
+}
+
+/// Each kind with the probability that a seed enables it.
+pub const FAULT_KINDS: [(FaultKind, f64); 12] = [
+    (FaultKind::Crash, 0.5),
+    (FaultKind::Destroy, 0.05),
+    (FaultKind::Pause, 0.4),
+    (FaultKind::BlockOutbound, 0.6),
+    (FaultKind::BlockInbound, 0.6),
+    (FaultKind::Isolate, 0.4),
+    (FaultKind::ClockStep, 0.3),
+    (FaultKind::FullDisk, 0.15),
+    (FaultKind::SlowDisk, 0.3),
+    (FaultKind::ClearRouteCache, 0.3),
+    (FaultKind::StaleReplica, 0.4),
+    (FaultKind::Drain, 0.3),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fault {
+    pub kind: FaultKind,
+    relay: usize,
+    remote: Endpoint,
+    clock_offset_ms: i64,
+    /// What the affected links report. With `Up`, their packets vanish unnoticed.
+    link_state: LinkState,
+}
+
+impl Fault {
+    fn blocks_packets(&self, source: Endpoint, target: Endpoint) -> bool {
+        let relay = Endpoint::Relay(self.relay);
+        match self.kind {
+            FaultKind::BlockOutbound => (source, target) == (relay, self.remote),
+            FaultKind::BlockInbound => (source, target) == (self.remote, relay),
+            FaultKind::Isolate => {
+                [source, target].contains(&relay) && ![source, target].contains(&Endpoint::Device)
+            }
+            FaultKind::Crash | FaultKind::Destroy => target == relay,
+            _ => false,
+        }
+    }
+}
+
+impl Simulation {
+    pub(super) fn start_fault(&mut self) -> CheckResult {
+        let Some(&kind) =
+            self.profile.fault_kinds.choose(&mut self.random).filter(|_| self.are_faults_enabled())
+        else {
+            return Ok(());
+        };
+        let interval = self.draw_delay(0..=self.profile.max_fault_interval_ms);
+        self.schedule_event(interval, Event::StartFault);
+        let remote_relay = Endpoint::Relay(self.draw_relay());
+        let max_offset_ms = choose_value(&mut self.random, [2000, 30_000, 290_000, 1_000_000_000]);
+        let fault = Fault {
+            kind,
+            relay: if kind == FaultKind::Destroy {
+                self.relays.len() - 1
+            } else {
+                self.draw_relay()
+            },
+            remote: choose_value(
+                &mut self.random,
+                [remote_relay, remote_relay, Endpoint::Directory],
+            ),
+            clock_offset_ms: self.random.random_range(-max_offset_ms..=max_offset_ms),
+            link_state: match kind {
+                FaultKind::Destroy => LinkState::Unreachable,
+                _ => choose_value(
+                    &mut self.random,
+                    [LinkState::Up, LinkState::Connecting, LinkState::Unreachable],
+                ),
+            },
+        };
+        self.print_trace(&fault);
+        self.active_faults.push(fault);
+        match kind {
+            FaultKind::Crash | FaultKind::Destroy => self.crash_relay(fault.relay),
+            FaultKind::ClearRouteCache => self.relays[fault.relay].node.shared.routes.clear(),
+            _ => {}
+        }
+        if kind != FaultKind::Destroy {
+            let max_duration_ms = choose_value(&mut self.random, [500, 5000, 40_000]);
+            let duration =
+                self.draw_delay(0..=max_duration_ms).min(self.profile.fault_duration - self.time);
+            self.schedule_event(duration, Event::EndFault(fault));
+        }
+        self.update_links()
+    }
+
+    pub(super) fn end_fault(&mut self, fault: Fault) -> CheckResult {
+        self.active_faults.retain(|active| *active != fault);
+        self.update_links()
+    }
+
+    pub(super) fn has_fault(&self, kind: FaultKind, relay: usize) -> bool {
+        self.find_fault(kind, relay).is_some()
+    }
+
+    pub(super) fn is_running(&self, relay: usize) -> bool {
+        [FaultKind::Crash, FaultKind::Destroy, FaultKind::Pause]
+            .iter()
+            .all(|kind| !self.has_fault(*kind, relay))
+    }
+
+    pub(super) fn is_blocked(&self, source: Endpoint, target: Endpoint) -> bool {
+        self.active_faults.iter().any(|fault| fault.blocks_packets(source, target))
+    }
+
+    pub(super) fn get_clock_offset_ms(&self, relay: usize) -> i64 {
+        self.find_fault(FaultKind::ClockStep, relay).map_or(0, |fault| fault.clock_offset_ms)
+    }
+
+    fn find_fault(&self, kind: FaultKind, relay: usize) -> Option<&Fault> {
+        self.active_faults.iter().find(|fault| (fault.kind, fault.relay) == (kind, relay))
+    }
+
+    /// Tells each relay about the links whose state the active faults have changed.
+    fn update_links(&mut self) -> CheckResult {
+        for index in 0..self.relays.len() {
+            let mut inputs = Vec::new();
+            for peer_index in 0..self.relays.len() {
+                let (local, remote, peer) = (
+                    Endpoint::Relay(index),
+                    Endpoint::Relay(peer_index),
+                    create_relay_id(peer_index),
+                );
+                let breaks_link = |fault: &&Fault| {
+                    fault.blocks_packets(local, remote) || fault.blocks_packets(remote, local)
+                };
+                let state = self
+                    .active_faults
+                    .iter()
+                    .find(breaks_link)
+                    .map_or(LinkState::Up, |fault| fault.link_state);
+                if self.relays[index]
+                    .node
+                    .shared
+                    .link_states
+                    .insert(peer, state)
+                    .unwrap_or(LinkState::Up)
+                    != state
+                {
+                    inputs.push(if state == LinkState::Up {
+                        Input::CreditAvailable(peer)
+                    } else {
+                        Input::LinkChanged(peer)
+                    });
+                }
+            }
+            self.run_relay(index, &inputs)?;
+        }
+        Ok(())
+    }
+}

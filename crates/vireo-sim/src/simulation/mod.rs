@@ -1,0 +1,183 @@
+//! One seeded run: an event loop over relays, devices, the directory and the network.
+
+mod devices;
+mod faults;
+mod leases;
+mod liveness;
+mod network;
+mod profile;
+mod relay;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use vireo_core::Mutant;
+use vireo_protocol::CommittedRoute;
+
+use self::devices::Clients;
+use self::faults::Fault;
+use self::leases::Leases;
+use self::network::{Network, Packet};
+use self::profile::Profile;
+use self::relay::Relay;
+use crate::Violation;
+use crate::checker::{CheckResult, Checkers};
+use crate::directory::Registers;
+use crate::node::RuleCounts;
+
+/// Settings of a run that its seed does not determine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// A deliberate defect.
+    pub mutant: Option<Mutant>,
+    /// Prints every event and effect.
+    pub is_traced: bool,
+}
+
+/// The result of a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The first violation, which ended the run.
+    pub violation: Option<Violation>,
+    /// How often each rule fired, in the order of `Rule::ALL`.
+    pub rule_counts: RuleCounts,
+    /// The number of events.
+    pub event_count: u64,
+    /// A hash of the relays' final state, equal for equal seeds.
+    pub state_hash: u64,
+}
+
+/// Runs the simulation that `seed` determines.
+pub fn run_seed(seed: u64, options: Options) -> Outcome {
+    let mut simulation = Simulation::new(seed, options);
+    let violation = simulation.run_events().err();
+    let mut hasher = DefaultHasher::new();
+    simulation.relays.iter().for_each(|relay| relay.node.hash(&mut hasher));
+    let rule_counts = std::array::from_fn(|index| {
+        simulation.relays.iter().map(|relay| relay.batch.rule_counts[index]).sum()
+    });
+    Outcome {
+        violation,
+        rule_counts,
+        event_count: simulation.event_count,
+        state_hash: hasher.finish(),
+    }
+}
+
+struct Simulation {
+    options: Options,
+    profile: Profile,
+    random: Xoshiro256PlusPlus,
+    time: Duration,
+    events: BTreeMap<(Duration, u64), Event>,
+    event_count: u64,
+    relays: Vec<Relay>,
+    registers: Registers,
+    /// Every route that has been committed, from which stale replicas answer.
+    route_history: Vec<CommittedRoute>,
+    leases: Leases,
+    network: Network,
+    clients: Clients,
+    active_faults: Vec<Fault>,
+    checkers: Checkers,
+}
+
+#[derive(Debug)]
+enum Event {
+    Receive(Box<Packet>),
+    Poll(usize),
+    Sync(usize),
+    GrantCredit(usize),
+    RenewLease(usize),
+    StartAction,
+    RetryRequests,
+    StartFault,
+    EndFault(Fault),
+    CheckLiveness,
+}
+
+impl Simulation {
+    fn new(seed: u64, options: Options) -> Self {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let profile = Profile::generate(&mut random);
+        Self {
+            relays: (0..profile.relay_count)
+                .map(|index| Relay::new(&profile, index, options.mutant))
+                .collect(),
+            leases: Leases::new(profile.relay_count),
+            clients: Clients::new(&profile),
+            options,
+            profile,
+            random,
+            time: Duration::ZERO,
+            events: BTreeMap::new(),
+            event_count: 0,
+            registers: Registers::default(),
+            route_history: Vec::new(),
+            network: Network::default(),
+            active_faults: Vec::new(),
+            checkers: Checkers::default(),
+        }
+    }
+
+    fn run_events(&mut self) -> CheckResult {
+        for index in 0..self.relays.len() {
+            self.schedule_event(Duration::ZERO, Event::RenewLease(index));
+        }
+        self.schedule_event(Duration::ZERO, Event::RetryRequests);
+        self.schedule_event(Duration::ZERO, Event::StartAction);
+        self.schedule_event(Duration::ZERO, Event::StartFault);
+        self.schedule_event(self.profile.load_duration, Event::CheckLiveness);
+        while let Some(((time, _), event)) = self.events.pop_first() {
+            self.time = time;
+            self.print_trace(&event);
+            match event {
+                Event::Receive(packet) => self.receive_packet(*packet)?,
+                Event::Poll(index) => self.poll_relay(index)?,
+                Event::Sync(index) => self.sync_disk(index)?,
+                Event::GrantCredit(index) => self.grant_credit(index)?,
+                Event::RenewLease(index) => self.request_lease(index),
+                Event::StartAction => self.start_action(),
+                Event::RetryRequests => self.retry_requests(),
+                Event::StartFault => self.start_fault()?,
+                Event::EndFault(fault) => self.end_fault(fault)?,
+                Event::CheckLiveness if self.check_liveness()? => break,
+                Event::CheckLiveness => {}
+            }
+            self.check_homes()?;
+        }
+        Ok(())
+    }
+
+    fn schedule_event(&mut self, delay: Duration, event: Event) {
+        self.event_count += 1;
+        self.events.insert((self.time + delay, self.event_count), event);
+    }
+
+    fn are_faults_enabled(&self) -> bool {
+        self.time < self.profile.fault_duration
+    }
+
+    /// Returns true with `probability` while faults are enabled.
+    fn draw_fault(&mut self, probability: f64) -> bool {
+        self.are_faults_enabled() && self.random.random_bool(probability)
+    }
+
+    fn draw_delay(&mut self, milliseconds: RangeInclusive<u64>) -> Duration {
+        Duration::from_millis(self.random.random_range(milliseconds))
+    }
+
+    fn draw_relay(&mut self) -> usize {
+        self.random.random_range(0..self.relays.len())
+    }
+
+    fn print_trace(&self, value: &impl std::fmt::Debug) {
+        if self.options.is_traced {
+            println!("{:9.3} {value:?}", self.time.as_secs_f64());
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! The simulated runtime of a relay: it releases a batch's effects when its disk has synced.
+
+use std::time::Duration;
+
+use rand::Rng;
+use vireo_core::{Conditions, Config, Input, Mutant};
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
+use vireo_protocol::{Route, Timestamp};
+
+use super::faults::FaultKind;
+use super::profile::Profile;
+use super::{Event, Simulation};
+use crate::checker::{CheckResult, check_single_home};
+use crate::fixtures::{START_TIME, create_account_id, create_relay_id};
+use crate::node::{Batch, Node};
+
+pub struct Relay {
+    pub node: Node,
+    /// The effects that wait for the disk.
+    pub batch: Batch,
+    pub lease_until: Duration,
+    /// By account index, the route that the relay serves in its newest state.
+    served_routes: Vec<Option<Route>>,
+    /// The routes that have become active since the last sync, which audits them.
+    activated_routes: Vec<Route>,
+    poll_at: Duration,
+    is_syncing: bool,
+    is_credit_requested: bool,
+}
+
+impl Relay {
+    pub fn new(profile: &Profile, index: usize, mutant: Option<Mutant>) -> Self {
+        let mut node = Node::new(
+            Config { relay: create_relay_id(index), ..profile.config.clone() },
+            1,
+            mutant,
+        );
+        node.shared.credit = profile.credit;
+        Self {
+            node,
+            batch: Batch::default(),
+            lease_until: Duration::ZERO,
+            served_routes: vec![None; profile.account_count],
+            activated_routes: Vec::new(),
+            poll_at: Duration::MAX,
+            is_syncing: false,
+            is_credit_requested: false,
+        }
+    }
+
+    fn update_served_routes(&mut self) {
+        for (index, served_route) in self.served_routes.iter_mut().enumerate() {
+            let route = self.node.get_served_route(create_account_id(index));
+            if std::mem::replace(served_route, route) != route {
+                self.activated_routes.extend(route);
+            }
+        }
+    }
+}
+
+impl Simulation {
+    /// Handles `inputs` and polls, unless the relay's process is stopped.
+    pub(super) fn run_relay(&mut self, index: usize, inputs: &[Input]) -> CheckResult {
+        if !self.is_running(index) {
+            return Ok(());
+        }
+        let conditions = self.get_conditions(index);
+        let relay = &mut self.relays[index];
+        relay.node.conditions = conditions;
+        inputs.iter().for_each(|input| relay.node.handle_input(input, &mut relay.batch));
+        let delay = relay.node.poll_partitions(&mut relay.batch).max(MIN_POLL_INTERVAL);
+        self.checkers.submits.observe_clock(&relay.node);
+        let has_writes = relay.node.disk.has_unsynced_writes();
+        if has_writes {
+            relay.update_served_routes();
+        }
+        let is_sync_due = (has_writes || !relay.batch.effects.is_empty())
+            && !std::mem::replace(&mut relay.is_syncing, true);
+        let is_credit_due = relay.node.shared.credit == Some(0)
+            && !std::mem::replace(&mut relay.is_credit_requested, true);
+        if self.time + delay < relay.poll_at {
+            relay.poll_at = self.time + delay;
+            self.schedule_event(delay, Event::Poll(index));
+        }
+        if is_sync_due {
+            let delay = self
+                .draw_delay(0..=if self.has_fault(FaultKind::SlowDisk, index) { 1500 } else { 5 });
+            self.schedule_event(delay, Event::Sync(index));
+        }
+        if is_credit_due {
+            let delay = self.draw_delay(1..=300);
+            self.schedule_event(delay, Event::GrantCredit(index));
+        }
+        if self.options.mutant == Some(Mutant::ReplyBeforeSync) {
+            self.release_effects(index)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn poll_relay(&mut self, index: usize) -> CheckResult {
+        if self.relays[index].poll_at != self.time {
+            return Ok(());
+        }
+        self.relays[index].poll_at = Duration::MAX;
+        self.run_relay(index, &[])
+    }
+
+    pub(super) fn sync_disk(&mut self, index: usize) -> CheckResult {
+        if self.has_fault(FaultKind::Pause, index) {
+            self.schedule_event(Duration::from_millis(200), Event::Sync(index));
+            return Ok(());
+        }
+        if self.profile.fault_kinds.contains(&FaultKind::Crash) && self.draw_fault(0.01) {
+            self.crash_relay(index);
+            return self.run_relay(index, &[]);
+        }
+        self.relays[index].is_syncing = false;
+        self.relays[index].node.disk.sync();
+        self.release_effects(index)?;
+        let Relay { node, activated_routes, served_routes, .. } = &mut self.relays[index];
+        let has_lease = node.conditions.has_lease;
+        let mut routes = activated_routes
+            .drain(..)
+            .filter(|route| has_lease && served_routes.contains(&Some(*route)));
+        routes.try_for_each(|route| self.checkers.audit_home(node, route, &self.registers))
+    }
+
+    /// Cuts the relay's power. It starts again with any number of partitions, and without a lease.
+    pub(super) fn crash_relay(&mut self, index: usize) {
+        let relay = &mut self.relays[index];
+        relay.node.restart_process(self.random.random_range(1..=2));
+        relay.batch.effects.clear();
+        relay.is_syncing = false;
+        relay.lease_until = Duration::ZERO;
+        relay.update_served_routes();
+    }
+
+    pub(super) fn grant_credit(&mut self, index: usize) -> CheckResult {
+        self.relays[index].is_credit_requested = false;
+        self.relays[index].node.shared.credit = self.profile.credit;
+        let inputs: Vec<Input> =
+            (0..self.relays.len()).map(create_relay_id).map(Input::CreditAvailable).collect();
+        self.run_relay(index, &inputs)
+    }
+
+    /// Checks P4 for every relay that would accept a message now.
+    pub(super) fn check_homes(&self) -> CheckResult {
+        let relays = self.relays.iter().filter(|relay| self.time < relay.lease_until);
+        let mut routes = relays.flat_map(|relay| relay.served_routes.iter().flatten());
+        routes.try_for_each(|route| check_single_home(*route, &self.registers))
+    }
+
+    fn get_conditions(&self, index: usize) -> Conditions {
+        let clock_offset_ms = self.get_clock_offset_ms(index);
+        Conditions {
+            now: Timestamp((START_TIME + self.time).0.saturating_add_signed(clock_offset_ms)),
+            uptime: self.time,
+            is_clock_trusted: Duration::from_millis(clock_offset_ms.unsigned_abs())
+                <= MAX_CLOCK_SKEW,
+            has_lease: self.time < self.relays[index].lease_until,
+            has_disk_space: !self.has_fault(FaultKind::FullDisk, index),
+            is_draining: self.has_fault(FaultKind::Drain, index),
+        }
+    }
+}
+
+/// Lets time pass during continuous work, so that a busy loop ends as a liveness violation.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
