@@ -68,6 +68,9 @@ pub struct RunArguments {
     /// Number of driver processes [default: by the size of the workload and the core count]
     #[arg(long)]
     pub shard_count: Option<NonZeroUsize>,
+    /// A run whose p99 scheduling lag exceeds this is invalid. Raise it only for functional runs
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = 10)]
+    pub max_scheduling_lag_ms: u32,
     /// Parent of the run's temporary directory. Use a real disk: fsync does nothing on tmpfs
     #[arg(long, value_name = "DIRECTORY", default_value = "/var/tmp")]
     pub work_directory: PathBuf,

@@ -10,13 +10,12 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 
 use crate::check::{CriterionResult, Findings, Violations};
+use crate::cli::RunArguments;
 use crate::coordinator::{FaultReport, NodeReport};
 use crate::distribution::Summary;
 use crate::phases::ShardResult;
 use crate::workload::{Metric, Workload};
 
-/// A run whose p99 scheduling lag exceeds this is invalid.
-const MAX_SCHEDULING_LAG_MS: f64 = 10.0;
 const MIB: f64 = 1024.0 * 1024.0;
 
 /// What the coordinator has collected at the end of a run. [`Report`] describes the fields.
@@ -69,6 +68,7 @@ pub struct Report {
     pub directory_core_usage: f64,
     pub shard_core_usages: Vec<f64>,
     pub scheduling_lag_ms: Summary,
+    pub max_scheduling_lag_ms: u32,
     /// The length of the drain phase.
     pub drain_time_s: f64,
     /// Whether the drain phase ended with nothing pending.
@@ -93,7 +93,7 @@ pub struct SecondReport {
 
 impl Report {
     /// Merges the results of a run.
-    pub fn new(workload: &Workload, rate_multiplier: f64, results: RunResults) -> Self {
+    pub fn new(workload: &Workload, arguments: &RunArguments, results: RunResults) -> Self {
         let shard_core_usages = results.shards.iter().map(|shard| shard.core_usage).collect();
         let mut findings = Findings::default();
         results.shards.into_iter().for_each(|shard| findings.merge_from(shard.findings));
@@ -122,7 +122,8 @@ impl Report {
         });
         let report = Self {
             workload: workload.name.clone(),
-            rate_multiplier,
+            rate_multiplier: arguments.workload.rate_multiplier,
+            max_scheduling_lag_ms: arguments.max_scheduling_lag_ms,
             schedule_hash: results.schedule_hash,
             start_unix_time_ms: results.start_unix_time_ms,
             verdict: Verdict::Fail,
@@ -175,7 +176,7 @@ impl Report {
             Verdict::Fail
         } else if !self.unapplied.is_empty() {
             Verdict::Incomplete
-        } else if self.scheduling_lag_ms.p99 > MAX_SCHEDULING_LAG_MS {
+        } else if self.scheduling_lag_ms.p99 > f64::from(self.max_scheduling_lag_ms) {
             Verdict::Invalid
         } else if self.criteria.iter().all(|criterion| criterion.holds) {
             Verdict::Pass

@@ -77,7 +77,7 @@ pub async fn run_workload(arguments: &RunArguments, history_path: Option<&Path>)
         results = run_phases => results,
     }?;
     history_file.map(|file| shards.collect_history(file)).transpose()?;
-    Ok(Report::new(&workload, arguments.workload.rate_multiplier, results))
+    Ok(Report::new(&workload, arguments, results))
 }
 
 /// Runs the nodes of one machine until `shutdown` completes or a node fails.
