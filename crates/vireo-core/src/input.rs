@@ -6,6 +6,7 @@ use vireo_protocol::{
     Verify,
 };
 
+use crate::partition::{SLOT_COUNT, get_slot, get_slot_owner};
 use crate::placement::add_row_checks;
 use crate::recipient::ReplyAddress;
 use crate::{AdminQuery, Output};
@@ -95,7 +96,17 @@ pub enum LookupResult {
 }
 
 impl Input {
-    /// Returns the account that selects the partition, or none if every partition is concerned.
+    /// Returns which of `partition_count` partitions handles the input, or none if each does.
+    pub fn get_partition_index(&self, partition_count: usize) -> Option<usize> {
+        let slot = match self {
+            // The result returns to the partition that asked, which need not hold the account.
+            Self::LookedUp { lookup_id, .. } => (*lookup_id % SLOT_COUNT as u64) as u8,
+            _ => get_slot(self.account()?),
+        };
+        Some(get_slot_owner(slot, partition_count))
+    }
+
+    /// Returns the account that the input concerns, if there is one.
     pub fn account(&self) -> Option<AccountId> {
         match self {
             Self::Request { account, .. }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use vireo_protocol::{AccountId, ApiError, ErrorCode, MessageKey, PeerMessage, Verdict};
 
 use crate::account::create_moving_error;
-use crate::partition::Step;
+use crate::partition::{SLOT_COUNT, Step};
 use crate::recipient::ReplyAddress;
 use crate::store::OutboxId;
 use crate::{LookupResult, Output, RequestId, Result};
@@ -34,8 +34,11 @@ impl Step<'_> {
         {
             return self.finish_lookup(account, purpose, LookupResult::Failed);
         }
-        // The id is random, so that a `NotFound` from before a restart matches no later lookup.
-        let lookup_id = self.host.generate_random().max(1);
+        // The id ends with a slot of this partition. The rest is random, so that a `NotFound` from
+        // before a restart matches no later lookup.
+        let slot = u64::from(self.memory.slots.start);
+        let lookup_id =
+            1 << 63 | self.host.generate_random().wrapping_mul(SLOT_COUNT as u64) | slot;
         self.memory
             .lookups
             .insert((account, lookup_id), (purpose, self.conditions.uptime + LOOKUP_TIMEOUT));

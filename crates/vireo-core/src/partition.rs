@@ -21,7 +21,7 @@ pub const SLOT_COUNT: usize = 16;
 
 /// Returns which of `partition_count` partitions holds `account`.
 pub fn get_partition_index(account: AccountId, partition_count: usize) -> usize {
-    usize::from(get_slot(account)) * partition_count / SLOT_COUNT
+    get_slot_owner(get_slot(account), partition_count)
 }
 
 /// The volatile state of a range of accounts. A new partition resumes from the stored state.
@@ -201,6 +201,10 @@ impl Step<'_> {
 
 pub(crate) fn get_slot(account: AccountId) -> u8 {
     account.0[0] >> 4
+}
+
+pub(crate) fn get_slot_owner(slot: u8, partition_count: usize) -> usize {
+    usize::from(slot) * partition_count / SLOT_COUNT
 }
 
 /// Returns `initial` doubled `exponent` times, up to `maximum`.

@@ -16,7 +16,7 @@ use vireo_protocol::{
 };
 
 use crate::Violation;
-use crate::checker::{CheckResult, Checkers, check_single_home};
+use crate::checker::{CheckResult, Checkers, check_single_home, ensure};
 use crate::directory::Registers;
 use crate::fixtures::*;
 use crate::node::{Batch, Node};
@@ -85,6 +85,15 @@ struct State {
     remaining: Bounds,
     submitted_count: u8,
     violation: Option<Violation>,
+    depth: Depth,
+}
+
+/// The length of the behavior that first reached a state. It does not distinguish states.
+#[derive(Clone, Debug, PartialEq)]
+struct Depth(usize);
+
+impl Hash for Depth {
+    fn hash<H: Hasher>(&self, _hasher: &mut H) {}
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -133,6 +142,7 @@ impl Model for Federation {
             remaining: self.bounds,
             submitted_count: 0,
             violation: None,
+            depth: Depth(0),
         };
         for index in 0..RELAY_COUNT {
             let placement = create_initial_placement(Route::new(
@@ -149,6 +159,9 @@ impl Model for Federation {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.violation.is_some() {
+            return;
+        }
         let remaining = state.remaining;
         let mut add_action = |count: u8, action| actions.extend((count > 0).then_some(action));
         add_action(remaining.message_count, Action::Submit);
@@ -184,6 +197,12 @@ impl Model for Federation {
 
 impl State {
     fn apply_action(&mut self, action: Action) -> CheckResult {
+        self.depth.0 += 1;
+        ensure!(
+            self.depth.0 <= MAX_DEPTH,
+            Liveness,
+            "packets keep causing packets while no time passes"
+        );
         match action {
             Action::Receive(packet) => self.receive_packet(&packet, false),
             Action::ReceiveWithFault(packet) => {
@@ -382,6 +401,7 @@ fn create_key(index: u8) -> MessageKey {
     MessageKey::new(START_TIME + TICK * index.into(), [0; 10])
 }
 
+const MAX_DEPTH: usize = 250;
 const RELAY_COUNT: usize = 2;
 const TICK: Duration = Duration::from_secs(25);
 const DELIVERY_WINDOW: Duration = Duration::from_secs(20);

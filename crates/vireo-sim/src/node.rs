@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vireo_core::{
     AccountState, AccountSummary, AdminQuery, AdminResponse, Conditions, Config, Context, Host,
-    Input, LinkState, Mutant, Output, Partition, Rule, TrafficClass, get_partition_index,
+    Input, LinkState, Mutant, Output, Partition, Rule, TrafficClass,
 };
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, RelayId, Release, Route, Signed, Verified,
@@ -98,8 +98,7 @@ impl Node {
             Input::Request { account, request, .. } => Some((*account, request.clone())),
             _ => None,
         };
-        let target_index =
-            input.account().map(|account| get_partition_index(account, self.partitions.len()));
+        let target_index = input.get_partition_index(self.partitions.len());
         for index in (0..self.partitions.len())
             .filter(|index| target_index.is_none_or(|target| target == *index))
         {
