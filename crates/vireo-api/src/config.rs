@@ -1,0 +1,187 @@
+//! The configuration sections of the client API.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+use url::Url;
+use vireo_config::resolve_path;
+use vireo_protocol::RelayId;
+
+/// The `[api]` section: where devices connect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiConfig {
+    /// The local address of the listener.
+    pub listen: SocketAddr,
+    /// The `https://host[:port]` at which devices reach this node.
+    #[serde(deserialize_with = "deserialize_base_url")]
+    pub url: String,
+    /// The source of the certificate.
+    #[serde(default)]
+    pub tls: TlsConfig,
+    /// Maximum number of open connections. By default, the open-file limit less a reserve for
+    /// storage and peer links.
+    pub max_connections: Option<NonZeroU32>,
+}
+
+impl ApiConfig {
+    /// Creates a section with a self-signed certificate.
+    pub fn new(listen: SocketAddr, url: String) -> Self {
+        Self { listen, url, tls: TlsConfig::default(), max_connections: None }
+    }
+
+    /// Makes the section's relative paths relative to the directory of `config_path`.
+    pub fn resolve_paths(&mut self, config_path: &Path) {
+        match &mut self.tls {
+            TlsConfig::SelfSigned | TlsConfig::Proxy => {}
+            TlsConfig::Files(files) => {
+                resolve_path(config_path, &mut files.certificate_file);
+                resolve_path(config_path, &mut files.private_key_file);
+            }
+            TlsConfig::Acme(acme) => resolve_path(config_path, &mut acme.cache_directory),
+        }
+    }
+}
+
+/// Checks that `text` is `https://host[:port]`, and returns it in canonical form.
+pub fn parse_base_url(text: &str) -> Result<String, String> {
+    let origin = Url::parse(text).ok().filter(|url| url.scheme() == "https").and_then(|url| {
+        let origin = url.origin().ascii_serialization();
+        (url.as_str().strip_suffix('/') == Some(&origin)).then_some(origin)
+    });
+    origin.ok_or_else(|| format!("expected https://HOST or https://HOST:PORT, got {text:?}"))
+}
+
+fn deserialize_base_url<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    parse_base_url(&String::deserialize(deserializer)?).map_err(D::Error::custom)
+}
+
+/// The source of the client API's certificate.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TlsConfig {
+    /// A certificate with the relay's key, which devices check against the relay id.
+    #[default]
+    SelfSigned,
+    /// Plain HTTP behind a reverse proxy that terminates TLS and appends to `X-Forwarded-For`.
+    Proxy,
+    /// PEM files, which are read again periodically.
+    Files(CertificateFiles),
+    /// An ACME authority, with the TLS-ALPN-01 challenge.
+    Acme(AcmeConfig),
+}
+
+/// The `[api.tls.files]` section.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    /// The certificate, followed by its intermediates.
+    pub certificate_file: PathBuf,
+    /// The certificate's private key.
+    pub private_key_file: PathBuf,
+}
+
+/// The `[api.tls.acme]` section.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AcmeConfig {
+    /// The email address to which the authority sends notices.
+    pub email: Option<String>,
+    /// The authority's directory.
+    pub directory_url: String,
+    /// Where the account key and the certificate are stored.
+    pub cache_directory: PathBuf,
+}
+
+impl Default for AcmeConfig {
+    fn default() -> Self {
+        let directory_url = rustls_acme::acme::LETS_ENCRYPT_PRODUCTION_DIRECTORY.into();
+        Self { email: None, directory_url, cache_directory: "acme".into() }
+    }
+}
+
+/// The `[admission]` section: which accounts may make this relay their home.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AdmissionConfig {
+    /// The policy for new accounts.
+    pub registrations: AdmissionPolicy,
+    /// The policy for accounts that move or are recovered from another relay.
+    pub moves: AdmissionPolicy,
+    /// Relays whose accounts are admitted regardless of `moves`.
+    pub moves_from: Vec<RelayId>,
+}
+
+impl AdmissionConfig {
+    /// Admits every account.
+    pub const OPEN: Self = Self {
+        registrations: AdmissionPolicy::Open,
+        moves: AdmissionPolicy::Open,
+        moves_from: Vec::new(),
+    };
+
+    /// Returns whether the accounts of `source` may move here without an invite.
+    pub fn admits_moves_from(&self, source: RelayId) -> bool {
+        self.moves == AdmissionPolicy::Open || self.moves_from.contains(&source)
+    }
+}
+
+/// Who is admitted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdmissionPolicy {
+    /// Every account.
+    Open,
+    /// An account that presents an invite code.
+    #[default]
+    Invite,
+    /// No account.
+    Closed,
+}
+
+/// The `[rate_limits]` section. Each limit allows a burst of ten seconds at its rate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RateLimitConfig {
+    /// Whether the limits apply.
+    pub enabled: bool,
+    /// Requests of one logged-in device.
+    pub device_requests_per_second: NonZeroU32,
+    /// Requests of all devices of one account.
+    pub account_requests_per_second: NonZeroU32,
+    /// Key queries of one account, which consume the prekeys of others.
+    pub account_key_queries_per_second: NonZeroU32,
+    /// Logins and requests without a login, of one IPv4 address or IPv6 /64 prefix.
+    pub address_requests_per_second: NonZeroU32,
+}
+
+impl Default for RateLimitConfig {
+    fn default() -> Self {
+        const {
+            Self {
+                enabled: true,
+                device_requests_per_second: NonZeroU32::new(10_000).unwrap(),
+                account_requests_per_second: NonZeroU32::new(20_000).unwrap(),
+                account_key_queries_per_second: NonZeroU32::new(500).unwrap(),
+                address_requests_per_second: NonZeroU32::new(500).unwrap(),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn base_url_is_canonical_and_has_no_other_components() {
+        assert_eq!(parse_base_url("https://Relay.Example:443/").unwrap(), "https://relay.example");
+        assert_eq!(parse_base_url("https://[::1]:8443").unwrap(), "https://[::1]:8443");
+        for text in ["relay.example", "http://a", "https://a/v1", "https://u@a", "https://a#b"] {
+            assert!(parse_base_url(text).unwrap_err().contains(text));
+        }
+    }
+}

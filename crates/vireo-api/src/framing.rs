@@ -1,0 +1,192 @@
+//! WebSocket messages (RFC 6455) over tungstenite's frame headers.
+//!
+//! tungstenite's own stream keeps its read and write buffers at their largest size for the life of
+//! a connection. Here an idle connection has no buffer. See `journal/device-connections.md`.
+
+use std::future::poll_fn;
+use std::io::{self, Cursor};
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::task::{Poll, ready};
+
+use bytes::{Buf, BytesMut};
+use tokio::io::{AsyncRead, ReadBuf};
+use tungstenite::protocol::frame::FrameHeader;
+use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
+use vireo_protocol::limits::MAX_FRAME_BYTES;
+use vireo_protocol::{ApiError, ErrorCode};
+
+/// A complete message from a client.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Message {
+    Binary(BytesMut),
+    Ping(BytesMut),
+    Pong,
+    Close,
+}
+
+/// The bytes received from a client that are not yet a complete message.
+#[derive(Default)]
+pub(crate) struct MessageReader {
+    received: BytesMut,
+    /// The payload so far of a fragmented message.
+    fragments: Option<BytesMut>,
+}
+
+impl MessageReader {
+    pub(crate) fn append_bytes(&mut self, bytes: &[u8]) {
+        self.received.extend_from_slice(bytes);
+    }
+
+    /// Waits for bytes from `stream`, whose end is an error. Cancel safe.
+    pub(crate) async fn read_from(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<()> {
+        if self.received.is_empty() {
+            self.received = BytesMut::new();
+        }
+        poll_fn(|context| {
+            let mut storage = [MaybeUninit::uninit(); READ_BYTES];
+            let mut buffer = ReadBuf::uninit(&mut storage);
+            ready!(Pin::new(&mut *stream).poll_read(context, &mut buffer))?;
+            if buffer.filled().is_empty() {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+            self.append_bytes(buffer.filled());
+            Poll::Ready(Ok(()))
+        })
+        .await
+    }
+
+    /// Returns the next complete message. After an error, the connection must be closed.
+    pub(crate) fn take_message(&mut self) -> Result<Option<Message>, ApiError> {
+        while let Some((header, payload)) = self.take_frame()? {
+            match (header.opcode, &mut self.fragments) {
+                (OpCode::Control(_), _)
+                    if !header.is_final || payload.len() > MAX_CONTROL_BYTES =>
+                {
+                    return Err(create_error("a control frame is fragmented or over 125 bytes"));
+                }
+                (OpCode::Control(Control::Ping), _) => return Ok(Some(Message::Ping(payload))),
+                (OpCode::Control(Control::Pong), _) => return Ok(Some(Message::Pong)),
+                (OpCode::Control(Control::Close), _) => return Ok(Some(Message::Close)),
+                (OpCode::Data(Data::Binary), None) => self.fragments = Some(payload),
+                (OpCode::Data(Data::Continue), Some(fragments)) => fragments.unsplit(payload),
+                (opcode, _) => {
+                    return Err(create_error(format!("expected a binary message, got {opcode}")));
+                }
+            }
+            if header.is_final {
+                return Ok(self.fragments.take().map(Message::Binary));
+            }
+        }
+        Ok(None)
+    }
+
+    fn take_frame(&mut self) -> Result<Option<(FrameHeader, BytesMut)>, ApiError> {
+        let mut cursor = Cursor::new(&self.received);
+        let Some((header, length)) = FrameHeader::parse(&mut cursor).map_err(create_error)? else {
+            return Ok(None);
+        };
+        let header_length = cursor.position() as usize;
+        let length = usize::try_from(length).unwrap_or(usize::MAX);
+        let fragments_length = self.fragments.as_ref().map_or(0, BytesMut::len);
+        let message_length = length.saturating_add(fragments_length);
+        ApiError::check_limit("WebSocket message length", message_length, MAX_FRAME_BYTES)?;
+        let mask = header.mask.filter(|_| !(header.rsv1 || header.rsv2 || header.rsv3));
+        let mask = mask.ok_or_else(|| create_error("it is unmasked or has a reserved bit set"))?;
+        if self.received.len() < header_length + length {
+            return Ok(None);
+        }
+        self.received.advance(header_length);
+        let mut payload = self.received.split_to(length);
+        let (words, remainder) = payload.as_chunks_mut();
+        for word in words {
+            *word = (u32::from_ne_bytes(*word) ^ u32::from_ne_bytes(mask)).to_ne_bytes();
+        }
+        remainder.iter_mut().zip(mask).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
+        Ok(Some((header, payload)))
+    }
+}
+
+/// Appends one unfragmented server message to `output`.
+pub(crate) fn append_message(output: &mut Vec<u8>, opcode: OpCode, payload: &[u8]) {
+    let header = FrameHeader { opcode, ..FrameHeader::default() };
+    let length = payload.len() as u64;
+    output.reserve(header.len(length) + payload.len());
+    header.format(length, output).expect("writing to a vector cannot fail");
+    output.extend_from_slice(payload);
+}
+
+fn create_error(cause: impl std::fmt::Display) -> ApiError {
+    ApiError::new(ErrorCode::InvalidRequest, format!("invalid WebSocket frame: {cause}"))
+}
+
+/// The plaintext of one full TLS record.
+const READ_BYTES: usize = 16 * 1024;
+const MAX_CONTROL_BYTES: usize = 125;
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+    use tungstenite::protocol::frame::Frame;
+    use tungstenite::protocol::{Role, WebSocket};
+
+    use super::*;
+
+    /// Encodes `payload` as a tungstenite client does, with a ping after the first of 2 fragments.
+    fn encode_fragments(payload: &[u8], split_index: usize) -> Vec<u8> {
+        let (first, second) = payload.split_at(split_index.min(payload.len()));
+        let mut client = WebSocket::from_raw_socket(Cursor::new(Vec::new()), Role::Client, None);
+        for frame in [
+            Frame::message(first.to_vec(), OpCode::Data(Data::Binary), false),
+            Frame::ping(vec![7]),
+            Frame::message(second.to_vec(), OpCode::Data(Data::Continue), true),
+        ] {
+            client.send(tungstenite::Message::Frame(frame)).unwrap();
+        }
+        client.get_ref().get_ref().clone()
+    }
+
+    fn decode_messages(bytes: &[u8], chunk_length: usize) -> Result<Vec<Message>, ApiError> {
+        let (mut reader, mut messages) = (MessageReader::default(), Vec::new());
+        for chunk in bytes.chunks(chunk_length) {
+            reader.append_bytes(chunk);
+            while let Some(message) = reader.take_message()? {
+                messages.push(message);
+            }
+        }
+        Ok(messages)
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn fragments_are_reassembled(
+            payload in vec(any::<u8>(), 0..600), split_index in 0..600usize, chunk_length in 1..700usize,
+        ) {
+            let expected = vec![Message::Ping([7][..].into()), Message::Binary(payload[..].into())];
+            let bytes = encode_fragments(&payload, split_index);
+            prop_assert_eq!(decode_messages(&bytes, chunk_length), Ok(expected));
+        }
+
+        #[test]
+        fn damaged_input_decodes_independently_of_read_sizes(index in 0..30usize, byte: u8) {
+            let mut bytes = encode_fragments(&[1; 200], 3);
+            bytes[index] = byte;
+            prop_assert_eq!(decode_messages(&bytes, 1), decode_messages(&bytes, bytes.len()));
+        }
+    }
+
+    #[test]
+    fn length_limit_covers_all_fragments() {
+        let bytes = encode_fragments(&vec![0; MAX_FRAME_BYTES], 1000);
+        assert_eq!(decode_messages(&bytes, READ_BYTES).unwrap().len(), 2);
+        let bytes = encode_fragments(&vec![0; MAX_FRAME_BYTES + 1], 1000);
+        assert_eq!(decode_messages(&bytes[..2000], 100).unwrap_err().code, ErrorCode::TooLarge);
+    }
+}

@@ -1,0 +1,113 @@
+//! The JSON API, and the OpenAPI document that is generated from its routes.
+
+mod account;
+pub mod extract;
+mod messages;
+pub(crate) mod problem;
+mod public;
+mod upgrade;
+
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::{Method, StatusCode, Uri, header};
+use axum::middleware::{map_request_with_state, map_response_with_state};
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Extension, Json, Router};
+use tower_http::cors::CorsLayer;
+use tower_http::timeout::RequestBodyTimeoutLayer;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::{OpenApi, openapi};
+use utoipa_axum::router::OpenApiRouter;
+use vireo_protocol::limits::MAX_FRAME_BYTES;
+use vireo_protocol::{ApiError, ErrorCode};
+
+use self::problem::Problem;
+use super::listener::{Client, STALL_TIMEOUT};
+use super::service::Service;
+
+pub(super) fn build_router(service: Arc<Service>) -> Router {
+    let public_routes = Router::from(public::build_routes())
+        .route("/v1/openapi.json", get(async || Json(build_document())))
+        .route("/v1/socket", get(upgrade::upgrade_to_socket))
+        .route_layer(map_request_with_state(service.clone(), limit_address_rate));
+    // Credentials are bearer tokens and never cookies, so any origin may call the API.
+    let cors = CorsLayer::permissive().allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE]);
+    public_routes
+        .merge(account::build_routes())
+        .merge(messages::build_routes())
+        .fallback(refuse_path)
+        .method_not_allowed_fallback(refuse_method)
+        .layer((
+            cors,
+            map_response_with_state(service.clone(), count_refusal),
+            DefaultBodyLimit::max(MAX_FRAME_BYTES),
+        ))
+        .layer(RequestBodyTimeoutLayer::new(STALL_TIMEOUT))
+        .with_state(service)
+}
+
+type Routes = OpenApiRouter<Arc<Service>>;
+type ServiceState = State<Arc<Service>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Vireo client API",
+        description = "The API between a device and a relay. `GET /v1/socket` offers the same \
+                       operations, pipelined and with push, on a WebSocket."
+    ),
+    components(schemas(Problem)),
+    security(("token" = []))
+)]
+struct DocumentHeader;
+
+fn build_document() -> openapi::OpenApi {
+    let mut document = Routes::with_openapi(DocumentHeader::openapi())
+        .merge(public::build_routes())
+        .merge(account::build_routes())
+        .merge(messages::build_routes())
+        .into_openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let refusal = ResponseBuilder::new()
+        .description("The request was refused; `code` names the cause.")
+        .content(problem::CONTENT_TYPE, Content::new(Some(Ref::from_schema_name("Problem"))))
+        .build();
+    for item in document.paths.paths.values_mut() {
+        let operations = [&mut item.get, &mut item.post, &mut item.put, &mut item.delete];
+        for operation in operations.into_iter().flatten() {
+            let refusals = ["4XX", "5XX"].map(|status| (status.into(), refusal.clone().into()));
+            operation.responses.responses.extend(refusals);
+        }
+    }
+    document
+}
+
+async fn limit_address_rate(
+    service: ServiceState,
+    client: Extension<Client>,
+    request: Request,
+) -> Result<Request, Problem> {
+    service.rate_limits.check_address(client.address)?;
+    Ok(request)
+}
+
+async fn count_refusal(service: ServiceState, response: Response) -> Response {
+    if let Some(&code) = response.extensions().get() {
+        service.metrics().count_refusal(code);
+    }
+    response
+}
+
+async fn refuse_path(uri: Uri) -> Problem {
+    let detail = format!("the path {:?} does not exist; see /v1/openapi.json", uri.path());
+    ApiError::new(ErrorCode::NotFound, detail).into()
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> Problem {
+    let detail = format!("the path {:?} does not support the method {method}", uri.path());
+    Problem::new(StatusCode::METHOD_NOT_ALLOWED, ApiError::new(ErrorCode::InvalidRequest, detail))
+}

@@ -1,0 +1,168 @@
+//! Invite codes, stored with the relay's other durable state.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{AccountId, ApiError, Digest, ErrorCode, Timestamp, decode, encode};
+use vireo_state::{Keyspace, ScanLimit, State};
+use vireo_storage::{Urgency, Writer};
+
+/// The stored record of an invite code.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    /// A digest of the code, which itself is not stored.
+    pub id: String,
+    /// The operator's description.
+    pub note: String,
+    /// The time from which the code admits no account.
+    pub expires_at: Timestamp,
+    /// The number of accounts that the code admits.
+    pub max_uses: u32,
+    /// The accounts that have used the code. Each may repeat its request.
+    pub accounts: Vec<AccountId>,
+}
+
+/// The settings of a new invite.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InviteOptions {
+    /// See [`Invite::note`].
+    pub note: String,
+    /// The time until the code expires.
+    #[serde(with = "humantime_serde")]
+    pub lifetime: Duration,
+    /// See [`Invite::max_uses`].
+    pub max_uses: u32,
+}
+
+/// A new invite and its code.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CreatedInvite {
+    /// The secret that an account presents.
+    pub code: String,
+    /// The stored record.
+    #[serde(flatten)]
+    pub invite: Invite,
+}
+
+/// The invites of a relay, during one leadership term.
+pub struct Invites(Mutex<Writer>);
+
+impl Invites {
+    /// Uses `writer` for the keys of `Keyspace::Records` that start with 0xf0.
+    pub fn new(writer: Writer) -> Self {
+        Self(Mutex::new(writer))
+    }
+
+    /// Generates a code and stores its invite.
+    pub async fn create_invite(&self, options: InviteOptions) -> Result<CreatedInvite, ApiError> {
+        let InviteOptions { note, lifetime, max_uses } = options;
+        ApiError::check_limit("note length", note.len(), MAX_NOTE_BYTES)?;
+        ApiError::check_limit("max_uses", max_uses as usize, MAX_USE_COUNT)?;
+        let code = hex::encode(rand::random::<[u8; 16]>());
+        let expires_at = Timestamp::now() + lifetime;
+        let invite =
+            Invite { id: compute_id(&code), note, expires_at, max_uses, accounts: Vec::new() };
+        self.run_transaction(|writer| {
+            let invite_count = remove_expired_invites(writer)?.len() + 1;
+            ApiError::check_limit(
+                "the number of unexpired invites",
+                invite_count,
+                MAX_INVITE_COUNT,
+            )?;
+            write_invite(writer, &invite);
+            Ok(CreatedInvite { code, invite })
+        })
+        .await
+    }
+
+    /// Returns the unexpired invites.
+    pub async fn list_invites(&self) -> Result<Vec<Invite>, ApiError> {
+        self.run_transaction(remove_expired_invites).await
+    }
+
+    /// Removes and returns the invite `id`. The accounts that it admitted stay.
+    pub async fn revoke_invite(&self, id: &str) -> Result<Invite, ApiError> {
+        self.run_transaction(|writer| {
+            let invite = remove_expired_invites(writer)?.into_iter().find(|invite| invite.id == id);
+            let detail = format!("no unexpired invite has the id {id:?}");
+            let invite = invite.ok_or_else(|| ApiError::new(ErrorCode::NotFound, detail))?;
+            writer.delete(Keyspace::Records, &build_key(id));
+            Ok(invite)
+        })
+        .await
+    }
+
+    pub(crate) async fn redeem_code(&self, code: &str, account: AccountId) -> Result<(), ApiError> {
+        let refuse = |detail| ApiError::new(ErrorCode::NotAdmitted, detail);
+        self.run_transaction(|writer| {
+            let value = writer.get(Keyspace::Records, &build_key(&compute_id(code)));
+            let invite = value.map_err(report_damage)?.map(|value| decode::<Invite>(&value));
+            let mut invite = invite
+                .transpose()
+                .map_err(report_damage)?
+                .filter(|invite| invite.expires_at > Timestamp::now())
+                .ok_or_else(|| refuse("the invite code is unknown, expired or revoked"))?;
+            if !invite.accounts.contains(&account) {
+                if invite.accounts.len() >= invite.max_uses as usize {
+                    return Err(refuse("the invite code has reached its maximum number of uses"));
+                }
+                invite.accounts.push(account);
+                write_invite(writer, &invite);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Returns the result of `transaction` once everything that it read or wrote is durable.
+    async fn run_transaction<T>(
+        &self,
+        transaction: impl FnOnce(&mut Writer) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        let (result, ticket) = {
+            let mut writer = self.0.lock();
+            (transaction(&mut writer), writer.commit(Urgency::Immediate))
+        };
+        ticket.await.map_err(|error| ApiError::new(ErrorCode::Unavailable, error.to_string()))?;
+        result
+    }
+}
+
+/// Returns the remaining invites.
+fn remove_expired_invites(writer: &mut Writer) -> Result<Vec<Invite>, ApiError> {
+    let limit = ScanLimit::from_row_count(MAX_INVITE_COUNT);
+    let rows = writer.scan(Keyspace::Records, &[KEY_PREFIX], &[KEY_PREFIX + 1], limit);
+    let mut invites = Vec::new();
+    for (key, value) in rows.map_err(report_damage)? {
+        let invite: Invite = decode(&value).map_err(report_damage)?;
+        if invite.expires_at > Timestamp::now() {
+            invites.push(invite);
+        } else {
+            writer.delete(Keyspace::Records, &key);
+        }
+    }
+    Ok(invites)
+}
+
+fn write_invite(writer: &mut Writer, invite: &Invite) {
+    writer.put(Keyspace::Records, &build_key(&invite.id), encode(invite).into());
+}
+
+fn compute_id(code: &str) -> String {
+    hex::encode(&Digest::compute(&[code.trim().to_ascii_lowercase().as_bytes()]).0[..12])
+}
+
+fn build_key(id: &str) -> Vec<u8> {
+    [&[KEY_PREFIX], id.as_bytes()].concat()
+}
+
+fn report_damage(error: impl std::error::Error) -> ApiError {
+    ApiError::new(ErrorCode::DataDamaged, format!("cannot read an invite: {error}"))
+}
+
+/// Above every account slot.
+const KEY_PREFIX: u8 = 0xf0;
+const MAX_INVITE_COUNT: usize = 10_000;
+const MAX_USE_COUNT: usize = 1000;
+const MAX_NOTE_BYTES: usize = 200;

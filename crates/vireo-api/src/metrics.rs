@@ -1,0 +1,70 @@
+//! The metrics of the client API.
+
+use std::time::Instant;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use vireo_protocol::{AccountResponse, ApiError, ErrorCode, MessageKey, Timestamp};
+
+/// [`Self::register`] describes each field.
+pub(crate) struct ApiMetrics {
+    pub connections: Gauge,
+    pub wake_ups: Counter,
+    pub failed_wake_ups: Counter,
+    refusals: Family<[(&'static str, String); 1], Counter>,
+    submit_duration: Histogram,
+    delivery_duration: Histogram,
+}
+
+impl ApiMetrics {
+    pub(crate) fn register(&self, registry: &mut Registry) {
+        let help = "Open connections to the client API";
+        registry.register("api_connections", help, self.connections.clone());
+        let help = "Requests that were answered with an error, by its code";
+        registry.register("api_refusals", help, self.refusals.clone());
+        let help = "Wake-ups that a push service accepted";
+        registry.register("wake_ups", help, self.wake_ups.clone());
+        let help = "Wake-ups that failed or were dropped";
+        registry.register("failed_wake_ups", help, self.failed_wake_ups.clone());
+        let help = "Time from receiving a submit until it is durable";
+        registry.register("submit_duration_seconds", help, self.submit_duration.clone());
+        let help = "Time from an outgoing message's key until its delivery is confirmed";
+        registry.register("delivery_duration_seconds", help, self.delivery_duration.clone());
+    }
+
+    pub(crate) fn count_refusal(&self, code: ErrorCode) {
+        let code = serde_json::json!(code).as_str().unwrap_or_default().to_owned();
+        self.refusals.get_or_create(&[("code", code)]).inc();
+    }
+
+    pub(crate) fn observe_response(
+        &self,
+        result: &Result<AccountResponse, ApiError>,
+        received_at: Instant,
+    ) {
+        if let Ok(AccountResponse::Saved(_)) = result {
+            self.submit_duration.observe(received_at.elapsed().as_secs_f64());
+        }
+    }
+
+    pub(crate) fn observe_delivery(&self, key: MessageKey) {
+        let duration = Timestamp::now().duration_since(key.timestamp());
+        self.delivery_duration.observe(duration.as_secs_f64());
+    }
+}
+
+impl Default for ApiMetrics {
+    fn default() -> Self {
+        Self {
+            connections: Gauge::default(),
+            wake_ups: Counter::default(),
+            failed_wake_ups: Counter::default(),
+            refusals: Family::default(),
+            submit_duration: Histogram::new(exponential_buckets(0.0005, 2.0, 14)),
+            delivery_duration: Histogram::new(exponential_buckets(0.002, 2.0, 16)),
+        }
+    }
+}

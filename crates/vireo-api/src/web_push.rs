@@ -1,0 +1,153 @@
+//! Sends content-free Web Push messages (RFC 8030), with VAPID authorization (RFC 8292).
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use axum::http::{StatusCode, header};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use p256::ecdsa::signature::Signer;
+use p256::ecdsa::{Signature, SigningKey};
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use serde_json::json;
+use tokio::sync::Semaphore;
+use url::{Host, Url};
+use vireo_protocol::{PushSubscription, Timestamp};
+use vireo_transport::{DialPolicy, build_device_client_config, is_private_address};
+
+pub(crate) struct PushClient {
+    client: reqwest::Client,
+    allow_private_addresses: bool,
+    /// Tells a push service whom to contact.
+    relay_url: String,
+    request_permits: Semaphore,
+}
+
+/// No message contains the endpoint's path, which is a secret.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum PushError {
+    #[error("{0:#}")]
+    Transient(anyhow::Error),
+    #[error("{0:#}")]
+    Permanent(anyhow::Error),
+}
+
+impl PushClient {
+    pub(crate) fn new(policy: DialPolicy, relay_url: String) -> anyhow::Result<Self> {
+        // A redirect or a proxy would evade the policy on private addresses.
+        let client = reqwest::Client::builder()
+            .tls_backend_preconfigured(build_device_client_config(None))
+            .dns_resolver(PolicyResolver(policy))
+            .redirect(reqwest::redirect::Policy::none())
+            .no_proxy()
+            .local_address(policy.source_address)
+            .timeout(REQUEST_TIMEOUT)
+            .pool_idle_timeout(REQUEST_TIMEOUT)
+            .build()?;
+        let allow_private_addresses = policy.allow_private_addresses;
+        let request_permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
+        Ok(Self { client, allow_private_addresses, relay_url, request_permits })
+    }
+
+    pub(crate) async fn send_wake_up(
+        &self,
+        subscription: &PushSubscription,
+    ) -> Result<(), PushError> {
+        let _permit = self.request_permits.acquire().await;
+        let request = self.build_request(subscription).map_err(PushError::Permanent)?;
+        let response = request.send().await;
+        let status =
+            response.map_err(|error| PushError::Transient(error.without_url().into()))?.status();
+        let create_error = || anyhow!("the push service answered {status}");
+        if status.is_success() {
+            Ok(())
+        } else if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
+            Err(PushError::Transient(create_error()))
+        } else {
+            Err(PushError::Permanent(create_error()))
+        }
+    }
+
+    /// Fails if this relay would never send a wake-up for `subscription`.
+    pub(crate) fn build_request(
+        &self,
+        subscription: &PushSubscription,
+    ) -> anyhow::Result<reqwest::RequestBuilder> {
+        let url = Url::parse(&subscription.endpoint).context("the endpoint is not a URL")?;
+        let is_private = match url.host() {
+            Some(Host::Ipv4(address)) => is_private_address(address.into()),
+            Some(Host::Ipv6(address)) => is_private_address(address.into()),
+            _ => false,
+        };
+        let allow_private = self.allow_private_addresses;
+        ensure!(allow_private || !is_private, "the endpoint has a private or loopback address");
+        let scheme = url.scheme();
+        ensure!(
+            scheme == "https" || (allow_private && scheme == "http"),
+            "the endpoint's scheme is {scheme:?}; expected \"https\""
+        );
+        // With a topic, the push service replaces a wake-up that it has not delivered yet.
+        let request = self
+            .client
+            .post(url.clone())
+            .header("ttl", TIME_TO_LIVE.as_secs())
+            .header("topic", "vireo")
+            .header("urgency", "high")
+            .header(header::CONTENT_LENGTH, 0);
+        let Some(vapid_key) = &subscription.vapid_key else { return Ok(request) };
+        Ok(request.header(header::AUTHORIZATION, self.build_authorization(&url, vapid_key)?))
+    }
+
+    fn build_authorization(&self, url: &Url, vapid_key: &[u8]) -> anyhow::Result<String> {
+        let key = SigningKey::from_slice(vapid_key)
+            .ok()
+            .context("vapid_key is not a P-256 secret key")?;
+        let claims = json!({
+            "aud": url.origin().ascii_serialization(),
+            "exp": (Timestamp::now() + TOKEN_LIFETIME).0 / 1000,
+            "sub": self.relay_url,
+        });
+        let parts = [json!({ "typ": "JWT", "alg": "ES256" }), claims];
+        let content = parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
+        let signature: Signature = key.sign(content.as_bytes());
+        let signature = BASE64_URL_SAFE_NO_PAD.encode(signature.to_bytes());
+        let public_key = BASE64_URL_SAFE_NO_PAD.encode(key.verifying_key().to_sec1_bytes());
+        Ok(format!("vapid t={content}.{signature}, k={public_key}"))
+    }
+}
+
+struct PolicyResolver(DialPolicy);
+
+impl Resolve for PolicyResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        let policy = self.0;
+        Box::pin(async move {
+            let addresses = policy.resolve_address(&format!("{}:0", name.as_str())).await?;
+            Ok(Box::new(addresses.into_iter()) as Addrs)
+        })
+    }
+}
+
+const MAX_CONCURRENT_REQUESTS: usize = 256;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const TIME_TO_LIVE: Duration = Duration::from_secs(24 * 3600);
+const TOKEN_LIFETIME: Duration = Duration::from_secs(12 * 3600);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn default_policy_does_not_connect_to_a_loopback_endpoint() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let client = PushClient::new(DialPolicy::default(), String::new()).unwrap();
+        for host in ["127.0.0.1", "localhost"] {
+            let endpoint = format!("https://{host}:{port}/secret-path");
+            let subscription = PushSubscription { endpoint, vapid_key: None };
+            let error = client.send_wake_up(&subscription).await.unwrap_err().to_string();
+            assert!(error.contains("private") && !error.contains("secret-path"), "{error}");
+        }
+        assert_eq!(listener.accept().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    }
+}
