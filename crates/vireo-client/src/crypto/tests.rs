@@ -1,1 +1,271 @@
+//! The encryption scheme on in-memory profiles, without a relay.
 
+use rusqlite::Connection;
+use vireo_protocol::limits::{MAX_ACTIVE_DEVICES, MAX_CIPHERTEXT_BYTES};
+use vireo_protocol::{
+    AccountId, Device, DeviceList, FederationId, Message, MessageKey, SecretKey, Timestamp, decode,
+    encode,
+};
+
+use super::opener::{OpenError, Opener, Recipient};
+use super::payload::{Payload, Purpose};
+use super::prekeys::{create_identity, create_prekey_upload};
+use super::ratchets::delete_obsolete_keys;
+use super::sealer::{Sealer, Sender};
+use crate::devices::MAX_REVOKED_DEVICES;
+use crate::link::{open_inherited_state, seal_inherited_state};
+use crate::profile::SCHEMA;
+use crate::profile::device_lists::{load_own_device_list, store_device_list};
+use crate::profile::outbox::{insert_draft, load_sealed_row};
+use crate::profile::properties::Identity;
+use crate::{Draft, EntryKind, LinkCode, MAX_CONTENT_BYTES};
+
+const FEDERATION: FederationId = FederationId([1; 32]);
+
+struct TestDevice {
+    database: Connection,
+    identity: Identity,
+    account_key: SecretKey,
+}
+
+impl TestDevice {
+    fn new() -> Self {
+        let device = Self::new_unlisted(SecretKey::generate());
+        device.set_devices(1, vec![device.identity.to_device()]);
+        device
+    }
+
+    fn new_unlisted(account_key: SecretKey) -> Self {
+        let database = Connection::open_in_memory().unwrap();
+        database.execute_batch(SCHEMA).unwrap();
+        let identity = create_identity(&database, account_key.to_id(), None).unwrap();
+        Self { database, identity, account_key }
+    }
+
+    fn set_devices(&self, version: u64, devices: Vec<Device>) {
+        let list = DeviceList { account: self.identity.account, version, devices };
+        store_device_list(&self.database, &self.account_key.sign(FEDERATION, list)).unwrap();
+    }
+
+    fn to_sender(&self) -> Sender {
+        let (account, device_key) = (self.identity.account, self.identity.to_device_key());
+        Sender {
+            federation: FEDERATION,
+            account,
+            device_key,
+            incarnation: 1,
+            now: Timestamp::now(),
+        }
+    }
+
+    fn to_recipient(&self) -> Recipient {
+        let device = self.identity.to_device().id;
+        Recipient { federation: FEDERATION, account: self.identity.account, device }
+    }
+
+    fn seal_messages(&self, recipients: &[&Self], text: &str, count: usize) -> Vec<Message> {
+        let (sender, account) = (self.to_sender(), recipients[0].identity.account);
+        let devices: Vec<_> = recipients.iter().map(|device| device.identity.to_device()).collect();
+        let mut prekeys = Vec::new();
+        for Self { database, identity, .. } in recipients {
+            let upload = create_prekey_upload(database, FEDERATION, &identity.to_device_key(), 1);
+            prekeys.extend(upload.unwrap().prekeys.iter().map(|prekey| prekey.record));
+        }
+        let mut sealer = Sealer::new(&self.database, &sender).unwrap();
+        for _ in 0..count {
+            for device in sealer.select_sessions(account, &devices).unwrap() {
+                sealer.start_session(account, device, &prekeys).unwrap();
+            }
+            // Later sessions start from the stored fallback key.
+            prekeys.clear();
+            let id = insert_draft(&self.database, &Draft::new(account, "")).unwrap().unwrap();
+            sealer.encrypt_row(id, account, &devices, Purpose::Message, text.as_bytes());
+        }
+        sealer.store_changes().unwrap();
+        self.take_sealed_messages()
+    }
+
+    fn seal_message(&self, recipient: &Self, text: &str) -> Message {
+        self.seal_messages(&[recipient], text, 1).remove(0)
+    }
+
+    fn take_sealed_messages(&self) -> Vec<Message> {
+        let mut after = MessageKey::MIN;
+        let load_next = || {
+            let message = load_sealed_row(&self.database, after).unwrap()?.1.0.message;
+            after = message.key;
+            Some(message)
+        };
+        let messages = std::iter::from_fn(load_next).collect();
+        self.database.execute_batch("DELETE FROM outbox").unwrap();
+        messages
+    }
+
+    /// Returns the text, or why the message is unreadable.
+    fn open_message(&self, message: &Message) -> Result<String, String> {
+        let mut opener = Opener::new(&self.database, self.to_recipient()).unwrap();
+        let result = opener.open_message(message);
+        opener.store_changes().unwrap();
+        match result {
+            Ok(EntryKind::Message { content, .. }) => {
+                Ok(String::from_utf8(content.into()).unwrap())
+            }
+            Ok(kind) => panic!("expected a message, got {kind:?}"),
+            Err(OpenError::Unreadable(reason)) => Err(reason),
+            Err(OpenError::Profile(error)) => panic!("{error}"),
+        }
+    }
+
+    fn link_device(&self) -> Self {
+        let linked = Self::new_unlisted(self.account_key.clone());
+        let mut list = load_own_device_list(&self.database, self.identity.account).unwrap().record;
+        list.devices.push(linked.identity.to_device());
+        self.set_devices(list.version + 1, list.devices);
+        let code = LinkCode::create(&linked.database, &linked.identity).unwrap();
+        seal_inherited_state(&self.database, &self.to_sender(), &code, None).unwrap();
+        let parts = self.take_sealed_messages();
+        assert_eq!(open_inherited_state(&linked.database, linked.to_recipient(), &parts), Ok(None));
+        linked
+    }
+}
+
+#[track_caller]
+fn assert_exchange(sender: &TestDevice, recipient: &TestDevice) {
+    assert_eq!(recipient.open_message(&sender.seal_message(recipient, "text")).unwrap(), "text");
+}
+
+#[track_caller]
+fn assert_unreadable(recipient: &TestDevice, message: &Message, expected_reason: &str) {
+    let reason = recipient.open_message(message).unwrap_err();
+    assert!(reason.contains(expected_reason), "{reason}");
+}
+
+fn change_payload(mut message: Message, change: impl FnOnce(&mut Payload)) -> Message {
+    let mut payload = decode(&message.ciphertext).unwrap();
+    change(&mut payload);
+    message.ciphertext = encode(&payload).into();
+    message
+}
+
+#[test]
+fn ciphertext_does_not_contain_the_plaintext() {
+    let message = TestDevice::new().seal_message(&TestDevice::new(), "a secret text");
+    assert!(!message.ciphertext.windows(6).any(|window| window == b"secret"));
+}
+
+#[test]
+fn simultaneous_first_messages_start_a_working_conversation() {
+    let (alice, bob) = (TestDevice::new(), TestDevice::new());
+    for _ in 0..3 {
+        let (to_bob, to_alice) = (alice.seal_message(&bob, "a"), bob.seal_message(&alice, "b"));
+        assert_eq!(bob.open_message(&to_bob).unwrap(), "a");
+        assert_eq!(alice.open_message(&to_alice).unwrap(), "b");
+    }
+    assert_exchange(&alice, &bob);
+    assert_exchange(&bob, &alice);
+}
+
+#[test]
+fn conversation_continues_after_any_number_of_lost_messages() {
+    let (alice, bob) = (TestDevice::new(), TestDevice::new());
+    for count in [5000, 1991, 1992, 2002] {
+        let messages = alice.seal_messages(&[&bob], "last", count);
+        assert_eq!(bob.open_message(&messages[count - 1]).unwrap(), "last");
+        assert_exchange(&bob, &alice);
+    }
+}
+
+#[test]
+fn device_reads_its_messages_to_its_own_account() {
+    let alice = TestDevice::new();
+    (0..3).for_each(|_| assert_exchange(&alice, &alice));
+}
+
+#[test]
+fn linked_devices_read_messages_to_a_stale_device_list_until_inherited_keys_expire() {
+    let (alice, carol, first) = (TestDevice::new(), TestDevice::new(), TestDevice::new());
+    assert_exchange(&alice, &first);
+    let reply_in_transit = first.seal_message(&alice, "reply");
+    let first_contact_in_transit = carol.seal_message(&first, "stale");
+    let second = first.link_device();
+    let third = second.link_device();
+    alice.open_message(&reply_in_transit).unwrap();
+    for message in [first_contact_in_transit, alice.seal_message(&first, "stale")] {
+        for device in [&first, &second, &third] {
+            assert_eq!(device.open_message(&message).unwrap(), "stale");
+        }
+    }
+    let after_expiry = Timestamp::now() + std::time::Duration::from_secs(31 * 24 * 3600);
+    delete_obsolete_keys(&third.database, after_expiry).unwrap();
+    assert_unreadable(&third, &alice.seal_message(&first, "late"), "not encrypted for this device");
+
+    // The next ratchet step, which the copies cannot follow, names the device that `first` linked.
+    assert_exchange(&first, &alice);
+    assert_eq!(load_own_device_list(&alice.database, first.identity.account).unwrap().version, 2);
+}
+
+#[test]
+fn repeated_reordered_and_misaddressed_messages_are_unreadable() {
+    let (alice, bob) = (TestDevice::new(), TestDevice::new());
+    let messages = alice.seal_messages(&[&bob], "text", 2);
+    assert_unreadable(&TestDevice::new(), &messages[0], "addressed to");
+    bob.open_message(&messages[1]).unwrap();
+    assert_unreadable(&bob, &messages[1], "repeated or out of order");
+    assert_unreadable(&bob, &messages[0], "repeated or out of order");
+    assert_exchange(&alice, &bob);
+}
+
+#[test]
+fn sender_must_be_listed_in_a_device_list_that_its_account_signed() {
+    let (alice, bob, other) = (TestDevice::new(), TestDevice::new(), TestDevice::new());
+    let mut message = other.seal_message(&bob, "text");
+    message.flow.sender = alice.identity.account;
+    assert_unreadable(&bob, &message, "does not list");
+    let message = change_payload(message, |payload| {
+        payload.sender_devices.record.account = alice.identity.account
+    });
+    assert_unreadable(&bob, &message, "signature does not match");
+    assert_exchange(&alice, &bob);
+}
+
+#[test]
+fn damaged_payload_is_unreadable_and_leaves_the_session_usable() {
+    let (alice, bob) = (TestDevice::new(), TestDevice::new());
+    assert_exchange(&alice, &bob);
+    assert_exchange(&bob, &alice);
+    let length = alice.seal_message(&bob, "text").ciphertext.len();
+    for (index, mut message) in alice.seal_messages(&[&bob], "text", length).into_iter().enumerate()
+    {
+        let mut bytes = message.ciphertext.to_vec();
+        bytes[index] ^= 1;
+        message.ciphertext = bytes.into();
+        assert!(bob.open_message(&message).is_err(), "byte {index}");
+    }
+    assert_exchange(&alice, &bob);
+}
+
+#[test]
+fn largest_message_to_the_most_devices_fits_an_envelope() {
+    let (alice, account_key) = (TestDevice::new(), SecretKey::generate());
+    let devices: Vec<_> =
+        (0..MAX_ACTIVE_DEVICES).map(|_| TestDevice::new_unlisted(account_key.clone())).collect();
+    alice.set_devices(
+        u64::MAX,
+        vec![alice.identity.to_device(); MAX_ACTIVE_DEVICES + MAX_REVOKED_DEVICES],
+    );
+    let text = "x".repeat(MAX_CONTENT_BYTES);
+    let message = alice.seal_messages(&Vec::from_iter(&devices), &text, 1).remove(0);
+    assert!(message.ciphertext.len() <= MAX_CIPHERTEXT_BYTES);
+    assert!(devices.iter().all(|device| device.open_message(&message).unwrap() == text));
+}
+
+#[test]
+fn link_code_detects_a_typo_another_account_and_expiry() {
+    let TestDevice { database, identity, .. } = TestDevice::new();
+    let text = LinkCode::create(&database, &identity).unwrap().to_string();
+    assert!(text[..text.len() - 1].parse::<LinkCode>().is_err());
+    let (code, now): (LinkCode, _) = (text.parse().unwrap(), Timestamp::now());
+    assert_eq!(code.validate(identity.account, now), Ok(()));
+    assert!(code.validate(AccountId(identity.account.0.map(|byte| !byte)), now).is_err());
+    assert!(code.validate(identity.account, Timestamp(now.0 + 601_000)).is_err());
+}

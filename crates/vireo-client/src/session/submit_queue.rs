@@ -238,3 +238,105 @@ impl Submission {
 const MAX_WINDOW_MESSAGES: usize = 1024;
 const MAX_WINDOW_BYTES: usize = 4 * 1024 * 1024;
 const MAX_WAITING_SUBMISSIONS: usize = 1 << 22;
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::time::Duration;
+
+    use rand::prelude::*;
+    use vireo_protocol::ApiError;
+
+    use super::*;
+
+    const MESSAGE_COUNT: u8 = 60;
+
+    /// Applies the submit rules, and refuses every seventh message for good.
+    #[derive(Default)]
+    struct Home {
+        keys: HashSet<MessageKey>,
+        saved: Vec<u8>,
+    }
+
+    impl Home {
+        fn handle_submit(&mut self, submit: &Submit, is_overloaded: bool) -> Result<MessageStatus> {
+            let Message { key, ciphertext, .. } = &submit.envelope.message;
+            let code = match submit.after {
+                _ if is_overloaded => ErrorCode::Overloaded,
+                _ if ciphertext[0].is_multiple_of(7) => ErrorCode::InvalidRequest,
+                Some(after) if !self.keys.contains(key) && !self.keys.contains(&after) => {
+                    ErrorCode::AfterNotSaved
+                }
+                _ => {
+                    self.saved.extend(self.keys.insert(*key).then_some(ciphertext[0]));
+                    return Ok(MessageStatus::Pending);
+                }
+            };
+            Err(ApiError::new(code, "refused").into())
+        }
+    }
+
+    #[test]
+    fn flows_keep_their_order_through_refusals_reordered_responses_and_lost_connections() {
+        (0..300).for_each(check_seed);
+    }
+
+    fn check_seed(seed: u64) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let device_key = &SecretKey::from_seed([1; 32]);
+        let (federation, account) = (FederationId([2; 32]), AccountId([3; 32]));
+        let signer = Signer { federation, account, device_key, incarnation: 1, now: Timestamp(1) };
+        let options = SessionOptions { retry_jitter: false, ..SessionOptions::default() };
+        let (mut queue, mut home, mut now) =
+            (SubmitQueue::default(), Home::default(), Instant::now());
+        let (result_sender, results) = std::sync::mpsc::channel();
+        let mut indexes = 0..MESSAGE_COUNT;
+        let mut responses = Vec::new();
+        for _ in 0..100_000 {
+            match random.random_range(0..200) {
+                0 => {
+                    responses.clear();
+                    queue.restart_transmission();
+                }
+                1..30 => {
+                    for index in indexes.by_ref().take(1) {
+                        let (recipient, ciphertext) =
+                            (AccountId([index % 2; 32]), vec![index].into());
+                        let sender = result_sender.clone();
+                        let callback = move |result: Result<Saved>| {
+                            sender.send((index, result.is_ok())).unwrap()
+                        };
+                        queue.push_submission(
+                            Submission::Unsigned { recipient, ciphertext, key: None },
+                            Box::new(callback),
+                        );
+                    }
+                }
+                30..100 if !responses.is_empty() => {
+                    let (id, result) = responses.remove(random.random_range(0..responses.len()));
+                    queue.handle_response(id, result, now, &options);
+                }
+                _ => now += Duration::from_millis(100),
+            }
+            queue.poll_transmit(now, &signer, |submit| {
+                let id = responses.last().map_or(0, |(id, _)| id + 1);
+                responses.push((id, home.handle_submit(&submit, random.random_ratio(1, 20))));
+                id
+            });
+            if indexes.is_empty() && !queue.has_unsent() && responses.is_empty() {
+                break;
+            }
+        }
+        let mut results: Vec<_> = results.try_iter().collect();
+        results.sort();
+        let expected: Vec<_> = (0..MESSAGE_COUNT).map(|index| (index, index % 7 != 0)).collect();
+        assert_eq!(results, expected, "seed {seed}");
+        for flow in 0..2 {
+            let expected = (0..MESSAGE_COUNT).filter(|index| index % 2 == flow && index % 7 != 0);
+            assert!(
+                home.saved.iter().copied().filter(|index| index % 2 == flow).eq(expected),
+                "seed {seed}"
+            );
+        }
+    }
+}

@@ -1,0 +1,23 @@
+//! Answers each message with its own content: `echo_bot PROFILE RELAY_URL [INVITE]`.
+
+use vireo_client::{Client, Draft, EntryKind};
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let mut arguments = std::env::args().skip(1);
+    let (Some(profile), Some(relay_url)) = (arguments.next(), arguments.next()) else {
+        return Err("usage: echo_bot PROFILE RELAY_URL [INVITE]".into());
+    };
+    let client = Client::open_or_create(profile, &relay_url, arguments.next()).await?;
+    println!("{}", client.account());
+    let mut timeline = client.stream_timeline(None);
+    loop {
+        let entry = timeline.next_entry().await?;
+        if let EntryKind::Message { sender, key, content, .. } = entry.kind {
+            // The key makes this safe to repeat if the bot is killed before the next statement.
+            let reply = Draft::new(sender, content).with_key(format!("{sender}/{key}"));
+            client.enqueue(vec![reply]).await?;
+        }
+        client.delete_history(entry.cursor).await?;
+    }
+}
