@@ -1,5 +1,6 @@
 //! Tests on real processes, in one binary so that the support code is compiled once.
 
+mod client;
 mod delivery;
 mod directory;
 mod expiry;

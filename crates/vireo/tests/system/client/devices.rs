@@ -1,0 +1,78 @@
+//! Linking, revoking and importing devices.
+
+use vireo_client::{Client, Draft, Error};
+
+use super::{assert_conversation, read_texts, send_text};
+use crate::support::{TestFederation, apply_timeout};
+
+/// Links a device through relay 0, which need not be the home.
+async fn link_device(
+    federation: &TestFederation,
+    approver: &Client,
+    name: &str,
+    share_account_key: bool,
+) -> Client {
+    let (path, url) = (federation.get_profile_path(name), &federation.get_relay(0).url);
+    let request = Client::request_link(path, url, approver.account(), &drop).await.unwrap();
+    let code = request.code().to_string().parse().unwrap();
+    // A repeated approval, as after a timeout, is harmless.
+    for _ in 0..2 {
+        apply_timeout(approver.approve_link(&code, share_account_key)).await.unwrap();
+    }
+    apply_timeout(request.wait_for_approval()).await.unwrap()
+}
+
+#[tokio::test]
+async fn linked_device_reads_messages_from_a_sender_with_a_stale_device_list() {
+    let federation = TestFederation::start(2).await;
+    let (alice, phone) =
+        (federation.create_client("alice", 0).await, federation.create_client("phone", 1).await);
+    assert_conversation(&alice, &phone, "before").await;
+    phone.set_contact("alice", alice.account()).await.unwrap();
+    let laptop = link_device(&federation, &phone, "laptop", true).await;
+    assert_eq!(laptop.list_contacts().await.unwrap()["alice"], alice.account());
+
+    assert_conversation(&alice, &phone, "stale").await;
+    federation.move_client(&laptop, 0).await;
+    assert_conversation(&alice, &laptop, "current").await;
+    assert_eq!(read_texts(&laptop).await, ["stale", "current"]);
+    assert_eq!(read_texts(&phone).await, ["before", "stale", "current"]);
+}
+
+#[tokio::test]
+async fn revoked_device_is_refused_and_its_earlier_message_is_read() {
+    let federation = TestFederation::start(1).await;
+    let (alice, phone) =
+        (federation.create_client("alice", 0).await, federation.create_client("phone", 0).await);
+    let laptop = link_device(&federation, &phone, "laptop", false).await;
+    assert_eq!(laptop.revoke_device(phone.device()).await, Err(Error::MissingAccountKey));
+    send_text(&laptop, alice.account(), "from the laptop").await;
+    let mut timeline = laptop.stream_timeline(Some(laptop.synchronize().await.unwrap()));
+
+    phone.revoke_device(laptop.device()).await.unwrap();
+    assert_conversation(&phone, &alice, "after").await;
+    let refusal =
+        apply_timeout(laptop.send(Draft::new(alice.account(), "revoked"))).await.unwrap_err();
+    assert_eq!(refusal.to_code(), "unauthorized");
+    assert_eq!(apply_timeout(timeline.next_entry()).await.unwrap_err().to_code(), "unauthorized");
+    assert_eq!(read_texts(&alice).await, ["from the laptop", "after"]);
+}
+
+#[tokio::test]
+async fn imported_key_adds_a_device_after_the_account_has_moved() {
+    let federation = TestFederation::start(2).await;
+    let (alice, phone) =
+        (federation.create_client("alice", 0).await, federation.create_client("phone", 1).await);
+    let export = phone.export_key("pässword").await.unwrap();
+    federation.move_client(&phone, 0).await;
+    federation.get_node(1).kill().await.unwrap();
+
+    let path = federation.get_profile_path("laptop");
+    assert!(matches!(
+        Client::import_key(&path, &export, "wrong").await,
+        Err(Error::InvalidArgument(_))
+    ));
+    let laptop = apply_timeout(Client::import_key(&path, &export, "pässword")).await.unwrap();
+    assert_conversation(&alice, &laptop, "text").await;
+    assert_eq!(read_texts(&phone).await, ["text"]);
+}
