@@ -1,0 +1,36 @@
+//! Binary frames: decoding and verification never panic, and a decoded value survives a round trip.
+#![no_main]
+
+use std::fmt::Debug;
+
+use serde::{Serialize, de::DeserializeOwned};
+use tokio_util::codec::Decoder;
+use vireo_protocol::*;
+use vireo_transport::FrameCodec;
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    check_round_trip::<RelayFrame>(bytes);
+    check_round_trip::<vireo_directory_client::Request>(bytes);
+    check_round_trip::<vireo_directory_client::Response>(bytes);
+    check_round_trip::<PeerMessage>(bytes).map(verify_value);
+    match check_round_trip::<ClientFrame>(bytes).map(|frame| frame.request) {
+        Some(Request::Account(request)) => drop(verify_value(request)),
+        Some(Request::Place { placement, .. }) => drop(verify_value(placement)),
+        _ => {}
+    }
+    let mut codec = FrameCodec::<PeerMessage, ()>::new(limits::MAX_FRAME_BYTES);
+    let mut buffer = bytes.into();
+    while let Ok(Some(_)) = codec.decode(&mut buffer) {}
+    assert!(buffer.capacity() <= 2 * limits::MAX_FRAME_BYTES);
+});
+
+fn check_round_trip<T: Serialize + DeserializeOwned + Debug>(bytes: &[u8]) -> Option<T> {
+    let value = decode::<T>(bytes).ok()?;
+    let encoded = encode(&value);
+    assert_eq!(encode(&decode::<T>(&encoded).unwrap()), encoded, "{value:?}");
+    Some(value)
+}
+
+fn verify_value<T: Verify>(value: T) -> Option<Verified<T>> {
+    value.verify(SecretKey::from_seed([1; 32]).to_id()).ok()
+}
