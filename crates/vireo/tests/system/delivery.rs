@@ -180,3 +180,20 @@ async fn directory_outage_does_not_stop_delivery_on_cached_routes() {
     bob.move_to(federation.get_relay(0).id).await.unwrap();
     assert_eq!(bob.read_texts().await, ["two nodes", "no node"]);
 }
+
+#[tokio::test]
+async fn delivery_resumes_after_an_outage_of_six_days() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    let key = alice.send_text(bob.id, "delayed").await;
+    let six_days = Fault::ClockOffset { offset_ms: 6 * 24 * 3_600_000 };
+    let _clock_step = federation
+        .inject_fault(six_days, &[Target::Directory, Target::Relay(0), Target::Relay(1)])
+        .await
+        .unwrap();
+    federation.remove_fault(outage).await.unwrap();
+
+    assert_eq!(alice.wait_for_resolution(key).await, MessageStatus::Delivered);
+    assert_eq!(bob.read_texts().await, ["delayed"]);
+}

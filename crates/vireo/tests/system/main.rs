@@ -2,8 +2,12 @@
 
 mod client;
 mod delivery;
+mod dev;
+mod device_guards;
 mod directory;
+mod disk_faults;
 mod expiry;
 mod move_crashes;
 mod moves;
+mod quotas;
 pub mod support;

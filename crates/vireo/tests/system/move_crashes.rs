@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use vireo_faults::{ActiveFault, Fault, Target};
-use vireo_protocol::{MessageStatus, Request};
+use vireo_protocol::{ErrorCode, MessageStatus, Request};
 
 use crate::support::{RawSocket, TIMEOUT, TestAccount, TestFederation, generate_texts, wait_until};
 
@@ -132,3 +132,29 @@ macro_rules! define_tests {
 
 define_tests!(requested: Requested, pre_copied: PreCopied, fenced: Fenced);
 define_tests!(imported: Imported, committed: Committed, activated: Activated);
+
+#[tokio::test]
+async fn collection_without_the_directory_keeps_an_import() {
+    let federation = TestFederation::start_with(4, |spec| {
+        spec.cluster.delivery_window = Duration::from_secs(10)
+    })
+    .await;
+    let (alice, bob) =
+        (federation.create_account(DESTINATION).await, federation.create_account(SOURCE).await);
+    let key = bob.deliver_text(bob.id, "imported").await;
+    let holding_faults = advance_move(&federation, &bob, Step::Committed).await;
+    alice.deliver_text(alice.id, "collected").await;
+    federation.wait_for_rule(DESTINATION, "key_collected").await;
+    federation.set_round_trips(&[], Duration::ZERO).unwrap();
+    for active in holding_faults {
+        federation.remove_fault(active).await.unwrap();
+    }
+
+    federation.wait_for_rule(SOURCE, "moved_out").await;
+    match bob.submit_text(bob.id, Some(key), "imported").await {
+        Ok(saved) => assert_eq!(saved.status, MessageStatus::Delivered),
+        Err(error) => assert!(error.is_refusal(ErrorCode::KeyTooOld), "{error}"),
+    }
+    bob.deliver_text(bob.id, "next").await;
+    assert_eq!(bob.read_texts().await, ["imported", "next"]);
+}

@@ -1,7 +1,10 @@
 //! One home at a time (P4), and moves that drop and duplicate nothing (P5).
 
 use vireo_faults::Fault;
-use vireo_protocol::{ErrorCode, MessageKey, MessageStatus, Request, Timestamp};
+use vireo_protocol::{
+    AccountRequest, AccountResponse, EncryptionKey, ErrorCode, KeyQuery, MessageKey, MessageStatus,
+    PlacementStatus, Prekey, PrekeyUpload, Request, Response, Timestamp,
+};
 
 use crate::support::{RawSocket, TestFederation, generate_texts, wait_until};
 
@@ -170,4 +173,63 @@ async fn fence_times_out_and_the_move_completes_without_a_device() {
     assert_eq!(federation.list_serving_relays(&bob).await, [federation.get_relay(1).id]);
     assert_eq!(bob.read_texts().await, ["to bob"]);
     assert_eq!(alice.read_texts().await, ["to alice"]);
+}
+
+#[tokio::test]
+async fn move_from_an_unreachable_home_names_it_and_transfers_nothing() {
+    let federation = TestFederation::start(2).await;
+    let bob = federation.create_account(0).await;
+    bob.deliver_text(bob.id, "held by the source").await;
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+
+    let request =
+        Request::Place { placement: bob.sign_move(federation.get_relay(1).id), invite: None };
+    let status = PlacementStatus::Copying {
+        source: bob.route().home,
+        source_reachable: false,
+        copied_bytes: 0,
+        estimated_bytes: 0,
+    };
+    let expected = Response::Account(AccountResponse::Placement(status));
+    let mut socket = RawSocket::connect(federation.get_relay(1)).await;
+    wait_until(async || socket.send_request(request.clone()).await.unwrap() == expected).await;
+    assert_eq!(federation.look_up_route(bob.id).await, Some(bob.route()));
+
+    federation.remove_fault(outage).await.unwrap();
+    bob.move_to(federation.get_relay(1).id).await.unwrap();
+    assert_eq!(bob.read_texts().await, ["held by the source"]);
+}
+
+#[tokio::test]
+async fn prekeys_move_with_the_account_and_each_is_claimed_once() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(0).await);
+    let device = bob.device_key.to_id();
+    let sign_prekey = |byte| {
+        bob.device_key.sign(
+            federation.client.id(),
+            Prekey { device, key: EncryptionKey([byte; 32]), fallback: false },
+        )
+    };
+    let prekeys = [1, 2].map(sign_prekey);
+    bob.session
+        .update_account(AccountRequest::AddPrekeys(PrekeyUpload {
+            sequence: 1,
+            prekeys: prekeys.into(),
+        }))
+        .await
+        .unwrap();
+    let claim_prekeys = async || {
+        alice
+            .session
+            .get_keys(KeyQuery { account: bob.id, claim_devices: vec![device] })
+            .await
+            .unwrap()
+            .prekeys
+    };
+
+    assert_eq!(claim_prekeys().await, prekeys[..1]);
+    bob.move_to(federation.get_relay(1).id).await.unwrap();
+    assert_eq!(claim_prekeys().await, prekeys[1..]);
+    assert_eq!(claim_prekeys().await, []);
 }

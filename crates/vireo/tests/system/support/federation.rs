@@ -6,7 +6,7 @@ use tempfile::TempDir;
 use vireo_client::session::{Federation, SessionOptions};
 use vireo_cluster::{ClusterSpec, Node, Relay};
 use vireo_faults::{ActiveFault, Fault, NetworkSpec, Target, Testbed, TestbedSpec};
-use vireo_protocol::RelayId;
+use vireo_protocol::{AccountId, CommittedRoute, RelayId};
 
 use super::{BINARY, CliOutput, RawSocket, TIMEOUT, TestAccount, run_cli, wait_until};
 
@@ -77,6 +77,16 @@ impl TestFederation {
         for node in &self.get_relay(relay_index).nodes {
             node.wait_until_ready(TIMEOUT).await.unwrap();
         }
+    }
+
+    /// Looks up the route of `account`, retrying while the directory is unavailable.
+    pub async fn look_up_route(&self, account: AccountId) -> Option<CommittedRoute> {
+        let mut route = None;
+        wait_until(async || {
+            self.client.look_up_route(account).await.map(|found| route = found).is_ok()
+        })
+        .await;
+        route
     }
 
     /// Returns the relays that accept a login of `account`.

@@ -1,0 +1,126 @@
+//! A disk that fails or returns damaged data never causes a false acknowledgement or a wrong answer.
+
+use std::time::Duration;
+
+use rand::{
+    SeedableRng,
+    distr::{Alphanumeric, SampleString},
+    rngs::StdRng,
+};
+use vireo_cluster::Signal;
+use vireo_faults::{Fault, Target, flip_bit_in_pattern};
+use vireo_protocol::{ErrorCode, MessageStatus};
+
+use crate::support::{TIMEOUT, TestFederation};
+
+async fn fail_disks_of_both_homes(fault: Fault, expected_log_text: &str) {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    alice.deliver_text(bob.id, "before").await;
+
+    let active = federation.inject_relay_fault(fault, 1).await;
+    let key = alice.send_text(bob.id, "recipient fails").await;
+    assert!(!federation.get_node(1).wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(federation.get_node(1).read_log_tail().contains(expected_log_text));
+    assert_eq!(alice.get_status(key).await, MessageStatus::Pending);
+    federation.remove_fault(active).await.unwrap();
+    assert_eq!(alice.wait_for_resolution(key).await, MessageStatus::Delivered);
+
+    let active = federation.inject_relay_fault(fault, 0).await;
+    let submission = tokio::spawn(alice.submit_text(bob.id, None, "sender fails"));
+    assert!(!federation.get_node(0).wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(!submission.is_finished(), "the relay answered although its disk failed");
+    federation.remove_fault(active).await.unwrap();
+    submission.await.unwrap().unwrap();
+
+    alice.deliver_text(bob.id, "after").await;
+    assert_eq!(bob.read_texts().await, ["before", "recipient fails", "sender fails", "after"]);
+}
+
+#[tokio::test]
+async fn full_disk_acknowledges_nothing_and_the_retry_delivers_once() {
+    fail_disks_of_both_homes(Fault::DiskFull, "No space left").await;
+}
+
+#[tokio::test]
+async fn failed_fsync_acknowledges_nothing_and_the_retry_delivers_once() {
+    fail_disks_of_both_homes(Fault::FsyncFailure, "Input/output error").await;
+}
+
+/// Returns random texts, each larger than a storage block, so that damage to one spares the others.
+fn generate_large_texts(count: usize) -> Vec<String> {
+    let mut random = StdRng::seed_from_u64(1);
+    (0..count).map(|_| Alphanumeric.sample_string(&mut random, 100_000)).collect()
+}
+
+#[tokio::test]
+async fn flipped_bit_in_a_stored_message_is_reported_and_spares_the_others() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    let texts = generate_large_texts(7);
+    for text in &texts {
+        alice.deliver_text(bob.id, text).await;
+    }
+    let timeline = bob.read_timeline().await;
+    let node = federation.get_node(1);
+    node.send_signal(Signal::TERM).unwrap();
+    assert!(node.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(
+        flip_bit_in_pattern(&node.data_directory, &texts[3].as_bytes()[50_000..51_000]).unwrap()
+            > 0
+    );
+    node.start().unwrap();
+
+    assert!(bob.read_page(3).await.unwrap_err().is_refusal(ErrorCode::DataDamaged));
+    assert!(
+        bob.move_to(federation.get_relay(0).id)
+            .await
+            .unwrap_err()
+            .is_refusal(ErrorCode::DataDamaged)
+    );
+    assert_eq!(bob.read_page(4).await.unwrap().entries, timeline[4..]);
+    assert_eq!(bob.read_page(0).await.unwrap().entries.first(), timeline.first());
+    assert_eq!(bob.read_page(2).await.unwrap().entries, timeline[2..3]);
+    bob.deliver_text(alice.id, "still served").await;
+}
+
+#[tokio::test]
+async fn flipped_bit_in_the_log_stops_the_relay_instead_of_truncating_it() {
+    let federation = TestFederation::start(1).await;
+    let alice = federation.create_account(0).await;
+    alice.deliver_text(alice.id, &"marker in the log ".repeat(4)).await;
+    let node = federation.get_node(0);
+    node.kill().await.unwrap();
+    assert!(flip_bit_in_pattern(&node.data_directory, b"marker in the log").unwrap() > 0);
+    node.start().unwrap();
+
+    assert!(!node.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(node.read_log_tail().contains("checksum mismatch"));
+}
+
+#[tokio::test]
+async fn directory_keeps_every_route_through_faults_of_its_leader() {
+    let federation = TestFederation::start(2).await;
+    let alice = federation.create_account(0).await;
+    let faults = [
+        Fault::ProcessKill,
+        Fault::ProcessPause,
+        Fault::PowerLoss,
+        Fault::Partition,
+        Fault::OutboundPartition,
+        Fault::SlowDisk { sync_delay: Duration::from_millis(200) },
+        Fault::DiskFull,
+        Fault::FsyncFailure,
+        Fault::DiskErase,
+    ];
+    for (index, fault) in faults.into_iter().enumerate() {
+        eprintln!("injecting {fault:?}");
+        let active = federation.inject_fault(fault, &[Target::DirectoryLeader]).await.unwrap();
+        let route = alice.move_to(federation.get_relay(1 - index % 2).id).await.unwrap();
+        federation.remove_fault(active).await.unwrap();
+        for node in federation.cluster().directory_nodes() {
+            node.wait_until_ready(TIMEOUT).await.unwrap();
+        }
+        assert_eq!(federation.look_up_route(alice.id).await, Some(route));
+    }
+}

@@ -1,0 +1,83 @@
+//! Full mailboxes and outboxes delay messages and never drop them.
+
+use vireo_faults::Fault;
+use vireo_protocol::{AccountRequest, Cursor, ErrorCode, MessageKey, MessageStatus, Timestamp};
+
+use crate::support::{RawSocket, TestAccount, TestFederation, wait_until};
+
+/// Returns a text that fills a mailbox or an outbox by itself.
+fn generate_large_text() -> String {
+    "x".repeat(200_000)
+}
+
+async fn start_federation() -> (TestFederation, TestAccount, TestAccount) {
+    let federation = TestFederation::start_with(2, |spec| {
+        for relay in &mut spec.cluster.relays {
+            relay.config_overrides = toml::toml! {
+                [limits]
+                max_timeline_bytes = 200_000
+                max_outbox_bytes = 200_000
+                timeline_retention = "1s"
+            };
+        }
+    })
+    .await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    (federation, alice, bob)
+}
+
+async fn acknowledge_position(account: &TestAccount, position: u64) {
+    account
+        .session
+        .update_account(AccountRequest::Acknowledge(Cursor { incarnation: 1, position }))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn mailbox_usage_returns_to_zero_after_the_retention_period() {
+    let (_federation, alice, bob) = start_federation().await;
+    alice.deliver_text(bob.id, &generate_large_text()).await;
+    assert!(bob.session.get_account().await.unwrap().timeline_bytes >= 200_000);
+    acknowledge_position(&bob, 1).await;
+    wait_until(async || bob.session.get_account().await.unwrap().timeline_bytes == 0).await;
+
+    alice.deliver_text(bob.id, "next").await;
+    let page = bob.read_page(0).await.unwrap();
+    assert_eq!((page.first_retained_position, page.last_position), (2, 2));
+}
+
+#[tokio::test]
+async fn full_mailbox_keeps_the_messages_of_an_offline_device() {
+    let (federation, alice, bob) = start_federation().await;
+    let offline_bob = bob.add_device().await;
+    alice.deliver_text(bob.id, &generate_large_text()).await;
+    acknowledge_position(&bob, 1).await;
+    let key = alice.send_text(bob.id, "deferred").await;
+    wait_until(async || federation.get_rule_count(1, "deliver_deferred").await >= 3).await;
+    assert_eq!(alice.get_status(key).await, MessageStatus::Pending);
+
+    assert!(offline_bob.read_texts().await == [generate_large_text()]);
+    acknowledge_position(&offline_bob, 1).await;
+    assert_eq!(alice.wait_for_resolution(key).await, MessageStatus::Delivered);
+}
+
+#[tokio::test]
+async fn send_refused_by_the_outbox_quota_is_stored_by_its_retry() {
+    let (federation, alice, bob) = start_federation().await;
+    let pause = federation.inject_relay_fault(Fault::ProcessPause, 1).await;
+    let large_key = alice.send_text(bob.id, &generate_large_text()).await;
+    let envelope = alice.sign_envelope(
+        alice.id,
+        MessageKey::generate_after(large_key, Timestamp::now()),
+        "retried",
+    );
+    let mut socket = RawSocket::log_in(federation.get_relay(0), &alice).await.unwrap();
+    assert_eq!(socket.submit_envelope(&envelope).await.unwrap_err().code, ErrorCode::QuotaExceeded);
+    federation.remove_fault(pause).await.unwrap();
+    alice.wait_for_resolution(large_key).await;
+
+    socket.submit_envelope(&envelope).await.unwrap();
+    assert_eq!(alice.wait_for_resolution(envelope.message.key).await, MessageStatus::Delivered);
+    assert_eq!(alice.read_texts().await, ["retried"]);
+}
