@@ -39,10 +39,10 @@ pub fn create_registry() -> Registry {
 /// An error of `check_readiness` is the body of a 503 response to `/readyz`.
 pub async fn serve_metrics(
     listener: TcpListener,
-    registry: Registry,
+    registry: impl Into<Arc<Registry>>,
     check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
 ) -> io::Result<()> {
-    let (registry, check_readiness) = (Arc::new(registry), Arc::new(check_readiness));
+    let (registry, check_readiness) = (registry.into(), Arc::new(check_readiness));
     let get_metrics =
         move || async move { ([(header::CONTENT_TYPE, CONTENT_TYPE)], encode_metrics(&registry)) };
     let get_readiness = move || async move {

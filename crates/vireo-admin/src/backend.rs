@@ -1,0 +1,120 @@
+//! What the admin API needs from its relay.
+
+use futures_util::future::{BoxFuture, try_join_all};
+use serde::{Deserialize, Serialize};
+use vireo_core::{AdminQuery, AdminResponse, get_partition_index};
+use vireo_protocol::{AccountId, ApiError, RelayId};
+use vireo_storage::Database;
+
+/// A relay node.
+pub trait Backend: vireo_api::Backend {
+    /// Describes the node.
+    fn get_status(&self) -> NodeStatus;
+
+    /// Returns the node's storage.
+    fn database(&self) -> &Database;
+
+    /// Returns the number of partitions.
+    fn partition_count(&self) -> usize;
+
+    /// Sends `query` to one partition. Fails if the node is not the leader.
+    fn query_partition(
+        &self,
+        partition_index: usize,
+        query: AdminQuery,
+    ) -> BoxFuture<'_, Result<AdminResponse, ApiError>>;
+
+    /// Lists the peers that this node has dialed, accepted, paused or blocked.
+    fn list_links(&self) -> Vec<(RelayId, LinkStatus)>;
+
+    /// Returns the client URL of `peer`, if its descriptor is cached.
+    fn get_peer_url(&self, peer: RelayId) -> Option<String>;
+
+    /// Resets the backoff of `peer` and retransmits its queue.
+    fn retry_peer(&self, peer: RelayId) -> Result<(), ApiError>;
+
+    /// Stops or resumes the traffic with `peer`.
+    fn set_peer_paused(&self, peer: RelayId, is_paused: bool) -> Result<(), ApiError>;
+}
+
+/// The state of one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The relay.
+    pub relay: RelayId,
+    /// The node's client URL.
+    pub url: String,
+    /// The version of the running binary.
+    pub version: String,
+    /// The time since the process started.
+    pub uptime_seconds: u64,
+    /// Whether the node leads its relay, which a single node always does.
+    pub is_leader: bool,
+    /// Why the node does not serve devices.
+    pub unavailable_reason: Option<String>,
+    /// The number of hosted accounts.
+    pub account_count: u64,
+    /// The number of unresolved outgoing messages.
+    pub pending_message_count: u64,
+    /// The number of open connections to the client API.
+    pub connection_count: u64,
+    /// The number of connections at which the node stops accepting.
+    pub connection_limit: u64,
+    /// The size of the data directory.
+    pub storage_bytes: u64,
+    /// The free space on its file system.
+    pub available_bytes: u64,
+    /// Whether the free space suffices to accept messages.
+    pub has_disk_space: bool,
+    /// Whether stored data has failed a checksum.
+    pub is_damaged: bool,
+    /// How long the relay can serve without reaching the directory.
+    pub lease_remaining_seconds: u64,
+}
+
+/// The state of the link to a peer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LinkStatus {
+    /// Whether the link is open.
+    pub is_connected: bool,
+    /// Whether the operator has paused the peer.
+    pub is_paused: bool,
+    /// Whether the peer is on the blocklist.
+    pub is_blocked: bool,
+    /// Why the link last failed, unless it has been opened since.
+    pub last_error: Option<String>,
+    /// The time until the next attempt to open the link.
+    pub next_retry_ms: Option<u64>,
+}
+
+impl LinkStatus {
+    pub(crate) fn get_state_name(&self) -> &'static str {
+        match self {
+            Self { is_blocked: true, .. } => "blocked",
+            Self { is_paused: true, .. } => "paused",
+            Self { is_connected: true, .. } => "connected",
+            Self { last_error: Some(_), .. } => "unreachable",
+            _ => "idle",
+        }
+    }
+}
+
+impl dyn Backend {
+    pub(crate) async fn query_account(
+        &self,
+        account: AccountId,
+        query: AdminQuery,
+    ) -> Result<AdminResponse, ApiError> {
+        self.query_partition(get_partition_index(account, self.partition_count()), query).await
+    }
+
+    pub(crate) async fn query_all_partitions(
+        &self,
+        query: AdminQuery,
+    ) -> Result<Vec<AdminResponse>, ApiError> {
+        try_join_all(
+            (0..self.partition_count()).map(|index| self.query_partition(index, query.clone())),
+        )
+        .await
+    }
+}
