@@ -1,0 +1,39 @@
+"""Measure encrypted sending and receiving: `throughput.py NEW_DIRECTORY SENDER_URL RECIPIENT_URL`."""
+
+import asyncio
+import os
+import sys
+import time
+
+import vireo
+
+MESSAGE_COUNT = 10_000
+MESSAGE_BYTES = 100
+
+
+def print_rate(name: str, started_at: float) -> None:
+    elapsed_seconds = time.perf_counter() - started_at
+    print(f"{name}: {elapsed_seconds:.2f} s, {MESSAGE_COUNT / elapsed_seconds:.0f} messages/s")
+
+
+async def measure_throughput(directory: str, sender_url: str, recipient_url: str) -> None:
+    sender = await vireo.Client.open_or_create(f"{directory}/sender", sender_url)
+    recipient = await vireo.Client.open_or_create(f"{directory}/recipient", recipient_url)
+    account = recipient.get_account_id()
+    contents = [os.urandom(MESSAGE_BYTES) for _ in range(MESSAGE_COUNT)]
+
+    started_at = time.perf_counter()
+    results = await sender.send_batch([vireo.Draft(recipient=account, content=item) for item in contents])
+    outcomes = await sender.wait_for_outcomes([result.saved.key for result in results if result.saved])
+    assert [outcome.status for outcome in outcomes] == [vireo.Status.DELIVERED] * MESSAGE_COUNT
+    print_rate("send, until delivered", started_at)
+
+    started_at = time.perf_counter()
+    timeline = vireo.stream_timeline(recipient)
+    for expected in contents:
+        entry = await anext(timeline)
+        assert entry.message and entry.message.content == expected
+    print_rate("fetch and decrypt", started_at)
+
+
+asyncio.run(measure_throughput(*sys.argv[1:]))

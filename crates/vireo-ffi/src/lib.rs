@@ -1,0 +1,269 @@
+//! The UniFFI interface of `vireo-client`, from which the Python package is generated. It converts
+//! types and has no logic of its own.
+
+mod records;
+
+use std::collections::HashMap;
+
+use futures_util::future::try_join_all;
+use tokio::sync::Mutex;
+use vireo_client::{self as client, Cursor, PushSubscription};
+
+use crate::records::{Device, Draft, Entry, Error, Outcome, Route, SendResult, parse_text};
+
+uniffi::setup_scaffolding!();
+
+type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// One device of one account, with its keys, outbox and history in a profile directory.
+#[derive(uniffi::Object)]
+struct Client(client::Client);
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Client {
+    /// Opens an existing profile without waiting for the network.
+    #[uniffi::constructor]
+    async fn open(directory: String) -> Result<Self> {
+        Ok(Self(client::Client::open(directory).await?))
+    }
+
+    /// Opens a profile; if it has no account, creates one at `relay_url`.
+    #[uniffi::constructor(default(invite = None))]
+    async fn open_or_create(
+        directory: String,
+        relay_url: String,
+        invite: Option<String>,
+    ) -> Result<Self> {
+        Ok(Self(client::Client::open_or_create(directory, &relay_url, invite).await?))
+    }
+
+    /// Creates a profile as a new device of the account that `export_key` exported.
+    #[uniffi::constructor]
+    async fn import_key(directory: String, export: String, passphrase: String) -> Result<Self> {
+        Ok(Self(client::Client::import_key(directory, &export, &passphrase).await?))
+    }
+
+    /// Returns the account's id, which is its permanent address.
+    fn get_account_id(&self) -> String {
+        self.0.account().to_string()
+    }
+
+    /// Returns this device's id.
+    fn get_device_id(&self) -> String {
+        self.0.device().to_string()
+    }
+
+    /// Returns the last error that the client retried, to explain why a call has not returned.
+    fn get_last_error(&self) -> Option<String> {
+        self.0.last_error().map(|error| error.to_string())
+    }
+
+    /// Sends a message and waits until the home has saved it. With an `idempotency_key`, it is safe
+    /// to repeat a call that was cancelled or killed.
+    #[uniffi::method(default(idempotency_key = None))]
+    async fn send(
+        &self,
+        recipient: String,
+        content: Vec<u8>,
+        idempotency_key: Option<String>,
+    ) -> Result<Outcome> {
+        let saved = self.0.send(Draft { recipient, content, idempotency_key }.try_into()?).await?;
+        Ok(Outcome::new(saved.key, saved.status))
+    }
+
+    /// Sends `drafts`, to any recipients, pipelined and in order. Returns one result for each.
+    async fn send_batch(&self, drafts: Vec<Draft>) -> Result<Vec<SendResult>> {
+        let outgoing = self.0.enqueue(convert_drafts(drafts)?).await?;
+        run_task(async {
+            let mut results = Vec::new();
+            for outgoing in outgoing {
+                results.push(outgoing.wait_until_saved().await.into());
+            }
+            Ok(results)
+        })
+        .await
+    }
+
+    /// Writes `drafts` to the profile's outbox. This process or the next one sends them.
+    async fn enqueue(&self, drafts: Vec<Draft>) -> Result<()> {
+        Ok(self.0.enqueue(convert_drafts(drafts)?).await.map(drop)?)
+    }
+
+    /// Asks the home for the status of a saved message.
+    async fn get_status(&self, key: String) -> Result<Outcome> {
+        let key = parse_text(&key)?;
+        Ok(Outcome::new(key, self.0.get_status(key).await?))
+    }
+
+    /// Waits until a saved message is delivered, expired or unknown.
+    async fn wait_for_outcome(&self, key: String) -> Result<Outcome> {
+        let key = parse_text(&key)?;
+        Ok(Outcome::new(key, self.0.wait_for_outcome(key).await?))
+    }
+
+    /// Waits for the outcome of each of `keys`.
+    async fn wait_for_outcomes(&self, keys: Vec<String>) -> Result<Vec<Outcome>> {
+        let client = Self(self.0.clone());
+        run_task(async move {
+            try_join_all(keys.into_iter().map(|key| client.wait_for_outcome(key))).await
+        })
+        .await
+    }
+
+    /// Starts reading the entries after `after`, or from the start.
+    #[uniffi::method(default(after = None))]
+    async fn open_timeline(&self, after: Option<Cursor>) -> Timeline {
+        Timeline(Mutex::new(self.0.stream_timeline(after)))
+    }
+
+    /// Stores every entry that the home has now, and returns the cursor of the last.
+    async fn synchronize(&self) -> Result<Cursor> {
+        Ok(self.0.synchronize().await?)
+    }
+
+    /// Reads one page of the stored entries after `after`, without the network. Empty at the end.
+    #[uniffi::method(default(after = None))]
+    async fn read_history(&self, after: Option<Cursor>) -> Result<Vec<Entry>> {
+        Ok(self.0.read_history(after).await?.into_iter().map(Entry::from).collect())
+    }
+
+    /// Deletes the stored entries up to `through` permanently.
+    async fn delete_history(&self, through: Cursor) -> Result<()> {
+        Ok(self.0.delete_history(through).await.map(drop)?)
+    }
+
+    /// Gets the account's current route.
+    async fn get_route(&self) -> Result<Route> {
+        Ok(self.0.get_account().await?.route.into())
+    }
+
+    /// Moves the account, with its mail, to the relay at `relay_url`.
+    #[uniffi::method(default(invite = None))]
+    async fn move_to(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
+        Ok(self.0.move_to(&relay_url, invite, &drop).await?.into())
+    }
+
+    /// Claims the account for `relay_url` without its home. Mail that only that home has is lost.
+    #[uniffi::method(default(invite = None))]
+    async fn recover_at(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
+        Ok(self.0.recover_at(&relay_url, invite, &drop).await?.into())
+    }
+
+    /// Adds the device whose `LinkRequest` has `code`, and returns its id. With
+    /// `share_account_key` it can also move the account and manage devices.
+    #[uniffi::method(default(share_account_key = false))]
+    async fn approve_link(&self, code: String, share_account_key: bool) -> Result<String> {
+        Ok(self.0.approve_link(&code.parse()?, share_account_key).await?.to_string())
+    }
+
+    /// Lists the account's devices.
+    async fn list_devices(&self) -> Result<Vec<Device>> {
+        let devices = self.0.list_devices().await?.into_iter();
+        Ok(devices
+            .map(|device| Device { id: device.id.to_string(), revoked: device.revoked })
+            .collect())
+    }
+
+    /// Revokes another device of the account.
+    async fn revoke_device(&self, device: String) -> Result<()> {
+        Ok(self.0.revoke_device(parse_text(&device)?).await?)
+    }
+
+    /// Returns the account key as one line of text, encrypted under `passphrase`.
+    async fn export_key(&self, passphrase: String) -> Result<String> {
+        Ok(self.0.export_key(&passphrase).await?)
+    }
+
+    /// Blocks or unblocks `sender`.
+    async fn set_blocked(&self, sender: String, blocked: bool) -> Result<()> {
+        Ok(self.0.set_blocked(parse_text(&sender)?, blocked).await?)
+    }
+
+    /// Sets or removes the Web Push endpoint that wakes this device. `vapid_key` is the P-256 secret
+    /// key that the subscription is restricted to, if any.
+    #[uniffi::method(default(vapid_key = None))]
+    async fn set_push_subscription(
+        &self,
+        endpoint: Option<String>,
+        vapid_key: Option<Vec<u8>>,
+    ) -> Result<()> {
+        let vapid_key = vapid_key.map(Into::into);
+        let subscription = endpoint.map(|endpoint| PushSubscription { endpoint, vapid_key });
+        Ok(self.0.set_push_subscription(subscription).await?)
+    }
+
+    /// Names `account` in this profile.
+    async fn set_contact(&self, name: String, account: String) -> Result<()> {
+        Ok(self.0.set_contact(&name, parse_text(&account)?).await?)
+    }
+
+    /// Returns the account id of each contact name.
+    async fn list_contacts(&self) -> Result<HashMap<String, String>> {
+        let contacts = self.0.list_contacts().await?.into_iter();
+        Ok(contacts.map(|(name, account)| (name, account.to_string())).collect())
+    }
+
+    /// Closes the account permanently.
+    async fn close_account(&self) -> Result<()> {
+        Ok(self.0.close_account().await?)
+    }
+
+    /// Finishes refilling prekeys. A short-lived program calls this before it exits.
+    async fn finish_maintenance(&self) -> Result<()> {
+        Ok(self.0.clone().close().await?)
+    }
+}
+
+/// Every entry after a cursor, once and in order.
+#[derive(uniffi::Object)]
+struct Timeline(Mutex<client::Timeline>);
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Timeline {
+    /// Waits for the next entry, and returns it with those that are available at once.
+    async fn next_entries(&self) -> Result<Vec<Entry>> {
+        Ok(self.0.lock().await.next_entries().await?.into_iter().map(Entry::from).collect())
+    }
+}
+
+/// A new device that waits for `Client.approve_link`.
+#[derive(uniffi::Object)]
+struct LinkRequest {
+    code: String,
+    request: Mutex<Option<client::LinkRequest>>,
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl LinkRequest {
+    /// Creates a profile for a new device of `account`; `relay_url` is any relay of its federation.
+    #[uniffi::constructor]
+    async fn create(directory: String, relay_url: String, account: String) -> Result<Self> {
+        let request =
+            client::Client::request_link(directory, &relay_url, parse_text(&account)?, &drop)
+                .await?;
+        Ok(Self { code: request.code().to_string(), request: Mutex::new(Some(request)) })
+    }
+
+    /// Returns the code to approve within 10 minutes.
+    fn get_code(&self) -> String {
+        self.code.clone()
+    }
+
+    /// Waits until the code has been approved, and returns the new device's client. Call it once.
+    async fn wait_for_approval(&self) -> Result<Client> {
+        let request = self.request.lock().await.take().ok_or(client::Error::Closed)?;
+        Ok(Client(request.wait_for_approval().await?))
+    }
+}
+
+fn convert_drafts(drafts: Vec<Draft>) -> Result<Vec<client::Draft>> {
+    drafts.into_iter().map(Draft::try_into).collect()
+}
+
+/// Runs `future` as a Tokio task, so that its many wake-ups do not pass through the caller's event loop.
+async fn run_task<T: Send + 'static>(
+    future: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    let task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(future));
+    task.await.map_err(|_| client::Error::Closed)?
+}

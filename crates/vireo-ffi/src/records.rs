@@ -1,0 +1,213 @@
+//! The library's values as UniFFI types. Ids and message keys are their text forms.
+
+use std::fmt::Display;
+use std::str::FromStr;
+
+use vireo_client::{self as client, Cursor, ExpiryReason, MessageKey, MessageStatus};
+
+/// A failed call.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+pub(crate) enum Error {
+    /// `code` is stable, such as `key_conflict`; `detail` names the cause.
+    #[error("{detail}")]
+    Failed { code: String, detail: String },
+}
+
+impl From<client::Error> for Error {
+    fn from(error: client::Error) -> Self {
+        Self::Failed { code: error.to_code(), detail: error.to_string() }
+    }
+}
+
+pub(crate) fn parse_text<T: FromStr<Err: Display>>(text: &str) -> Result<T, Error> {
+    text.parse().map_err(|error: T::Err| client::Error::InvalidArgument(error.to_string()).into())
+}
+
+/// A position in the timeline.
+#[uniffi::remote(Record)]
+pub struct Cursor {
+    /// 1, plus 1 for each recovery of the account.
+    pub incarnation: u64,
+    /// The index in that incarnation, from 1.
+    pub position: u64,
+}
+
+/// Why a message expired.
+#[uniffi::remote(Enum)]
+pub enum ExpiryReason {
+    Deadline,
+    AccountNotFound,
+    SenderBlocked,
+    AccountClosed,
+}
+
+/// A message to send.
+#[derive(uniffi::Record)]
+pub(crate) struct Draft {
+    pub recipient: String,
+    /// At most 244 KiB.
+    pub content: Vec<u8>,
+    /// Any string. Sending again with it returns the original result and sends nothing.
+    #[uniffi(default = None)]
+    pub idempotency_key: Option<String>,
+}
+
+impl TryFrom<Draft> for client::Draft {
+    type Error = Error;
+
+    fn try_from(Draft { recipient, content, idempotency_key }: Draft) -> Result<Self, Error> {
+        Ok(Self { recipient: parse_text(&recipient)?, content: content.into(), idempotency_key })
+    }
+}
+
+/// The status of a saved message; the last three are final.
+#[derive(uniffi::Enum)]
+pub(crate) enum Status {
+    Pending,
+    Overdue,
+    Delivered,
+    Expired,
+    Unknown,
+}
+
+/// A saved message and its status.
+#[derive(uniffi::Record)]
+pub(crate) struct Outcome {
+    key: String,
+    status: Status,
+    /// Set if the message expired.
+    reason: Option<ExpiryReason>,
+}
+
+impl Outcome {
+    pub fn new(key: MessageKey, status: MessageStatus) -> Self {
+        let (status, reason) = match status {
+            MessageStatus::Pending => (Status::Pending, None),
+            MessageStatus::Overdue => (Status::Overdue, None),
+            MessageStatus::Delivered => (Status::Delivered, None),
+            MessageStatus::Expired(reason) => (Status::Expired, Some(reason)),
+            MessageStatus::Unknown => (Status::Unknown, None),
+        };
+        Self { key: key.to_string(), status, reason }
+    }
+}
+
+/// The result for one draft of a batch: either `saved` or both error fields.
+#[derive(uniffi::Record)]
+pub(crate) struct SendResult {
+    saved: Option<Outcome>,
+    error_code: Option<String>,
+    error_detail: Option<String>,
+}
+
+impl From<client::Result<client::Saved>> for SendResult {
+    fn from(result: client::Result<client::Saved>) -> Self {
+        Self {
+            error_code: result.as_ref().err().map(client::Error::to_code),
+            error_detail: result.as_ref().err().map(client::Error::to_string),
+            saved: result.ok().map(|saved| Outcome::new(saved.key, saved.status)),
+        }
+    }
+}
+
+/// A decrypted message whose sender has been verified.
+#[derive(uniffi::Record)]
+pub(crate) struct Message {
+    sender: String,
+    device: String,
+    key: String,
+    content: Vec<u8>,
+}
+
+/// What a timeline entry reports.
+#[derive(uniffi::Enum)]
+pub(crate) enum EntryKind {
+    Message,
+    Expired,
+    Unknown,
+    Reset,
+    DeviceLinked,
+    Unreadable,
+    Dropped,
+}
+
+/// One position of the timeline.
+#[derive(uniffi::Record)]
+pub(crate) struct Entry {
+    /// Store it to resume after this entry.
+    cursor: Cursor,
+    /// The home's clock when it appended the entry, since the Unix epoch.
+    appended_at_ms: u64,
+    kind: EntryKind,
+    /// Set for the kind `Message`.
+    message: Option<Message>,
+    /// The message from this account, for the kinds `Expired` and `Unknown`.
+    outcome: Option<Outcome>,
+    /// That message's recipient, the linked device, why a message is unreadable, or the first
+    /// dropped position.
+    detail: Option<String>,
+}
+
+impl From<client::Entry> for Entry {
+    fn from(entry: client::Entry) -> Self {
+        let (mut message, mut outcome) = (None, None);
+        let (kind, detail) = match entry.kind {
+            client::EntryKind::Message { sender, device, key, content } => {
+                let (sender, device, key) =
+                    (sender.to_string(), device.to_string(), key.to_string());
+                message = Some(Message { sender, device, key, content: content.into() });
+                (EntryKind::Message, None)
+            }
+            client::EntryKind::Expired { recipient, key, reason } => {
+                outcome = Some(Outcome::new(key, MessageStatus::Expired(reason)));
+                (EntryKind::Expired, Some(recipient.to_string()))
+            }
+            client::EntryKind::Unknown { recipient, key } => {
+                outcome = Some(Outcome::new(key, MessageStatus::Unknown));
+                (EntryKind::Unknown, Some(recipient.to_string()))
+            }
+            client::EntryKind::Reset => (EntryKind::Reset, None),
+            client::EntryKind::DeviceLinked { device } => {
+                (EntryKind::DeviceLinked, Some(device.to_string()))
+            }
+            client::EntryKind::Unreadable { reason, .. } => (EntryKind::Unreadable, Some(reason)),
+            client::EntryKind::Dropped { first_position } => {
+                (EntryKind::Dropped, Some(first_position.to_string()))
+            }
+        };
+        Self {
+            cursor: entry.cursor,
+            appended_at_ms: entry.appended_at.0,
+            kind,
+            message,
+            outcome,
+            detail,
+        }
+    }
+}
+
+/// An account's home and route version.
+#[derive(uniffi::Record)]
+pub(crate) struct Route {
+    /// The id of the home relay.
+    home: String,
+    version: u64,
+    incarnation: u64,
+}
+
+impl From<client::CommittedRoute> for Route {
+    fn from(route: client::CommittedRoute) -> Self {
+        Self {
+            home: route.home.to_string(),
+            version: route.version,
+            incarnation: route.incarnation,
+        }
+    }
+}
+
+/// A device of the account.
+#[derive(uniffi::Record)]
+pub(crate) struct Device {
+    pub id: String,
+    pub revoked: bool,
+}

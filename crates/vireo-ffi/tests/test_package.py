@@ -1,0 +1,102 @@
+"""The installed package and both echo bots, against `vireo dev`. `.ci/steps/python` runs this."""
+
+import asyncio
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+import vireo
+
+BINARY_DIRECTORY = Path(os.environ["VIREO_BINARY_DIRECTORY"])
+EXAMPLE_DIRECTORY = Path(__file__).parent.parent / "examples"
+
+
+class PackageTest(unittest.IsolatedAsyncioTestCase):
+    def setUp(self) -> None:
+        directory = tempfile.TemporaryDirectory(prefix="vireo-python-")
+        self.addCleanup(directory.cleanup)
+        self.directory = directory.name
+        cluster_path = Path(self.directory, "federation", "cluster.json")
+        arguments = ["dev", "--relays", "2", "--data-dir", str(cluster_path.parent)]
+        federation = subprocess.Popen([BINARY_DIRECTORY / "vireo", *arguments], stdout=subprocess.DEVNULL)
+        self.addCleanup(federation.wait)
+        self.addCleanup(federation.terminate)
+        while not cluster_path.exists():
+            self.assertIsNone(federation.poll())
+            time.sleep(0.05)
+        self.urls = [relay["url"] for relay in json.loads(cluster_path.read_text())["relays"]]
+
+    async def create_client(self, name: str, relay_index: int) -> vireo.Client:
+        return await vireo.Client.open_or_create(f"{self.directory}/{name}", self.urls[relay_index])
+
+    async def test_messages_follow_a_move_and_a_stream_resumes_from_a_cursor(self) -> None:
+        alice, bob = await self.create_client("alice", 0), await self.create_client("bob", 1)
+        saved = await alice.send(bob.get_account_id(), b"first")
+        self.assertEqual((await alice.wait_for_outcome(saved.key)).status, vireo.Status.DELIVERED)
+        first = await anext(vireo.stream_timeline(bob))
+        self.assertEqual((await bob.move_to(self.urls[0])).version, 2)
+        saved = await alice.send(bob.get_account_id(), b"\xff")
+
+        second = await anext(vireo.stream_timeline(bob, first.cursor))
+        sender, device = alice.get_account_id(), alice.get_device_id()
+        self.assertEqual(second.message, vireo.Message(sender=sender, device=device, key=saved.key, content=b"\xff"))
+        with self.assertRaises(asyncio.TimeoutError):
+            await asyncio.wait_for(anext(vireo.stream_timeline(bob, second.cursor)), 0.1)
+
+    async def test_errors_and_expiries_name_their_cause(self) -> None:
+        alice, bob = await self.create_client("alice", 0), await self.create_client("bob", 1)
+        await bob.set_blocked(alice.get_account_id(), True)
+        account = bob.get_account_id()
+        drafts = [vireo.Draft(recipient=account, content=item, idempotency_key="k") for item in (b"a", b"b")]
+        first, second = await alice.send_batch(drafts)
+        assert first.saved
+        self.assertEqual(second.error_code, "key_conflict")
+        [outcome] = await alice.wait_for_outcomes([first.saved.key])
+        self.assertEqual(outcome.reason, vireo.ExpiryReason.SENDER_BLOCKED)
+        self.assertEqual((await anext(vireo.stream_timeline(alice))).outcome, outcome)
+        with self.assertRaises(vireo.Error.Failed) as raised:
+            await alice.send(account[:-1], b"text")
+        self.assertEqual(raised.exception.code, "invalid_argument")
+
+    async def test_linked_device_is_listed(self) -> None:
+        phone = await self.create_client("phone", 0)
+        request = await vireo.LinkRequest.create(f"{self.directory}/laptop", self.urls[0], phone.get_account_id())
+        await phone.approve_link(request.get_code())
+        laptop = await request.wait_for_approval()
+        ids = [device.id for device in await laptop.list_devices()]
+        self.assertEqual(ids, [phone.get_device_id(), laptop.get_device_id()])
+
+    async def test_python_echo_bot(self) -> None:
+        await self.check_echo_bot(sys.executable, str(EXAMPLE_DIRECTORY / "echo_bot.py"))
+
+    async def test_rust_echo_bot(self) -> None:
+        await self.check_echo_bot(str(BINARY_DIRECTORY / "examples" / "echo_bot"))
+
+    async def check_echo_bot(self, *command: str) -> None:
+        """Kill the bot after every 10 replies; each message must be answered exactly once."""
+        alice = await self.create_client("alice", 0)
+        timeline = vireo.stream_timeline(alice)
+        contents = [str(index).encode() for index in range(100)]
+        for first_index in range(0, len(contents), 10):
+            arguments = [*command, f"{self.directory}/bot", self.urls[1]]
+            bot = await asyncio.create_subprocess_exec(*arguments, stdout=subprocess.PIPE)
+            try:
+                assert bot.stdout
+                account = (await bot.stdout.readline()).decode().strip()
+                for item in contents[first_index : first_index + 20]:
+                    await alice.enqueue([vireo.Draft(recipient=account, content=item, idempotency_key=item.decode())])
+                for expected in contents[first_index : first_index + 10]:
+                    message = (await anext(timeline)).message
+                    self.assertEqual(message and message.content, expected)
+            finally:
+                bot.kill()
+                await bot.wait()
+
+
+if __name__ == "__main__":
+    unittest.main()
