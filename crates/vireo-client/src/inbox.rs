@@ -15,8 +15,7 @@ use vireo_protocol::{
 use crate::client::Context;
 use crate::crypto::opener::{OpenError, Opener, Recipient, create_unreadable_error};
 use crate::crypto::ratchets::delete_obsolete_keys;
-use crate::profile::history::{insert_entry, load_cursor};
-use crate::profile::properties::Property;
+use crate::profile::history::{insert_entry, load_cursor, store_cursor};
 use crate::profile::run_blocking;
 use crate::session::Push;
 use crate::{Entry, EntryKind, Error, Result};
@@ -77,7 +76,7 @@ async fn receive_entries(
 }
 
 #[derive(Debug)]
-enum Item {
+pub(crate) enum Item {
     /// An entry, and the result of verifying its signature.
     Entry(TimelineEntry, Result<(), InvalidSignature>),
     /// A range of positions that the home no longer has.
@@ -85,7 +84,7 @@ enum Item {
 }
 
 /// Checks that `pushes` continue the timeline from `cursor`, and advances it.
-fn check_positions(cursor: &mut Cursor, pushes: Vec<Push>) -> Result<Vec<Item>> {
+pub(crate) fn check_positions(cursor: &mut Cursor, pushes: Vec<Push>) -> Result<Vec<Item>> {
     let mut items = Vec::new();
     for push in pushes {
         match push {
@@ -119,7 +118,7 @@ fn check_positions(cursor: &mut Cursor, pushes: Vec<Push>) -> Result<Vec<Item>> 
     Ok(items)
 }
 
-fn verify_signatures(federation: FederationId, mut items: Vec<Item>) -> Vec<Item> {
+pub(crate) fn verify_signatures(federation: FederationId, mut items: Vec<Item>) -> Vec<Item> {
     let mut envelopes = Vec::new();
     let mut signature_results = Vec::new();
     for item in &mut items {
@@ -166,7 +165,7 @@ fn store_items(
     }
     opener.store_changes()?;
     if stored != load_cursor(database)? {
-        stored.store(database)?;
+        store_cursor(database, stored)?;
     }
     if let (true, Some(read_through)) = (is_collecting, read_through) {
         delete_obsolete_keys(database, read_through)?;
@@ -174,7 +173,7 @@ fn store_items(
     Ok(stored)
 }
 
-fn open_event(
+pub(crate) fn open_event(
     opener: &mut Opener<'_>,
     event: Event,
     signature: Result<(), InvalidSignature>,

@@ -11,10 +11,11 @@ use crate::account::Claim;
 use crate::client::IncompleteProfile;
 use crate::crypto::payload::{decrypt_once, encrypt_once};
 use crate::devices::add_device;
+use crate::profile::history::store_cursor;
 use crate::profile::properties::{Location, Property};
 use crate::profile::run_blocking;
 use crate::session::{DeviceConfig, DeviceSession};
-use crate::{Client, Error, ProgressCallback, Result};
+use crate::{Client, Cursor, Error, ProgressCallback, Result};
 
 #[derive(Serialize, Deserialize)]
 struct KeyExport {
@@ -53,9 +54,8 @@ impl Client {
         let config = DeviceConfig::new(account_key.to_id(), account_key.clone(), location.home, 0);
         let session = DeviceSession::start(&federation, config);
         let info = session.get_account().await?;
-        let cursor =
-            crate::Cursor { incarnation: info.route.incarnation, position: info.last_position };
-        profile.profile.write(move |database| cursor.store(database)).await?;
+        let cursor = Cursor { incarnation: info.route.incarnation, position: info.last_position };
+        profile.profile.write(move |database| store_cursor(database, cursor)).await?;
         let devices =
             add_device(&federation, &session, &account_key, profile.identity.to_device()).await?;
         profile.complete(Location::new(&federation, info.route.home, 0), devices).await

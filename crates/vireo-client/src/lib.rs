@@ -22,6 +22,7 @@
 //! ```
 
 mod account;
+mod archive;
 mod client;
 mod crypto;
 mod devices;

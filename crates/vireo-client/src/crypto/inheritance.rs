@@ -13,8 +13,7 @@ use vireo_protocol::{AccountId, Cursor, Timestamp};
 
 use crate::Result;
 use crate::profile::contacts::{load_contacts, store_contact};
-use crate::profile::history::load_cursor;
-use crate::profile::properties::Property;
+use crate::profile::history::{load_cursor, store_cursor};
 use crate::profile::sql::Statements;
 
 #[derive(Serialize, Deserialize)]
@@ -66,7 +65,7 @@ impl InheritedState {
         for (name, account) in self.contacts {
             store_contact(database, &name, account)?;
         }
-        self.cursor.store(database)
+        store_cursor(database, self.cursor)
     }
 }
 

@@ -32,6 +32,7 @@ pub(crate) struct Opener<'a> {
     ratchets: Ratchets<'a>,
     verified_lists: HashMap<AccountId, Signed<DeviceList>>,
     last_keys: HashMap<Peer, MessageKey>,
+    is_checking_order: bool,
 }
 
 pub(crate) enum OpenError {
@@ -57,14 +58,22 @@ impl<'a> Opener<'a> {
             ratchets: Ratchets::new(database, recipient.device),
             verified_lists: HashMap::new(),
             last_keys: HashMap::new(),
+            is_checking_order: true,
         })
+    }
+
+    /// Accepts messages that later ones have overtaken. A ratchet still decrypts each only once.
+    pub fn ignore_flow_order(&mut self) {
+        self.is_checking_order = false;
     }
 
     /// Opens the next message of the timeline.
     pub fn open_message(&mut self, message: &Message) -> Result<EntryKind, OpenError> {
         let FlowId { sender, device, .. } = message.flow;
         let (payload, identity_key) = self.authenticate_sender(message)?;
-        self.advance_flow(Peer { account: sender, device }, message.key)?;
+        if self.is_checking_order {
+            self.advance_flow(Peer { account: sender, device }, message.key)?;
+        }
         match payload.purpose {
             Purpose::DeviceLink { device, .. } => Ok(EntryKind::DeviceLinked { device }),
             Purpose::Message => {

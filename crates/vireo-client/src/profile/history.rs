@@ -3,14 +3,29 @@
 use rusqlite::Connection;
 use vireo_protocol::Cursor;
 
-use super::properties::Property;
 use super::sql::{Encoded, Statements};
 use crate::entry::START_CURSOR;
 use crate::{Entry, EntryKind, Result};
 
 /// Returns the cursor of the last stored entry.
 pub(crate) fn load_cursor(database: &Connection) -> Result<Cursor> {
-    Ok(Cursor::load(database)?.unwrap_or(START_CURSOR))
+    let sql = "SELECT incarnation, position FROM cursors ORDER BY incarnation DESC LIMIT 1";
+    let row = database.query_rows(sql, [])?.pop();
+    Ok(row.map_or(START_CURSOR, |(incarnation, position)| Cursor { incarnation, position }))
+}
+
+/// Returns the last position of `incarnation` that has been stored, or 0.
+pub(crate) fn load_last_position(database: &Connection, incarnation: u64) -> Result<u64> {
+    let sql = "SELECT position FROM cursors WHERE incarnation = ?";
+    Ok(database.query_rows(sql, [incarnation])?.pop().map_or(0, |(position,)| position))
+}
+
+pub(crate) fn store_cursor(database: &Connection, cursor: Cursor) -> Result<()> {
+    database.execute_cached(
+        "REPLACE INTO cursors VALUES (?, ?)",
+        (cursor.incarnation, cursor.position),
+    )?;
+    Ok(())
 }
 
 pub(crate) fn insert_entry(database: &Connection, entry: &Entry) -> Result<()> {

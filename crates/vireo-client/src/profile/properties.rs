@@ -4,7 +4,7 @@ use rusqlite::Connection;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
-    AccountId, Cursor, Device, EncryptionKey, FederationInfo, MessageKey, Receipt, RelayDescriptor,
+    AccountId, Device, EncryptionKey, FederationInfo, MessageKey, Receipt, RelayDescriptor,
     RelayId, SecretKey, Signed,
 };
 
@@ -83,11 +83,6 @@ impl Location {
 
 impl Property for Location {
     const NAME: &'static str = "location";
-}
-
-/// The last entry that the history has stored.
-impl Property for Cursor {
-    const NAME: &'static str = "cursor";
 }
 
 /// The last key that this device assigned.

@@ -54,3 +54,6 @@ CREATE TABLE history (
     entry BLOB NOT NULL,
     PRIMARY KEY (incarnation, position)
 );
+
+-- The last position stored of each incarnation, which deleting history does not lower.
+CREATE TABLE cursors (incarnation INTEGER PRIMARY KEY, position INTEGER NOT NULL);

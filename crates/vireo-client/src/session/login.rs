@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
-    AccountId, AccountInfo, AccountResponse, CommittedRoute, Cursor, ErrorCode, Login, Receipt,
-    RelayId, Request, Response, SecretKey, Signed, Timestamp,
+    AccountId, AccountInfo, AccountRequest, AccountResponse, CommittedRoute, Cursor, ErrorCode,
+    Login, ReadTimeline, Receipt, RelayId, Request, Response, SecretKey, Signed, TimelinePage,
+    Timestamp,
 };
 
 use super::federation::NodeConnection;
@@ -168,6 +170,29 @@ impl Federation {
         let request = connection.socket.send_request(Request::Subscribe(cursor));
         apply_timeout(self.options().request_timeout, relay, request).await?;
         Ok(info)
+    }
+
+    /// Reads, in one attempt, a page of the timeline that `relay` kept after a recovery.
+    pub async fn read_archive(
+        &self,
+        relay: RelayId,
+        account: AccountId,
+        device_key: &SecretKey,
+        after: Cursor,
+    ) -> Result<TimelinePage> {
+        let mut connection = self.connect(relay, None).await?;
+        // A former home refuses the login, and still accepts it as proof of the device.
+        match self.log_in(&mut connection, account, device_key, None).await {
+            Ok(_) | Err(Error::Refused(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let read = ReadTimeline { after, limit: MAX_PAGE_ENTRIES, archived: true };
+        let request =
+            connection.socket.send_request(Request::Account(AccountRequest::ReadTimeline(read)));
+        match apply_timeout(self.options().request_timeout, relay, request).await? {
+            Response::Account(AccountResponse::Timeline(page)) => Ok(page),
+            _ => Err(Error::new_unexpected_response("Timeline")),
+        }
     }
 
     async fn log_in(

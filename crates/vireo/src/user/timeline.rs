@@ -23,11 +23,17 @@ pub(crate) struct Arguments {
     /// Print only the entries stored in the profile, without waiting for the home
     #[arg(long, conflicts_with = "follow")]
     offline: bool,
+    /// After a recovery, first fetch the unread entries that this relay still holds
+    #[arg(long, value_name = "URL", conflicts_with = "offline")]
+    former_home: Option<String>,
 }
 
 pub(super) async fn print_timeline(arguments: Arguments, invocation: &Invocation) -> Result<()> {
     let client = invocation.open_client().await?;
     let contacts = Contacts::load(client).await?;
+    if let Some(url) = &arguments.former_home {
+        invocation.wait_for("the former home", client.fetch_archive(url)).await?;
+    }
     let mut end = None;
     if !arguments.follow && !arguments.offline {
         end = Some(invocation.wait_for("the home (try --offline)", client.synchronize()).await?);

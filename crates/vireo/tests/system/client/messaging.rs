@@ -8,7 +8,7 @@ use vireo_client::{
 use vireo_faults::Fault;
 
 use super::{assert_conversation, read_entries, read_texts, send_text};
-use crate::support::{TestFederation, apply_timeout, generate_texts, wait_until};
+use crate::support::{TIMEOUT, TestFederation, apply_timeout, generate_texts, wait_until};
 
 #[tokio::test]
 async fn simultaneous_streams_stay_ordered_and_readable_while_both_sides_move() {
@@ -149,7 +149,8 @@ async fn conversations_resume_after_recovery_from_a_vanished_home() {
     assert_conversation(&alice, &bob, "before").await;
     assert_conversation(&alice, &carol, "before").await;
     let export = carol.export_key("passphrase").await.unwrap();
-    let _outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    send_text(&alice, bob.account(), "unread").await;
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
 
     let url = &federation.get_relay(0).url;
     let path = federation.get_profile_path("new carol");
@@ -164,4 +165,11 @@ async fn conversations_resume_after_recovery_from_a_vanished_home() {
         read_entries(&bob).await[..],
         [EntryKind::Message { .. }, EntryKind::Reset, EntryKind::Message { .. }]
     ));
+
+    federation.remove_fault(outage).await.unwrap();
+    federation.get_node(1).wait_until_ready(TIMEOUT).await.unwrap();
+    for expected_count in [1, 0] {
+        assert_eq!(bob.fetch_archive(&federation.get_relay(1).url).await, Ok(expected_count));
+    }
+    assert_eq!(read_texts(&bob).await, ["before", "unread", "after"]);
 }

@@ -1,0 +1,73 @@
+//! Reading the timeline that a former home kept after the account was recovered elsewhere.
+
+use rusqlite::Connection;
+use vireo_protocol::{Cursor, ErrorCode, RelayId};
+
+use crate::crypto::opener::{Opener, Recipient};
+use crate::inbox::{Item, check_positions, open_event, verify_signatures};
+use crate::profile::history::{insert_entry, load_last_position, store_cursor};
+use crate::session::Push;
+use crate::{Client, Entry, Result};
+
+impl Client {
+    /// Adds the entries that the former home at `relay_url` holds, and that this device had not read
+    /// before a recovery, to the history at their old cursors. Returns their number.
+    ///
+    /// A [`Timeline`](crate::Timeline) that has passed those cursors does not yield them. Ratchets
+    /// keep the keys of 40 skipped messages of a session, so earlier ones may be unreadable.
+    pub async fn fetch_archive(&self, relay_url: &str) -> Result<usize> {
+        let relay = self.context.federation.discover_relay(&relay_url.parse()?).await?;
+        let mut entry_count = 0;
+        for incarnation in 1..self.get_account().await?.route.incarnation {
+            match self.fetch_archived_incarnation(relay, incarnation).await {
+                Err(error) if error.is_refusal(ErrorCode::NotFound) => {}
+                result => entry_count += result?,
+            }
+        }
+        Ok(entry_count)
+    }
+
+    async fn fetch_archived_incarnation(&self, relay: RelayId, incarnation: u64) -> Result<usize> {
+        let context = &self.context;
+        let recipient = context.to_recipient();
+        let position =
+            context.profile.read(move |database| load_last_position(database, incarnation));
+        let mut cursor = Cursor { incarnation, position: position.await? };
+        let mut entry_count = 0;
+        loop {
+            let page = context
+                .federation
+                .read_archive(relay, context.account, &context.device_key, cursor)
+                .await?;
+            if page.entries.is_empty() {
+                return Ok(entry_count);
+            }
+            cursor.position = cursor.position.max(page.first_retained_position.saturating_sub(1));
+            let items =
+                check_positions(&mut cursor, page.entries.into_iter().map(Push::Entry).collect())?;
+            entry_count += context
+                .profile
+                .write(move |database| store_items(database, recipient, items))
+                .await?;
+        }
+    }
+}
+
+fn store_items(database: &Connection, recipient: Recipient, items: Vec<Item>) -> Result<usize> {
+    let mut opener = Opener::new(database, recipient)?;
+    opener.ignore_flow_order();
+    let mut entry_count = 0;
+    for item in verify_signatures(recipient.federation, items) {
+        if let Item::Entry(entry, signature) = item
+            && entry.position > load_last_position(database, entry.incarnation)?
+        {
+            let cursor = Cursor { incarnation: entry.incarnation, position: entry.position };
+            let kind = open_event(&mut opener, entry.event, signature)?;
+            insert_entry(database, &Entry { cursor, appended_at: entry.appended_at, kind })?;
+            store_cursor(database, cursor)?;
+            entry_count += 1;
+        }
+    }
+    opener.store_changes()?;
+    Ok(entry_count)
+}
