@@ -98,7 +98,7 @@ impl Step<'_> {
                         create_moving_error()
                     }
                     LookupResult::Found(route) => ApiError::new_moved(route),
-                    LookupResult::NotFound => create_not_registered_error(account),
+                    LookupResult::NotFound => ApiError::new_not_registered(account),
                     LookupResult::Failed => ApiError::new(
                         ErrorCode::Unavailable,
                         format!("{account} is not at this relay, and the directory did not answer"),
@@ -119,13 +119,6 @@ impl Step<'_> {
         }
         Ok(())
     }
-}
-
-pub(crate) fn create_not_registered_error(account: AccountId) -> ApiError {
-    ApiError::new(
-        ErrorCode::AccountNotFound,
-        format!("{account} is not registered in this federation"),
-    )
 }
 
 const MAX_LOOKUPS: usize = 16_384;

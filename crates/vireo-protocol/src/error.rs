@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CommittedRoute, DecodeError, InvalidSignature};
+use crate::{AccountId, CommittedRoute, DecodeError, InvalidSignature};
 
 /// A refused request. Nothing was changed by this attempt, unless the code is `unavailable`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -30,6 +30,14 @@ impl ApiError {
         let detail =
             format!("the account's home is {} at route version {}", route.home, route.version);
         Self::new(ErrorCode::Moved, detail).with_route(route)
+    }
+
+    /// Creates the error for an account that the directory does not know.
+    pub fn new_not_registered(account: AccountId) -> Self {
+        Self::new(
+            ErrorCode::AccountNotFound,
+            format!("{account} is not registered in this federation"),
+        )
     }
 
     /// Attaches the account's newer route.

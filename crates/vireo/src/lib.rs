@@ -100,6 +100,8 @@ enum Command {
 
 #[derive(Subcommand)]
 enum RelayCommand {
+    /// Run a relay node in the foreground
+    Run(node::Arguments),
     #[command(flatten)]
     Manage(operator::RelayCommand),
 }
@@ -113,7 +115,10 @@ enum DirectoryCommand {
 }
 
 fn start_runtime(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let is_node = matches!(arguments.command, Command::Directory(DirectoryCommand::Run(_)));
+    let is_node = matches!(
+        arguments.command,
+        Command::Relay(RelayCommand::Run(_)) | Command::Directory(DirectoryCommand::Run(_))
+    );
     logging::init_logging(arguments.log_format, if is_node { node::LOG_FILTER } else { "error" })?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     if !is_node {
@@ -132,6 +137,7 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Demo => demo::run_command(context.output).await,
         Command::User(command) => user::run_command(command, context).await,
         Command::Operator(command) => operator::run_command(command, context).await,
+        Command::Relay(RelayCommand::Run(arguments)) => node::run_relay(arguments).await,
         Command::Relay(RelayCommand::Manage(command)) => {
             operator::run_relay_command(command, context).await
         }

@@ -10,7 +10,6 @@ use vireo_protocol::{
 };
 
 use super::request::create_conflict_error;
-use crate::lookup::create_not_registered_error;
 use crate::partition::Step;
 use crate::store::{AccountEntry, Hosting, PendingRoute, Stage, StorageId, Timer, build_entry_key};
 use crate::timer::{MAX_RETRY_DELAY, TimerKind, TimerProgress};
@@ -33,7 +32,7 @@ impl Step<'_> {
                 self.settle_pending_route(&mut entry, &register)?;
             }
             None if entry.pending.as_ref().is_some_and(|pending| is_unconfirmed(pending)) => {
-                self.fail_placement(&mut entry, &create_not_registered_error(account));
+                self.fail_placement(&mut entry, &ApiError::new_not_registered(account));
             }
             _ => {}
         }

@@ -1,0 +1,82 @@
+//! The relay as the backend of the client API.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures_util::future::BoxFuture;
+use vireo_api::{Backend, Invites, Reply, Sessions};
+use vireo_core::{Input, RequestId};
+use vireo_protocol::{
+    AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, KeyBundle, KeyQuery, Placement,
+    Receipt, RelayInfo, Signed, Timestamp,
+};
+
+use crate::Relay;
+
+impl Backend for Relay {
+    fn sessions(&self) -> &Sessions {
+        &self.sessions
+    }
+
+    fn get_info(&self) -> Result<RelayInfo, ApiError> {
+        self.get_serving_term()?;
+        let descriptor = self.descriptor.read().clone();
+        let descriptor = descriptor
+            .ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the node is starting"))?;
+        Ok(RelayInfo {
+            descriptor,
+            federation: self.directory.get_federation(),
+            time: Timestamp::now(),
+        })
+    }
+
+    fn get_invites(&self) -> Result<Arc<Invites>, ApiError> {
+        Ok(self.get_term()?.invites.clone())
+    }
+
+    fn send_request(
+        &self,
+        account: AccountId,
+        device: DeviceId,
+        request: AccountRequest,
+        reply: Reply,
+    ) {
+        self.forward_request(reply, |request_id| Input::Request {
+            request_id,
+            account,
+            device,
+            request,
+        });
+    }
+
+    fn send_placement(&self, placement: Placement, reply: Reply) {
+        if self.is_draining.load(Relaxed) {
+            return reply.send(Err(ApiError::new(
+                ErrorCode::NotAdmitted,
+                "the relay is draining and admits no account",
+            )));
+        }
+        self.forward_request(reply, |request_id| Input::Place { request_id, placement });
+    }
+
+    fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>> {
+        Box::pin(async { self.get_serving_term()?.get_keys(query).await })
+    }
+
+    fn get_receipt(&self) -> Option<Signed<Receipt>> {
+        self.lease.get_receipt()
+    }
+
+    fn check_receipt(&self, receipt: Signed<Receipt>) -> bool {
+        self.lease.check_receipt(receipt)
+    }
+}
+
+impl Relay {
+    fn forward_request(&self, reply: Reply, create_input: impl FnOnce(RequestId) -> Input) {
+        match self.get_serving_term() {
+            Ok(term) => term.send_request(reply, create_input),
+            Err(error) => reply.send(Err(error)),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The relay's descriptor, which lists the addresses of its nodes.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use vireo_directory_client::DirectoryError;
+use vireo_protocol::{PROTOCOL_VERSION, RelayDescriptor, Timestamp};
+use vireo_replication::Status;
+
+use crate::Relay;
+
+impl Relay {
+    /// Keeps the descriptor equal to the group's membership, here and in the directory.
+    pub(crate) async fn maintain_descriptor(self: Arc<Self>) {
+        // A second copy of the relay gets no lease, and so cannot replace the addresses of the first.
+        self.lease.wait_until_valid().await;
+        let mut status = self.replica.subscribe_status();
+        loop {
+            let descriptor = self.build_descriptor(&status.borrow_and_update());
+            *self.descriptor.write() = Some(self.key.sign(self.federation, descriptor.clone()));
+            if let Err(error) = self.publish_descriptor(descriptor).await {
+                tracing::warn!(%error, "cannot publish the relay's descriptor");
+                tokio::time::sleep(PUBLISH_RETRY_DELAY).await;
+            } else if status.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn build_descriptor(&self, status: &Status) -> RelayDescriptor {
+        let member_addresses =
+            status.members.iter().filter_map(|member| member.service_addresses.first_chunk());
+        let mut addresses: Vec<(String, String)> =
+            member_addresses.map(|[url, address]| (url.clone(), address.clone())).collect();
+        addresses.push((self.config.api.url.clone(), self.config.peers.address.clone()));
+        addresses.sort();
+        addresses.dedup();
+        let (client_urls, peer_addresses) = addresses.into_iter().unzip();
+        RelayDescriptor {
+            relay: self.id,
+            version: Timestamp::now().0,
+            client_urls,
+            peer_addresses,
+            protocol_versions: vec![PROTOCOL_VERSION],
+        }
+    }
+
+    async fn publish_descriptor(
+        &self,
+        mut descriptor: RelayDescriptor,
+    ) -> Result<(), DirectoryError> {
+        let published = self.directory.get_descriptor(self.id).await?;
+        let signed = match published {
+            Some(published)
+                if *published
+                    == RelayDescriptor { version: published.version, ..descriptor.clone() } =>
+            {
+                published
+            }
+            _ => {
+                descriptor.version =
+                    descriptor.version.max(published.map_or(0, |published| published.version + 1));
+                let signed = self.key.sign(self.federation, descriptor);
+                self.directory.publish_descriptor(signed.clone()).await?;
+                signed
+            }
+        };
+        *self.descriptor.write() = Some(signed);
+        self.is_descriptor_published.store(true, Relaxed);
+        Ok(())
+    }
+}
+
+const PUBLISH_RETRY_DELAY: Duration = Duration::from_secs(2);

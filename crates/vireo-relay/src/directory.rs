@@ -1,0 +1,121 @@
+//! Batched requests to the directory, and its change feed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use tokio::sync::mpsc::Receiver;
+use vireo_core::{Input, LookupResult, get_partition_index};
+use vireo_directory_client::{Change, ChangeFeed, MAX_OPERATION_COUNT};
+use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
+use vireo_protocol::{AccountId, RegisterOperation, RelayId};
+
+use crate::Term;
+use crate::partition::Attachment;
+
+impl Term {
+    pub(crate) async fn send_lookups(self: Arc<Self>, receiver: Receiver<(u64, AccountId)>) {
+        process_batches(receiver, MAX_LOOKUP_ACCOUNTS, |lookups| self.look_up_batch(lookups)).await;
+    }
+
+    pub(crate) async fn send_operations(self: Arc<Self>, receiver: Receiver<RegisterOperation>) {
+        process_batches(receiver, MAX_OPERATION_COUNT, |operations| self.apply_batch(operations))
+            .await;
+    }
+
+    /// Keeps cached routes and descriptors current. Safety does not depend on it.
+    pub(crate) async fn follow_changes(self: Arc<Self>) {
+        let relay = self.relay.clone();
+        self.spawn_task(async move {
+            while relay.descriptors.load_all().await.is_err() {
+                tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
+            }
+        });
+        let mut feed = ChangeFeed::new(self.relay.directory.clone());
+        loop {
+            for change in feed.next_changes().await {
+                match change {
+                    Change::Route { account, version }
+                        if self.relay.routes.invalidate_route(account, version) =>
+                    {
+                        self.look_up_route(0, account);
+                    }
+                    Change::Route { .. } => {}
+                    Change::Relay(id) => self.refresh_descriptor(id).await,
+                }
+            }
+        }
+    }
+
+    async fn refresh_descriptor(&self, id: RelayId) {
+        if let Ok(None) = self.relay.descriptors.refresh(id).await {
+            self.disconnect_peer(id);
+        }
+    }
+
+    async fn look_up_batch(&self, mut lookups: Vec<(u64, AccountId)>) {
+        lookups.sort_unstable_by_key(|(lookup_id, account)| (*account, *lookup_id));
+        lookups.dedup();
+        let groups: Vec<&[(u64, AccountId)]> =
+            lookups.chunk_by(|first, second| first.1 == second.1).collect();
+        let accounts: Vec<AccountId> = groups.iter().map(|group| group[0].1).collect();
+        self.relay.metrics.route_lookups.inc_by(accounts.len() as u64);
+        let results = match self.relay.directory.look_up_routes(&accounts).await {
+            Ok(routes) => routes
+                .into_iter()
+                .map(|route| route.map_or(LookupResult::NotFound, LookupResult::Found))
+                .collect(),
+            Err(_) => vec![LookupResult::Failed; accounts.len()],
+        };
+        for (group, result) in groups.into_iter().zip(results) {
+            for &(lookup_id, account) in group {
+                let input = Input::LookedUp { lookup_id, account, result };
+                if lookup_id == 0 {
+                    // No partition waits for a refresh, so their verification is spread over all.
+                    self.inboxes[get_partition_index(account, self.inboxes.len())]
+                        .push_input(input, Attachment::None);
+                } else {
+                    self.send_input(input, Attachment::None);
+                }
+            }
+        }
+    }
+
+    async fn apply_batch(&self, operations: Vec<RegisterOperation>) {
+        let results = match self.relay.directory.apply_operations(&operations).await {
+            Ok(results) => results,
+            Err(error) => {
+                return tracing::warn!(%error, "registrations and moves wait for the directory");
+            }
+        };
+        for (operation, result) in operations.iter().zip(results) {
+            let account = operation.account();
+            match result {
+                Ok(register) => {
+                    self.send_input(Input::Register { account, register }, Attachment::None)
+                }
+                Err(error) => {
+                    tracing::warn!(%account, %error, "the directory refused an operation")
+                }
+            }
+        }
+    }
+}
+
+/// Processes whatever has accumulated while earlier batches were in progress.
+async fn process_batches<T, F: Future<Output = ()>>(
+    mut receiver: Receiver<T>,
+    max_batch_length: usize,
+    process: impl FnMut(Vec<T>) -> F,
+) {
+    let batches = stream::poll_fn(move |context| {
+        let mut batch = Vec::new();
+        receiver
+            .poll_recv_many(context, &mut batch, max_batch_length)
+            .map(|length| (length > 0).then_some(batch))
+    });
+    batches.for_each_concurrent(MAX_CONCURRENT_BATCHES, process).await;
+}
+
+const MAX_CONCURRENT_BATCHES: usize = 16;
+const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_secs(5);

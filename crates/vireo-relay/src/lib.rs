@@ -1,0 +1,22 @@
+//! A relay node: the runtime around the state machines of `vireo-core`.
+//!
+//! A [`Relay`] lives as long as the process. A [`Term`] lives while the node leads, and owns the
+//! partitions and the peer links.
+
+mod backend;
+mod config;
+mod descriptor;
+mod directory;
+mod link;
+mod metrics;
+mod node;
+mod partition;
+mod relay;
+mod routes;
+mod term;
+
+pub use config::{LimitsConfig, PeersConfig, RelayConfig};
+pub use link::{LinkFrame, PEER_PROTOCOL, PeerStatus, create_link_codec};
+pub use node::run;
+pub use relay::Relay;
+pub use term::Term;

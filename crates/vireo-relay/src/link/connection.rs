@@ -1,0 +1,274 @@
+//! One connection to a peer: its reader, its writer and the credits that it grants.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use futures_util::StreamExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tokio_util::codec::{Encoder, FramedRead};
+use tokio_util::sync::CancellationToken;
+use vireo_core::Input;
+use vireo_protocol::{PROTOCOL_VERSION, PeerMessage, PullReply, PullResult};
+use vireo_transport::FrameCodec;
+
+use super::frame::{LinkFrame, create_link_codec};
+use super::peer::{Peer, SendCredit};
+use crate::Term;
+use crate::partition::Attachment;
+
+/// A connection whose two sides have exchanged `Hello`.
+pub(super) struct Channel {
+    reader: FramedRead<Box<dyn AsyncRead + Send + Unpin>, FrameCodec<LinkFrame>>,
+    writer: Box<dyn AsyncWrite + Send + Unpin>,
+}
+
+impl Channel {
+    pub async fn negotiate(
+        stream: impl AsyncRead + AsyncWrite + Send + 'static,
+    ) -> anyhow::Result<Self> {
+        let (reader, writer) = tokio::io::split(stream);
+        let mut channel = Self {
+            reader: FramedRead::new(Box::new(reader), create_link_codec()),
+            writer: Box::new(writer),
+        };
+        let mut hello = bytes::BytesMut::new();
+        create_link_codec()
+            .encode(LinkFrame::Hello { protocol_versions: vec![PROTOCOL_VERSION] }, &mut hello)?;
+        channel.writer.write_all(&hello).await?;
+        channel.writer.flush().await?;
+        let frame = tokio::time::timeout(HELLO_TIMEOUT, channel.reader.next())
+            .await
+            .context("no Hello frame")?;
+        let LinkFrame::Hello { protocol_versions } =
+            frame.context("the peer's node is not serving")??
+        else {
+            bail!("the first frame is not Hello");
+        };
+        let listed_versions = &protocol_versions[..protocol_versions.len().min(16)];
+        ensure!(
+            protocol_versions.contains(&PROTOCOL_VERSION),
+            "no common protocol version: the peer has {listed_versions:?}, this relay has [{PROTOCOL_VERSION}]"
+        );
+        Ok(channel)
+    }
+}
+
+/// The shared state of a running connection.
+pub(crate) struct Connection {
+    pub opened_at: Instant,
+    /// Whether the relay with the lower id dialed it. It wins when both sides dial at once.
+    pub is_preferred: bool,
+    pub closing: CancellationToken,
+    /// Whether the peer has delivered anything recently, and so has a share of the receive budget.
+    pub is_active: AtomicBool,
+    is_credit_requested: AtomicBool,
+    completed_bytes: AtomicU64,
+    unprocessed_bytes: AtomicU64,
+    output_queued: Notify,
+    input_processed: Notify,
+}
+
+/// A received frame's share of the receive budget, which dropping returns.
+pub(crate) struct Permit {
+    connection: Arc<Connection>,
+    credit_bytes: u64,
+    memory_bytes: u64,
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.connection.unprocessed_bytes.fetch_sub(self.memory_bytes, Relaxed);
+        self.connection.input_processed.notify_one();
+        if self.credit_bytes > 0 {
+            self.connection.completed_bytes.fetch_add(self.credit_bytes, Relaxed);
+            self.connection.wake_writer();
+        }
+    }
+}
+
+impl Connection {
+    pub fn new(is_preferred: bool) -> Self {
+        Self {
+            opened_at: Instant::now(),
+            is_preferred,
+            closing: CancellationToken::new(),
+            is_active: AtomicBool::new(false),
+            is_credit_requested: AtomicBool::new(true),
+            completed_bytes: AtomicU64::new(0),
+            unprocessed_bytes: AtomicU64::new(0),
+            output_queued: Notify::new(),
+            input_processed: Notify::new(),
+        }
+    }
+
+    pub fn wake_writer(&self) {
+        self.output_queued.notify_one();
+    }
+
+    /// Runs until the connection fails, or returns `Ok` once either side has closed it.
+    pub(super) async fn run(
+        self: &Arc<Self>,
+        term: &Arc<Term>,
+        peer: &Arc<Peer>,
+        mut channel: Channel,
+    ) -> anyhow::Result<()> {
+        let read_frames = async {
+            while let Some(frame) = channel.reader.next().await {
+                self.handle_frame(term, peer, frame?)?;
+                // This, not the peer's respect for its credit, bounds the memory that it can use.
+                while self.unprocessed_bytes.load(Relaxed)
+                    > 2 * self.get_window_bytes(term) + READ_AHEAD_BYTES
+                {
+                    self.input_processed.notified().await;
+                }
+            }
+            Ok(())
+        };
+        tokio::select! {
+            result = read_frames => result,
+            result = self.write_frames(term, peer, channel.writer) => result,
+            () = self.closing.cancelled() => Ok(()),
+        }
+    }
+
+    async fn write_frames(
+        &self,
+        term: &Term,
+        peer: &Peer,
+        mut writer: impl AsyncWrite + Unpin,
+    ) -> anyhow::Result<()> {
+        let mut reported_credit = (0, 0);
+        let mut receipt_due_at = Instant::now();
+        loop {
+            let (mut buffer, bulk_frame, has_credit_again) = {
+                let mut state = peer.state.lock();
+                if self.closing.is_cancelled() {
+                    return Ok(());
+                }
+                (
+                    std::mem::take(&mut state.buffer),
+                    state.bulk_frames.pop_front(),
+                    state.take_credit_signal(),
+                )
+            };
+            if has_credit_again {
+                term.broadcast_input(&Input::CreditAvailable(peer.id));
+            }
+            let credit @ (completed_bytes, window_bytes) =
+                (self.completed_bytes.load(Relaxed), self.get_window_bytes(term));
+            if self.is_credit_requested.swap(false, Relaxed)
+                | (std::mem::replace(&mut reported_credit, credit) != credit)
+            {
+                create_link_codec()
+                    .encode(LinkFrame::Credit { completed_bytes, window_bytes }, &mut buffer)?;
+            }
+            buffer.unsplit(bulk_frame.unwrap_or_default());
+            if buffer.is_empty() {
+                self.output_queued.notified().await;
+                continue;
+            }
+            if receipt_due_at <= Instant::now()
+                && let Some(receipt) = term.relay.lease.get_receipt()
+            {
+                receipt_due_at = Instant::now() + RECEIPT_INTERVAL;
+                create_link_codec().encode(LinkFrame::Receipt(receipt), &mut buffer)?;
+            }
+            term.relay.metrics.peer_sent_bytes.inc_by(buffer.len() as u64);
+            writer.write_all(&buffer).await?;
+            writer.flush().await?;
+        }
+    }
+
+    fn handle_frame(
+        self: &Arc<Self>,
+        term: &Arc<Term>,
+        peer: &Arc<Peer>,
+        frame: LinkFrame,
+    ) -> anyhow::Result<()> {
+        let mut state = peer.state.lock();
+        state.awaiting_since = None;
+        match frame {
+            LinkFrame::Hello { .. } => bail!("a second Hello frame"),
+            LinkFrame::Receipt(_) if peer.id == term.relay.id => {}
+            LinkFrame::Receipt(receipt) if receipt.relay == peer.id => {
+                state.receipt = Some(receipt)
+            }
+            LinkFrame::Receipt(receipt) => ensure!(
+                term.relay.lease.check_receipt(receipt),
+                "the peer's receipt shows a rollback"
+            ),
+            LinkFrame::Credit { .. } if self.closing.is_cancelled() => {}
+            LinkFrame::Credit { completed_bytes, window_bytes } => {
+                state.credit = SendCredit { completed_bytes, window_bytes, ..state.credit };
+                if state.take_credit_signal() {
+                    term.broadcast_input(&Input::CreditAvailable(peer.id));
+                }
+            }
+            LinkFrame::Ping => {
+                self.is_credit_requested.store(true, Relaxed);
+                self.wake_writer();
+            }
+            LinkFrame::Message(PeerMessage::OfferMove(_))
+                if !term.relay.admits_offer_from(peer.id) => {}
+            LinkFrame::Message(message) => {
+                drop(state);
+                let permit =
+                    self.acquire_permit(message.get_credit_bytes(), get_chunk_bytes(&message));
+                term.send_input(Input::Peer { peer: peer.id, message }, Attachment::Permit(permit));
+            }
+            LinkFrame::KeyRequest(request_id, query) => {
+                drop(state);
+                let permit = self.acquire_permit(0, size_of_val(&query.claim_devices[..]));
+                term.answer_key_request(peer.id, request_id, query, permit);
+            }
+            LinkFrame::KeyResponse(request_id, result) => {
+                // The requester may have timed out.
+                if let Some(sender) = state.key_requests.remove(&request_id) {
+                    let _ = sender.send(result);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn acquire_permit(self: &Arc<Self>, credit_bytes: usize, other_bytes: usize) -> Permit {
+        let memory_bytes = (credit_bytes + other_bytes).max(size_of::<Input>()) as u64;
+        self.unprocessed_bytes.fetch_add(memory_bytes, Relaxed);
+        self.is_active.fetch_or(credit_bytes > 0, Relaxed);
+        Permit { connection: self.clone(), credit_bytes: credit_bytes as u64, memory_bytes }
+    }
+
+    fn get_window_bytes(&self, term: &Term) -> u64 {
+        if self.is_active.load(Relaxed) {
+            term.links.fair_share_bytes.load(Relaxed)
+        } else {
+            MIN_WINDOW_BYTES
+        }
+    }
+}
+
+/// Returns the memory that the rows of a move chunk occupy; 0 for any other message.
+pub(super) fn get_chunk_bytes(message: &PeerMessage) -> usize {
+    let PeerMessage::PullReply(PullReply { result: PullResult::Chunk(chunk), .. }) = message else {
+        return 0;
+    };
+    let data_bytes: usize = chunk
+        .rows
+        .iter()
+        .map(|row| row.key.len() + row.value.as_ref().map_or(0, |value| value.len()))
+        .sum();
+    data_bytes + size_of_val(&chunk.rows[..])
+}
+
+/// The window of an idle peer.
+pub(super) const MIN_WINDOW_BYTES: u64 = 48 << 10;
+/// Leaves room for replies, which need no credit.
+const READ_AHEAD_BYTES: u64 = 256 << 10;
+const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+/// A receipt accompanies other frames at most this often.
+const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,0 +1,123 @@
+//! Periodic checks of the links, and the operator's view and controls.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use vireo_core::{Input, LinkState};
+use vireo_protocol::RelayId;
+
+use super::connection::MIN_WINDOW_BYTES;
+use super::frame::LinkFrame;
+use super::peer::{MAX_WINDOW_BYTES, Peer};
+use crate::Term;
+
+/// The state of the link to one peer.
+#[derive(Clone, Debug)]
+pub struct PeerStatus {
+    /// The peer.
+    pub id: RelayId,
+    /// Whether the link is up.
+    pub state: LinkState,
+    /// Whether the operator has paused deliveries to it.
+    pub is_paused: bool,
+    /// Why the last connection or attempt to connect failed.
+    pub last_error: Option<String>,
+    /// The time until the next attempt to connect.
+    pub retry_delay: Option<Duration>,
+}
+
+impl Term {
+    /// Lists the peers that this term has dealt with.
+    pub fn list_peers(&self) -> Vec<PeerStatus> {
+        let get_status = |peer: Arc<Peer>| {
+            let state = peer.state.lock();
+            PeerStatus {
+                id: peer.id,
+                state: state.get_link_state(),
+                is_paused: state.is_paused,
+                last_error: state.last_error.clone(),
+                retry_delay: state
+                    .retry_at
+                    .filter(|_| state.is_dialing)
+                    .map(|retry_at| retry_at - Instant::now()),
+            }
+        };
+        self.links.list_peers().into_iter().map(get_status).collect()
+    }
+
+    /// Ends the backoff of the link to `id` and of its flows.
+    pub fn retry_peer(self: &Arc<Self>, id: RelayId) {
+        let peer = self.links.get_peer(id);
+        peer.state.lock().backoff.reset();
+        self.open_link(id);
+        peer.retry_requested.notify_waiters();
+        self.broadcast_input(&Input::LinkChanged(id));
+    }
+
+    /// Stops or resumes deliveries to `id`, until the term ends.
+    pub fn set_peer_paused(&self, id: RelayId, is_paused: bool) {
+        self.links.get_peer(id).state.lock().is_paused = is_paused;
+        self.broadcast_input(&Input::CreditAvailable(id));
+    }
+
+    /// Closes the link to a relay that has lost its admission.
+    pub(crate) fn disconnect_peer(&self, id: RelayId) {
+        self.close_connection(id, &mut self.links.get_peer(id).state.lock(), None);
+    }
+
+    /// Closes silent and idle links, and divides the receive budget among the active ones.
+    ///
+    /// One timer serves all links, and an idle link carries no traffic.
+    pub(crate) async fn monitor_links(self: Arc<Self>) {
+        for check_index in (0..CHECKS_PER_ACTIVITY_PERIOD).cycle() {
+            let peers = self.links.list_peers();
+            let active_count =
+                peers.iter().filter(|peer| self.check_link(peer, check_index == 0)).count() as u64;
+            let share_bytes = (RECEIVE_BUDGET_BYTES / (active_count + 1))
+                .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+            // Within a period the count is incomplete, so the share may only fall.
+            if check_index == 0 {
+                self.links.fair_share_bytes.store(share_bytes, Relaxed);
+            }
+            self.links.fair_share_bytes.fetch_min(share_bytes, Relaxed);
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether the peer has delivered anything in this activity period.
+    fn check_link(&self, peer: &Peer, is_period_over: bool) -> bool {
+        let mut state = peer.state.lock();
+        let Some(connection) = state.connection.clone() else { return false };
+        let silence = state.awaiting_since.map_or(Duration::ZERO, |since| since.elapsed());
+        if silence >= REPLICATED_SILENCE_TIMEOUT / 4 {
+            let timeout = if self.is_peer_replicated(peer.id) {
+                REPLICATED_SILENCE_TIMEOUT
+            } else {
+                SILENCE_TIMEOUT
+            };
+            if silence >= timeout {
+                self.close_connection(
+                    peer.id,
+                    &mut state,
+                    Some(format!("no answer within {timeout:?}")),
+                );
+            } else if silence >= timeout / 4 {
+                state.queue_frame(LinkFrame::Ping, false);
+            }
+        } else if is_period_over && state.last_used_at.elapsed() >= IDLE_TIMEOUT {
+            self.close_connection(peer.id, &mut state, None);
+        }
+        connection.is_active.fetch_and(!is_period_over, Relaxed)
+    }
+}
+
+/// The deliveries that all peers together may have outstanding, above their minimum windows.
+const RECEIVE_BUDGET_BYTES: u64 = 16 << 20;
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const CHECKS_PER_ACTIVITY_PERIOD: u32 = 8;
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
+/// About one election, after which another of the peer's nodes can answer.
+const REPLICATED_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);

@@ -1,0 +1,135 @@
+//! The relay's metrics. `docs/metrics.md` describes each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use vireo_core::{Rule, Statistics};
+use vireo_metrics::{Registry, create_registry, register_gauge_fn};
+
+use crate::{Relay, Term};
+
+pub(crate) struct Metrics {
+    /// Indexed by [`Rule`].
+    pub rules: Vec<Counter>,
+    rule_family: Family<[(&'static str, &'static str); 1], Counter>,
+    pub peer_sent_bytes: Counter,
+    pub route_lookups: Counter,
+    pub overload_refusals: Counter,
+    pub damaged_reads: Counter,
+    pub accounts: Gauge,
+    pub outbox_messages: Gauge,
+    pub commit_duration: Histogram,
+    pub delivery_duration: Histogram,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let rule_family = Family::default();
+        Self {
+            rules: Rule::ALL
+                .iter()
+                .map(|rule| rule_family.get_or_create_owned(&[("rule", rule.name())]))
+                .collect(),
+            rule_family,
+            peer_sent_bytes: Counter::default(),
+            route_lookups: Counter::default(),
+            overload_refusals: Counter::default(),
+            damaged_reads: Counter::default(),
+            accounts: Gauge::default(),
+            outbox_messages: Gauge::default(),
+            commit_duration: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
+            delivery_duration: Histogram::new(exponential_buckets(0.002, 2.0, 20)),
+        }
+    }
+}
+
+impl Metrics {
+    pub fn set_statistics(&self, statistics: &Statistics) {
+        self.accounts.set(statistics.account_count as i64);
+        self.outbox_messages.set(statistics.pending_message_count as i64);
+    }
+}
+
+impl Relay {
+    pub(crate) fn build_registry(self: &Arc<Self>) -> Registry {
+        let mut registry = create_registry();
+        let metrics = &self.metrics;
+
+        registry.register(
+            "rules",
+            "Applications of each protocol rule",
+            metrics.rule_family.clone(),
+        );
+        for (name, help, counter) in [
+            (
+                "messages_saved",
+                "Messages saved for this relay's devices",
+                &metrics.rules[Rule::SubmitSaved as usize],
+            ),
+            (
+                "messages_appended",
+                "Messages appended to timelines",
+                &metrics.rules[Rule::DeliverAppended as usize],
+            ),
+            (
+                "peer_sent_bytes",
+                "Bytes sent to peers, without TLS overhead",
+                &metrics.peer_sent_bytes,
+            ),
+            ("route_lookups", "Routes requested from the directory", &metrics.route_lookups),
+            (
+                "overload_refusals",
+                "Device requests refused because of overload",
+                &metrics.overload_refusals,
+            ),
+            ("damaged_reads", "Reads that found damaged data", &metrics.damaged_reads),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        registry.register("accounts", "Hosted accounts", metrics.accounts.clone());
+        registry.register(
+            "outbox_messages",
+            "Unresolved messages",
+            metrics.outbox_messages.clone(),
+        );
+        registry.register(
+            "commit_duration_seconds",
+            "Time until an urgent commit is durable",
+            metrics.commit_duration.clone(),
+        );
+        registry.register(
+            "delivery_duration_seconds",
+            "Time from a message key's timestamp to its append",
+            metrics.delivery_duration.clone(),
+        );
+        let mut register_gauge = |name, help, get_value: fn(&Self) -> f64| {
+            let relay = self.clone();
+            register_gauge_fn(&mut registry, name, help, move || get_value(&relay));
+        };
+        register_gauge("leader", "1 if this node is the leader", |relay| {
+            relay.get_term().is_ok().into()
+        });
+        register_gauge("storage_bytes", "Size of the store's tables", |relay| {
+            relay.replica.database().collect_statistics().disk_bytes as f64
+        });
+        self.sessions.register_metrics(&mut registry);
+        registry
+    }
+}
+
+impl Term {
+    pub(crate) async fn sample_statistics(self: Arc<Self>) {
+        loop {
+            if let Ok(statistics) = self.collect_statistics().await {
+                self.relay.metrics.set_statistics(&statistics);
+            }
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+}
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);

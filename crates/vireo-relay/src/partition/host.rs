@@ -1,0 +1,48 @@
+//! The services that a partition's state machines use.
+
+use std::sync::Arc;
+
+use vireo_core::{Host, LinkState, Rule, TrafficClass};
+use vireo_protocol::{AccountId, RelayId, Release, Route, Signed};
+
+use crate::Term;
+
+pub(super) struct TermHost(pub Arc<Term>);
+
+impl Host for TermHost {
+    fn get_route(&mut self, account: AccountId) -> Option<Route> {
+        self.0.relay.routes.get_route(account)
+    }
+
+    fn update_route(&mut self, route: Route) {
+        self.0.relay.routes.update_route(route);
+    }
+
+    fn get_link_state(&mut self, peer: RelayId) -> LinkState {
+        self.0.links.get_peer(peer).state.lock().get_link_state()
+    }
+
+    fn has_credit(&mut self, peer: RelayId, class: TrafficClass) -> bool {
+        let peer = self.0.links.get_peer(peer);
+        let mut state = peer.state.lock();
+        let has_credit = state.has_credit(class);
+        state.is_credit_awaited |= !has_credit;
+        has_credit
+    }
+
+    fn consume_credit(&mut self, peer: RelayId, byte_count: usize) {
+        self.0.links.get_peer(peer).state.lock().reserved_bytes += byte_count as u64;
+    }
+
+    fn generate_random(&mut self) -> u64 {
+        rand::random()
+    }
+
+    fn sign_release(&mut self, release: Release) -> Signed<Release> {
+        self.0.relay.key.sign(self.0.relay.federation, release)
+    }
+
+    fn record_rule(&mut self, rule: Rule) {
+        self.0.relay.metrics.rules[rule as usize].inc();
+    }
+}

@@ -1,0 +1,117 @@
+//! The inputs that wait for a partition.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use vireo_api::Reply;
+use vireo_core::{AdminResponse, Input, RequestId};
+use vireo_protocol::{AccountRequest, ApiError, ErrorCode};
+
+use crate::link::Permit;
+
+pub(crate) type AdminReply = oneshot::Sender<Result<AdminResponse, ApiError>>;
+
+/// What the runtime holds for an input until its batch is durable.
+pub(crate) enum Attachment {
+    None,
+    Reply(RequestId, Reply),
+    AdminReply(RequestId, AdminReply),
+    Permit(Permit),
+}
+
+/// Requests are refused when they would wait too long. Other inputs complete work that has been
+/// accepted; link permits and the partition's own windows bound them.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    queues: Mutex<Queues>,
+    pub(super) input_queued: Notify,
+}
+
+#[derive(Default)]
+struct Queues {
+    requests: VecDeque<(Instant, Input, Attachment)>,
+    request_bytes: usize,
+    other_inputs: VecDeque<(Input, Attachment)>,
+    is_closed: bool,
+}
+
+impl Inbox {
+    /// Returns false if the input was refused because of overload.
+    pub fn push_input(&self, input: Input, attachment: Attachment) -> bool {
+        let mut queues = self.queues.lock();
+        match attachment {
+            _ if queues.is_closed => {}
+            Attachment::Reply(_, reply) if queues.is_overloaded(&input) => {
+                drop(queues);
+                let error = ApiError::new(
+                    ErrorCode::Overloaded,
+                    "the relay has more requests than it can complete",
+                );
+                reply.send(Err(error.with_retry_after_ms(rand::random_range(250..1000))));
+                return false;
+            }
+            Attachment::Reply(..) => {
+                queues.request_bytes += get_request_bytes(&input);
+                queues.requests.push_back((Instant::now(), input, attachment));
+            }
+            _ => queues.other_inputs.push_back((input, attachment)),
+        }
+        drop(queues);
+        self.input_queued.notify_one();
+        true
+    }
+
+    /// Takes a bounded number of inputs from each queue, so that neither starves the other.
+    pub(super) fn take_batch(&self) -> (Vec<Input>, Vec<Attachment>) {
+        let queues = &mut *self.queues.lock();
+        let other_count = queues.other_inputs.len().min(MAX_BATCH_OTHER_INPUTS);
+        let request_count = queues.requests.len().min(MAX_BATCH_REQUESTS);
+        let requests = queues.requests.drain(..request_count).map(|(_, input, attachment)| {
+            queues.request_bytes -= get_request_bytes(&input);
+            (input, attachment)
+        });
+        let batch = queues.other_inputs.drain(..other_count).chain(requests).unzip();
+        if !(queues.requests.is_empty() && queues.other_inputs.is_empty()) {
+            self.input_queued.notify_one();
+        }
+        batch
+    }
+
+    /// Drops the waiting and all later inputs, which answers their requests with `unavailable`.
+    pub fn close(&self) {
+        let queues = std::mem::replace(
+            &mut *self.queues.lock(),
+            Queues { is_closed: true, ..Queues::default() },
+        );
+        drop(queues);
+    }
+}
+
+impl Queues {
+    /// Submits are refused first, so that devices can still log in, read and acknowledge.
+    fn is_overloaded(&self, input: &Input) -> bool {
+        let is_submit = matches!(input, Input::Request { request: AccountRequest::Submit(_), .. });
+        let is_delayed = || {
+            self.requests.len() > MAX_BATCH_REQUESTS
+                && self.requests[0].0.elapsed() > MAX_SUBMIT_DELAY
+        };
+        self.request_bytes >= MAX_REQUEST_BYTES || (is_submit && is_delayed())
+    }
+}
+
+fn get_request_bytes(input: &Input) -> usize {
+    match input {
+        Input::Request { request: AccountRequest::Submit(submit), .. } => {
+            size_of::<Input>() + submit.envelope.byte_count()
+        }
+        _ => size_of::<Input>(),
+    }
+}
+
+const MAX_BATCH_REQUESTS: usize = 128;
+/// A submit leads to a verdict, and typically a delivery arrives for it too.
+const MAX_BATCH_OTHER_INPUTS: usize = 3 * MAX_BATCH_REQUESTS;
+const MAX_REQUEST_BYTES: usize = 32 << 20;
+const MAX_SUBMIT_DELAY: Duration = Duration::from_millis(200);
