@@ -103,7 +103,7 @@ impl Term {
     async fn dial_peer(&self, id: RelayId) -> anyhow::Result<Channel> {
         if id == self.relay.id {
             // The link to this relay reads what it writes, so local messages take the same path.
-            let (reader, writer) = tokio_util::io::simplex::new(LOOPBACK_BUFFER_BYTES);
+            let (writer, reader) = tokio_util::io::simplex::new(LOOPBACK_BUFFER_BYTES);
             return Channel::negotiate(tokio::io::join(reader, writer)).await;
         }
         let descriptor = self.authorize_peer(id).await?;
