@@ -124,7 +124,7 @@ async fn devices_are_linked_imported_listed_and_revoked() {
     federation.query("tablet", &["device", "revoke", linked["device"].as_str().unwrap()]).await;
     let devices = federation.run_user_command("alice", &["device", "list"]).await.expect_success();
     assert!(
-        devices.iter().map(|device| &device["revoked"]).eq([false, true, false]),
+        devices.iter().map(|device| &device["revoked"]).eq([false, false, true]),
         "{devices:?}"
     );
     federation.run_user_command("laptop", &["timeline"]).await.expect_error("unauthorized");

@@ -149,6 +149,8 @@ async fn conversations_resume_after_recovery_from_a_vanished_home() {
     assert_conversation(&alice, &bob, "before").await;
     assert_conversation(&alice, &carol, "before").await;
     let export = carol.export_key("passphrase").await.unwrap();
+    drop(bob);
+    let bob = Client::open(federation.get_profile_path("bob")).await.unwrap();
     send_text(&alice, bob.account(), "unread").await;
     let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
 
