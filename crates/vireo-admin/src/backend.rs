@@ -33,7 +33,7 @@ pub trait Backend: vireo_api::Backend {
     /// Resets the backoff of `peer` and retransmits its queue.
     fn retry_peer(&self, peer: RelayId) -> Result<(), ApiError>;
 
-    /// Stops or resumes the traffic with `peer`.
+    /// Stops or resumes the deliveries to `peer`.
     fn set_peer_paused(&self, peer: RelayId, is_paused: bool) -> Result<(), ApiError>;
 }
 

@@ -7,7 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use vireo_protocol::{AccountResponse, ApiError, ErrorCode, MessageKey, Timestamp};
+use vireo_protocol::{AccountResponse, ApiError, ErrorCode};
 
 /// [`Self::register`] describes each field.
 pub(crate) struct ApiMetrics {
@@ -16,7 +16,6 @@ pub(crate) struct ApiMetrics {
     pub failed_wake_ups: Counter,
     refusals: Family<[(&'static str, String); 1], Counter>,
     submit_duration: Histogram,
-    delivery_duration: Histogram,
 }
 
 impl ApiMetrics {
@@ -31,8 +30,6 @@ impl ApiMetrics {
         registry.register("failed_wake_ups", help, self.failed_wake_ups.clone());
         let help = "Time from receiving a submit until it is durable";
         registry.register("submit_duration_seconds", help, self.submit_duration.clone());
-        let help = "Time from an outgoing message's key until its delivery is confirmed";
-        registry.register("delivery_duration_seconds", help, self.delivery_duration.clone());
     }
 
     pub(crate) fn count_refusal(&self, code: ErrorCode) {
@@ -49,11 +46,6 @@ impl ApiMetrics {
             self.submit_duration.observe(received_at.elapsed().as_secs_f64());
         }
     }
-
-    pub(crate) fn observe_delivery(&self, key: MessageKey) {
-        let duration = Timestamp::now().duration_since(key.timestamp());
-        self.delivery_duration.observe(duration.as_secs_f64());
-    }
 }
 
 impl Default for ApiMetrics {
@@ -64,7 +56,6 @@ impl Default for ApiMetrics {
             failed_wake_ups: Counter::default(),
             refusals: Family::default(),
             submit_duration: Histogram::new(exponential_buckets(0.0005, 2.0, 14)),
-            delivery_duration: Histogram::new(exponential_buckets(0.002, 2.0, 16)),
         }
     }
 }

@@ -49,9 +49,6 @@ impl Sessions {
 
     /// Pushes a message's final status to the sessions of the sending device.
     pub fn push_resolved(&self, flow: FlowId, key: MessageKey, status: MessageStatus) {
-        if status == MessageStatus::Delivered {
-            self.metrics.observe_delivery(key);
-        }
         let frame = RelayFrame::Resolved { key, status };
         self.visit_sessions(flow.sender, Some(flow.device), |session| session.send_frame(&frame));
     }

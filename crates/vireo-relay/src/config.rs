@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::Deserialize;
+use vireo_admin::AdminConfig;
 use vireo_api::{AdmissionConfig, ApiConfig, RateLimitConfig};
 use vireo_config::{ConfigError, load_toml, resolve_path, validate_address};
 use vireo_metrics::MetricsConfig;
@@ -37,6 +38,9 @@ pub struct RelayConfig {
     /// Quotas of each account.
     #[serde(default)]
     pub limits: LimitsConfig,
+    /// The admin API's listener.
+    #[serde(default)]
+    pub admin: AdminConfig,
     /// The metrics listener.
     #[serde(default)]
     pub metrics: MetricsConfig,

@@ -3,6 +3,7 @@
 //! A [`Relay`] lives as long as the process. A [`Term`] lives while the node leads, and owns the
 //! partitions and the peer links.
 
+mod admin;
 mod backend;
 mod config;
 mod descriptor;

@@ -1,18 +1,19 @@
 //! The relay's metrics. `docs/metrics.md` describes each.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use vireo_core::{Rule, Statistics};
+use vireo_core::{LinkState, Rule, Statistics};
 use vireo_metrics::{Registry, create_registry, register_gauge_fn};
 
 use crate::{Relay, Term};
 
 pub(crate) struct Metrics {
+    pub started_at: Instant,
     /// Indexed by [`Rule`].
     pub rules: Vec<Counter>,
     rule_family: Family<[(&'static str, &'static str); 1], Counter>,
@@ -35,6 +36,7 @@ impl Default for Metrics {
                 .map(|rule| rule_family.get_or_create_owned(&[("rule", rule.name())]))
                 .collect(),
             rule_family,
+            started_at: Instant::now(),
             peer_sent_bytes: Counter::default(),
             route_lookups: Counter::default(),
             overload_refusals: Counter::default(),
@@ -115,6 +117,25 @@ impl Relay {
         });
         register_gauge("storage_bytes", "Size of the store's tables", |relay| {
             relay.replica.database().collect_statistics().disk_bytes as f64
+        });
+        register_gauge("serving", "1 if this node serves devices and peers", |relay| {
+            relay.check_serving().is_ok().into()
+        });
+        register_gauge("disk_available_bytes", "Free space for the data directory", |relay| {
+            relay.replica.database().collect_statistics().available_bytes as f64
+        });
+        register_gauge("lease_remaining_seconds", "Time until the lease ends", |relay| {
+            relay.lease.get_remaining_duration().as_secs_f64()
+        });
+        register_gauge("clock_synchronized", "1 if the clock is near the directory's", |relay| {
+            relay.lease.is_clock_synchronized().into()
+        });
+        register_gauge("api_connection_limit", "Maximum connections to the client API", |relay| {
+            vireo_api::get_connection_limit(&relay.config.api) as f64
+        });
+        register_gauge("unreachable_peers", "Peers whose last dial failed", |relay| {
+            let peers = relay.get_term().into_iter().flat_map(|term| term.list_peers());
+            peers.filter(|peer| peer.state == LinkState::Unreachable).count() as f64
         });
         self.sessions.register_metrics(&mut registry);
         registry

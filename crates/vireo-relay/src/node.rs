@@ -8,6 +8,7 @@ use anyhow::Context;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use vireo_api::ServerOptions;
+use vireo_metrics::Registry;
 use vireo_protocol::{ApiError, ErrorCode};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
@@ -58,9 +59,11 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
         descriptors: relay.descriptors.clone(),
     };
     services.spawn(vireo_api::serve(options, relay.clone()));
+    let registry = Arc::new(relay.build_registry());
+    services.spawn(serve_admin_api(relay.clone(), registry.clone()));
     if let Some(address) = config.metrics.listen {
         let listener = bind_tcp_listener(address).context("metrics.listen")?;
-        let (registry, relay) = (relay.build_registry(), relay.clone());
+        let relay = relay.clone();
         services.spawn(async {
             Ok(vireo_metrics::serve_metrics(listener, registry, move || check_readiness(&relay))
                 .await?)
@@ -69,6 +72,12 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
     services.spawn(renew_lease(relay.clone()));
     services.spawn(monitor_disk(relay.clone()));
     Ok(services)
+}
+
+async fn serve_admin_api(relay: Arc<Relay>, registry: Arc<Registry>) -> anyhow::Result<()> {
+    let extra_routes = axum::Router::new();
+    let RelayConfig { admin, data_directory, .. } = &relay.config;
+    vireo_admin::serve(admin, data_directory, relay.clone(), registry, extra_routes).await
 }
 
 async fn run_terms(relay: &Arc<Relay>) -> anyhow::Result<()> {
@@ -130,11 +139,20 @@ fn check_readiness(relay: &Relay) -> Result<(), String> {
         Err("the node has not caught up with its replication group".into())
     } else if status.is_replicated && !status.is_leader {
         Ok(())
-    } else if let Err(error) = relay.get_serving_term() {
-        Err(relay.lease.get_last_error().unwrap_or(error.detail))
-    } else if !relay.is_descriptor_published.load(Relaxed) {
-        Err("the relay's descriptor is not yet in the directory".into())
     } else {
+        relay.check_serving()
+    }
+}
+
+impl Relay {
+    /// Tells the operator why devices and peers cannot use this node.
+    pub(crate) fn check_serving(&self) -> Result<(), String> {
+        self.get_term().map_err(|error| error.detail)?;
+        self.get_serving_term()
+            .map_err(|error| self.lease.get_last_error().unwrap_or(error.detail))?;
+        if !self.is_descriptor_published.load(Relaxed) {
+            return Err("the relay's descriptor is not yet in the directory".into());
+        }
         Ok(())
     }
 }

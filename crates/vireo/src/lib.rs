@@ -6,6 +6,7 @@ mod directory;
 pub mod error;
 mod logging;
 mod node;
+mod node_files;
 mod operator;
 pub mod output;
 mod signals;

@@ -1,7 +1,7 @@
 //! Commands that write the files of directory nodes.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use vireo_protocol::{FederationInfo, SecretKey};
 use vireo_replication::{Bootstrap, request_bootstrap};
 
 use crate::error::CodedError;
+use crate::node_files::{check_output_directory, select_interface};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -141,17 +142,6 @@ pub(super) fn force_bootstrap(config_path: &Path, output: Output) -> Result<()> 
     )
 }
 
-fn check_output_directory(path: &Path) -> Result<()> {
-    ensure!(
-        !path.read_dir().is_ok_and(|mut entries| entries.next().is_some()),
-        CodedError::new(
-            "already_exists",
-            format!("--output-directory {} is not empty", path.display())
-        )
-    );
-    Ok(())
-}
-
 /// The values that are equal on all nodes.
 struct SharedSettings {
     key: SecretKey,
@@ -202,15 +192,8 @@ impl NodeAddress {
         format!("{}:{}", self.host, self.port + port_offset)
     }
 
-    /// A node with a loopback address listens on no other interface.
     fn get_listen_address(&self, port_offset: u16) -> SocketAddr {
-        let interface = match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
-            Ok(address) if address.is_loopback() => address,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
-        SocketAddr::new(interface, self.port + port_offset)
+        SocketAddr::new(select_interface(&self.host), self.port + port_offset)
     }
 }
 

@@ -1,20 +1,128 @@
 //! Commands for the operator of a relay.
 
+mod accounts;
+mod doctor;
+mod init;
+mod invites;
+mod node;
+mod queue;
+mod table;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use vireo_protocol::{AccountId, MessageKey, RelayId};
+
+use self::node::Node;
 use crate::Context;
+use crate::error::CodedError;
 
 #[derive(clap::Subcommand)]
-pub(crate) enum Command {}
-
-pub(crate) async fn run_command(command: Command, _context: &Context) -> anyhow::Result<()> {
-    match command {}
+pub(crate) enum Command {
+    /// Inspect and control a relay node on this machine
+    Admin {
+        /// Configuration file of the node
+        #[arg(long, global = true, env = "VIREO_CONFIG", value_name = "FILE")]
+        config: Option<PathBuf>,
+        #[command(subcommand)]
+        command: AdminCommand,
+    },
 }
 
 #[derive(clap::Subcommand)]
-pub(crate) enum RelayCommand {}
+pub(crate) enum AdminCommand {
+    /// Show the node's state and totals
+    Status,
+    /// List peers with their backlog, oldest message, next retry and last error
+    Peers,
+    /// Tabulate queued messages by peer and age
+    Queue,
+    /// List the flows that have queued messages
+    Flows {
+        /// List only the flows to this relay
+        #[arg(long)]
+        peer: Option<RelayId>,
+        /// Maximum number of flows
+        #[arg(long, default_value_t = 100)]
+        limit: usize,
+    },
+    /// Retry a peer now, or every unreachable peer
+    Retry {
+        /// The peer's relay id
+        peer: Option<RelayId>,
+    },
+    /// Hold the messages to a peer, until `resume` or a restart
+    Pause {
+        /// The peer's relay id
+        peer: RelayId,
+    },
+    /// Resume a paused peer
+    Resume {
+        /// The peer's relay id
+        peer: RelayId,
+    },
+    /// Show where an outgoing message is, and why
+    Message {
+        /// The sending account
+        sender: AccountId,
+        /// The message's key
+        message_key: MessageKey,
+    },
+    /// List the accounts that are arriving or leaving
+    Moves,
+    /// List the hosted accounts, or show one
+    Accounts {
+        /// The account's id
+        account: Option<AccountId>,
+    },
+    /// Create, list and revoke invite codes
+    #[command(subcommand, alias = "invites")]
+    Invite(invites::Command),
+    /// Check keys, disk, directory, clock, reachability and TLS, and say how to fix each finding
+    Doctor,
+    /// Print the link to the dashboard
+    Dashboard,
+    /// Copy the node's data while it runs
+    Backup {
+        /// The directory to create
+        output_directory: PathBuf,
+    },
+}
 
-pub(crate) async fn run_relay_command(
-    command: RelayCommand,
-    _context: &Context,
-) -> anyhow::Result<()> {
-    match command {}
+pub(crate) async fn run_command(command: Command, context: &Context) -> Result<()> {
+    let Command::Admin { config, command } = command;
+    let detail = "name the node's configuration file with --config FILE or VIREO_CONFIG";
+    let config_path = config.ok_or_else(|| CodedError::new("usage", detail))?;
+    let node = &Node::load(&config_path, context.output)?;
+    match command {
+        AdminCommand::Status => node.print_status().await,
+        AdminCommand::Peers => queue::print_peers(node).await,
+        AdminCommand::Queue => queue::print_queue(node).await,
+        AdminCommand::Flows { peer, limit } => queue::print_flows(node, peer, limit).await,
+        AdminCommand::Retry { peer: None } => queue::retry_unreachable_peers(node).await,
+        AdminCommand::Retry { peer: Some(peer) } => queue::control_peer(node, peer, "retry").await,
+        AdminCommand::Pause { peer } => queue::control_peer(node, peer, "pause").await,
+        AdminCommand::Resume { peer } => queue::control_peer(node, peer, "resume").await,
+        AdminCommand::Message { sender, message_key } => {
+            queue::print_message(node, sender, message_key).await
+        }
+        AdminCommand::Moves => accounts::print_moves(node).await,
+        AdminCommand::Accounts { account } => accounts::print_accounts(node, account).await,
+        AdminCommand::Invite(command) => invites::run_command(node, command).await,
+        AdminCommand::Doctor => doctor::run_checks(node).await,
+        AdminCommand::Dashboard => node.print_dashboard_url().await,
+        AdminCommand::Backup { output_directory } => node.write_backup(&output_directory).await,
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub(crate) enum RelayCommand {
+    /// Write the key and the configuration of a new relay
+    Init(init::Options),
+}
+
+pub(crate) async fn run_relay_command(command: RelayCommand, context: &Context) -> Result<()> {
+    match command {
+        RelayCommand::Init(options) => init::write_relay_files(options, context.output),
+    }
 }

@@ -1,6 +1,9 @@
 //! Tests on real processes, in one binary so that the support code is compiled once.
 
+mod admin;
+mod admission;
 mod client;
+mod client_api;
 mod delivery;
 mod dev;
 mod device_guards;
@@ -11,3 +14,4 @@ mod move_crashes;
 mod moves;
 mod quotas;
 pub mod support;
+mod web_push;

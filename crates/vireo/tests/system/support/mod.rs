@@ -3,6 +3,7 @@
 mod account;
 mod cli;
 mod federation;
+mod http;
 mod socket;
 
 use std::{panic::Location, time::Duration};
@@ -10,6 +11,7 @@ use std::{panic::Location, time::Duration};
 pub use account::TestAccount;
 pub use cli::{BINARY, CliOutput, run_cli};
 pub use federation::TestFederation;
+pub use http::HttpClient;
 pub use socket::RawSocket;
 
 /// Limit on any single wait. It only ends a failing test, so it allows for a busy machine.

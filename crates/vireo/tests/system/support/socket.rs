@@ -12,7 +12,7 @@ use tokio_tungstenite::{
 use vireo_cluster::Relay;
 use vireo_protocol::{
     AccountRequest, ApiError, ClientFrame, Envelope, FederationId, Login, Nonce, RelayFrame,
-    RelayId, Request, Response, Submit, decode, encode,
+    RelayId, Request, Response, Submit, TimelineEntry, decode, encode,
 };
 
 use super::{TestAccount, apply_timeout};
@@ -117,6 +117,17 @@ impl RawSocket {
                 RelayFrame::Response { result, .. } => return result,
                 RelayFrame::Closing(error) => return Err(error),
                 _ => {}
+            }
+        }
+    }
+
+    /// Waits for the next entry of the subscription.
+    pub async fn read_entry(&mut self) -> TimelineEntry {
+        loop {
+            match read_frame(&mut self.stream).await {
+                Some(RelayFrame::Entry(entry)) => return entry,
+                Some(RelayFrame::Receipt(_)) => {}
+                frame => panic!("expected an entry, got {frame:?}"),
             }
         }
     }

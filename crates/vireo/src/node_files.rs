@@ -1,0 +1,26 @@
+//! What the commands that write the files of a relay or directory node share.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+
+use crate::error::CodedError;
+
+/// Fails if `path` holds anything, so that no key is mixed with another node's files.
+pub(crate) fn check_output_directory(path: &Path) -> Result<()> {
+    let has_entries = path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    let detail = format!("--output-directory {} is not empty", path.display());
+    ensure!(!has_entries, CodedError::new("already_exists", detail));
+    Ok(())
+}
+
+/// Returns the address to listen on. A node with a loopback `host` listens on no other interface.
+pub(crate) fn select_interface(host: &str) -> IpAddr {
+    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(address) if address.is_loopback() => address,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    }
+}

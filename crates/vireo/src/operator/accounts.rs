@@ -1,0 +1,74 @@
+//! Commands that list accounts and their moves.
+
+use anyhow::Result;
+use indicatif::HumanBytes;
+use vireo_admin::AccountQuery;
+use vireo_core::{AccountState, AccountSummary};
+use vireo_protocol::{AccountId, PlacementStatus};
+
+use super::node::Node;
+use super::table::{format_optional, print_table};
+
+/// Prints each page as it arrives, so that memory does not grow with the number of accounts.
+pub(super) async fn print_accounts(node: &Node, account: Option<AccountId>) -> Result<()> {
+    if let Some(account) = account {
+        return print_account_page(node, &[node.get(&format!("/accounts/{account}"), &()).await?]);
+    }
+    let (mut after, mut is_empty) = (None, true);
+    loop {
+        let mut page: Vec<AccountSummary> = node.get("/accounts", &AccountQuery { after }).await?;
+        after = page.last().map(|summary| summary.account);
+        if after.is_none() {
+            return if is_empty { print_account_page(node, &[]) } else { Ok(()) };
+        }
+        page.retain(|summary| summary.state != AccountState::Departed);
+        if !page.is_empty() {
+            is_empty = false;
+            print_account_page(node, &page)?;
+        }
+    }
+}
+
+pub(super) async fn print_moves(node: &Node) -> Result<()> {
+    let moves: Vec<AccountSummary> = node.get("/moves", &()).await?;
+    let header = ["ACCOUNT", "STATE", "PROGRESS"];
+    print_table(node.output, &moves, "No move is in progress.", &header, |summary| {
+        vec![summary.account.to_string(), format_state(summary), describe_move(summary)]
+    })
+}
+
+fn print_account_page(node: &Node, page: &[AccountSummary]) -> Result<()> {
+    let header = ["ACCOUNT", "STATE", "ROUTE VERSION", "TIMELINE", "QUEUED", "FLOW RECORDS"];
+    print_table(node.output, page, "The relay hosts no account.", &header, |summary| {
+        vec![
+            summary.account.to_string(),
+            format_state(summary),
+            format_optional(summary.route.map(|route| route.version)),
+            HumanBytes(summary.timeline_bytes).to_string(),
+            summary.pending_message_count.to_string(),
+            summary.flow_record_count.to_string(),
+        ]
+    })
+}
+
+fn format_state(summary: &AccountSummary) -> String {
+    format!("{:?}", summary.state).to_lowercase()
+}
+
+fn describe_move(summary: &AccountSummary) -> String {
+    match summary.progress {
+        None => format!("leaving with {}", HumanBytes(summary.timeline_bytes)),
+        Some(PlacementStatus::Complete(_)) => "complete".into(),
+        Some(PlacementStatus::AwaitingDirectory) => "waiting for the directory".into(),
+        Some(PlacementStatus::Copying { source, source_reachable: false, .. }) => {
+            format!("{source} is unreachable")
+        }
+        Some(PlacementStatus::Copying { source, copied_bytes, estimated_bytes, .. }) => {
+            let (copied, estimated) = (HumanBytes(copied_bytes), HumanBytes(estimated_bytes));
+            format!("copied {copied} of {estimated} from {source}")
+        }
+        Some(PlacementStatus::Claiming { source }) => {
+            format!("waiting for the acknowledgement or the lease of {source}")
+        }
+    }
+}

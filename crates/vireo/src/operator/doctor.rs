@@ -1,0 +1,264 @@
+//! `vireo admin doctor`: checks that run in the command's process, so the node may be stopped.
+
+use std::fmt::Display;
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use indicatif::HumanBytes;
+use serde::Serialize;
+use vireo_admin::{NodeStatus, PeersReport};
+use vireo_api::TlsConfig;
+use vireo_config::{read_federation_file, read_key_file};
+use vireo_directory_client::{Admission, ClientOptions, DirectoryClient, DirectoryError};
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
+use vireo_protocol::{RelayId, RelayInfo, Timestamp};
+use vireo_relay::RelayConfig;
+use vireo_transport::build_device_client_config;
+
+use super::node::Node;
+use crate::error::CodedError;
+
+/// Prints every finding, and fails if one of them is an error.
+pub(super) async fn run_checks(node: &Node) -> Result<()> {
+    let config = &node.config;
+    let key = read_key_file(&config.key_file)?;
+    let relay = key.to_id();
+    let options =
+        ClientOptions { key, source_address: config.peers.source_address, timeout: CHECK_TIMEOUT };
+    let directory = DirectoryClient::new(read_federation_file(&config.federation_file)?, options);
+    let (node_findings, directory_findings, tls_finding) = tokio::join!(
+        check_node(node),
+        check_directory(&directory, relay),
+        check_tls(config, relay)
+    );
+    let directory_findings = directory_findings.unwrap_or_else(|error| {
+        let fix = "Allow outgoing connections to the addresses in the federation file, or get a \
+                   current file from the federation's operator.";
+        vec![Finding::new("directory", error).with_fix(Severity::Error, fix)]
+    });
+    let mut findings = vec![check_key_file(config)?];
+    findings.extend(node_findings.into_iter().chain(directory_findings).chain([tls_finding]));
+    for finding in &findings {
+        let Finding { check, severity, detail, fix } = finding;
+        let severity = format!("{severity:?}").to_uppercase();
+        let fix = fix.as_ref().map(|fix| format!("\n{:22}Fix: {fix}", "")).unwrap_or_default();
+        node.output.print_result(finding, format_args!("{severity:8}{check:14}{detail}{fix}"))?;
+    }
+    let error_count = findings.iter().filter(|finding| finding.severity == Severity::Error).count();
+    let detail = format!("{error_count} of {} checks failed", findings.len());
+    ensure!(error_count == 0, CodedError::new("checks_failed", detail));
+    Ok(())
+}
+
+#[derive(Serialize)]
+struct Finding {
+    check: &'static str,
+    severity: Severity,
+    detail: String,
+    fix: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Severity {
+    Ok,
+    Warning,
+    Error,
+}
+
+impl Severity {
+    fn from_conditions(is_warning: bool, is_error: bool) -> Self {
+        match (is_warning, is_error) {
+            (_, true) => Self::Error,
+            (true, false) => Self::Warning,
+            (false, false) => Self::Ok,
+        }
+    }
+}
+
+impl Finding {
+    fn new(check: &'static str, detail: impl Display) -> Self {
+        Self { check, severity: Severity::Ok, detail: format!("{detail:#}"), fix: None }
+    }
+
+    fn with_fix(self, severity: Severity, fix: impl Display) -> Self {
+        Self { severity, fix: (severity != Severity::Ok).then(|| fix.to_string()), ..self }
+    }
+}
+
+fn check_key_file(config: &RelayConfig) -> Result<Finding> {
+    let mode = config.key_file.metadata()?.permissions().mode() & 0o777;
+    let path = config.key_file.display();
+    let severity = Severity::from_conditions(false, mode & 0o077 != 0);
+    Ok(Finding::new("key", format_args!("{path} has mode {mode:o}")).with_fix(
+        severity,
+        format_args!("Other users can access the key. Run `chmod 600 {path}`."),
+    ))
+}
+
+async fn check_node(node: &Node) -> Vec<Finding> {
+    let status = match node.get_status().await {
+        Ok(status) => status,
+        Err(error) => {
+            let fix =
+                "Start it with `vireo relay run`. If it exits, its last line names the cause.";
+            return vec![Finding::new("process", error).with_fix(Severity::Error, fix)];
+        }
+    };
+    let process = match &status.unavailable_reason {
+        None => Finding::new("process", format_args!("version {} is serving", status.version)),
+        Some(reason) if status.is_leader => Finding::new("process", reason).with_fix(
+            Severity::Error,
+            "Resolve the findings about the directory, or read the log.",
+        ),
+        Some(reason) => Finding::new("process", reason)
+            .with_fix(Severity::Warning, "None, if another node of this relay is serving."),
+    };
+    let mut findings = vec![process, check_disk(&status), check_connections(&status)];
+    if status.unavailable_reason.is_none() {
+        findings.push(check_peers(node).await.unwrap_or_else(|error| {
+            Finding::new("peers", error).with_fix(Severity::Warning, "Run `vireo admin peers`.")
+        }));
+    }
+    findings
+}
+
+fn check_disk(status: &NodeStatus) -> Finding {
+    if status.is_damaged {
+        let fix = "Replace the disk. On a replicated relay, erase this node's data directory; \
+                   otherwise see docs/recovery.md.";
+        return Finding::new("disk", "stored data has failed a checksum")
+            .with_fix(Severity::Error, fix);
+    }
+    let (used, free) = (status.storage_bytes, status.available_bytes);
+    let severity =
+        Severity::from_conditions(free < LOW_DISK_BYTES.max(used / 4), !status.has_disk_space);
+    let fix = "Free space or enlarge the file system. Messages are refused before it is full.";
+    Finding::new("disk", format_args!("{} used, {} free", HumanBytes(used), HumanBytes(free)))
+        .with_fix(severity, fix)
+}
+
+fn check_connections(status: &NodeStatus) -> Finding {
+    let (count, limit) = (status.connection_count, status.connection_limit);
+    let severity = Severity::from_conditions(count > limit * 4 / 5, count >= limit);
+    let fix = "Raise the open-file limit (LimitNOFILE in systemd) or api.max_connections.";
+    Finding::new("connections", format_args!("{count} of {limit} are open")).with_fix(severity, fix)
+}
+
+async fn check_peers(node: &Node) -> Result<Finding> {
+    let PeersReport { mut peers, .. } = node.get("/peers", &()).await?;
+    peers.retain(|report| {
+        let is_failing = report.link.last_error.is_some() || report.link.is_paused;
+        report.oldest_age_ms.is_some_and(|age_ms| is_failing || age_ms > STALLED_AGE_MS)
+    });
+    let Some(first) = peers.first() else {
+        return Ok(Finding::new("peers", "no queue is stalled"));
+    };
+    let cause = first.link.last_error.as_ref().unwrap_or(&first.state);
+    let detail = format!("stalled queues: {}; the link of the largest: {cause}", peers.len());
+    let fix = "`vireo admin peers` lists each cause; `vireo admin retry` retries after a repair.";
+    Ok(Finding::new("peers", detail).with_fix(Severity::Warning, fix))
+}
+
+async fn check_directory(
+    directory: &DirectoryClient,
+    relay: RelayId,
+) -> Result<Vec<Finding>, DirectoryError> {
+    let status = directory.get_status().await?;
+    let clock = check_clock(Timestamp::now(), status.time);
+    let Some(leader) = status.leader else {
+        let fix = "Tell the federation's operator. Delivery on cached routes continues meanwhile.";
+        return Ok(vec![
+            Finding::new("directory", "it has no leader").with_fix(Severity::Error, fix),
+            clock,
+        ]);
+    };
+    let mut findings =
+        vec![Finding::new("directory", format_args!("its leader is {leader}")), clock];
+    let record = directory.list_relays().await?.into_iter().find(|record| record.relay == relay);
+    let Some(record) = record.filter(|record| record.admission == Admission::Admitted) else {
+        let fix = format!("Ask the federation's operator to run `vireo directory admit {relay}`.");
+        findings.push(
+            Finding::new("admission", "the relay is not admitted").with_fix(Severity::Error, fix),
+        );
+        return Ok(findings);
+    };
+    findings.push(Finding::new("admission", "the relay is admitted"));
+    if record.descriptor.is_some() {
+        for probe in directory.probe_relay().await? {
+            let address = probe.address;
+            let fix = "Check the host's DNS record, and open or forward the port to the listener.";
+            findings.push(match probe.error {
+                None => {
+                    Finding::new("reachability", format_args!("the directory reaches {address}"))
+                }
+                Some(error) => Finding::new(
+                    "reachability",
+                    format_args!("the directory cannot reach {address}: {error}"),
+                )
+                .with_fix(Severity::Error, fix),
+            });
+        }
+    }
+    Ok(findings)
+}
+
+fn check_clock(local_time: Timestamp, directory_time: Timestamp) -> Finding {
+    let skew = Duration::from_millis(local_time.0.abs_diff(directory_time.0));
+    let severity = Severity::from_conditions(skew > MAX_CLOCK_SKEW / 30, skew > MAX_CLOCK_SKEW);
+    let fix = "Enable time synchronization, for example with `timedatectl set-ntp true`.";
+    Finding::new("clock", format_args!("it is {skew:?} from the directory's"))
+        .with_fix(severity, fix)
+}
+
+async fn check_tls(config: &RelayConfig, relay: RelayId) -> Finding {
+    let (url, listen) = (&config.api.url, config.api.listen);
+    let Err(error) = probe_client_api(url, relay).await else {
+        return Finding::new("tls", format_args!("{url} has a certificate that devices accept"));
+    };
+    let advice = match &config.api.tls {
+        TlsConfig::SelfSigned => "no proxy terminates TLS on the way",
+        TlsConfig::Proxy => "the reverse proxy has a valid certificate",
+        TlsConfig::Files(_) => "certificate_file is unexpired, names the host and has its chain",
+        TlsConfig::Acme(_) => "port 443 is open to the ACME authority, whose errors are in the log",
+    };
+    let fix =
+        format!("Check that the relay runs, that {url} leads to {listen}, and that {advice}.");
+    Finding::new("tls", error).with_fix(Severity::Error, fix)
+}
+
+/// Connects as a device does.
+async fn probe_client_api(url: &str, relay: RelayId) -> Result<()> {
+    let client = reqwest::Client::builder()
+        .tls_backend_preconfigured(build_device_client_config(Some(relay.0)))
+        .no_proxy()
+        .timeout(CHECK_TIMEOUT)
+        .build()?;
+    let response = client.get(format!("{url}/v1/info")).send().await?;
+    // A node that does not serve has still completed the handshake.
+    if response.status() != reqwest::StatusCode::SERVICE_UNAVAILABLE {
+        let actual = response.error_for_status()?.json::<RelayInfo>().await?.descriptor.relay;
+        ensure!(actual == relay, "{url} leads to {actual}; expected {relay}");
+    }
+    Ok(())
+}
+
+const CHECK_TIMEOUT: Duration = Duration::from_secs(8);
+const LOW_DISK_BYTES: u64 = 2 << 30;
+const STALLED_AGE_MS: u64 = 60_000;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clock_skew_is_rated_in_both_directions() {
+        for (skew_ms, expected) in
+            [(900, Severity::Ok), (20_000, Severity::Warning), (301_000, Severity::Error)]
+        {
+            assert_eq!(check_clock(Timestamp(skew_ms), Timestamp(0)).severity, expected);
+            assert_eq!(check_clock(Timestamp(0), Timestamp(skew_ms)).severity, expected);
+        }
+    }
+}
