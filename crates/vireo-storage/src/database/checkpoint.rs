@@ -57,7 +57,9 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     shared.retry_while_disk_full(|| manifest.write_to(&shared.directory))?;
     for keyspace in Keyspace::ALL {
         shared.retry_while_disk_full(|| {
-            engine.write_changes(keyspace, position.index, memtable.iterate_keyspace(keyspace))
+            engine
+                .get_tree(keyspace)
+                .write_changes(position.index, memtable.iterate_keyspace(keyspace))
         })?;
     }
     manifest.checkpoint = position;
@@ -77,7 +79,7 @@ fn wait_for_compaction(shared: &Shared) -> Result<(), StoreError> {
     for keyspace in Keyspace::ALL {
         loop {
             // The engine may block this call during an fsync, so `progress` is not held.
-            let run_count = engine.count_uncompacted_runs(keyspace);
+            let run_count = engine.get_tree(keyspace).count_uncompacted_runs();
             let mut progress = shared.progress.lock();
             match &progress.compaction_errors[keyspace as usize] {
                 Some(error) if run_count >= MAX_UNCOMPACTED_RUNS_WHEN_DAMAGED => {

@@ -27,7 +27,7 @@ fn compact_once(shared: &Shared, keyspace: Keyspace) -> Result<bool, StoreError>
         return Ok(false);
     }
     let engine = shared.get_engine();
-    match shared.retry_while_disk_full(|| engine.compact_keyspace(keyspace)) {
+    match shared.retry_while_disk_full(|| engine.get_tree(keyspace).compact_tables()) {
         Err(error @ StoreError::Damaged { .. }) => {
             tracing::error!(%error, "compaction is suspended; drain this relay or replace this node");
             shared.progress.lock().compaction_errors[keyspace as usize] = Some(error);

@@ -73,13 +73,16 @@ impl Database {
         let manifest = stored_manifest.unwrap_or_default();
         let engine_path = manifest.get_engine_path(directory);
         if !is_new {
-            Engine::verify_manifests(&engine_path)?;
+            Engine::verify_table_lists(&engine_path)?;
             manifest.remove_other_generations(directory)?;
         }
         let budget = config.compute_budget();
         let engine = Engine::open(&engine_path, budget)?;
         if is_new {
-            if Keyspace::ALL.into_iter().any(|keyspace| engine.get_disk_bytes(keyspace) > 0) {
+            if Keyspace::ALL
+                .into_iter()
+                .any(|keyspace| engine.get_tree(keyspace).get_disk_bytes() > 0)
+            {
                 return Err(StoreError::from_damage(directory, "file `manifest` is missing"));
             }
             manifest.write_to(directory)?;
@@ -160,7 +163,8 @@ impl Database {
     /// Returns the current sizes and counters.
     pub fn collect_statistics(&self) -> Statistics {
         let engine = self.shared.get_engine();
-        let keyspace_disk_bytes = Keyspace::ALL.map(|keyspace| engine.get_disk_bytes(keyspace));
+        let keyspace_disk_bytes =
+            Keyspace::ALL.map(|keyspace| engine.get_tree(keyspace).get_disk_bytes());
         let available_bytes = get_available_bytes(&self.shared.directory).unwrap_or(0);
         let progress = self.shared.progress.lock();
         Statistics {

@@ -59,7 +59,7 @@ impl Reader {
         let mut memtables = std::iter::once(&layers.active).chain(&layers.frozen);
         match memtables.find_map(|memtable| memtable.get_change(keyspace, key)) {
             Some(value) => Ok(value),
-            None => Ok(layers.engine.get(keyspace, &key.bytes)?),
+            None => Ok(layers.engine.get_tree(keyspace).get(&key.bytes)?),
         }
     }
 
@@ -74,7 +74,8 @@ impl Reader {
         let layers = self.layers.load();
         let frozen =
             layers.frozen.iter().flat_map(|table| table.iterate_range(keyspace, start, end));
-        let rows = merge_changes(frozen, layers.engine.iterate_range(keyspace, start, end));
+        let rows =
+            merge_changes(frozen, layers.engine.get_tree(keyspace).iterate_range(start, end));
         let rows = merge_changes(layers.active.iterate_range(keyspace, start, end), rows);
         collect_rows(merge_changes(overlay, rows), limit)
     }

@@ -89,8 +89,9 @@ impl Database {
         let _checkpoint_guard = self.shared.checkpoint_lock.lock();
         let manifest = self.shared.progress.lock().manifest.clone();
         let engine = self.shared.get_engine();
-        let keyspaces = Keyspace::ALL
-            .map(|keyspace| engine.iterate_keyspace(keyspace).map(move |row| (keyspace, row)));
+        let keyspaces = Keyspace::ALL.map(|keyspace| {
+            engine.get_tree(keyspace).iterate_rows().map(move |row| (keyspace, row))
+        });
         // After a failed checkpoint the engine's rows do not match `manifest`.
         let failure = self.shared.check_failure().err().map(|e| (Keyspace::Records, Err(e)));
         Snapshot {
@@ -170,8 +171,8 @@ impl Database {
             }
             for keyspace in Keyspace::ALL {
                 let changes = memtable.iterate_keyspace(keyspace);
-                engine.write_changes(keyspace, manifest.checkpoint.index, changes)?;
-                while engine.compact_keyspace(keyspace)? {}
+                engine.get_tree(keyspace).write_changes(manifest.checkpoint.index, changes)?;
+                while engine.get_tree(keyspace).compact_tables()? {}
             }
         }
         Ok((manifest, engine))

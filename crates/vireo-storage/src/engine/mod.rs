@@ -1,0 +1,66 @@
+//! Checkpointed rows: one LSM tree per keyspace, from fjall's `lsm-tree` crate.
+//!
+//! Sorted changes are written straight to table files, so the trees need no journal or memtable.
+
+mod lookup;
+mod tree;
+mod tuning;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use lsm_tree::{Cache, Config, DescriptorTable};
+use tree::Tree;
+use vireo_state::Keyspace;
+
+use crate::StoreError;
+use crate::config::MemoryBudget;
+
+/// Table and blob files that stay open, per keyspace.
+const MAX_OPEN_FILES: usize = 128;
+
+pub(crate) struct Engine {
+    trees: Vec<Tree>,
+}
+
+impl Engine {
+    /// Opens the trees in `directory`, creating those that are missing.
+    pub fn open(directory: &Path, budget: MemoryBudget) -> Result<Self, StoreError> {
+        // Separate caches keep message bodies from evicting the blocks of the hot path.
+        let create_cache = |quarter_count| {
+            Arc::new(Cache::with_capacity_bytes(budget.block_cache_bytes / 4 * quarter_count))
+        };
+        let (records_cache, common_cache) = (create_cache(3), create_cache(1));
+        let open_tree = |keyspace| {
+            let cache = if keyspace == Keyspace::Records { &records_cache } else { &common_cache };
+            let config = Config::new(
+                get_tree_path(directory, keyspace),
+                Default::default(),
+                Default::default(),
+            )
+            .use_cache(cache.clone())
+            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))));
+            Tree::open(config, keyspace, budget)
+        };
+        Ok(Self { trees: Keyspace::ALL.into_iter().map(open_tree).collect::<Result<_, _>>()? })
+    }
+
+    /// Checks that each tree in `directory` exists and is safe to open.
+    pub fn verify_table_lists(directory: &Path) -> Result<(), StoreError> {
+        let verify_tree = |keyspace| Tree::verify_table_list(&get_tree_path(directory, keyspace));
+        Keyspace::ALL.into_iter().try_for_each(verify_tree)
+    }
+
+    pub fn get_tree(&self, keyspace: Keyspace) -> &Tree {
+        &self.trees[keyspace as usize]
+    }
+}
+
+fn get_tree_path(directory: &Path, keyspace: Keyspace) -> PathBuf {
+    directory.join(match keyspace {
+        Keyspace::Records => "records",
+        Keyspace::MessageKeys => "message-keys",
+        Keyspace::Timelines => "timelines",
+        Keyspace::Queues => "queues",
+    })
+}
