@@ -5,18 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use quick_cache::Weighter;
-use quick_cache::unsync::Cache;
 use tokio::sync::oneshot;
 use vireo_state::{Keyspace, ReadError, ScanLimit, State};
 
 use crate::batch::{Operation, OperationKind};
 use crate::commit::Commit;
+use crate::row_cache::RowCache;
 use crate::rows::SortKey;
 use crate::{CommitError, CommitQueue, Ticket, Urgency};
-
-/// Memory of a row cache entry besides its key and value.
-const CACHE_ENTRY_OVERHEAD_BYTES: usize = 160;
 
 /// Reads and writes a set of keys that no other writer uses.
 pub struct Writer {
@@ -28,8 +24,8 @@ pub struct Writer {
     /// The overlay entry that each write since the savepoint replaced.
     undo_log: Vec<(Keyspace, SortKey, Option<OverlayRow>)>,
     savepoint_batch_length: usize,
-    /// Current values of recently read `Records` keys; `None` for an absent key.
-    row_cache: Cache<Bytes, Option<Bytes>, RowWeighter>,
+    /// Current values of recently read `Records` keys.
+    row_cache: RowCache,
     /// The number of commits so far, which is also the number of the last one.
     commit_count: u64,
     applied_count: Arc<AtomicU64>,
@@ -43,9 +39,6 @@ struct OverlayRow {
     commit_number: u64,
 }
 
-#[derive(Clone)]
-struct RowWeighter;
-
 impl Writer {
     pub(crate) fn new(queue: CommitQueue) -> Self {
         queue.0.writer_count.fetch_add(1, Ordering::Relaxed);
@@ -54,7 +47,7 @@ impl Writer {
             overlays: Default::default(),
             undo_log: Vec::new(),
             savepoint_batch_length: 0,
-            row_cache: Cache::with_weighter(get_row_cache_share(&queue), RowWeighter),
+            row_cache: RowCache::new(get_row_cache_share(&queue)),
             commit_count: 0,
             applied_count: Arc::default(),
             pruned_count: 0,
@@ -93,6 +86,7 @@ impl Writer {
             .push_commit(Commit { batch: std::mem::take(&mut self.batch), callback }, urgency);
         self.set_savepoint();
         self.prune_overlays();
+        self.row_cache.set_capacity(get_row_cache_share(&self.queue));
     }
 
     /// Returns whether the log is behind. The caller should take no new input until one of this
@@ -124,31 +118,21 @@ impl Writer {
     ) {
         Operation { kind, keyspace, key, value: value.as_deref().unwrap_or_default() }
             .append_to(&mut self.batch);
-        if keyspace == Keyspace::Records
-            && let Some(mut cached_value) = self.row_cache.get_mut(key)
-        {
-            *cached_value = copy_value(&value);
+        if keyspace == Keyspace::Records {
+            self.row_cache.update_row(key, value.as_deref());
         }
         let key = SortKey::from_slice(key);
         let row = OverlayRow { value, commit_number: self.commit_count + 1 };
         let previous_row = self.overlays[keyspace as usize].insert(key.clone(), row);
         self.undo_log.push((keyspace, key, previous_row));
     }
-
-    fn cache_row(&mut self, key: Bytes, value: &Option<Bytes>) {
-        let capacity = get_row_cache_share(&self.queue);
-        if capacity != self.row_cache.capacity() {
-            self.row_cache.set_capacity(capacity);
-        }
-        self.row_cache.insert(key, copy_value(value));
-    }
 }
 
 impl State for Writer {
     fn get(&mut self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         let is_cacheable = keyspace == Keyspace::Records;
-        if is_cacheable && let Some(value) = self.row_cache.get(key) {
-            return Ok(value.clone());
+        if is_cacheable && let Some(value) = self.row_cache.get_row(key) {
+            return Ok(value);
         }
         let key = SortKey::from_slice(key);
         let value = match self.overlays[keyspace as usize].get(&key) {
@@ -156,7 +140,7 @@ impl State for Writer {
             None => self.queue.0.reader.get_by_sort_key(keyspace, &key)?,
         };
         if is_cacheable {
-            self.cache_row(key.bytes, &value);
+            self.row_cache.insert_row(&key.bytes, value.as_deref());
         }
         Ok(value)
     }
@@ -195,7 +179,7 @@ impl State for Writer {
         self.batch.truncate(self.savepoint_batch_length);
         for (keyspace, key, previous_row) in self.undo_log.drain(..).rev() {
             if keyspace == Keyspace::Records {
-                self.row_cache.remove(&key.bytes);
+                self.row_cache.remove_row(&key.bytes);
             }
             let overlay = &mut self.overlays[keyspace as usize];
             match previous_row {
@@ -212,17 +196,6 @@ impl Drop for Writer {
     }
 }
 
-impl Weighter<Bytes, Option<Bytes>> for RowWeighter {
-    fn weight(&self, key: &Bytes, value: &Option<Bytes>) -> u64 {
-        (CACHE_ENTRY_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)) as u64
-    }
-}
-
 fn get_row_cache_share(queue: &CommitQueue) -> u64 {
     queue.0.row_cache_bytes / queue.0.writer_count.load(Ordering::Relaxed)
-}
-
-/// Copies `value`, which may be a slice that keeps a whole batch, block or frame allocated.
-fn copy_value(value: &Option<Bytes>) -> Option<Bytes> {
-    value.as_deref().map(Bytes::copy_from_slice)
 }
