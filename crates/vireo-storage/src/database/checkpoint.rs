@@ -12,7 +12,7 @@ use crate::StoreError;
 /// A quiet node checkpoints this often, so that deleted rows release their disk space.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 /// At this many uncompacted runs in a keyspace, checkpoints and then commits wait for compaction.
-const MAX_UNCOMPACTED_RUNS: usize = 24;
+const MAX_UNCOMPACTED_RUNS: usize = 64;
 /// The bound when damage prevents compaction. The engine's format allows 255 runs.
 const MAX_UNCOMPACTED_RUNS_WHEN_DAMAGED: usize = 250;
 

@@ -8,7 +8,7 @@ use lsm_tree::config::{
 use lsm_tree::{CompressionType, Config, KvSeparationOptions};
 use vireo_state::Keyspace;
 
-use crate::config::MemoryBudget;
+use crate::config::{MIB, MemoryBudget};
 
 /// Longer values are message bodies. They go to blob files, which compaction does not rewrite.
 const MIN_BLOB_BYTES: u32 = 200;
@@ -41,10 +41,20 @@ pub(super) fn tune_tables(config: Config, keyspace: Keyspace) -> Config {
 }
 
 /// Returns the size at which a compaction starts a new table.
-pub(super) fn get_table_bytes(budget: MemoryBudget, _keyspace: Keyspace) -> u64 {
-    budget.write_buffer_bytes / 2
+///
+/// Every merge of level 0 rewrites level 1, which holds as many tables as level 0 may. This size
+/// is therefore near the keyspace's share of a checkpoint.
+pub(super) fn get_table_bytes(budget: MemoryBudget, keyspace: Keyspace) -> u64 {
+    let divisor = if keyspace == Keyspace::Records { 8 } else { 32 };
+    (budget.write_buffer_bytes / divisor).max(MIB)
 }
 
-pub(super) fn create_strategy(table_bytes: u64, _keyspace: Keyspace) -> Leveled {
-    Leveled::default().with_l0_threshold(4).with_table_target_size(table_bytes)
+pub(super) fn create_strategy(table_bytes: u64, keyspace: Keyspace) -> Leveled {
+    // More tables in level 0 mean less compaction and slower reads.
+    let level_0_table_count = match keyspace {
+        Keyspace::Queues => 4,
+        Keyspace::Records | Keyspace::Timelines => 8,
+        Keyspace::MessageKeys => 16,
+    };
+    Leveled::default().with_l0_threshold(level_0_table_count).with_table_target_size(table_bytes)
 }
