@@ -41,8 +41,8 @@ impl StoreConfig {
         let cache_bytes = total_bytes - 2 * write_buffer_bytes;
         MemoryBudget {
             write_buffer_bytes,
-            block_cache_bytes: cache_bytes / 2,
-            row_cache_bytes: cache_bytes / 2,
+            block_cache_bytes: cache_bytes / 4,
+            row_cache_bytes: cache_bytes / 4 * 3,
         }
     }
 }

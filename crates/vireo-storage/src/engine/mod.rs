@@ -26,13 +26,8 @@ pub(crate) struct Engine {
 impl Engine {
     /// Opens the trees in `directory`, creating those that are missing.
     pub fn open(directory: &Path, budget: MemoryBudget) -> Result<Self, StoreError> {
-        // Separate caches keep message bodies from evicting the blocks of the hot path.
-        let create_cache = |quarter_count| {
-            Arc::new(Cache::with_capacity_bytes(budget.block_cache_bytes / 4 * quarter_count))
-        };
-        let (records_cache, common_cache) = (create_cache(3), create_cache(1));
+        let cache = Arc::new(Cache::with_capacity_bytes(budget.block_cache_bytes));
         let open_tree = |keyspace| {
-            let cache = if keyspace == Keyspace::Records { &records_cache } else { &common_cache };
             let config = Config::new(
                 get_tree_path(directory, keyspace),
                 Default::default(),

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use lsm_tree::compaction::Leveled;
 use lsm_tree::{AbstractTree, AnyTree, Config, Guard, InternalValue, SeqNo, ValueType};
 use parking_lot::Mutex;
 use vireo_state::Keyspace;
@@ -28,8 +27,8 @@ pub(crate) struct Tree {
     lookup: ArcSwap<Lookup>,
     /// Keeps an older `lookup` from replacing a newer one.
     refresh_lock: Mutex<()>,
-    strategy: Arc<Leveled>,
-    table_bytes: u64,
+    keyspace: Keyspace,
+    budget: MemoryBudget,
 }
 
 impl Tree {
@@ -41,13 +40,12 @@ impl Tree {
         let path = config.path.clone();
         create_directory(&path)?;
         let inner = tune_tables(config, keyspace).open().map_err(convert_error(&path))?;
-        let table_bytes = get_table_bytes(budget, keyspace);
         Ok(Self {
             lookup: ArcSwap::from_pointee(create_lookup(&inner)),
             inner,
             refresh_lock: Mutex::default(),
-            strategy: Arc::new(create_strategy(table_bytes, keyspace)),
-            table_bytes,
+            keyspace,
+            budget,
         })
     }
 
@@ -74,7 +72,7 @@ impl Tree {
             }
             entry => Ok(entry.filter(|entry| !entry.is_tombstone()).map(|entry| entry.value)),
         });
-        Ok(value.map_err(convert_error(self.path()))?.map(Bytes::from))
+        Ok(value.map_err(convert_error(self.path()))?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     pub fn iterate_range<'a>(
@@ -107,7 +105,8 @@ impl Tree {
             let sequence = tree.get_highest_persisted_seqno().map_or(0, |n| n + 1).max(index);
             let items = changes.map(|(key, value)| {
                 let kind = if value.is_some() { ValueType::Value } else { ValueType::Tombstone };
-                Ok(InternalValue::from_components(key, value.unwrap_or_default(), sequence, kind))
+                let value = value.as_deref().unwrap_or_default();
+                Ok(InternalValue::from_components(&key[..], value, sequence, kind))
             });
             let Some((tables, blob_files)) = tree.flush_to_tables(items)? else { return Ok(()) };
             tree.register_tables(&tables, blob_files.as_deref(), None, &[], SeqNo::MAX)
@@ -118,7 +117,8 @@ impl Tree {
     pub fn compact_tables(&self) -> Result<bool, StoreError> {
         let has_compacted = self.update_tables(|tree| {
             let version = tree.current_version().id();
-            tree.compact(self.strategy.clone(), SeqNo::MAX)?;
+            let strategy = create_strategy(self.get_target_table_bytes(), self.keyspace);
+            tree.compact(Arc::new(strategy), SeqNo::MAX)?;
             Ok(tree.current_version().id() != version)
         })?;
         Ok(has_compacted || self.reclaim_space()?)
@@ -131,15 +131,13 @@ impl Tree {
     fn reclaim_space(&self) -> Result<bool, StoreError> {
         self.update_tables(|tree| {
             let disk_bytes = tree.disk_space();
-            let table_bytes: u64 =
-                tree.current_version().iter_levels().map(|level| level.size()).sum();
             let has_many_tombstones = tree.tombstone_count() * 5 > tree.approximate_len() as u64;
-            if has_many_tombstones && table_bytes <= MAX_FULL_COMPACTION_BYTES {
-                tree.major_compact(self.table_bytes, SeqNo::MAX)?;
+            if has_many_tombstones && self.sum_table_bytes() <= MAX_FULL_COMPACTION_BYTES {
+                tree.major_compact(self.get_target_table_bytes(), SeqNo::MAX)?;
             }
             // A compaction frees only the bodies that an earlier compaction found to be deleted.
             if tree.stale_blob_bytes() * 3 > tree.disk_space() {
-                tree.major_compact(self.table_bytes, SeqNo::MAX)?;
+                tree.major_compact(self.get_target_table_bytes(), SeqNo::MAX)?;
             }
             Ok(tree.disk_space() < disk_bytes)
         })
@@ -152,6 +150,15 @@ impl Tree {
 
     pub fn get_disk_bytes(&self) -> u64 {
         self.inner.disk_space()
+    }
+
+    fn get_target_table_bytes(&self) -> u64 {
+        get_table_bytes(self.budget, self.keyspace, self.sum_table_bytes())
+    }
+
+    /// Returns the size of the tree without its blob files.
+    fn sum_table_bytes(&self) -> u64 {
+        self.inner.current_version().iter_levels().map(|level| level.size()).sum()
     }
 
     fn update_tables<T>(
@@ -176,7 +183,7 @@ impl Tree {
 
 fn read_row(path: &Path, guard: impl Guard) -> RowResult {
     let (key, value) = guard.into_inner().map_err(convert_error(path))?;
-    Ok((key.into(), value.into()))
+    Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
 }
 
 fn convert_error(path: &Path) -> impl FnOnce(lsm_tree::Error) -> StoreError {

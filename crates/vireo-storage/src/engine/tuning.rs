@@ -12,16 +12,20 @@ use crate::config::{MIB, MemoryBudget};
 
 /// Longer values are message bodies. They go to blob files, which compaction does not rewrite.
 const MIN_BLOB_BYTES: u32 = 200;
+/// The engine chooses a compaction in time that is quadratic in the number of tables.
+const TARGET_TABLE_COUNT: u64 = 2048;
 
 pub(super) fn tune_tables(config: Config, keyspace: Keyspace) -> Config {
-    // Levels 0 and 1 have a bounded size, so their indexes and filters stay in memory. Those of
-    // deeper levels pass through the block cache in 4 KiB partitions.
+    // `Records` is read on the hot path, so its indexes and filters stay in memory, at about 4 bytes
+    // a row. The others' pass through the block cache in 4 KiB partitions. The choice cannot depend
+    // on the level, because a table may change levels without being rewritten.
+    let is_pinned = keyspace == Keyspace::Records;
     let config = config
         .data_block_compression_policy(CompressionPolicy::disabled())
-        .index_block_pinning_policy(PinningPolicy::new([true, true, false]))
-        .filter_block_pinning_policy(PinningPolicy::new([true, true, false]))
-        .index_block_partitioning_policy(PartitioningPolicy::new([false, false, true]))
-        .filter_block_partitioning_policy(PartitioningPolicy::new([false, false, true]));
+        .index_block_pinning_policy(PinningPolicy::all(is_pinned))
+        .filter_block_pinning_policy(PinningPolicy::all(is_pinned))
+        .index_block_partitioning_policy(PartitioningPolicy::all(!is_pinned))
+        .filter_block_partitioning_policy(PartitioningPolicy::all(!is_pinned));
     let separation = KvSeparationOptions::default()
         .separation_threshold(MIN_BLOB_BYTES)
         .compression(CompressionType::None)
@@ -43,10 +47,10 @@ pub(super) fn tune_tables(config: Config, keyspace: Keyspace) -> Config {
 /// Returns the size at which a compaction starts a new table.
 ///
 /// Every merge of level 0 rewrites level 1, which holds as many tables as level 0 may. This size
-/// is therefore near the keyspace's share of a checkpoint.
-pub(super) fn get_table_bytes(budget: MemoryBudget, keyspace: Keyspace) -> u64 {
+/// is therefore near the keyspace's share of a checkpoint, until that would give too many files.
+pub(super) fn get_table_bytes(budget: MemoryBudget, keyspace: Keyspace, total_bytes: u64) -> u64 {
     let divisor = if keyspace == Keyspace::Records { 8 } else { 32 };
-    (budget.write_buffer_bytes / divisor).max(MIB)
+    (budget.write_buffer_bytes / divisor).max(total_bytes / TARGET_TABLE_COUNT).clamp(MIB, 64 * MIB)
 }
 
 pub(super) fn create_strategy(table_bytes: u64, keyspace: Keyspace) -> Leveled {
