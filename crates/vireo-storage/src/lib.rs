@@ -12,6 +12,7 @@ mod engine;
 mod error;
 mod files;
 mod log;
+mod log_thread;
 mod memtable;
 mod row_cache;
 mod rows;
