@@ -1,0 +1,194 @@
+//! The LSM tree of one keyspace.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use lsm_tree::{AbstractTree, AnyTree, Config, Guard, InternalValue, SeqNo, ValueType};
+use parking_lot::Mutex;
+use vireo_state::Keyspace;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::lookup::{Lookup, create_lookup};
+use super::tuning::{create_strategy, get_table_bytes, tune_tables};
+use crate::StoreError;
+use crate::config::{MIB, MemoryBudget};
+use crate::files::create_directory;
+use crate::rows::{Change, RowResult};
+
+/// Tombstones trigger a full compaction only in trees up to this size, since it rewrites them.
+const MAX_FULL_COMPACTION_BYTES: u64 = 1024 * MIB;
+
+/// Every read takes the latest list of tables, and an iterator keeps its files alive.
+pub(crate) struct Tree {
+    inner: AnyTree,
+    lookup: ArcSwap<Lookup>,
+    /// Keeps an older `lookup` from replacing a newer one.
+    refresh_lock: Mutex<()>,
+    keyspace: Keyspace,
+    budget: MemoryBudget,
+}
+
+impl Tree {
+    pub(super) fn open(
+        config: Config,
+        keyspace: Keyspace,
+        budget: MemoryBudget,
+    ) -> Result<Self, StoreError> {
+        let path = config.path.clone();
+        create_directory(&path)?;
+        let inner = tune_tables(config, keyspace).open().map_err(convert_error(&path))?;
+        Ok(Self {
+            lookup: ArcSwap::from_pointee(create_lookup(&inner)),
+            inner,
+            refresh_lock: Mutex::default(),
+            keyspace,
+            budget,
+        })
+    }
+
+    /// Checks that the tree at `path` exists and that its list of tables is intact.
+    ///
+    /// `lsm-tree` stores this checksum without verifying it, and deletes unlisted tables on open.
+    pub(super) fn verify_table_list(path: &Path) -> Result<(), StoreError> {
+        let read_file = |path: &Path| fs::read(path).map_err(|e| StoreError::from_damage(path, e));
+        let pointer = read_file(&path.join("current"))?;
+        let Some((version, checksum)) = pointer.split_first_chunk() else {
+            return Err(StoreError::from_damage(path, "file `current` is truncated"));
+        };
+        let table_list = read_file(&path.join(format!("v{}", u64::from_le_bytes(*version))))?;
+        if !checksum.starts_with(&xxh3_128(&table_list).to_le_bytes()) {
+            return Err(StoreError::from_damage(path, "checksum mismatch in the table list"));
+        }
+        Ok(())
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        let value = self.lookup.load()(key).and_then(|entry| match entry {
+            Some(entry) if entry.key.value_type == ValueType::Indirection => {
+                self.inner.get(key, SeqNo::MAX)
+            }
+            entry => Ok(entry.filter(|entry| !entry.is_tombstone()).map(|entry| entry.value)),
+        });
+        Ok(value.map_err(convert_error(self.path()))?.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    pub fn iterate_range<'a>(
+        &'a self,
+        start: &[u8],
+        end: &[u8],
+    ) -> impl Iterator<Item = RowResult> + use<'a> {
+        let guards = self.inner.range(start..end.max(start), SeqNo::MAX, None);
+        guards.map(|guard| read_row(self.path(), guard))
+    }
+
+    /// Iterates over the present rows, whatever is written later.
+    pub fn iterate_rows(&self) -> impl Iterator<Item = RowResult> + Send + use<> {
+        let path = self.path().to_owned();
+        self.inner.iter(SeqNo::MAX, None).map(move |guard| read_row(&path, guard))
+    }
+
+    /// Writes `changes`, which are sorted and end at commit `index`, atomically and durably.
+    pub fn write_changes(
+        &self,
+        index: u64,
+        changes: impl Iterator<Item = Change>,
+    ) -> Result<(), StoreError> {
+        let mut changes = changes.peekable();
+        if changes.peek().is_none() {
+            return Ok(());
+        }
+        self.update_tables(|tree| {
+            // An interrupted checkpoint may have used a higher index.
+            let sequence = tree.get_highest_persisted_seqno().map_or(0, |n| n + 1).max(index);
+            let items = changes.map(|(key, value)| {
+                let kind = if value.is_some() { ValueType::Value } else { ValueType::Tombstone };
+                let value = value.as_deref().unwrap_or_default();
+                Ok(InternalValue::from_components(&key[..], value, sequence, kind))
+            });
+            let Some((tables, blob_files)) = tree.flush_to_tables(items)? else { return Ok(()) };
+            tree.register_tables(&tables, blob_files.as_deref(), None, &[], SeqNo::MAX)
+        })
+    }
+
+    /// Runs one compaction if one is due, and returns whether another may be due.
+    pub fn compact_tables(&self) -> Result<bool, StoreError> {
+        let has_compacted = self.update_tables(|tree| {
+            let version = tree.current_version().id();
+            let strategy = create_strategy(self.get_target_table_bytes(), self.keyspace);
+            tree.compact(Arc::new(strategy), SeqNo::MAX)?;
+            Ok(tree.current_version().id() != version)
+        })?;
+        Ok(has_compacted || self.reclaim_space()?)
+    }
+
+    /// Rewrites the tree if much of it is deleted, and returns whether it shrank.
+    ///
+    /// Leveled compaction alone keeps deleted rows while no new rows arrive, and keeps a whole blob
+    /// file for one unread message.
+    fn reclaim_space(&self) -> Result<bool, StoreError> {
+        self.update_tables(|tree| {
+            let disk_bytes = tree.disk_space();
+            let has_many_tombstones = tree.tombstone_count() * 5 > tree.approximate_len() as u64;
+            if has_many_tombstones && self.sum_table_bytes() <= MAX_FULL_COMPACTION_BYTES {
+                tree.major_compact(self.get_target_table_bytes(), SeqNo::MAX)?;
+            }
+            // A compaction frees only the bodies that an earlier compaction found to be deleted.
+            if tree.stale_blob_bytes() * 3 > tree.disk_space() {
+                tree.major_compact(self.get_target_table_bytes(), SeqNo::MAX)?;
+            }
+            Ok(tree.disk_space() < disk_bytes)
+        })
+    }
+
+    /// Returns the number of sorted runs that await compaction. A read may visit each.
+    pub fn count_uncompacted_runs(&self) -> usize {
+        self.inner.l0_run_count()
+    }
+
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.inner.disk_space()
+    }
+
+    fn get_target_table_bytes(&self) -> u64 {
+        get_table_bytes(self.budget, self.keyspace, self.sum_table_bytes())
+    }
+
+    /// Returns the size of the tree without its blob files.
+    fn sum_table_bytes(&self) -> u64 {
+        self.inner.current_version().iter_levels().map(|level| level.size()).sum()
+    }
+
+    fn update_tables<T>(
+        &self,
+        update: impl FnOnce(&AnyTree) -> lsm_tree::Result<T>,
+    ) -> Result<T, StoreError> {
+        let result = update(&self.inner).map_err(convert_error(self.path()));
+        let refresh_guard = self.refresh_lock.lock();
+        let previous_lookup = self.lookup.swap(Arc::new(create_lookup(&self.inner)));
+        drop(refresh_guard);
+        // The last owner deletes the replaced files, which would delay a reader.
+        while Arc::strong_count(&previous_lookup) > 1 {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        result
+    }
+
+    fn path(&self) -> &Path {
+        &self.inner.tree_config().path
+    }
+}
+
+fn read_row(path: &Path, guard: impl Guard) -> RowResult {
+    let (key, value) = guard.into_inner().map_err(convert_error(path))?;
+    Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
+}
+
+fn convert_error(path: &Path) -> impl FnOnce(lsm_tree::Error) -> StoreError {
+    move |error| match error {
+        lsm_tree::Error::Io(error) => StoreError::from_io("read, write or fsync", path)(error),
+        error => StoreError::from_damage(path, format!("{error:?}")),
+    }
+}
