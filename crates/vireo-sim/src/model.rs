@@ -224,10 +224,13 @@ impl State {
                 };
                 self.run_node(destination, Some(Input::Place { request_id: 0, placement }))
             }
-            Action::Tick { relay } => self.change_node(relay, |node| {
-                node.conditions.now = node.conditions.now + TICK;
-                node.conditions.uptime += TICK;
-            }),
+            Action::Tick { relay } => {
+                self.remaining.tick_count -= 1;
+                self.change_node(relay, |node| {
+                    node.conditions.now = node.conditions.now + TICK;
+                    node.conditions.uptime += TICK;
+                })
+            }
             Action::Crash { relay } => {
                 self.remaining.fault_count -= 1;
                 self.change_node(relay, |node| node.restart_process(1))
@@ -247,6 +250,15 @@ impl State {
                 for node in &self.nodes {
                     let route = Node::clone(node).get_served_route(operation.account());
                     route.map_or(Ok(()), |route| check_single_home(route, &self.registers))?;
+                }
+                if let RegisterOperation::Claim(claim) = operation
+                    && let Some(register) = self.registers.get(claim.account)
+                    && register.claim == Some(claim)
+                {
+                    self.add_packet(Packet::ToRelay(
+                        get_relay_index(register.route.home),
+                        Input::Claim(claim),
+                    ));
                 }
                 if has_fault {
                     self.add_packet(Packet::ToRelay(relay, response));

@@ -14,7 +14,9 @@ const ONE_MESSAGE: Bounds = Bounds {
 #[test]
 fn promises_hold_in_every_behavior() {
     for bounds in [
-        Bounds { sender_move_count: 1, recipient_move_count: 1, tick_count: 1, ..ONE_MESSAGE },
+        Bounds { sender_move_count: 1, recipient_move_count: 1, ..ONE_MESSAGE },
+        Bounds { sender_move_count: 1, tick_count: 1, ..ONE_MESSAGE },
+        Bounds { recipient_move_count: 1, tick_count: 1, ..ONE_MESSAGE },
         Bounds { recipient_move_count: 1, fault_count: 1, ..ONE_MESSAGE },
         Bounds { message_count: 2, tick_count: 3, ..ONE_MESSAGE },
         Bounds { recipient_move_count: 1, recovery_count: 1, ..ONE_MESSAGE },
