@@ -13,5 +13,7 @@ mod expiry;
 mod move_crashes;
 mod moves;
 mod quotas;
+mod recovery;
+mod rollback;
 pub mod support;
 mod web_push;

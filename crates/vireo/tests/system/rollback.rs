@@ -1,0 +1,146 @@
+//! A relay whose store has gone back in time refuses to serve.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use vireo_cluster::{Node, PortReservation, Signal};
+use vireo_faults::Fault;
+use vireo_protocol::{Receipt, Request, SecretKey};
+
+use crate::recovery::{assert_conversation_resumes, start_conversation};
+use crate::support::{RawSocket, TIMEOUT, TestFederation, run_cli, wait_until};
+
+#[tokio::test]
+async fn older_copy_is_refused_and_the_newest_data_directory_still_serves() {
+    let federation = TestFederation::start(1).await;
+    let (node, alice) = (federation.get_node(0), federation.create_account(0).await);
+    let snapshot = take_snapshot(node);
+    alice.deliver_text(alice.id, "after the snapshot").await;
+    // Of three renewals, at least one was prepared after the message and is committed.
+    let renewal_count = count_renewals(&federation).await;
+    wait_until(async || count_renewals(&federation).await >= renewal_count + 3.0).await;
+    node.kill().await.unwrap();
+
+    let newest = node.root_directory.join("newest");
+    fs::rename(&node.data_directory, &newest).unwrap();
+    fs::rename(snapshot, &node.data_directory).unwrap();
+    assert_start_is_refused(node).await;
+
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    fs::rename(newest, &node.data_directory).unwrap();
+    node.start().unwrap();
+    assert_eq!(alice.read_texts().await, ["after the snapshot"]);
+}
+
+#[tokio::test]
+async fn graceful_stop_covers_the_last_commit() {
+    let federation = TestFederation::start(1).await;
+    let (node, alice) = (federation.get_node(0), federation.create_account(0).await);
+    let snapshot = take_snapshot(node);
+    alice.send_text(alice.id, "after the snapshot").await;
+    node.send_signal(Signal::TERM).unwrap();
+    assert!(node.wait_for_exit(TIMEOUT).await.unwrap().success());
+
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    fs::rename(snapshot, &node.data_directory).unwrap();
+    assert_start_is_refused(node).await;
+}
+
+#[tokio::test]
+async fn erased_relay_is_refused_and_returns_to_service_through_reset_and_recovery() {
+    let federation = TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_hours(24)).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let node = federation.get_node(1);
+    let reset_arguments = ["relay", "reset", "--yes", "--config", node.config_path.to_str().unwrap()];
+    run_cli(&reset_arguments, "").await.expect_error("relay_running");
+
+    let _erasure = federation.inject_relay_fault(Fault::DiskErase, 1).await;
+    assert_start_is_refused(node).await;
+    let result = run_cli(&reset_arguments, "").await.expect_success().remove(0);
+    assert_eq!(result["decommissioned"], federation.get_relay(1).id.to_string());
+    node.start().unwrap();
+    node.wait_until_ready(TIMEOUT).await.unwrap();
+
+    let account = bob.run_command(&["account", "recover", "--to", &federation.get_relay(1).url]).await;
+    assert_eq!(account["home"], result["relay"]);
+    assert_conversation_resumes(&alice, &bob).await;
+}
+
+#[tokio::test]
+async fn second_copy_stops_and_the_first_keeps_serving() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    let node = federation.get_node(1);
+    // The copy of an idle relay contains every receipt, so only the running process exposes it.
+    let renewal_count = count_renewals(&federation).await;
+    wait_until(async || count_renewals(&federation).await >= renewal_count + 6.0).await;
+    let mut config: toml::Table = fs::read_to_string(&node.config_path).unwrap().parse().unwrap();
+    config["data_directory"] = take_snapshot(node).to_str().unwrap().into();
+    let _ports = ["api", "peers", "metrics"].map(|section| {
+        let port = PortReservation::bind(0).unwrap();
+        config[section]["listen"] = port.address().to_string().into();
+        port
+    });
+    let config_path = node.root_directory.join("copy.toml");
+    fs::write(&config_path, config.to_string()).unwrap();
+
+    let output = run_cli(&["relay", "run", "--config", config_path.to_str().unwrap()], "").await;
+    let detail = output.expect_error("failed");
+    assert!(detail.contains("second copy"), "{detail}");
+    alice.deliver_text(bob.id, "to the first copy").await;
+    federation.check_health().await.unwrap();
+}
+
+#[tokio::test]
+async fn receipt_from_a_device_stops_the_relay_for_good_only_if_the_relay_signed_it() {
+    let federation = TestFederation::start(1).await;
+    let (relay, node) = (federation.get_relay(0), federation.get_node(0));
+    let alice = federation.create_account(0).await;
+    let present_receipt = async |key: &SecretKey| {
+        let receipt = Receipt { relay: relay.id, boot_id: 1, durable_index: 1 };
+        let mut socket = RawSocket::log_in(relay, &alice).await.unwrap();
+        socket.send_request(Request::PresentReceipt(key.sign(federation.client.id(), receipt))).await
+    };
+
+    // The relay may ignore or refuse it.
+    let _ = present_receipt(&alice.device_key).await;
+    alice.deliver_text(alice.id, "still served").await;
+    federation.check_health().await.unwrap();
+
+    present_receipt(&relay.key).await.unwrap_err();
+    assert!(!node.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert_start_is_refused(node).await;
+}
+
+async fn assert_start_is_refused(node: &Node) {
+    let log_length = fs::read(node.log_path()).unwrap().len();
+    node.start().unwrap();
+    wait_until(async || {
+        assert!(!node.is_ready().await);
+        node.exit_status().is_some()
+    })
+    .await;
+    assert!(!node.exit_status().unwrap().success());
+    let log = fs::read_to_string(node.log_path()).unwrap().split_off(log_length);
+    assert!(log.contains("rollback detected") && log.contains("vireo relay reset"), "{log}");
+}
+
+/// Copies the data directory of a running node at one instant, like a virtual machine's snapshot.
+fn take_snapshot(node: &Node) -> PathBuf {
+    let snapshot = node.root_directory.join("snapshot");
+    node.send_signal(Signal::STOP).unwrap();
+    let status = Command::new("cp").arg("-a").args([&node.data_directory, &snapshot]).status();
+    node.send_signal(Signal::CONT).unwrap();
+    assert!(status.unwrap().success());
+    snapshot
+}
+
+async fn count_renewals(federation: &TestFederation) -> f64 {
+    let mut count = 0.0;
+    for node in federation.cluster().directory_nodes() {
+        count += node.fetch_metrics().await.unwrap().sum("vireo_directory_lease_renewals_total");
+    }
+    count
+}
