@@ -1,0 +1,87 @@
+use vireo_protocol::Signature;
+
+use super::*;
+
+#[test]
+fn accounts_spread_evenly_within_the_window_limits() {
+    let (mut scheduler, mut destinations, now) = create_scheduler(200, &[1, 2, 3, 4]);
+    assert_eq!(count_by_destination(&poll_offers(&mut scheduler, &mut destinations, now)), [16; 4]);
+
+    let (mut scheduler, mut destinations, now) = create_scheduler(200, &[1]);
+    assert_eq!(
+        poll_offers(&mut scheduler, &mut destinations, now).len(),
+        MAX_MOVES_PER_DESTINATION
+    );
+    assert!(!scheduler.needs_page(now), "accounts that wait for capacity stay queued");
+}
+
+#[test]
+fn refusing_destination_is_avoided_after_its_first_timeouts() {
+    let (mut scheduler, mut destinations, mut now) = create_scheduler(200, &[1, 2]);
+    let mut offers = Vec::new();
+    while !scheduler.needs_page(now) {
+        for route in poll_offers(&mut scheduler, &mut destinations, now) {
+            let state =
+                if route.home.0[0] == 1 { AccountState::Active } else { AccountState::Departed };
+            scheduler.handle_state(route.account, state, &mut destinations, now + OFFER_TIMEOUT);
+            offers.push(route);
+        }
+        now += OFFER_TIMEOUT;
+    }
+    assert_eq!(count_by_destination(&offers), [MAX_MOVES_PER_DESTINATION, 200, 0, 0]);
+}
+
+#[test]
+fn export_outlasts_the_offer_timeout_and_an_aborted_one_tries_the_next_route() {
+    let (mut scheduler, mut destinations, now) = create_scheduler(1, &[1, 2]);
+    let route = scheduler.poll_offer(&mut destinations, now).unwrap();
+    let later = now + OFFER_TIMEOUT * 100;
+    assert!(scheduler.handle_state(
+        route.account,
+        AccountState::Exporting,
+        &mut destinations,
+        later
+    ));
+    assert_eq!(scheduler.poll_offer(&mut destinations, later), None);
+    assert!(!scheduler.handle_state(route.account, AccountState::Active, &mut destinations, later));
+    assert_ne!(scheduler.poll_offer(&mut destinations, later).unwrap().home, route.home);
+}
+
+fn create_scheduler(
+    account_count: u8,
+    homes: &[u8],
+) -> (PartitionScheduler, Destinations, Instant) {
+    let create_summary = |index| {
+        let route = Route::new(AccountId([index; 32]), RelayId([0; 32]));
+        let create_standby_route = |&home| Signed {
+            record: Route { standby: true, ..route.move_to(RelayId([home; 32])) },
+            signature: Signature([0; 64]),
+        };
+        AccountSummary {
+            account: route.account,
+            state: AccountState::Active,
+            route: Some(route),
+            progress: None,
+            timeline_bytes: 0,
+            pending_message_count: 0,
+            flow_record_count: 0,
+            standby_routes: homes.iter().map(create_standby_route).collect(),
+        }
+    };
+    let now = Instant::now();
+    let mut scheduler = PartitionScheduler::new(now);
+    scheduler.handle_page((0..account_count).map(create_summary).collect(), now);
+    (scheduler, Destinations::default(), now)
+}
+
+fn poll_offers(
+    scheduler: &mut PartitionScheduler,
+    destinations: &mut Destinations,
+    now: Instant,
+) -> Vec<Signed<Route>> {
+    std::iter::from_fn(|| scheduler.poll_offer(destinations, now)).collect()
+}
+
+fn count_by_destination(offers: &[Signed<Route>]) -> [usize; 4] {
+    [1, 2, 3, 4].map(|home| offers.iter().filter(|route| route.home.0[0] == home).count())
+}
