@@ -8,6 +8,7 @@ mod delivery;
 mod dev;
 mod device_guards;
 mod directory;
+mod drain;
 mod disk_faults;
 mod expiry;
 mod move_crashes;

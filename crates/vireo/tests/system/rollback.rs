@@ -1,7 +1,7 @@
 //! A relay whose store has gone back in time refuses to serve.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 

@@ -1,0 +1,112 @@
+//! `vireo admin drain`.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use vireo_admin::AccountQuery;
+use vireo_core::{AccountState, AccountSummary};
+use vireo_drain::{DrainProgress, DrainRequest, DrainState};
+
+use super::node::Node;
+use crate::error::CodedError;
+
+#[derive(clap::Args)]
+pub(crate) struct Options {
+    /// Wait until every account has left; if some cannot, list them and fail
+    #[arg(long)]
+    wait: bool,
+    /// Maximum number of accounts per second [default: 2000]
+    #[arg(long, value_name = "N")]
+    rate: Option<NonZeroU32>,
+    /// Show the progress without starting a drain
+    #[arg(long, conflicts_with_all = ["wait", "rate", "cancel", "list"])]
+    status: bool,
+    /// List the remaining accounts with their standby destinations, without starting a drain
+    #[arg(long, conflicts_with_all = ["wait", "rate", "cancel"])]
+    list: bool,
+    /// Stop the drain and admit accounts again
+    #[arg(long, conflicts_with_all = ["wait", "rate"])]
+    cancel: bool,
+}
+
+pub(super) async fn run_command(node: &Node, options: Options) -> Result<()> {
+    let mut progress: Option<DrainProgress> = match options {
+        Options { list: true, .. } => return print_remaining_accounts(node).await,
+        Options { status: true, .. } => node.get("/drain", &()).await?,
+        Options { cancel: true, .. } => node.post("/drain/cancel", &()).await?,
+        _ => node.post("/drain", &DrainRequest { accounts_per_second: options.rate }).await?,
+    };
+    if options.wait {
+        progress = wait_for_drain(node, progress).await?;
+    }
+    let Some(progress) = progress else {
+        if options.wait {
+            bail!(CodedError::new("drain_cancelled", "the drain was cancelled"));
+        }
+        return node.output.print_result(&json!({ "state": "idle" }), "The relay is not draining.");
+    };
+    if options.wait && progress.state == DrainState::Stalled {
+        print_remaining_accounts(node).await?;
+        bail!(CodedError::new("drain_stalled", describe_progress(progress)));
+    }
+    node.output.print_result(&progress, describe_progress(progress))
+}
+
+async fn wait_for_drain(node: &Node, mut progress: Option<DrainProgress>) -> Result<Option<DrainProgress>> {
+    let bar = if node.output.is_json() { ProgressBar::hidden() } else { ProgressBar::no_length() };
+    bar.set_style(ProgressStyle::with_template("{bar:20} {msg}")?);
+    while let Some(current) = progress.filter(|progress| progress.state == DrainState::Running) {
+        bar.set_length(current.moved_count + current.remaining_count);
+        bar.set_position(current.moved_count);
+        bar.set_message(describe_progress(current));
+        tokio::time::sleep(POLL_INTERVAL).await;
+        progress = node.get("/drain", &()).await?;
+    }
+    bar.finish_and_clear();
+    Ok(progress)
+}
+
+fn describe_progress(progress: DrainProgress) -> String {
+    let DrainProgress { state, moved_count, remaining_count, accounts_per_second, estimated_seconds } = progress;
+    let counts = format!("{moved_count} moved, {remaining_count} remaining");
+    match (state, estimated_seconds) {
+        (DrainState::Complete, _) => format!("Drain complete: {counts}. The relay can be stopped and decommissioned."),
+        (DrainState::Stalled, _) => format!(
+            "Drain stalled: {counts}. The relay keeps serving those accounts and offering their standby routes; \
+             their users can run `vireo account move`. `vireo admin drain --list` shows them."
+        ),
+        (DrainState::Running, None) => format!("Draining: {counts}."),
+        (DrainState::Running, Some(seconds)) => {
+            let estimate = humantime::format_duration(Duration::from_secs(seconds));
+            format!("Draining: {counts}, {accounts_per_second:.0}/s, about {estimate} left.")
+        }
+    }
+}
+
+async fn print_remaining_accounts(node: &Node) -> Result<()> {
+    let mut query = AccountQuery { after: None };
+    loop {
+        let page: Vec<AccountSummary> = node.get("/accounts", &query).await?;
+        let Some(last) = page.last() else { return Ok(()) };
+        query.after = Some(last.account);
+        for AccountSummary { account, state, standby_routes, .. } in page {
+            let reason = match state {
+                AccountState::Departed => continue,
+                AccountState::Active if standby_routes.is_empty() => "no_standby_route",
+                AccountState::Active => "not_accepted",
+                AccountState::Arriving => "arriving",
+                AccountState::Exporting | AccountState::Fenced | AccountState::Claimed => "leaving",
+            };
+            let destinations: Vec<_> = standby_routes.iter().map(|route| route.home.to_string()).collect();
+            node.output.print_result(
+                &json!({ "account": account, "reason": reason, "destinations": destinations }),
+                format_args!("{account}  {reason}  {}", destinations.join(" ")),
+            )?;
+        }
+    }
+}
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);

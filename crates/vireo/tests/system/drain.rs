@@ -1,0 +1,108 @@
+//! A drain moves offline accounts with their mail and dedup state, and reports those it cannot move.
+
+use futures_util::future::join_all;
+use serde_json::Value;
+use vireo_faults::Fault;
+use vireo_protocol::{MessageKey, MessageStatus};
+
+use crate::support::{CliOutput, TestAccount, TestFederation, run_cli, wait_until};
+
+#[tokio::test]
+async fn accounts_spread_over_admitting_destinations_and_outlive_the_source() {
+    let federation = TestFederation::start_with(4, |spec| {
+        spec.cluster.relays[3].config_overrides = toml::toml! { admission.moves = "closed" };
+    })
+    .await;
+    let (contact, accounts) = create_accounts(&federation, 30, &[1, 2, 3]).await;
+
+    let progress = run_drain(&federation, &["--wait"]).await.expect_success().remove(0);
+    assert_eq!((&progress["state"], &progress["moved_count"]), (&"complete".into(), &30.into()));
+    for relay_index in [1, 2] {
+        assert!(count_accounts(&federation, relay_index).await >= 10);
+    }
+    assert_eq!(count_accounts(&federation, 3).await, 0);
+    let registration = ["account", "create", "--relay", &federation.get_relay(0).url];
+    federation.run_user_command("late", &registration).await.expect_error("not_admitted");
+
+    federation.get_node(0).kill().await.unwrap();
+    let config = federation.get_node(0).config_path.to_str().unwrap();
+    run_cli(&["relay", "decommission", "--yes", "--config", config], "").await.expect_success();
+    assert_state_has_moved(&contact, &accounts).await;
+}
+
+#[tokio::test]
+async fn drain_resumes_after_power_loss_of_the_source_and_of_a_destination() {
+    let federation = TestFederation::start(3).await;
+    let (contact, accounts) = create_accounts(&federation, 60, &[1, 2]).await;
+    run_drain(&federation, &["--rate", "5"]).await.expect_success();
+    for (relay_index, remaining_count) in [(0, 55), (2, 45)] {
+        wait_until(async || count_accounts(&federation, 0).await <= remaining_count).await;
+        federation.restart_relay(Fault::PowerLoss, relay_index).await;
+    }
+    wait_until(async || get_state(&federation).await == "complete").await;
+    federation.get_node(0).kill().await.unwrap();
+    assert_state_has_moved(&contact, &accounts).await;
+}
+
+#[tokio::test]
+async fn account_without_a_standby_route_is_listed_and_served_and_the_drain_can_be_cancelled() {
+    let federation = TestFederation::start(2).await;
+    let (contact, _accounts) = create_accounts(&federation, 3, &[1]).await;
+    let remaining = federation.create_account(0).await;
+    assert_eq!(get_state(&federation).await, "idle");
+
+    let output = run_drain(&federation, &["--wait"]).await;
+    let expected = serde_json::json!({ "account": remaining.id, "reason": "no_standby_route", "destinations": [] });
+    assert_eq!(output.lines[..output.lines.len() - 1], [expected]);
+    assert!(output.expect_error("drain_stalled").contains("3 moved, 1 remaining"));
+    contact.deliver_text(remaining.id, "still served").await;
+
+    run_drain(&federation, &["--cancel"]).await.expect_success();
+    federation.restart_relay(Fault::PowerLoss, 0).await;
+    assert_eq!(get_state(&federation).await, "idle");
+    federation.create_account(0).await;
+}
+
+/// Returns a contact on relay 1, and accounts on relay 0 with the key of the message that each has
+/// sent to the contact. Each has also received one.
+async fn create_accounts(
+    federation: &TestFederation,
+    account_count: usize,
+    standby_indices: &[usize],
+) -> (TestAccount, Vec<(TestAccount, MessageKey)>) {
+    let contact = federation.create_account(1).await;
+    let standby_homes: Vec<_> = standby_indices.iter().map(|&index| federation.get_relay(index).id).collect();
+    let accounts = join_all((0..account_count).map(async |_| {
+        let account = TestAccount::register(&federation.client, federation.get_relay(0).id, &standby_homes).await;
+        contact.deliver_text(account.id, "before").await;
+        let key = account.deliver_text(contact.id, "sent").await;
+        (account, key)
+    }))
+    .await;
+    (contact, accounts)
+}
+
+async fn assert_state_has_moved(contact: &TestAccount, accounts: &[(TestAccount, MessageKey)]) {
+    join_all(accounts.iter().map(async |(account, key)| {
+        contact.deliver_text(account.id, "after").await;
+        assert_eq!(account.read_texts().await, ["before", "after"]);
+        let retry = account.submit_text(contact.id, Some(*key), "sent").await.unwrap();
+        assert_eq!(retry.status, MessageStatus::Delivered);
+    }))
+    .await;
+    assert_eq!(contact.read_texts().await.len(), accounts.len());
+}
+
+async fn run_drain(federation: &TestFederation, arguments: &[&str]) -> CliOutput {
+    let config = federation.get_node(0).config_path.to_str().unwrap();
+    run_cli(&[&["admin", "--config", config, "drain"], arguments].concat(), "").await
+}
+
+async fn get_state(federation: &TestFederation) -> Value {
+    run_drain(federation, &["--status"]).await.expect_success()[0]["state"].take()
+}
+
+async fn count_accounts(federation: &TestFederation, relay_index: usize) -> u64 {
+    let status = federation.get_node(relay_index).run_admin_command(&["status"]).await.unwrap();
+    status[0]["account_count"].as_u64().unwrap()
+}
