@@ -8,6 +8,7 @@ mod backend;
 mod config;
 mod descriptor;
 mod directory;
+mod drain;
 mod link;
 mod metrics;
 mod node;

@@ -9,6 +9,7 @@ use vireo_api::Sessions;
 use vireo_config::{read_federation_file, read_key_file};
 use vireo_core::SLOT_COUNT;
 use vireo_directory_client::{ClientOptions, DescriptorCache, DirectoryClient};
+use vireo_drain::Drain;
 use vireo_lease::Lease;
 use vireo_protocol::{
     ApiError, ErrorCode, FederationId, RelayDescriptor, RelayId, SecretKey, Signed,
@@ -32,6 +33,7 @@ pub struct Relay {
     pub(crate) directory: DirectoryClient,
     pub(crate) descriptors: DescriptorCache,
     pub(crate) lease: Lease,
+    pub(crate) drain: Drain,
     pub(crate) dialer: Dialer,
     pub(crate) routes: RouteCache,
     pub(crate) sessions: Sessions,
@@ -71,6 +73,7 @@ impl Relay {
             federation: federation.id,
             descriptors: DescriptorCache::new(directory.clone()),
             lease: Lease::new(key.clone(), directory.clone(), replica.clone()),
+            drain: Drain::default(),
             dialer: Dialer::new(Identity::from_seed(&key.to_seed()), config.peers.to_dial_policy()),
             routes: RouteCache::new(partition_count),
             sessions: Sessions::default(),

@@ -15,6 +15,7 @@ use vireo_protocol::{AccountId, ApiError, RegisterOperation, Route, Signed};
 use vireo_storage::CommitQueue;
 
 use crate::Relay;
+use crate::drain::run_drain;
 use crate::link::Links;
 use crate::partition::{Attachment, Inbox, release_batches, run_partition};
 use crate::relay::create_not_leader_error;
@@ -66,6 +67,7 @@ impl Term {
         tasks.spawn(term.bind_task(term.clone().monitor_links()));
         tasks.spawn(term.bind_task(term.clone().sample_statistics()));
         tasks.spawn(term.bind_task(term.relay.clone().maintain_descriptor()));
+        tasks.spawn(term.bind_task(run_drain(term.clone(), commit_queue.create_writer())));
         (term, tasks)
     }
 

@@ -29,7 +29,10 @@ pub(super) async fn decommission_relay(options: Options, output: Output) -> Resu
     let config = RelayConfig::load(&options.config)?;
     let _lock = lock_data_directory(&config.data_directory)?;
     let relay = decommission_key(&config, None).await?;
-    output.print_result(&json!({ "decommissioned": relay }), format_args!("{relay} has left the federation."))
+    output.print_result(
+        &json!({ "decommissioned": relay }),
+        format_args!("{relay} has left the federation."),
+    )
 }
 
 /// Each step can be repeated, and the key file is replaced last, so an interrupted run resumes.
@@ -45,9 +48,11 @@ pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> 
     let old_relay = decommission_key(&config, Some(new_relay)).await?;
 
     let suffix = &old_relay.to_string()[..SUFFIX_LENGTH];
-    let (old_data_directory, old_key_file) = (data_directory.with_added_extension(suffix), key_file.with_added_extension(suffix));
+    let (old_data_directory, old_key_file) =
+        (data_directory.with_added_extension(suffix), key_file.with_added_extension(suffix));
     if !old_data_directory.exists() && data_directory.read_dir()?.next().is_some() {
-        rename_durably(data_directory, &old_data_directory).context("empty the data directory and repeat the command")?;
+        rename_durably(data_directory, &old_data_directory)
+            .context("empty the data directory and repeat the command")?;
     }
     drop(lock);
     if config.replication.is_some() {
@@ -70,7 +75,8 @@ pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> 
 async fn decommission_key(config: &RelayConfig, successor: Option<RelayId>) -> Result<RelayId> {
     let key = read_key_file(&config.key_file)?;
     let relay = key.to_id();
-    let options = ClientOptions { key, source_address: config.peers.source_address, ..Default::default() };
+    let options =
+        ClientOptions { key, source_address: config.peers.source_address, ..Default::default() };
     let directory = DirectoryClient::new(read_federation_file(&config.federation_file)?, options);
     directory.decommission_relay(successor).await?;
     Ok(relay)
@@ -78,7 +84,11 @@ async fn decommission_key(config: &RelayConfig, successor: Option<RelayId>) -> R
 
 /// Takes the lock that a running node holds.
 fn lock_data_directory(path: &Path) -> Result<File> {
-    let directory = fs::DirBuilder::new().recursive(true).mode(0o700).create(path).and_then(|()| File::open(path));
+    let directory = fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .and_then(|()| File::open(path));
     let directory = directory.with_context(|| format!("cannot open {}", path.display()))?;
     let detail = format!("a running relay uses {}; stop it first", path.display());
     directory.try_lock().map_err(|_| CodedError::new("relay_running", detail))?;

@@ -55,7 +55,10 @@ pub(super) async fn run_command(node: &Node, options: Options) -> Result<()> {
     node.output.print_result(&progress, describe_progress(progress))
 }
 
-async fn wait_for_drain(node: &Node, mut progress: Option<DrainProgress>) -> Result<Option<DrainProgress>> {
+async fn wait_for_drain(
+    node: &Node,
+    mut progress: Option<DrainProgress>,
+) -> Result<Option<DrainProgress>> {
     let bar = if node.output.is_json() { ProgressBar::hidden() } else { ProgressBar::no_length() };
     bar.set_style(ProgressStyle::with_template("{bar:20} {msg}")?);
     while let Some(current) = progress.filter(|progress| progress.state == DrainState::Running) {
@@ -70,10 +73,18 @@ async fn wait_for_drain(node: &Node, mut progress: Option<DrainProgress>) -> Res
 }
 
 fn describe_progress(progress: DrainProgress) -> String {
-    let DrainProgress { state, moved_count, remaining_count, accounts_per_second, estimated_seconds } = progress;
+    let DrainProgress {
+        state,
+        moved_count,
+        remaining_count,
+        accounts_per_second,
+        estimated_seconds,
+    } = progress;
     let counts = format!("{moved_count} moved, {remaining_count} remaining");
     match (state, estimated_seconds) {
-        (DrainState::Complete, _) => format!("Drain complete: {counts}. The relay can be stopped and decommissioned."),
+        (DrainState::Complete, _) => {
+            format!("Drain complete: {counts}. The relay can be stopped and decommissioned.")
+        }
         (DrainState::Stalled, _) => format!(
             "Drain stalled: {counts}. The relay keeps serving those accounts and offering their standby routes; \
              their users can run `vireo account move`. `vireo admin drain --list` shows them."
@@ -100,7 +111,8 @@ async fn print_remaining_accounts(node: &Node) -> Result<()> {
                 AccountState::Arriving => "arriving",
                 AccountState::Exporting | AccountState::Fenced | AccountState::Claimed => "leaving",
             };
-            let destinations: Vec<_> = standby_routes.iter().map(|route| route.home.to_string()).collect();
+            let destinations: Vec<_> =
+                standby_routes.iter().map(|route| route.home.to_string()).collect();
             node.output.print_result(
                 &json!({ "account": account, "reason": reason, "destinations": destinations }),
                 format_args!("{account}  {reason}  {}", destinations.join(" ")),

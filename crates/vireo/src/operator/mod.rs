@@ -1,7 +1,9 @@
 //! Commands for the operator of a relay.
 
 mod accounts;
+mod decommission;
 mod doctor;
+mod drain;
 mod init;
 mod invites;
 mod node;
@@ -80,6 +82,8 @@ pub(crate) enum AdminCommand {
     Invite(invites::Command),
     /// Check keys, disk, directory, clock, reachability and TLS, and say how to fix each finding
     Doctor,
+    /// Move every account to other relays
+    Drain(drain::Options),
     /// Print the link to the dashboard
     Dashboard,
     /// Copy the node's data while it runs
@@ -109,6 +113,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         AdminCommand::Moves => accounts::print_moves(node).await,
         AdminCommand::Accounts { account } => accounts::print_accounts(node, account).await,
         AdminCommand::Invite(command) => invites::run_command(node, command).await,
+        AdminCommand::Drain(options) => drain::run_command(node, options).await,
         AdminCommand::Doctor => doctor::run_checks(node).await,
         AdminCommand::Dashboard => node.print_dashboard_url().await,
         AdminCommand::Backup { output_directory } => node.write_backup(&output_directory).await,
@@ -119,10 +124,18 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
 pub(crate) enum RelayCommand {
     /// Write the key and the configuration of a new relay
     Init(init::Options),
+    /// After a rollback, replace the relay's key and data so that its accounts can recover
+    Reset(decommission::Options),
+    /// Leave the federation permanently, after a drain
+    Decommission(decommission::Options),
 }
 
 pub(crate) async fn run_relay_command(command: RelayCommand, context: &Context) -> Result<()> {
     match command {
+        RelayCommand::Reset(options) => decommission::reset_relay(options, context.output).await,
+        RelayCommand::Decommission(options) => {
+            decommission::decommission_relay(options, context.output).await
+        }
         RelayCommand::Init(options) => init::write_relay_files(options, context.output),
     }
 }

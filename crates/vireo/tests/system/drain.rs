@@ -71,9 +71,12 @@ async fn create_accounts(
     standby_indices: &[usize],
 ) -> (TestAccount, Vec<(TestAccount, MessageKey)>) {
     let contact = federation.create_account(1).await;
-    let standby_homes: Vec<_> = standby_indices.iter().map(|&index| federation.get_relay(index).id).collect();
+    let standby_homes: Vec<_> =
+        standby_indices.iter().map(|&index| federation.get_relay(index).id).collect();
     let accounts = join_all((0..account_count).map(async |_| {
-        let account = TestAccount::register(&federation.client, federation.get_relay(0).id, &standby_homes).await;
+        let account =
+            TestAccount::register(&federation.client, federation.get_relay(0).id, &standby_homes)
+                .await;
         contact.deliver_text(account.id, "before").await;
         let key = account.deliver_text(contact.id, "sent").await;
         (account, key)

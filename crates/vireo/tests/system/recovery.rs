@@ -12,14 +12,16 @@ const LEASE_DURATION: Duration = Duration::from_secs(6);
 
 #[tokio::test]
 async fn account_recovers_from_a_vanished_home_and_the_conversation_resumes() {
-    let federation = TestFederation::start_with(3, |spec| spec.cluster.lease_period = LEASE_DURATION).await;
+    let federation =
+        TestFederation::start_with(3, |spec| spec.cluster.lease_period = LEASE_DURATION).await;
     let (alice, bob) = start_conversation(&federation).await;
     let earlier_message = bob.run_command(&["send", &alice.id, "earlier", "--wait"]).await;
 
     // The link stays up, so the message is transmitted and never answered.
     let fault = federation.inject_relay_fault(Fault::ProcessPause, 1).await;
     let transmitted_message = alice.run_command(&["send", &bob.id, "transmitted"]).await;
-    let account = bob.run_command(&["account", "recover", "--to", &federation.get_relay(2).url]).await;
+    let account =
+        bob.run_command(&["account", "recover", "--to", &federation.get_relay(2).url]).await;
     assert_eq!(account["home"], federation.get_relay(2).id.to_string());
     assert_eq!(account["route_version"], 2);
 
@@ -33,7 +35,9 @@ async fn account_recovers_from_a_vanished_home_and_the_conversation_resumes() {
 
 #[tokio::test]
 async fn running_home_acknowledges_a_claim_without_waiting_for_its_lease() {
-    let federation = TestFederation::start_with(3, |spec| spec.cluster.lease_period = Duration::from_hours(24)).await;
+    let federation =
+        TestFederation::start_with(3, |spec| spec.cluster.lease_period = Duration::from_hours(24))
+            .await;
     let (alice, bob) = start_conversation(&federation).await;
     bob.run_command(&["account", "recover", "--to", &federation.get_relay(2).url]).await;
     assert!(federation.get_rule_count(1, "claim_recorded").await > 0);
@@ -42,16 +46,27 @@ async fn running_home_acknowledges_a_claim_without_waiting_for_its_lease() {
 
 #[tokio::test]
 async fn home_without_the_directory_stops_serving_before_the_claim_commits_and_never_resumes() {
-    let federation = TestFederation::start_with(2, |spec| spec.cluster.lease_period = LEASE_DURATION).await;
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.lease_period = LEASE_DURATION).await;
     let (home, destination) = (federation.get_relay(0), federation.get_relay(1).id);
     let (bob, bystander) = (federation.create_account(0).await, federation.create_account(0).await);
     let devices = bob.session.get_account().await.unwrap().devices.record;
-    let claim = federation.client.sign_initial_placement(&bob.account_key, bob.route().recover_at(destination), devices, &[]);
+    let claim = federation.client.sign_initial_placement(
+        &bob.account_key,
+        bob.route().recover_at(destination),
+        devices,
+        &[],
+    );
 
     let fault = federation.inject_relay_fault(Fault::Partition, 0).await;
-    crate::support::apply_timeout(federation.client.place_account(claim, None, |_| {})).await.unwrap();
+    crate::support::apply_timeout(federation.client.place_account(claim, None, |_| {}))
+        .await
+        .unwrap();
     assert_eq!(federation.list_serving_relays(&bob).await, [destination]);
-    assert_eq!(RawSocket::log_in(home, &bystander).await.err().unwrap().code, ErrorCode::Unavailable);
+    assert_eq!(
+        RawSocket::log_in(home, &bystander).await.err().unwrap().code,
+        ErrorCode::Unavailable
+    );
 
     federation.remove_fault(fault).await.unwrap();
     wait_until(async || {
@@ -100,12 +115,16 @@ impl User<'_> {
     }
 
     async fn deliver_text(&self, recipient: &Self, text: &str) {
-        assert_eq!(self.run_command(&["send", &recipient.id, text, "--wait"]).await["status"], "delivered");
+        assert_eq!(
+            self.run_command(&["send", &recipient.id, text, "--wait"]).await["status"],
+            "delivered"
+        );
         assert_eq!(recipient.run_command(&["timeline"]).await["text"], text);
     }
 
     async fn get_status(&self, message: &Value) -> Value {
-        self.run_command(&["status", message["message_key"].as_str().unwrap()]).await["status"].take()
+        self.run_command(&["status", message["message_key"].as_str().unwrap()]).await["status"]
+            .take()
     }
 }
 
@@ -113,7 +132,9 @@ impl User<'_> {
 pub(crate) async fn start_conversation(federation: &TestFederation) -> (User<'_>, User<'_>) {
     let create_user = async |name, relay_index| {
         let user = User { federation, name, id: String::new() };
-        let account = user.run_command(&["account", "create", "--relay", &federation.get_relay(relay_index).url]).await;
+        let account = user
+            .run_command(&["account", "create", "--relay", &federation.get_relay(relay_index).url])
+            .await;
         User { id: account["account"].as_str().unwrap().to_owned(), ..user }
     };
     let (alice, bob) = (create_user("alice", 0).await, create_user("bob", 1).await);
@@ -126,8 +147,11 @@ pub(crate) async fn start_conversation(federation: &TestFederation) -> (User<'_>
 pub(crate) async fn assert_conversation_resumes<'a>(sender: &User<'a>, recovered: &User<'a>) {
     sender.deliver_text(recovered, "after the recovery").await;
     recovered.deliver_text(sender, "reply").await;
-    let entries = recovered.federation.run_user_command(recovered.name, &["timeline"]).await.expect_success();
+    let entries =
+        recovered.federation.run_user_command(recovered.name, &["timeline"]).await.expect_success();
     let new_entries = entries.iter().filter(|entry| entry["incarnation"] == 2);
-    let kinds: Vec<_> = new_entries.map(|entry| (entry["position"].as_u64().unwrap(), entry["kind"].as_str().unwrap())).collect();
+    let kinds: Vec<_> = new_entries
+        .map(|entry| (entry["position"].as_u64().unwrap(), entry["kind"].as_str().unwrap()))
+        .collect();
     assert_eq!(kinds, [(1, "reset"), (2, "message")]);
 }

@@ -50,10 +50,13 @@ async fn graceful_stop_covers_the_last_commit() {
 
 #[tokio::test]
 async fn erased_relay_is_refused_and_returns_to_service_through_reset_and_recovery() {
-    let federation = TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_hours(24)).await;
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_hours(24))
+            .await;
     let (alice, bob) = start_conversation(&federation).await;
     let node = federation.get_node(1);
-    let reset_arguments = ["relay", "reset", "--yes", "--config", node.config_path.to_str().unwrap()];
+    let reset_arguments =
+        ["relay", "reset", "--yes", "--config", node.config_path.to_str().unwrap()];
     run_cli(&reset_arguments, "").await.expect_error("relay_running");
 
     let _erasure = federation.inject_relay_fault(Fault::DiskErase, 1).await;
@@ -63,7 +66,8 @@ async fn erased_relay_is_refused_and_returns_to_service_through_reset_and_recove
     node.start().unwrap();
     node.wait_until_ready(TIMEOUT).await.unwrap();
 
-    let account = bob.run_command(&["account", "recover", "--to", &federation.get_relay(1).url]).await;
+    let account =
+        bob.run_command(&["account", "recover", "--to", &federation.get_relay(1).url]).await;
     assert_eq!(account["home"], result["relay"]);
     assert_conversation_resumes(&alice, &bob).await;
 }
@@ -101,7 +105,9 @@ async fn receipt_from_a_device_stops_the_relay_for_good_only_if_the_relay_signed
     let present_receipt = async |key: &SecretKey| {
         let receipt = Receipt { relay: relay.id, boot_id: 1, durable_index: 1 };
         let mut socket = RawSocket::log_in(relay, &alice).await.unwrap();
-        socket.send_request(Request::PresentReceipt(key.sign(federation.client.id(), receipt))).await
+        socket
+            .send_request(Request::PresentReceipt(key.sign(federation.client.id(), receipt)))
+            .await
     };
 
     // The relay may ignore or refuse it.

@@ -1,0 +1,40 @@
+//! Runs the drain during a term.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use vireo_core::{AdminQuery, AdminResponse};
+use vireo_drain::DrainHost;
+use vireo_protocol::{ApiError, PeerMessage, Route, Signed};
+use vireo_storage::Writer;
+
+use crate::Term;
+
+pub(crate) async fn run_drain(term: Arc<Term>, writer: Writer) {
+    let Err(error) = term.relay.drain.run_term(&Host(&term), writer).await;
+    tracing::error!(%error, "cannot read the state of the drain");
+}
+
+struct Host<'a>(&'a Arc<Term>);
+
+impl DrainHost for Host<'_> {
+    fn partition_count(&self) -> usize {
+        self.0.partition_count()
+    }
+
+    async fn query_partition(
+        &self,
+        index: usize,
+        query: AdminQuery,
+    ) -> Result<AdminResponse, ApiError> {
+        self.0.query_partition(index, query).await
+    }
+
+    fn offer_move(&self, route: Signed<Route>) {
+        self.0.send_peer_message(route.home, PeerMessage::OfferMove(route));
+    }
+
+    fn set_draining(&self, is_draining: bool) {
+        self.0.relay.is_draining.store(is_draining, Relaxed);
+    }
+}
