@@ -1,0 +1,52 @@
+# Starting a node with an old or empty disk
+
+## Problem
+
+Raft is safe only if a node remembers its votes and acknowledgements. A restored VM snapshot looks like a normal
+restart. The starting design's rule was unchecked: collect term and last log id from as many other voters as make a
+majority, then support no leader or candidate behind them.
+
+## Options
+
+The model is `crates/vireo-replication/src/startup_rule/model.rs` (stateright). It shares the floor's merge and
+comparison with the implementation; Raft itself is modelled, not openraft's code.
+
+| Rule | Result |
+|---|---|
+| Log floor only | Unsafe with 3 voters, 12 steps: the node acknowledges a leader that it had voted past. |
+| Vote floor only | Unsafe with 3 voters, 14 steps: the node helps elect a candidate that lacks a committed entry. |
+| Both, from a majority of other voters (the design) | With 3 voters this is every other voter. **Unsafe with 5**, 14 steps. |
+| Both, from every other voter, or from an entry that the leader commits without the node | No violation. Chosen. |
+
+The five-voter counterexample: E votes for candidate B, and is rolled back. It collects reports from A, C and D, none
+of which has seen B's candidacy yet. B still counts E's vote, and wins with C's. E then votes for A, whose vote is
+lower, and both leaders commit at index 1. A majority of reports intersects every *completed* quorum, but not one that
+is still being collected.
+
+Asking every voter fixes that, but would make each restart wait for all nodes. The barrier entry restores availability
+while there is a leader: a majority without the starting node then holds an entry newer than any earlier candidacy, and
+refuses it.
+
+Largest bounds, each with three choices of the restored node, 143 s on 4 threads in total:
+
+| Voters | Candidates | Terms | Log length | States |
+|---|---|---|---|---|
+| 3 | 3 | 3 | 3 | 2.8, 2.4 and 2.1 million |
+| 5 | 2 | 2 | 2 | 8.3, 6.0 and 11.8 million |
+
+Not built: boot-id vectors on every message, so that a candidate discards the votes of a node that has restarted. That
+would let a leaderless five-voter group start with one voter missing, but needs changes inside openraft's vote counting.
+
+## Cases outside the model
+
+These came from reasoning about the rule, and each but the last has a test in `tests/group/disks.rs`.
+
+- A disk from the time when the node was the only voter names nobody to ask, and would elect itself. A sole voter
+  therefore asks its configured peers.
+- `bootstrap = true` in a config file creates a second group on the day that the disk is erased. The request is a file
+  in the data directory instead, and is withdrawn if a peer already has a group.
+- After a forced bootstrap, the two lost nodes are still a majority of the old group. Group ids keep them apart.
+- Bootstrapping the new, empty node of a growing relay would overwrite the old node's data with an empty snapshot. A node
+  with unreplicated data refuses to join.
+- A report includes entries that are not durable yet, because the leader may already have sent them. If the leader then
+  loses them in a crash, no log reaches the floor. A node that has not caught up therefore collects its floor again.
