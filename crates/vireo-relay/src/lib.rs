@@ -14,6 +14,7 @@ mod metrics;
 mod node;
 mod partition;
 mod relay;
+mod replication;
 mod routes;
 mod term;
 

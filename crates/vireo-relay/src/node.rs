@@ -75,7 +75,8 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
 }
 
 async fn serve_admin_api(relay: Arc<Relay>, registry: Arc<Registry>) -> anyhow::Result<()> {
-    let extra_routes = relay.drain.build_routes();
+    let replication_routes = crate::replication::build_routes(relay.replica.clone());
+    let extra_routes = relay.drain.build_routes().merge(replication_routes);
     let RelayConfig { admin, data_directory, .. } = &relay.config;
     vireo_admin::serve(admin, data_directory, relay.clone(), registry, extra_routes).await
 }

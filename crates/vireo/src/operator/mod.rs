@@ -8,6 +8,7 @@ mod init;
 mod invites;
 mod node;
 mod queue;
+mod replication;
 mod table;
 
 use std::path::PathBuf;
@@ -80,6 +81,9 @@ pub(crate) enum AdminCommand {
     /// Create, list and revoke invite codes
     #[command(subcommand, alias = "invites")]
     Invite(invites::Command),
+    /// Show and change the nodes of a replicated relay
+    #[command(subcommand)]
+    Replication(replication::Command),
     /// Check keys, disk, directory, clock, reachability and TLS, and say how to fix each finding
     Doctor,
     /// Move every account to other relays
@@ -114,6 +118,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         AdminCommand::Accounts { account } => accounts::print_accounts(node, account).await,
         AdminCommand::Invite(command) => invites::run_command(node, command).await,
         AdminCommand::Drain(options) => drain::run_command(node, options).await,
+        AdminCommand::Replication(command) => replication::run_command(node, command).await,
         AdminCommand::Doctor => doctor::run_checks(node).await,
         AdminCommand::Dashboard => node.print_dashboard_url().await,
         AdminCommand::Backup { output_directory } => node.write_backup(&output_directory).await,

@@ -15,6 +15,7 @@ mod move_crashes;
 mod moves;
 mod quotas;
 mod recovery;
+mod replication;
 mod rollback;
 pub mod support;
 mod web_push;

@@ -1,0 +1,96 @@
+//! Commands that manage a relay's replication group.
+
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::json;
+use vireo_replication::{Bootstrap, Member, ReplicationConfig, Role, Status, request_bootstrap};
+
+use super::node::Node;
+use super::table::print_table;
+use crate::error::CodedError;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// List the relay's nodes and their roles
+    Status,
+    /// Apply a newly added `[replication]` section to a running single node, so that others can join
+    Enable,
+    /// Remove a node; a removed node joins again if it is restarted
+    Remove {
+        /// The node's address, as `status` shows it
+        address: String,
+    },
+    /// Make another voter the leader
+    Transfer {
+        /// The node's address, as `status` shows it
+        address: String,
+    },
+    /// Make this stopped node the only voter, after a majority of the voters is permanently lost
+    ForceBootstrap {
+        /// Confirm that commits which this node never received are lost
+        #[arg(long, required = true)]
+        yes: bool,
+    },
+}
+
+pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
+    let (result, text) = match command {
+        Command::Status => return print_members(node).await,
+        Command::Enable => {
+            let config = get_config(node)?;
+            node.post::<()>("/replication/enable", config).await?;
+            let text = "Replication is enabled. Start the other nodes with empty data directories.";
+            (json!({ "leader": config.address }), text.to_owned())
+        }
+        Command::Remove { address } => {
+            node.post::<()>("/replication/remove", &address).await?;
+            let text = format!("Removed {address}. Stop its process and delete its files.");
+            (json!({ "removed": address }), text)
+        }
+        Command::Transfer { address } => {
+            node.post::<()>("/replication/transfer", &address).await?;
+            (json!({ "leader": address }), format!("{address} is the leader."))
+        }
+        Command::ForceBootstrap { yes: _ } => {
+            let address = &get_config(node)?.address;
+            request_bootstrap(&node.config.data_directory, Bootstrap::Forced)?;
+            let text = "Start this node, then start the other nodes with empty data directories.";
+            (json!({ "bootstrap": address }), text.to_owned())
+        }
+    };
+    node.output.print_result(&result, text)
+}
+
+#[derive(Serialize)]
+struct MemberRow<'a> {
+    #[serde(flatten)]
+    member: &'a Member,
+    leader: bool,
+}
+
+async fn print_members(node: &Node) -> Result<()> {
+    let status: Status = node.get("/replication", &()).await?;
+    let create_row = |member| MemberRow { member, leader: status.leader.as_ref() == Some(member) };
+    let rows = Vec::from_iter(status.members.iter().map(create_row));
+    if !status.is_ready {
+        node.output.print_note("This node has not caught up; its log names what it waits for.");
+    }
+    let empty_text = match status.is_replicated {
+        true => "The members are not known yet.",
+        false => "This relay is a single node.",
+    };
+    print_table(node.output, &rows, empty_text, &["ADDRESS", "ROLE", "URL"], |row| {
+        let role = match row.member.role {
+            _ if row.leader => "leader",
+            Role::Voter => "voter",
+            Role::ReadReplica => "read_replica",
+        };
+        let url = row.member.service_addresses.first().cloned().unwrap_or_default();
+        vec![row.member.address.clone(), role.to_owned(), url]
+    })
+}
+
+fn get_config(node: &Node) -> Result<&ReplicationConfig, CodedError> {
+    let detail = "the configuration file has no [replication] section; see docs/replication.md";
+    node.config.replication.as_ref().ok_or_else(|| CodedError::new("usage", detail))
+}

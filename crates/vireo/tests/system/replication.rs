@@ -1,0 +1,177 @@
+//! A relay of three nodes keeps every saved message while nodes and disks fail.
+
+use std::fs;
+
+use futures_util::FutureExt;
+use toml::toml;
+use vireo_cluster::{Node, find_leader};
+use vireo_faults::{Fault, Target};
+
+use crate::support::{TIMEOUT, TestAccount, TestFederation, generate_texts, run_cli, wait_until};
+
+#[tokio::test]
+async fn devices_and_peers_fail_over_during_each_fault_on_the_leader() {
+    let (federation, accounts) = start_replicated_relay().await;
+    verify_traffic_during(&federation, async {
+        for fault in [
+            Fault::ProcessKill,
+            Fault::ProcessPause,
+            Fault::Partition,
+            Fault::OutboundPartition,
+            Fault::PowerLoss,
+            Fault::FsyncFailure,
+            Fault::DiskFull,
+        ] {
+            let active = federation.inject_fault(fault, &[Target::RelayLeader(0)]).await.unwrap();
+            deliver_both_ways(&accounts).await;
+            federation.remove_fault(active).await.unwrap();
+            wait_for_readiness(federation.get_relay(0).nodes.iter().map(|node| &**node)).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn saved_messages_survive_the_erasure_of_each_disk_and_a_total_power_loss() {
+    let (federation, accounts) = start_replicated_relay().await;
+    verify_traffic_during(&federation, async {
+        for (node_index, node) in federation.get_relay(0).nodes.iter().enumerate() {
+            let targets = [Target::RelayNode(0, node_index)];
+            let active = federation.inject_fault(Fault::DiskErase, &targets).await.unwrap();
+            deliver_both_ways(&accounts).await;
+            federation.remove_fault(active).await.unwrap();
+            wait_for_readiness([&**node]).await;
+        }
+        let targets = [Target::Relay(0), Target::Directory];
+        let active = federation.inject_fault(Fault::PowerLoss, &targets).await.unwrap();
+        federation.remove_fault(active).await.unwrap();
+        deliver_both_ways(&accounts).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn operator_grows_a_running_relay_and_removes_its_first_node() {
+    // Relays 2 and 3 only provide the addresses of the two new nodes.
+    let federation = TestFederation::start(4).await;
+    let accounts = create_account_pair(&federation).await;
+    let nodes @ [first, second, third] = [0, 2, 3].map(|index| federation.get_node(index));
+    let addresses = nodes.map(|node| node.replication_listener.advertised_address.as_str());
+    assert!(run_command(first, &["enable"]).await.expect_error("usage").contains("[replication]"));
+    for node in nodes {
+        let section = toml! {
+            key_file = (first.root_directory.join("node.key").display().to_string())
+
+            [replication]
+            listen = (node.replication_listener.listen_address.to_string())
+            address = (node.replication_listener.advertised_address.clone())
+            peers = (addresses.to_vec())
+        };
+        node.update_config(section).unwrap();
+    }
+
+    verify_traffic_during(&federation, async {
+        run_command(first, &["enable"]).await.expect_success();
+        restart_with_empty_disks([second, third]).await;
+        let detail =
+            run_command(third, &["remove", "absent:1"]).await.expect_error("invalid_request");
+        assert!(detail.contains(addresses[0]), "{detail}");
+        run_command(third, &["transfer", addresses[1]]).await.expect_success();
+        deliver_both_ways(&accounts).await;
+        run_command(second, &["remove", addresses[0]]).await.expect_success();
+        first.kill().await.unwrap();
+        deliver_both_ways(&accounts).await;
+    })
+    .await;
+    wait_until(async || {
+        let members = run_command(third, &["status"]).await.expect_success();
+        members.len() == 2
+            && members
+                .iter()
+                .all(|member| member["address"] != addresses[0] && member["role"] == "voter")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn operator_rebuilds_a_relay_from_its_only_surviving_node() {
+    let (federation, accounts) = start_replicated_relay().await;
+    verify_traffic_during(&federation, async {
+        deliver_both_ways(&accounts).await;
+        let nodes = &federation.get_relay(0).nodes;
+        let survivor = find_leader(nodes).await.unwrap();
+        let lost_nodes = nodes.iter().map(|node| &**node).filter(|node| node.name != survivor.name);
+        for node in lost_nodes.clone() {
+            node.kill().await.unwrap();
+        }
+        assert!(!run_command(survivor, &["force-bootstrap", "--yes"]).await.is_success);
+        survivor.kill().await.unwrap();
+        run_command(survivor, &["force-bootstrap", "--yes"]).await.expect_success();
+        survivor.start().unwrap();
+        deliver_both_ways(&accounts).await;
+        restart_with_empty_disks(lost_nodes).await;
+        survivor.kill().await.unwrap();
+    })
+    .await;
+}
+
+/// Starts relay 0 with three nodes and relay 1 with one, and creates an account on each.
+async fn start_replicated_relay() -> (TestFederation, [TestAccount; 2]) {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.relays[0].replica_count = 3).await;
+    let accounts = create_account_pair(&federation).await;
+    (federation, accounts)
+}
+
+async fn create_account_pair(federation: &TestFederation) -> [TestAccount; 2] {
+    [federation.create_account(0).await, federation.create_account(1).await]
+}
+
+async fn deliver_both_ways([first, second]: &[TestAccount; 2]) {
+    tokio::join!(first.deliver_text(second.id, "last"), second.deliver_text(first.id, "last"));
+}
+
+/// Sends between relays 0 and 1 while `scenario` runs, then checks both timelines.
+async fn verify_traffic_during(federation: &TestFederation, scenario: impl Future<Output = ()>) {
+    let accounts = create_account_pair(federation).await;
+    let [first, second] = &accounts;
+    let scenario = Box::pin(scenario).shared();
+    let mut expected = Vec::new();
+    let send_messages = async {
+        while scenario.peek().is_none() {
+            let texts = generate_texts(&expected.len().to_string(), 5);
+            let pacing = tokio::time::sleep(std::time::Duration::from_millis(10));
+            tokio::join!(
+                first.send_texts(second.id, &texts),
+                second.send_texts(first.id, &texts),
+                pacing
+            );
+            expected.extend(texts);
+        }
+    };
+    tokio::join!(scenario.clone(), send_messages);
+    deliver_both_ways(&accounts).await;
+    expected.push("last".to_owned());
+    assert_eq!(first.read_texts().await, expected);
+    assert_eq!(second.read_texts().await, expected);
+}
+
+async fn restart_with_empty_disks(nodes: impl IntoIterator<Item = &Node>) {
+    for node in nodes {
+        node.kill().await.unwrap();
+        fs::remove_dir_all(&node.data_directory).unwrap();
+        node.start().unwrap();
+        wait_for_readiness([node]).await;
+    }
+}
+
+async fn wait_for_readiness(nodes: impl IntoIterator<Item = &Node>) {
+    for node in nodes {
+        node.wait_until_ready(TIMEOUT).await.unwrap();
+    }
+}
+
+async fn run_command(node: &Node, arguments: &[&str]) -> crate::support::CliOutput {
+    let prefix = ["admin", "--config", node.config_path.to_str().unwrap(), "replication"];
+    run_cli(&[&prefix, arguments].concat(), "").await
+}
