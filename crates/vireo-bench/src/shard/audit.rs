@@ -9,6 +9,7 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::timeout;
+use vireo_client::session::TimelineReader;
 use vireo_protocol::ReadTimeline;
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 
@@ -25,6 +26,8 @@ use crate::time::{NEVER, Time};
 const SAMPLE_FRACTION: f64 = 0.01;
 /// A relay that leaves a request unanswered for this long is left out of the rest of the audit.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// Devices that read over one connection.
+const DEVICES_PER_CONNECTION: usize = 64;
 /// Status queries in flight on one connection.
 const STATUS_BATCH_LENGTH: usize = 256;
 
@@ -81,25 +84,80 @@ struct Audit<'a> {
 impl Audit<'_> {
     /// Reads to the end on each device that has unread messages or whose account `is_selected`.
     async fn read_timelines(&self, mut is_selected: impl FnMut(AccountIndex) -> bool) {
-        let mut devices = Vec::new();
-        for account in self.driver.schedule.get_own_accounts() {
+        let schedule = &self.driver.schedule;
+        // The devices of a moved account have to find its home by themselves.
+        let (mut individual, mut by_relay) =
+            (Vec::new(), vec![Vec::new(); schedule.workload.relays.count]);
+        for account in schedule.get_own_accounts() {
             let is_selected = is_selected(account);
-            let account_devices = self.driver.schedule.population.get_devices(account);
-            let selected = account_devices
-                .filter(|&device| is_selected || self.driver.has_unread_messages(device));
-            devices.extend(selected.map(|device| (account, device)));
+            let devices = schedule.population.get_devices(account);
+            let selected =
+                devices.filter(|&device| is_selected || self.driver.has_unread_messages(device));
+            let home = schedule.population.get_initial_home(account);
+            let queue = if self.has_moved(account) { &mut individual } else { &mut by_relay[home] };
+            queue.extend(selected.map(|device| (account, device)));
         }
-        self.visit_accounts(devices, async |_, device| self.read_timeline(device).await).await;
+        let mut batches = Vec::new();
+        for (home, devices) in by_relay.iter().enumerate() {
+            batches.extend(devices.chunks(DEVICES_PER_CONNECTION).map(|batch| (home, batch)));
+        }
+        interleave_relays(&mut batches);
+        let reads = stream::iter(batches).map(|(home, batch)| self.read_batch(home, batch));
+        individual
+            .extend(reads.buffer_unordered(get_device_concurrency(self.driver)).concat().await);
+        self.visit_accounts(individual, async |_, device| self.read_timeline(device).await).await;
+    }
+
+    /// Reads one page for each of `devices` over one connection to `home`, and returns those that
+    /// have more to read or were not served.
+    async fn read_batch(
+        &self,
+        home: usize,
+        devices: &[(AccountIndex, DeviceIndex)],
+    ) -> Vec<(AccountIndex, DeviceIndex)> {
+        let Driver { identities, federation, records, .. } = &**self.driver;
+        let mut next_reader =
+            TimelineReader::connect(federation, identities.relays[home]).await.ok();
+        let mut unfinished = Vec::new();
+        for &(account, device) in devices {
+            if let Some(reader) = next_reader.take() {
+                let generation =
+                    self.driver.devices.lock().get(&device).map_or(0, |state| state.generation);
+                let device_key = identities.derive_device_key(device, generation);
+                let account_id = identities.derive_account_key(account).to_id();
+                if let Ok((reader, route, page)) =
+                    reader.read_timeline(account_id, &device_key, self.create_read(device)).await
+                {
+                    next_reader = Some(reader);
+                    page.entries.iter().for_each(|entry| self.driver.record_entry(device, entry));
+                    if self.driver.get_cursor(device).position >= page.last_position {
+                        let read = AuditRead {
+                            home,
+                            route_version: route.version,
+                            last_position: page.last_position,
+                        };
+                        records.lock().devices.entry(device).or_default().audit = Some(read);
+                        continue;
+                    }
+                }
+            }
+            unfinished.push((account, device));
+        }
+        unfinished
+    }
+
+    fn create_read(&self, device: DeviceIndex) -> ReadTimeline {
+        ReadTimeline {
+            after: self.driver.get_cursor(device),
+            limit: MAX_PAGE_ENTRIES,
+            archived: false,
+        }
     }
 
     async fn read_timeline(&self, device: DeviceIndex) -> Result<()> {
         let connection = self.driver.get_connection(device);
         let last_position = loop {
-            let read = ReadTimeline {
-                after: self.driver.get_cursor(device),
-                limit: MAX_PAGE_ENTRIES,
-                archived: false,
-            };
+            let read = self.create_read(device);
             let page = timeout(REQUEST_TIMEOUT, connection.session.read_timeline(read)).await??;
             page.entries.iter().for_each(|entry| self.driver.record_entry(device, entry));
             let position = self.driver.get_cursor(device).position;

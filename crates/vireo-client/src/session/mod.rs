@@ -14,9 +14,11 @@ mod relay_url;
 mod socket;
 mod submit_queue;
 mod subscription;
+mod timeline_reader;
 
 pub use device::{DeviceConfig, DeviceSession, Push, SessionState};
 pub use federation::Federation;
 pub use options::SessionOptions;
 pub use relay_url::RelayUrl;
 pub use submit_queue::{Saved, Submission, SubmitCallback};
+pub use timeline_reader::TimelineReader;
