@@ -31,17 +31,17 @@ pub(crate) fn insert_draft(
             None => {}
         }
     }
-    database.execute_cached(
-        "INSERT INTO outbox (recipient, idempotency_key, digest, content) VALUES (?, ?, ?, ?)",
-        (Encoded(draft.recipient), &draft.idempotency_key, digest, &draft.content[..]),
-    )?;
-    Ok(Ok(database.last_insert_rowid()))
+    let sql = "INSERT INTO outbox (idempotency_key, digest) VALUES (?, ?)";
+    database.execute_cached(sql, (&draft.idempotency_key, digest))?;
+    let id = database.last_insert_rowid();
+    let sql = "INSERT INTO outbox_queued VALUES (?, ?, ?)";
+    database.execute_cached(sql, (id, Encoded(draft.recipient), &draft.content[..]))?;
+    Ok(Ok(id))
 }
 
 pub(crate) fn list_queued_recipients(database: &Connection) -> Result<Vec<AccountId>> {
     // One index seek for each recipient, however many rows it has.
-    let sql = "SELECT recipient FROM outbox WHERE content IS NOT NULL AND recipient > ?
-               ORDER BY recipient LIMIT 1";
+    let sql = "SELECT recipient FROM outbox_queued WHERE recipient > ? ORDER BY recipient LIMIT 1";
     let mut recipients: Vec<AccountId> = Vec::new();
     while let Some(next) =
         database.query_value(sql, [recipients.last().map_or(&[][..], |last| &last.0)])?
@@ -57,8 +57,8 @@ pub(crate) fn load_queued_row(
     recipient: AccountId,
     after: RowId,
 ) -> Result<Option<(RowId, Vec<u8>)>> {
-    let sql = "SELECT id, content FROM outbox
-               WHERE content IS NOT NULL AND recipient = ? AND id > ? ORDER BY id LIMIT 1";
+    let sql =
+        "SELECT id, content FROM outbox_queued WHERE recipient = ? AND id > ? ORDER BY id LIMIT 1";
     Ok(database.query_rows(sql, (Encoded(recipient), after))?.pop())
 }
 
@@ -68,10 +68,9 @@ pub(crate) fn store_envelope(
     envelope: &Envelope,
     incarnation: u64,
 ) -> Result<()> {
-    database.execute_cached(
-        "UPDATE outbox SET content = NULL, key = ?, envelope = ?, incarnation = ? WHERE id = ?",
-        (envelope.message.key.0, Encoded(envelope), incarnation, id),
-    )?;
+    database.execute_cached("DELETE FROM outbox_queued WHERE id = ?", [id])?;
+    let sql = "INSERT INTO outbox_sealed VALUES (?, ?, ?, ?)";
+    database.execute_cached(sql, (id, envelope.message.key.0, incarnation, Encoded(envelope)))?;
     Ok(())
 }
 
@@ -80,15 +79,16 @@ pub(crate) fn load_sealed_row(
     database: &Connection,
     after: MessageKey,
 ) -> Result<Option<(RowId, Encoded<Envelope>, u64)>> {
-    let sql = "SELECT id, envelope, incarnation FROM outbox
-               WHERE envelope IS NOT NULL AND key > ? ORDER BY key LIMIT 1";
+    let sql =
+        "SELECT id, envelope, incarnation FROM outbox_sealed WHERE key > ? ORDER BY key LIMIT 1";
     Ok(database.query_rows(sql, [after.0])?.pop())
 }
 
 /// Finishes a row, unless another process already has.
 pub(crate) fn store_result(database: &Connection, id: RowId, result: &SubmitResult) -> Result<()> {
+    database.execute_cached("DELETE FROM outbox_sealed WHERE id = ?", [id])?;
     database.execute_cached(
-        "UPDATE outbox SET envelope = NULL, result = ?, finished_at = ? WHERE id = ? AND result IS NULL",
+        "UPDATE outbox SET result = ?, finished_at = ? WHERE id = ? AND result IS NULL",
         (Encoded(result), Timestamp::now().0, id),
     )?;
     Ok(())

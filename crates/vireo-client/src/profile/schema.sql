@@ -28,22 +28,26 @@ CREATE TABLE olm_sessions (
     UNIQUE (owner, peer, tag)
 );
 
--- A row has exactly one of `content` (queued), `envelope` (sealed) and `result` (finished).
+-- A message is in `outbox_queued`, then in `outbox_sealed`, and then has a `result`. The bodies
+-- have their own tables, so that their pages are freed.
 CREATE TABLE outbox (
     id INTEGER PRIMARY KEY AUTOINCREMENT,
-    recipient BLOB NOT NULL,
     idempotency_key TEXT,
     digest BLOB,
-    key BLOB,
-    incarnation INTEGER,
     finished_at INTEGER,
-    result BLOB,
-    content BLOB,
-    envelope BLOB
+    result BLOB
 );
 CREATE UNIQUE INDEX outbox_idempotency ON outbox (idempotency_key) WHERE idempotency_key IS NOT NULL;
-CREATE INDEX outbox_queued ON outbox (recipient, id) WHERE content IS NOT NULL;
-CREATE INDEX outbox_sealed ON outbox (key) WHERE envelope IS NOT NULL;
+
+CREATE TABLE outbox_queued (id INTEGER PRIMARY KEY, recipient BLOB NOT NULL, content BLOB NOT NULL);
+CREATE INDEX outbox_queued_recipient ON outbox_queued (recipient, id);
+
+CREATE TABLE outbox_sealed (
+    id INTEGER PRIMARY KEY,
+    key BLOB NOT NULL UNIQUE,
+    incarnation INTEGER NOT NULL,
+    envelope BLOB NOT NULL
+);
 
 -- The highest message key received from each device, which exposes a repeat or a reordering.
 CREATE TABLE incoming_flows (peer BLOB PRIMARY KEY, last_key BLOB NOT NULL) WITHOUT ROWID;
