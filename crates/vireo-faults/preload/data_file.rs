@@ -52,7 +52,7 @@ impl DataFile {
         original: impl Fn() -> io::Result<isize>,
     ) -> io::Result<isize> {
         if self.control.get_setting(Setting::DiskFull) != 0 {
-            return Err(self.inject_error(ENOSPC));
+            return Err(io::Error::from_raw_os_error(ENOSPC));
         }
         let _guard = self.lock_inode();
         // With O_APPEND the position is not the write offset. The record then saves bytes that the
@@ -76,7 +76,9 @@ impl DataFile {
     pub(crate) fn sync(&self, original: impl Fn() -> io::Result<isize>) -> io::Result<isize> {
         thread::sleep(Duration::from_micros(self.control.get_setting(Setting::SyncDelayUs) as u64));
         if self.control.get_setting(Setting::SyncFailure) != 0 {
-            return Err(self.inject_error(EIO));
+            self.control.settings[Setting::FailedProcessId as usize]
+                .store(std::process::id().into(), Ordering::SeqCst);
+            return Err(io::Error::from_raw_os_error(EIO));
         }
         let _guard = self.lock_inode();
         let result = original()?;
@@ -84,12 +86,6 @@ impl DataFile {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             _ => Ok(result),
         }
-    }
-
-    fn inject_error(&self, code: c_int) -> io::Error {
-        self.control.settings[Setting::FailedProcessId as usize]
-            .store(std::process::id().into(), Ordering::SeqCst);
-        io::Error::from_raw_os_error(code)
     }
 
     /// Serializes the writes and syncs of one file, so that its undo log matches what is unsynced.

@@ -24,7 +24,7 @@ pub(crate) enum Setting {
     DiskFull,
     /// `fsync` and `fdatasync` fail with `EIO` while nonzero.
     SyncFailure,
-    /// Written by the library: the id of the latest process that received an injected error.
+    /// Written by the library: the id of the latest process whose sync failed.
     FailedProcessId,
 }
 

@@ -36,7 +36,7 @@ pub enum Fault {
         /// The added delay.
         sync_delay: Duration,
     },
-    /// Fails every write with `ENOSPC`. A node that stops itself is started on removal.
+    /// Fails every write with `ENOSPC`. A node that cannot start meanwhile is started on removal.
     DiskFull,
     /// Fails every sync with `EIO`. On removal, a node that stopped itself loses its unsynced writes and is started.
     FsyncFailure,

@@ -91,9 +91,10 @@ impl NodeControl {
                 state.stop_count -= 1
             }
             Fault::ProcessPause => state.pause_count -= 1,
-            Fault::DiskFull | Fault::FsyncFailure => {
+            Fault::DiskFull => state.disk_error_count -= 1,
+            Fault::FsyncFailure => {
                 state.disk_error_count -= 1;
-                self.finish_disk_error(fault, &state).await?;
+                self.finish_sync_failure(&state).await?;
             }
             Fault::Decommission => {
                 self.stop_node(&mut state).await?;
@@ -158,19 +159,19 @@ impl NodeControl {
         self.node.start()
     }
 
-    /// Waits for the exit of a node that has received an injected error.
-    async fn finish_disk_error(&self, fault: Fault, state: &FaultState) -> Result<()> {
+    /// Waits for the exit of a node that has seen a sync fail, and discards its unsynced writes.
+    async fn finish_sync_failure(&self, state: &FaultState) -> Result<()> {
         let preload = self.get_preload()?;
-        if self.node.pid().is_some_and(|pid| preload.has_failed_call(pid)) {
+        if self.node.pid().is_some_and(|pid| preload.has_failed_sync(pid)) {
             if state.pause_count > 0 {
                 self.node.kill().await?;
             }
             self.node
                 .wait_for_exit(DISK_ERROR_EXIT_TIMEOUT)
                 .await
-                .context("a failed write or sync must stop the node")?;
+                .context("a failed sync must stop the node")?;
         }
-        if fault == Fault::FsyncFailure && self.node.pid().is_none() {
+        if self.node.pid().is_none() {
             preload.discard_unsynced_writes()?;
         }
         Ok(())

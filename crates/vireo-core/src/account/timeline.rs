@@ -99,7 +99,11 @@ impl Step<'_> {
             return Ok(Vec::new());
         }
         let (start, end) = (storage.timeline_key(after + 1), storage.timeline_key(through + 1));
-        let rows = self.state.scan(Keyspace::Timelines, &start, &end, limit)?;
+        // A damaged entry must not hide the intact entries before it.
+        let rows = self.state.scan(Keyspace::Timelines, &start, &end, limit).or_else(|error| {
+            let value = self.state.get(Keyspace::Timelines, &start)?.ok_or(error)?;
+            Ok(vec![(start.to_vec().into(), value)])
+        })?;
         let entries: Vec<TimelineEntry> =
             rows.iter().map(|(_, value)| decode_value(value)).collect::<Result<_>>()?;
         if entries.last().is_none_or(|last| last.position != after + entries.len() as u64) {

@@ -64,8 +64,8 @@ impl PreloadControl {
         self.settings[setting as usize].fetch_add(delta, Ordering::SeqCst);
     }
 
-    /// Returns whether the process `pid` has received an injected error.
-    pub(crate) fn has_failed_call(&self, pid: u32) -> bool {
+    /// Returns whether the process `pid` has seen a sync fail.
+    pub(crate) fn has_failed_sync(&self, pid: u32) -> bool {
         self.settings[Setting::FailedProcessId as usize].load(Ordering::SeqCst) == i64::from(pid)
     }
 

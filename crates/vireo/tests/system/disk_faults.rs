@@ -11,24 +11,33 @@ use vireo_cluster::Signal;
 use vireo_faults::{Fault, Target, flip_bit_in_pattern};
 use vireo_protocol::{ErrorCode, MessageStatus};
 
-use crate::support::{TIMEOUT, TestFederation};
+use crate::support::{TIMEOUT, TestFederation, wait_until};
 
 async fn fail_disks_of_both_homes(fault: Fault, expected_log_text: &str) {
     let federation = TestFederation::start(2).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
     alice.deliver_text(bob.id, "before").await;
+    let wait_for_failure = async |relay_index| {
+        let node = federation.get_node(relay_index);
+        wait_until(async || node.read_log_tail().contains(expected_log_text)).await;
+        if fault == Fault::FsyncFailure {
+            assert!(!node.wait_for_exit(TIMEOUT).await.unwrap().success());
+        } else {
+            // The node waits for free space. A false acknowledgement would arrive in this time.
+            assert!(node.wait_for_exit(Duration::from_secs(2)).await.is_err());
+        }
+    };
 
     let active = federation.inject_relay_fault(fault, 1).await;
     let key = alice.send_text(bob.id, "recipient fails").await;
-    assert!(!federation.get_node(1).wait_for_exit(TIMEOUT).await.unwrap().success());
-    assert!(federation.get_node(1).read_log_tail().contains(expected_log_text));
+    wait_for_failure(1).await;
     assert_eq!(alice.get_status(key).await, MessageStatus::Pending);
     federation.remove_fault(active).await.unwrap();
     assert_eq!(alice.wait_for_resolution(key).await, MessageStatus::Delivered);
 
     let active = federation.inject_relay_fault(fault, 0).await;
     let submission = tokio::spawn(alice.submit_text(bob.id, None, "sender fails"));
-    assert!(!federation.get_node(0).wait_for_exit(TIMEOUT).await.unwrap().success());
+    wait_for_failure(0).await;
     assert!(!submission.is_finished(), "the relay answered although its disk failed");
     federation.remove_fault(active).await.unwrap();
     submission.await.unwrap().unwrap();

@@ -13,6 +13,7 @@ mod drain;
 mod expiry;
 mod move_crashes;
 mod moves;
+mod peer_guards;
 mod quotas;
 mod recovery;
 mod replication;

@@ -36,6 +36,11 @@ async fn former_home_refuses_and_supplies_the_newer_route() {
     let federation = TestFederation::start(3).await;
     let (alice, bob) = (federation.create_account(2).await, federation.create_account(0).await);
     alice.deliver_text(bob.id, "before").await;
+    // A redirect names a relay, whose descriptor arrives through the change feed.
+    wait_until(async || {
+        federation.client.sample_relays(alice.route().home).await.unwrap().len() == 2
+    })
+    .await;
     let _stale_route_cache = federation.inject_relay_fault(Fault::LookupOutage, 2).await;
     let mut stale_socket = RawSocket::log_in(federation.get_relay(0), &bob).await.unwrap();
     let route = bob.move_to(federation.get_relay(1).id).await.unwrap();

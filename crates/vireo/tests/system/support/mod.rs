@@ -4,6 +4,7 @@ mod account;
 mod cli;
 mod federation;
 mod http;
+mod peer;
 mod socket;
 
 use std::{panic::Location, time::Duration};
@@ -12,6 +13,7 @@ pub use account::TestAccount;
 pub use cli::{BINARY, CliOutput, run_cli};
 pub use federation::TestFederation;
 pub use http::HttpClient;
+pub use peer::RawPeer;
 pub use socket::RawSocket;
 
 /// Limit on any single wait. It only ends a failing test, so it allows for a busy machine.
