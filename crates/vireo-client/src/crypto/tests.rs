@@ -97,7 +97,7 @@ impl TestDevice {
             Some(message)
         };
         let messages = std::iter::from_fn(load_next).collect();
-        self.database.execute_batch("DELETE FROM outbox").unwrap();
+        self.database.execute_batch("DELETE FROM outbox_sealed").unwrap();
         messages
     }
 
