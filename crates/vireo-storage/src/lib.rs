@@ -12,7 +12,6 @@ mod engine;
 mod error;
 mod files;
 mod log;
-mod log_thread;
 mod memtable;
 mod row_cache;
 mod rows;

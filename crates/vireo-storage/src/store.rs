@@ -5,7 +5,6 @@ use std::thread::JoinHandle;
 
 use bytes::Bytes;
 
-use crate::log_thread::run_log;
 use crate::{CommitError, CommitQueue, Database, Log, StoreConfig, StoreError, Urgency};
 
 /// Dropping the store makes the queued commits durable and writes a checkpoint.
@@ -67,4 +66,23 @@ impl Drop for Store {
             self.stop_log_thread();
         }
     }
+}
+
+fn run_log(mut log: Log, database: &Database, queue: &CommitQueue) -> Result<(), StoreError> {
+    while let Some(group) = queue.take_group() {
+        let result = commit_payload(&mut log, database, group.payload());
+        group.complete(result.clone().map_err(|error| CommitError::Failed(error.to_string())));
+        result?;
+    }
+    database.write_checkpoint()
+}
+
+fn commit_payload(log: &mut Log, database: &Database, payload: &Bytes) -> Result<(), StoreError> {
+    database.shared.check_failure()?;
+    if payload.is_empty() {
+        return Ok(());
+    }
+    log.purge_through(database.last_checkpoint().index)?;
+    let location = database.shared.retry_while_disk_full(|| log.append(payload))?;
+    database.apply(location.index, payload, Bytes::new())
 }
