@@ -10,7 +10,7 @@
 //! | [`ShardResult`] | it has audited and checked its accounts | by closing the connection |
 
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{FederationInfo, RelayId};
+use vireo_protocol::{FederationInfo, RelayId, Timestamp};
 
 use crate::check::Findings;
 
@@ -23,6 +23,8 @@ pub struct Layout {
     pub relays: Vec<RelayId>,
     /// Seeds the account and device keys, so that several runs can use one federation.
     pub identity_seed: [u8; 16],
+    /// When the setup began. Aged keys are older.
+    pub setup_time: Timestamp,
 }
 
 /// The result of one shard.

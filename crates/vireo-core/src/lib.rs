@@ -10,6 +10,7 @@
 
 mod account;
 mod admin;
+mod aging;
 mod config;
 mod host;
 mod input;
@@ -26,6 +27,7 @@ mod store;
 mod timer;
 
 pub use admin::*;
+pub use aging::StoredAccount;
 pub use config::Config;
 pub use host::*;
 pub use input::*;

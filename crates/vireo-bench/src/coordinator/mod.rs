@@ -15,6 +15,7 @@ use shards::LocalShards;
 use tokio_util::sync::CancellationToken;
 use vireo_faults::Testbed;
 
+use crate::aging::AgedHistory;
 use crate::cli::{RunArguments, ServeArguments};
 use crate::exchange::{Exchange, start_router};
 use crate::phases::Layout;
@@ -172,12 +173,18 @@ impl Coordinator<'_> {
         let cluster = self.testbed.cluster();
         let relays = cluster.relays().iter().map(|relay| relay.id).collect();
         self.log_phase(&format!("registering {} accounts", self.workload.accounts.count));
+        let setup_time = vireo_protocol::Timestamp::now();
         self.run_step(&Layout {
             federation: cluster.federation().clone(),
             relays,
             identity_seed: rand::random(),
+            setup_time,
         })
         .await?;
+        if let Some(history) = AgedHistory::new(self.workload, setup_time) {
+            self.log_phase("loading aged records");
+            history.load_into(cluster).await?;
+        }
         self.log_phase("sending preload messages");
         self.run_step(&()).await?;
         self.wait_for_empty_outboxes().await?;

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::timeout;
 use vireo_client::session::TimelineReader;
-use vireo_protocol::ReadTimeline;
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
+use vireo_protocol::{MessageStatus, ReadTimeline};
 
 use super::driver::Driver;
 use super::setup::{get_device_concurrency, interleave_relays};
@@ -52,6 +52,11 @@ pub async fn run_audit(driver: &Arc<Driver>, exchange: &mut Exchange) -> Result<
     audit.exchange_receipts(exchange).await?;
     let unconfirmed_senders =
         audit.query_statuses(|| is_window_short || generator.sample_bool(SAMPLE_FRACTION)).await;
+    audit
+        .query_aged_keys(|account| {
+            generator.sample_bool(SAMPLE_FRACTION) || audit.has_moved(account)
+        })
+        .await;
     // After every shard's queries, a second read finds the messages and expiry reports that were
     // appended since the first, so that a late outcome is not mistaken for a loss.
     exchange.exchange_values(vec![(); schedule.shard.count]).await?;
@@ -205,6 +210,30 @@ impl Audit<'_> {
         };
         self.visit_accounts(queries.into_iter().collect(), query_account).await;
         unconfirmed_senders
+    }
+
+    /// Checks that an aged key of each account that `is_selected` still has its result.
+    async fn query_aged_keys(&self, mut is_selected: impl FnMut(AccountIndex) -> bool) {
+        let Driver { schedule, identities, aged_history: Some(history), .. } = &**self.driver
+        else {
+            return;
+        };
+        let queries = schedule
+            .get_own_accounts()
+            .filter(|&account| {
+                schedule.population.get_initial_home(account) == 0 && is_selected(account)
+            })
+            .filter_map(|account| {
+                Some((account, history.choose_key(identities.derive_account_key(account).to_id())?))
+            });
+        let query_key = async |account, key| {
+            let connection =
+                self.driver.get_connection(schedule.population.get_devices(account).start);
+            let status = timeout(REQUEST_TIMEOUT, connection.session.get_status(key)).await??;
+            ensure!(status == MessageStatus::Delivered, "aged key {key} has status {status:?}");
+            Ok(())
+        };
+        self.visit_accounts(queries.collect(), query_key).await;
     }
 
     /// Calls `visit` for each item whose account is on a relay that exists and answers.

@@ -16,6 +16,7 @@ use super::connection::DeviceState;
 use super::identities::Identities;
 use super::pacer::Action;
 use super::reader::Reader;
+use crate::aging::AgedHistory;
 use crate::phases::Layout;
 use crate::random::Generator;
 use crate::records::{Content, Records, SendRecord};
@@ -26,6 +27,7 @@ use crate::time::{Clock, Time};
 pub struct Driver {
     pub schedule: Schedule,
     pub identities: Identities,
+    pub aged_history: Option<AgedHistory>,
     pub federation: Federation,
     /// The generator of the `[client]` table.
     pub client_generator: Generator,
@@ -57,6 +59,7 @@ impl Driver {
             ..SessionOptions::default()
         };
         Self {
+            aged_history: AgedHistory::new(&schedule.workload, layout.setup_time),
             identities: Identities::new(&layout, &schedule),
             federation: Federation::new(layout.federation, options),
             client_generator: Generator::for_table(schedule.workload.seed, "client", 0),

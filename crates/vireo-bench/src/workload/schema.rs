@@ -17,6 +17,7 @@ pub struct Workload {
     pub duration_s: f64,
     pub drain_timeout_s: f64,
     pub relays: Relays,
+    pub aging: Option<Aging>,
     #[serde(default)]
     pub directory: Directory,
     #[serde(default)]
@@ -57,6 +58,14 @@ pub struct Relays {
     pub replica_counts: Vec<usize>,
     #[serde(default)]
     pub config: toml::Table,
+}
+
+/// `[aging]`
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Aging {
+    pub key_count_per_account: u32,
+    pub flow_count_per_account: u32,
 }
 
 /// `[directory]`

@@ -1,0 +1,99 @@
+//! Loads the `[aging]` records of a workload into the store of relay 0.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use vireo_cluster::Cluster;
+use vireo_core::StoredAccount;
+use vireo_protocol::{AccountId, DeviceId, FlowId, MessageKey, Timestamp};
+use vireo_storage::{Store, StoreConfig, Urgency};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::workload::{Aging, Workload};
+
+const COMMIT_BYTES: usize = 256 << 10;
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Derives the aged records of any account, so that the audit needs no copy of them.
+#[derive(Clone, Copy)]
+pub struct AgedHistory {
+    aging: Aging,
+    delivery_window: Duration,
+    end_time: Timestamp,
+}
+
+impl AgedHistory {
+    /// Returns the history that ends at `end_time`, if the workload has one.
+    pub fn new(workload: &Workload, end_time: Timestamp) -> Option<Self> {
+        let delivery_window = Duration::from_secs_f64(workload.relays.delivery_window_s);
+        workload.aging.map(|aging| Self { aging, delivery_window, end_time })
+    }
+
+    /// Stops relay 0, writes the history of each of its accounts, and starts it again.
+    pub async fn load_into(self, cluster: &Cluster) -> Result<()> {
+        let [node] = &cluster.relays()[0].nodes[..] else {
+            bail!("[aging] needs a single-node relay 0")
+        };
+        ensure!(node.is_local, "[aging] cannot be combined with --hosts");
+        node.kill().await?;
+        let directory = node.data_directory.clone();
+        tokio::task::spawn_blocking(move || self.write_records(&directory)).await??;
+        node.start()?;
+        node.wait_until_ready(START_TIMEOUT).await
+    }
+
+    /// Returns one of the aged keys of `account`, if it has any.
+    pub fn choose_key(&self, account: AccountId) -> Option<MessageKey> {
+        let key_count = self.aging.key_count_per_account;
+        let index = xxh3_64_with_seed(&account.0, 0).checked_rem(key_count.into())?;
+        Some(self.derive_key(account, index as u32, key_count).0)
+    }
+
+    fn write_records(&self, directory: &Path) -> Result<()> {
+        let Aging { key_count_per_account: key_count, flow_count_per_account: flow_count } =
+            self.aging;
+        let store = Store::open(directory, &StoreConfig::default())?;
+        let mut writer = store.commit_queue().create_writer();
+        let accounts = StoredAccount::list_all(&mut writer)?;
+        let mut tickets = std::collections::VecDeque::new();
+        for account in &accounts {
+            let sent_keys = (0..key_count).map(|index| {
+                let (key, mut random) = self.derive_key(account.id, index, key_count);
+                (key, random.random())
+            });
+            let incoming_flows = (0..flow_count).map(|index| {
+                let (key, mut random) = self.derive_key(account.id, index, flow_count);
+                let (sender, device) = (AccountId(random.random()), DeviceId(random.random()));
+                (FlowId { sender, device, recipient: account.id }, key)
+            });
+            account.add_history(&mut writer, self.delivery_window, sent_keys, incoming_flows)?;
+            if writer.uncommitted_bytes() >= COMMIT_BYTES {
+                tickets.push_back(writer.commit(Urgency::Immediate));
+                // Two pending commits keep the log busy and the writer's overlay small.
+                tickets
+                    .drain(..tickets.len().saturating_sub(2))
+                    .try_for_each(|ticket| ticket.wait())?;
+            }
+        }
+        writer.commit(Urgency::Immediate).wait()?;
+        let statistics = store.into_database()?.collect_statistics();
+        let [record_bytes, key_bytes, ..] = statistics.keyspace_disk_bytes;
+        let [total_key_count, total_flow_count] =
+            [key_count, flow_count].map(|count| accounts.len() * count as usize);
+        eprintln!(
+            "{total_key_count} key records take {key_bytes} bytes; {total_flow_count} flow records and the accounts take {record_bytes} bytes"
+        );
+        Ok(())
+    }
+
+    /// Returns key `index` of `count` keys that span half a window, and a generator for its record.
+    fn derive_key(&self, account: AccountId, index: u32, count: u32) -> (MessageKey, SmallRng) {
+        let mut random = SmallRng::seed_from_u64(xxh3_64_with_seed(&account.0, index.into()));
+        let age = self.delivery_window / 2 / count * (count - index);
+        let timestamp = Timestamp(self.end_time.0.saturating_sub(age.as_millis() as u64));
+        (MessageKey::new(timestamp, random.random()), random)
+    }
+}
