@@ -1,13 +1,16 @@
 //! The LSM tree of one keyspace.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use itertools::izip;
 use lsm_tree::{AbstractTree, AnyTree, Config, Guard, InternalValue, SeqNo, ValueType};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use vireo_state::Keyspace;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -15,7 +18,7 @@ use super::lookup::{Lookup, create_lookup};
 use super::tuning::{create_strategy, get_table_bytes, tune_tables};
 use crate::StoreError;
 use crate::config::{MIB, MemoryBudget};
-use crate::files::create_directory;
+use crate::files::{create_directory, list_numbered_entries};
 use crate::rows::{Change, RowResult};
 
 /// Tombstones trigger a full compaction only in trees up to this size, since it rewrites them.
@@ -27,6 +30,8 @@ pub(crate) struct Tree {
     lookup: ArcSwap<Lookup>,
     /// Keeps an older `lookup` from replacing a newer one.
     refresh_lock: Mutex<()>,
+    /// Shared while new files are written; exclusive while incomplete ones are removed.
+    files_lock: RwLock<()>,
     keyspace: Keyspace,
     budget: MemoryBudget,
 }
@@ -44,6 +49,7 @@ impl Tree {
             lookup: ArcSwap::from_pointee(create_lookup(&inner)),
             inner,
             refresh_lock: Mutex::default(),
+            files_lock: RwLock::default(),
             keyspace,
             budget,
         })
@@ -165,7 +171,13 @@ impl Tree {
         &self,
         update: impl FnOnce(&AnyTree) -> lsm_tree::Result<T>,
     ) -> Result<T, StoreError> {
+        let initial_file_ids = self.list_file_ids();
+        let files_guard = self.files_lock.read();
         let result = update(&self.inner).map_err(convert_error(self.path()));
+        drop(files_guard);
+        if result.as_ref().is_err_and(StoreError::is_disk_full) {
+            self.remove_incomplete_files(&initial_file_ids)?;
+        }
         let refresh_guard = self.refresh_lock.lock();
         let previous_lookup = self.lookup.swap(Arc::new(create_lookup(&self.inner)));
         drop(refresh_guard);
@@ -174,6 +186,35 @@ impl Tree {
             std::thread::sleep(std::time::Duration::from_millis(1));
         }
         result
+    }
+
+    /// Removes the output of a failed update, which would keep the disk full until a restart.
+    fn remove_incomplete_files(
+        &self,
+        initial_file_ids: &[BTreeSet<u64>; 2],
+    ) -> Result<(), StoreError> {
+        let _files_guard = self.files_lock.write();
+        let directories = ["tables", "blobs"].map(|name| self.path().join(name));
+        let groups = izip!(directories, initial_file_ids, self.list_file_ids());
+        for (directory, initial_ids, current_ids) in groups.filter(|group| group.0.exists()) {
+            for id in list_numbered_entries(&directory, "")? {
+                // Older unlisted files are complete, and an iterator may still need them.
+                if Some(&id) > initial_ids.last() && !current_ids.contains(&id) {
+                    let path = directory.join(id.to_string());
+                    fs::remove_file(&path).map_err(StoreError::from_io("remove", &path))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the ids of the listed tables and of the listed blob files.
+    fn list_file_ids(&self) -> [BTreeSet<u64>; 2] {
+        let version = self.inner.current_version();
+        [
+            version.iter_tables().map(|table| table.id()).collect(),
+            version.blob_files.iter().map(|file| file.id()).collect(),
+        ]
     }
 
     fn path(&self) -> &Path {
@@ -188,7 +229,9 @@ fn read_row(path: &Path, guard: impl Guard) -> RowResult {
 
 fn convert_error(path: &Path) -> impl FnOnce(lsm_tree::Error) -> StoreError {
     move |error| match error {
-        lsm_tree::Error::Io(error) => StoreError::from_io("read, write or fsync", path)(error),
+        lsm_tree::Error::Io(error) if error.kind() != ErrorKind::UnexpectedEof => {
+            StoreError::from_io("read, write or fsync", path)(error)
+        }
         error => StoreError::from_damage(path, format!("{error:?}")),
     }
 }

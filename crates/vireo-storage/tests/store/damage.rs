@@ -72,6 +72,25 @@ fn damaged_table_suspends_compaction_and_leaves_other_rows_usable() {
     assert!(!directory.path().join("backup").exists());
 }
 
+#[test]
+fn mutated_snapshot_chunk_is_refused_without_a_panic() {
+    let (_directory, store) = create_store();
+    put_row(&store, Keyspace::Records, b"k", b"value");
+    let database = store.into_database().unwrap();
+    let chunks: Vec<Vec<u8>> =
+        database.open_snapshot().map(|chunk| chunk.unwrap().into()).collect();
+    for (chunk_index, chunk) in chunks.iter().enumerate() {
+        for bit_index in 0..chunk.len() * 8 {
+            let mut mutated_chunks = chunks.clone();
+            mutated_chunks[chunk_index][bit_index / 8] ^= 1 << (bit_index % 8);
+            let result =
+                database.install_snapshot(mutated_chunks.into_iter().map(|chunk| Ok(chunk.into())));
+            assert!(result.is_err(), "bit {bit_index} of chunk {chunk_index}");
+        }
+    }
+    assert_eq!(database.reader().get(Keyspace::Records, b"k"), Ok(Some("value".into())));
+}
+
 fn flip_bit(path: &Path, content: &mut [u8], offset: usize) {
     use std::os::unix::fs::FileExt;
 
