@@ -128,3 +128,68 @@ const DATABASE_FILE_NAME: &str = "profile.sqlite";
 /// Maximum wait for another process's transaction.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_CACHED_STATEMENTS: usize = 64;
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use vireo_protocol::MessageKey;
+
+    use super::*;
+    use crate::EntryKind;
+    use crate::crypto::opener::{Opener, Recipient};
+    use crate::profile::properties::{Identity, Location, Property};
+
+    /// Written by format version 1; every later release must open it. Its keys are for tests only.
+    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/profile-1/profile.sqlite");
+
+    fn copy_fixture() -> (tempfile::TempDir, PathBuf) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(DATABASE_FILE_NAME);
+        std::fs::write(&path, FIXTURE).unwrap();
+        (directory, path)
+    }
+
+    #[tokio::test]
+    async fn version_1_keeps_its_contacts_history_outbox_and_ratchets() {
+        let (directory, _) = copy_fixture();
+        let profile = Profile::open(directory.path(), false).await.unwrap();
+        let read = profile.read(|database| {
+            let identity = Identity::load(database)?.unwrap();
+            let (account, device) = (identity.account, identity.to_device().id);
+            assert_eq!(contacts::load_contacts(database)?["self"], account);
+            let federation = Location::load(database)?.unwrap().federation.id;
+            let (_, envelope, _) = outbox::load_sealed_row(database, MessageKey::MIN)?.unwrap();
+            let mut opener = Opener::new(database, Recipient { federation, account, device })?;
+            let stored =
+                history::load_entries(database, crate::entry::START_CURSOR)?.remove(0).kind;
+            Ok([stored, opener.open_message(&envelope.0.message).ok().unwrap()])
+        });
+        for (kind, expected) in read.await.unwrap().iter().zip(["stored", "sealed"]) {
+            assert!(
+                matches!(kind, EntryKind::Message { content, .. } if content == expected),
+                "{kind:?}"
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn newer_format_is_refused_untouched() {
+        let (directory, path) = copy_fixture();
+        Connection::open(&path).unwrap().execute_batch("PRAGMA user_version = 99").unwrap();
+        let bytes = std::fs::read(&path).unwrap();
+        let error = Profile::open(directory.path(), true).await.err().unwrap();
+        assert!(error.to_string().contains("format version 99"), "{error}");
+        assert!(std::fs::read(&path).unwrap() == bytes);
+    }
+
+    #[tokio::test]
+    async fn only_the_owner_can_read_the_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let _profile = Profile::open(directory.path(), true).await.unwrap();
+        let files = std::fs::read_dir(directory.path()).unwrap();
+        let modes =
+            files.map(|file| file.unwrap().metadata().unwrap().permissions().mode() & 0o777);
+        assert_eq!(modes.collect::<Vec<_>>(), [0o600; 3]);
+    }
+}
