@@ -11,8 +11,8 @@ use tokio_tungstenite::{
 };
 use vireo_cluster::Relay;
 use vireo_protocol::{
-    AccountRequest, ApiError, ClientFrame, Envelope, FederationId, Login, Nonce, RelayFrame,
-    RelayId, Request, Response, Submit, TimelineEntry, decode, encode,
+    AccountRequest, ApiError, ClientFrame, Envelope, ErrorCode, FederationId, Login, Nonce,
+    RelayFrame, RelayId, Request, Response, Submit, TimelineEntry, decode, encode,
 };
 
 use super::{TestAccount, apply_timeout};
@@ -31,32 +31,45 @@ type Stream = WebSocketStream<TlsStream<TcpStream>>;
 impl RawSocket {
     /// Connects to the first node of `relay` and reads its `Hello`.
     pub async fn connect(relay: &Relay) -> Self {
+        Self::try_connect(relay).await.unwrap()
+    }
+
+    /// Returns `unavailable` if the node answers the upgrade with status 503.
+    async fn try_connect(relay: &Relay) -> Result<Self, ApiError> {
         let address = relay.url.strip_prefix("https://").unwrap();
         let connector = TlsConnector::from(Arc::new(vireo_transport::build_device_client_config(
             Some(relay.id.0),
         )));
-        let mut stream = apply_timeout(async {
+        let upgrade = apply_timeout(async {
             let stream = TcpStream::connect(address).await.unwrap();
             stream.set_nodelay(true).unwrap();
             let stream = connector.connect("127.0.0.1".try_into().unwrap(), stream).await.unwrap();
-            client_async(format!("wss://{address}/v1/socket"), stream).await.unwrap().0
+            client_async(format!("wss://{address}/v1/socket"), stream).await
         })
         .await;
+        let mut stream = match upgrade {
+            Err(tokio_tungstenite::tungstenite::Error::Http(response))
+                if response.status() == 503 =>
+            {
+                return Err(ApiError::new(ErrorCode::Unavailable, "HTTP status 503"));
+            }
+            upgrade => upgrade.unwrap().0,
+        };
         match read_frame(&mut stream).await {
-            Some(RelayFrame::Hello { info, nonce }) => Self {
+            Some(RelayFrame::Hello { info, nonce }) => Ok(Self {
                 stream,
                 federation: info.federation.id,
                 relay: relay.id,
                 nonce,
                 last_request_id: 0,
-            },
+            }),
             frame => panic!("expected Hello, got {frame:?}"),
         }
     }
 
     /// Connects to `relay` and logs in as the device of `account`.
     pub async fn log_in(relay: &Relay, account: &TestAccount) -> Result<Self, ApiError> {
-        let mut socket = Self::connect(relay).await;
+        let mut socket = Self::try_connect(relay).await?;
         socket.send_request(socket.sign_login(account)).await?;
         Ok(socket)
     }
