@@ -83,6 +83,11 @@ pub struct PeersConfig {
     /// Relays with which this one exchanges nothing.
     #[serde(default)]
     pub blocklist: Vec<RelayId>,
+    /// Saves one directory request a second and the lookups of moved accounts. Off by default,
+    /// because each move then costs its senders a redirect; turn it on to test that nothing depends
+    /// on the feed. See `journal/drain.md`.
+    #[serde(default)]
+    pub ignore_change_feed: bool,
 }
 
 impl PeersConfig {

@@ -31,6 +31,9 @@ impl Term {
                 tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
             }
         });
+        if self.relay.config.peers.ignore_change_feed {
+            return;
+        }
         let mut feed = ChangeFeed::new(self.relay.directory.clone());
         loop {
             for change in feed.next_changes().await {
