@@ -25,7 +25,8 @@ use crate::{Error, Result};
 #[derive(Clone)]
 pub struct Client {
     pub(crate) context: Arc<Context>,
-    pub(crate) outbox: mpsc::Sender<EnqueueRequest>,
+    /// Holds one request for each waiting caller. A wait for capacity would reorder them.
+    pub(crate) outbox: mpsc::UnboundedSender<EnqueueRequest>,
     pub(crate) outcomes: Arc<Outcomes>,
     /// Started on first use, so that a client that only sends downloads nothing.
     pub(crate) inbox: Arc<OnceLock<Inbox>>,
@@ -91,7 +92,7 @@ impl Client {
             device_key,
             is_maintained: Mutex::new(false),
         });
-        let (outbox, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (outbox, requests) = mpsc::unbounded_channel();
         let outcomes = Arc::new(Outcomes::new());
         let mut tasks = JoinSet::new();
         tasks.spawn(run_outbox(context.clone(), requests));
@@ -173,5 +174,4 @@ impl IncompleteProfile {
     }
 }
 
-const MAX_QUEUED_REQUESTS: usize = 1024;
 const MAX_QUEUED_RESOLUTIONS: usize = 16 * 1024;

@@ -21,6 +21,8 @@ impl Client {
             // The next process repeats a pass that fails.
             let _ = timeout(CLOSE_TIMEOUT, self.context.maintain_account_once()).await;
         }
+        // An empty request stores the results that the outbox holds.
+        self.enqueue(Vec::new()).await?;
         self.context.store_location().await
     }
 }

@@ -45,7 +45,8 @@ impl Outgoing {
 }
 
 impl Client {
-    /// Sends a message and waits until the home has saved it. Concurrent calls are batched.
+    /// Sends a message and waits until the home has saved it. Concurrent calls are batched, in
+    /// the order in which they are first polled.
     ///
     /// If the call is cancelled or the process is killed, the message may still be sent. With an
     /// idempotency key it is safe to call again.
@@ -88,7 +89,7 @@ impl Client {
             .unzip();
         let (committed, commit) = oneshot::channel();
         let request = EnqueueRequest { drafts, waiters, committed };
-        self.outbox.send(request).await.map_err(|_| Error::Closed)?;
+        self.outbox.send(request).map_err(|_| Error::Closed)?;
         commit.await.map_err(|_| Error::Closed)?.map(|()| outgoing)
     }
 }

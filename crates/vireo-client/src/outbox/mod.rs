@@ -48,12 +48,14 @@ struct Outbox {
     results: Vec<(RowId, SubmitResult)>,
     submitted_through: MessageKey,
     submitted_cost: usize,
+    /// Whether the last transaction used its whole budget.
+    has_backlog: bool,
     poll_at: Instant,
 }
 
 pub(crate) async fn run_outbox(
     context: Arc<Context>,
-    mut receiver: mpsc::Receiver<EnqueueRequest>,
+    mut receiver: mpsc::UnboundedReceiver<EnqueueRequest>,
 ) {
     let mut state = context.session.state().clone();
     let (completion_sender, mut completions) = mpsc::unbounded_channel();
@@ -66,6 +68,7 @@ pub(crate) async fn run_outbox(
         results: Vec::new(),
         submitted_through: MessageKey::MIN,
         submitted_cost: 0,
+        has_backlog: false,
         poll_at: Instant::now() + POLL_INTERVAL,
     };
     let mut login_status = Ok(false);
@@ -75,7 +78,14 @@ pub(crate) async fn run_outbox(
             count = receiver.recv_many(&mut requests, MAX_BATCH_REQUESTS) => if count == 0 {
                 return;
             },
-            Some(completion) = completions.recv() => outbox.handle_completion(completion),
+            Some(completion) = completions.recv() => {
+                let is_result = matches!(completion, Completion::Submit { .. });
+                outbox.handle_completion(completion);
+                // A result shares the fsync of the next transaction.
+                if is_result && !outbox.has_backlog {
+                    continue;
+                }
+            }
             Ok(_) = state.wait_for(|state| state.get_login_status() != login_status) => {}
             () = sleep_until(outbox.poll_at) => {}
         }
@@ -150,6 +160,7 @@ impl Outbox {
 
     fn apply_output(&mut self, output: Output, waiters: Vec<Waiter>) {
         self.results.clear();
+        self.has_backlog = output.is_budget_exhausted;
         for (row_id, waiter) in output.row_ids.into_iter().zip(waiters) {
             match row_id {
                 Ok(id) => self.waiters.entry(id).or_default().push(waiter),

@@ -38,6 +38,7 @@ pub(super) struct Output {
     /// In key order, each with its incarnation.
     pub sealed: Vec<(RowId, Envelope, u64)>,
     pub fetches: Vec<KeyFetch>,
+    pub is_budget_exhausted: bool,
 }
 
 /// What this process knows about its recipients' keys.
@@ -79,6 +80,7 @@ pub(super) fn run_transaction(
         cost += compute_cost(&envelope.message.ciphertext);
         output.sealed.push((id, envelope, incarnation));
     }
+    output.is_budget_exhausted = cost >= budget;
     Ok(output)
 }
 

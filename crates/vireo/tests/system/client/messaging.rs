@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use vireo_client::{
     AccountId, Client, Draft, EntryKind, ErrorCode, ExpiryReason, MAX_CONTENT_BYTES, MessageStatus,
 };
@@ -174,4 +175,16 @@ async fn conversations_resume_after_recovery_from_a_vanished_home() {
         assert_eq!(bob.fetch_archive(&federation.get_relay(1).url).await, Ok(expected_count));
     }
     assert_eq!(read_texts(&bob).await, ["before", "unread", "after"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_sends_keep_the_order_of_their_calls() {
+    let federation = TestFederation::start(1).await;
+    let alice = federation.create_client("alice", 0).await;
+    let texts = generate_texts("message", 5000);
+    let sends = stream::iter(&texts).map(|text| send_text(&alice, alice.account(), text));
+    assert!(
+        sends.buffer_unordered(4096).all(async |status| status == MessageStatus::Delivered).await
+    );
+    assert!(read_texts(&alice).await == texts);
 }
