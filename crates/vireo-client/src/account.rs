@@ -186,7 +186,7 @@ pub(crate) async fn discover_federation(
     retry_request(on_progress, || Federation::discover(url, SessionOptions::default())).await
 }
 
-async fn discover_destination(
+pub(crate) async fn discover_destination(
     federation: &Federation,
     relay_url: &str,
     on_progress: ProgressCallback<'_>,
@@ -195,7 +195,7 @@ async fn discover_destination(
     retry_request(on_progress, || federation.discover_relay(&url)).await
 }
 
-async fn retry_request<T, F: Future<Output = Result<T>>>(
+pub(crate) async fn retry_request<T, F: Future<Output = Result<T>>>(
     on_progress: ProgressCallback<'_>,
     request: impl Fn() -> F,
 ) -> Result<T> {

@@ -3,6 +3,7 @@
 use rusqlite::Connection;
 use vireo_protocol::{Cursor, ErrorCode, RelayId};
 
+use crate::account::{discover_destination, retry_request};
 use crate::crypto::opener::{Opener, Recipient};
 use crate::inbox::{Item, check_positions, open_event, verify_signatures};
 use crate::profile::history::{insert_entry, load_last_position, store_cursor};
@@ -16,7 +17,7 @@ impl Client {
     /// A [`Timeline`](crate::Timeline) that has passed those cursors does not yield them. Ratchets
     /// keep the keys of 40 skipped messages of a session, so earlier ones may be unreadable.
     pub async fn fetch_archive(&self, relay_url: &str) -> Result<usize> {
-        let relay = self.context.federation.discover_relay(&relay_url.parse()?).await?;
+        let relay = discover_destination(&self.context.federation, relay_url, &drop).await?;
         let mut entry_count = 0;
         for incarnation in 1..self.get_account().await?.route.incarnation {
             match self.fetch_archived_incarnation(relay, incarnation).await {
@@ -35,10 +36,10 @@ impl Client {
         let mut cursor = Cursor { incarnation, position: position.await? };
         let mut entry_count = 0;
         loop {
-            let page = context
-                .federation
-                .read_archive(relay, context.account, &context.device_key, cursor)
-                .await?;
+            let read_page = || {
+                context.federation.read_archive(relay, context.account, &context.device_key, cursor)
+            };
+            let page = retry_request(&drop, read_page).await?;
             if page.entries.is_empty() {
                 return Ok(entry_count);
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{interval, timeout};
+use vireo_protocol::limits::MAX_STANDBY_ROUTES;
 use vireo_protocol::{AccountInfo, AccountRequest};
 
 use crate::client::Context;
@@ -110,17 +111,14 @@ impl Context {
     }
 
     async fn renew_standby_routes(&self, info: &AccountInfo) -> Result<()> {
-        let (Some(account_key), []) = (&self.account_key, &info.standby_homes[..]) else {
+        let (Some(account_key), ..MAX_STANDBY_ROUTES) =
+            (&self.account_key, info.standby_homes.len())
+        else {
             return Ok(());
         };
-        let homes = match self.federation.sample_relays(info.route.home).await {
-            Ok(homes) => homes,
-            // The next pass asks again.
-            Err(Error::Refused(_) | Error::Unreachable(_)) => return Ok(()),
-            Err(error) => return Err(error),
-        };
+        let homes = self.session.sample_relays().await?;
         let routes = self.federation.sign_standby_routes(account_key, *info.route, &homes);
-        if routes.is_empty() {
+        if routes.len() <= info.standby_homes.len() {
             return Ok(());
         }
         match self.session.update_account(AccountRequest::SetStandbyRoutes(routes)).await {

@@ -246,20 +246,35 @@ impl DeviceSession {
         }
     }
 
+    /// Gets a random sample of the other relays, as standby destinations.
+    pub async fn sample_relays(&self) -> Result<Vec<RelayId>> {
+        match self.retry_request(Request::SampleRelays).await? {
+            Response::Relays(descriptors) => {
+                Ok(descriptors.iter().map(|descriptor| descriptor.relay).collect())
+            }
+            _ => Err(Error::new_unexpected_response("Relays")),
+        }
+    }
+
     async fn send_request(&self, request: Request) -> Result<AccountResponse> {
+        match self.retry_request(request).await? {
+            Response::Account(response) => Ok(response),
+            _ => Err(Error::new_unexpected_response("Account")),
+        }
+    }
+
+    async fn retry_request(&self, request: Request) -> Result<Response> {
         let mut failure_count = 0;
         loop {
             let (reply, response) = oneshot::channel();
             self.send_command(Command::Call(Box::new(request.clone()), reply));
             match response.await.map_err(|_| Error::Closed)? {
-                Ok(Response::Account(response)) => return Ok(response),
-                Ok(_) => return Err(Error::new_unexpected_response("Account")),
                 Err(error) if error.is_retryable() => {
                     let options = self.federation.options();
                     tokio::time::sleep(options.compute_retry_delay(failure_count, &error)).await;
                     failure_count += 1;
                 }
-                Err(error) => return Err(error),
+                result => return result,
             }
         }
     }

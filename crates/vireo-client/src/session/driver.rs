@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use vireo_protocol::{
     AccountRequest, AccountResponse, CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus,
     RelayFrame, Request, Response,
@@ -75,10 +75,12 @@ impl Driver {
         let options = connector.federation.options();
         let mut failure_count = 0;
         loop {
+            let mut route_version = u64::MAX;
             // Boxed, so that a connected session does not keep the memory of the handshake.
             let error = match self.wait_disconnected(Box::pin(connector.connect())).await {
                 Ok(connection) => {
                     let connected_at = Instant::now();
+                    route_version = connector.state.borrow().route_version;
                     let error = self.serve_home(connection).await;
                     if connected_at.elapsed() > STABLE_CONNECTION_AGE {
                         failure_count = 0;
@@ -94,10 +96,11 @@ impl Driver {
                 }
             };
             let back_off = async {
-                if !connector.handle_error(&error).await {
-                    sleep(options.compute_retry_delay(failure_count, &error)).await;
-                    failure_count += 1;
-                }
+                connector.handle_error(&error).await;
+                let mut state = connector.state.subscribe();
+                let newer_route = state.wait_for(|state| state.route_version > route_version);
+                let delay = options.compute_retry_delay(failure_count, &error);
+                failure_count += u32::from(tokio::time::timeout(delay, newer_route).await.is_err());
             };
             self.wait_disconnected(Box::pin(back_off)).await;
         }

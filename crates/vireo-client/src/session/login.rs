@@ -44,19 +44,19 @@ impl Connector {
         }
     }
 
-    /// Records `error` as the session's last, and returns whether it redirects to a newer route.
-    pub async fn handle_error(&self, error: &Error) -> bool {
+    /// Records `error` as the session's last, and follows it if it is a redirect.
+    pub async fn handle_error(&self, error: &Error) {
         self.state.send_modify(|state| {
             state.login = None;
             state.last_error = Some(error.clone());
         });
-        let Error::Refused(refusal) = error else { return false };
-        let Some(route) = &refusal.route else { return false };
+        let Error::Refused(refusal) = error else { return };
+        let Some(route) = &refusal.route else { return };
         let former_home = self.state.borrow().home;
         if self.federation.get_descriptor(route.home).is_none() {
             self.federation.fetch_descriptor(route.home, former_home).await;
         }
-        self.update_route(route)
+        self.update_route(route);
     }
 
     async fn retry_login(&self) -> Result<NodeConnection> {

@@ -25,13 +25,22 @@ async fn simultaneous_streams_stay_ordered_and_readable_while_both_sides_move() 
         let key = last.wait_until_saved().await.unwrap().key;
         assert_eq!(sender.wait_for_outcome(key).await, Ok(MessageStatus::Delivered));
         assert_eq!(read_texts(recipient).await, texts);
-        assert_eq!(sender.get_account().await.unwrap().standby_homes.len(), 2);
     };
     apply_timeout(async {
         tokio::join!(stream_texts(&alice, &bob, 2), stream_texts(&bob, &alice, 0))
     })
     .await;
     assert_conversation(&alice, &bob, "after the moves").await;
+    // Each login adds standby routes to the relays that the home has learned of since the last.
+    for name in ["alice", "bob"] {
+        wait_until(async || {
+            let client = Client::open(federation.get_profile_path(name)).await.unwrap();
+            let standby_count = client.get_account().await.unwrap().standby_homes.len();
+            client.close().await.unwrap();
+            standby_count == 2
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
