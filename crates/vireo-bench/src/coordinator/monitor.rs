@@ -30,7 +30,7 @@ pub struct NodeReport {
     pub peak_resident_bytes: u64,
     /// Bytes sent to peers for each message that the relay saved or appended.
     pub network_bytes_per_message: f64,
-    /// The increase of each Prometheus counter over the load and drain phases, summed over labels.
+    /// The increase of each Prometheus counter over the load and drain phases.
     pub counters: BTreeMap<String, f64>,
     pub samples: Vec<NodeSample>,
 }
@@ -135,7 +135,7 @@ impl Monitor {
 
     async fn take_sample(&mut self, time: Time) {
         let values = self.read_values().await;
-        for (name, &value) in values.iter().filter(|(name, _)| name.ends_with("_total")) {
+        for (name, &value) in values.iter().filter(|(name, _)| name.contains("_total")) {
             let initial = if self.report.samples.is_empty() { value } else { 0.0 };
             let last_value = self.last_values.insert(name.clone(), value).unwrap_or(initial);
             // A counter that fell was reset by a restart.
@@ -162,8 +162,11 @@ impl Monitor {
         let usage = self.node.is_local.then(|| self.node.read_usage());
         let mut values = BTreeMap::<String, f64>::new();
         for (series, value) in self.node.fetch_metrics().await.unwrap_or_default().samples {
-            *values.entry(series.split('{').next().unwrap_or_default().to_owned()).or_default() +=
-                value;
+            // A labelled series is kept, and also added to the sum under its name.
+            if let Some((name, _)) = series.split_once('{') {
+                *values.entry(name.to_owned()).or_default() += value;
+            }
+            values.insert(series, value);
         }
         if let Some(usage) = usage {
             let measured = [

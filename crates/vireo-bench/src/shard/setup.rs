@@ -17,8 +17,9 @@ use crate::schedule::AccountIndex;
 
 /// A setup operation that takes this long ends the run.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(300);
-/// Registrations in flight over all shards, divided among the relays by size.
-const REGISTRATION_CONCURRENCY: f64 = 16_384.0;
+const REGISTRATION_BATCH_LENGTH: usize = 256;
+/// Registration batches in flight over all shards.
+const REGISTRATION_CONCURRENCY: usize = 64;
 /// Devices that connect or send preload messages at once, over all shards.
 const DEVICE_CONCURRENCY: usize = 1024;
 /// Each shard gets at least this many, so that setup scales with the number of machines.
@@ -26,23 +27,25 @@ const MIN_SHARD_CONCURRENCY: usize = 64;
 /// Preload messages in flight on one device.
 const PRELOAD_BATCH_LENGTH: usize = 128;
 
-/// Registers this shard's accounts through the client API.
+/// Registers this shard's accounts through the client API. Each batch goes to one relay at once,
+/// so that the relay and the directory verify and commit it in bulk.
 pub async fn register_accounts(driver: &Driver) -> Result<()> {
     let schedule = &driver.schedule;
-    let registrations =
-        schedule.workload.get_relay_shares().into_iter().enumerate().map(|(relay, share)| {
-            let accounts = schedule
-                .population
-                .get_accounts(relay)
-                .filter(|&account| schedule.shard.owns_account(account));
-            let concurrency =
-                (share * REGISTRATION_CONCURRENCY / schedule.shard.count as f64) as usize + 4;
-            run_operations(accounts, concurrency, move |account| {
-                register_account(driver, account, relay)
-            })
-        });
-    try_join_all(registrations).await.context("cannot register the accounts")?;
-    Ok(())
+    let get_home = |account: &AccountIndex| schedule.population.get_initial_home(*account);
+    let accounts: Vec<_> = schedule.get_own_accounts().collect();
+    let by_relay = accounts.chunk_by(|first, second| get_home(first) == get_home(second));
+    let mut batches: Vec<_> =
+        by_relay.flat_map(|accounts| accounts.chunks(REGISTRATION_BATCH_LENGTH)).collect();
+    interleave_relays(&mut batches);
+    let register_batch = async |batch: &[AccountIndex]| {
+        let registrations =
+            batch.iter().map(|account| register_account(driver, *account, get_home(account)));
+        try_join_all(registrations).await.map(drop)
+    };
+    let concurrency = (REGISTRATION_CONCURRENCY / schedule.shard.count).max(1);
+    run_operations(batches, concurrency, register_batch)
+        .await
+        .context("cannot register the accounts")
 }
 
 /// Sends this shard's preload messages and waits for their results.
