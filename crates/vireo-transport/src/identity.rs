@@ -83,8 +83,12 @@ pub(crate) fn start_server_config() -> ConfigBuilder<ServerConfig, WantsVerifier
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is simpler to build")]
-pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(rustls::crypto::ring::default_provider()));
+pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    use rustls::crypto::ring::{default_provider, kx_group};
+    // The provider's own order starts with P-384, which dominates the cost of a handshake.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
+});
 
 /// The DER that precedes the seed in an Ed25519 `PrivateKeyInfo` (RFC 8410, section 7).
 const PKCS8_PREFIX: [u8; 16] = *b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
