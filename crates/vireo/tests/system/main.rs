@@ -17,6 +17,7 @@ mod peer_guards;
 mod quotas;
 mod recovery;
 mod replication;
+mod restored_home;
 mod rollback;
 pub mod support;
 mod web_push;
