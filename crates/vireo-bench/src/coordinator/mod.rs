@@ -222,11 +222,15 @@ impl Coordinator<'_> {
         let last_fault_end = faults.iter().map(|fault| fault.end).max().unwrap_or_default();
         clock.sleep_until(self.workload.get_duration()).await;
         self.log_phase("drain");
+        // A message appended between the shards' answers and the relays' is found in the next poll.
+        let mut idle_poll_count = 0;
         loop {
             let is_idle =
                 self.exchange.gather_values::<bool>().await?.into_iter().all(|is_idle| is_idle);
-            let is_drained =
+            let is_idle =
                 is_idle && monitor::are_outboxes_empty(self.testbed.cluster(), exists).await;
+            idle_poll_count = if is_idle { idle_poll_count + 1 } else { 0 };
+            let is_drained = idle_poll_count >= 2;
             let now = clock.now();
             if (is_drained && now > last_fault_end) || now >= deadline {
                 let drain_end = now.min(deadline);

@@ -5,8 +5,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use vireo_client::session::{Federation, SessionOptions};
@@ -22,6 +24,10 @@ use crate::random::Generator;
 use crate::records::{Content, Records, SendRecord};
 use crate::schedule::{DeviceIndex, Schedule};
 use crate::time::{Clock, Time};
+
+/// A device whose home does not answer within this time counts as pending in the drain phase.
+const IDLE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+const IDLE_QUERY_CONCURRENCY: usize = 64;
 
 /// One shard's clients.
 pub struct Driver {
@@ -114,10 +120,25 @@ impl Driver {
         }
     }
 
-    /// Returns whether no operation is pending and every online device has all its messages.
-    pub fn is_idle(&self) -> bool {
-        self.pending_operations.is_empty()
-            && !self.readers.lock().keys().any(|&device| self.has_unread_messages(device))
+    /// Returns whether no operation is pending and every online device has read its timeline.
+    pub async fn is_idle(self: &Arc<Self>) -> bool {
+        if !self.pending_operations.is_empty() {
+            return false;
+        }
+        let mut devices: Vec<_> = self.readers.lock().keys().copied().collect();
+        devices.retain(|&device| self.has_unread_messages(device));
+        // The missing messages may have expired, which only the home can tell.
+        let is_at_end = async |device| {
+            let account =
+                timeout(IDLE_QUERY_TIMEOUT, self.get_connection(device).session.get_account())
+                    .await;
+            matches!(account, Ok(Ok(account)) if account.last_position <= self.get_cursor(device).position)
+        };
+        stream::iter(devices)
+            .map(is_at_end)
+            .buffer_unordered(IDLE_QUERY_CONCURRENCY)
+            .all(std::future::ready)
+            .await
     }
 
     /// Returns whether `device` has observed fewer messages than are scheduled for its account.

@@ -46,7 +46,7 @@ pub async fn run_shard(arguments: &ShardArguments) -> Result<()> {
     pacer::run_load(&driver).await?;
     let core_usage = (read_cpu_time_s() - initial_cpu_time_s) / driver.schedule.workload.duration_s;
     let drain_end: Time = loop {
-        if let Some(time) = exchange.call_coordinator(&driver.is_idle()).await? {
+        if let Some(time) = exchange.call_coordinator(&driver.is_idle().await).await? {
             break time;
         }
     };
