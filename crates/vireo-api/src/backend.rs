@@ -18,6 +18,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Describes the relay, or tells why this node does not serve devices now.
     fn get_info(&self) -> Result<RelayInfo, ApiError>;
 
+    /// Like [`Self::get_info`], but a node of a group first waits a few seconds to become leader.
+    fn wait_for_info(&self) -> BoxFuture<'_, Result<RelayInfo, ApiError>>;
+
+    /// Returns the client URL of the leader, if that is another node.
+    fn get_leader_url(&self) -> Option<String>;
+
     /// Returns the invites of the current leadership term.
     fn get_invites(&self) -> Result<Arc<Invites>, ApiError>;
 

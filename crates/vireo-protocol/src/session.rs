@@ -129,3 +129,8 @@ impl Signable for Login {
         self.device.0
     }
 }
+
+/// On a WebSocket handshake, asks a follower to wait a few seconds for leadership before refusing.
+pub const WAIT_FOR_LEADERSHIP_HEADER: &str = "vireo-wait-for-leadership";
+/// On a follower's status 503, holds the client URL of the relay's leader.
+pub const LEADER_HEADER: &str = "vireo-leader";

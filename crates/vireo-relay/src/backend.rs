@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use tokio::time::{Instant, timeout_at};
 use vireo_api::{Backend, Invites, Reply, Sessions};
 use vireo_core::{Input, RequestId};
 use vireo_protocol::{
@@ -28,6 +30,26 @@ impl Backend for Relay {
             federation: self.directory.get_federation(),
             time: Timestamp::now(),
         })
+    }
+
+    fn wait_for_info(&self) -> BoxFuture<'_, Result<RelayInfo, ApiError>> {
+        Box::pin(async {
+            let is_replicated = self.replica.subscribe_status().borrow().is_replicated;
+            let deadline = Instant::now() + MAX_LEADERSHIP_WAIT;
+            loop {
+                let changed = self.info_changed.notified();
+                let result = self.get_info();
+                if result.is_ok() || !is_replicated || timeout_at(deadline, changed).await.is_err()
+                {
+                    return result;
+                }
+            }
+        })
+    }
+
+    fn get_leader_url(&self) -> Option<String> {
+        let leader = self.replica.subscribe_status().borrow().leader.clone()?;
+        leader.service_addresses.into_iter().next().filter(|url| *url != self.config.api.url)
     }
 
     fn get_invites(&self) -> Result<Arc<Invites>, ApiError> {
@@ -80,3 +102,6 @@ impl Relay {
         }
     }
 }
+
+/// Covers an election, so that a device needs one TLS handshake per node for a failover.
+const MAX_LEADERSHIP_WAIT: Duration = Duration::from_secs(3);

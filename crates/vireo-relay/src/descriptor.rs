@@ -19,6 +19,7 @@ impl Relay {
         loop {
             let descriptor = self.build_descriptor(&status.borrow_and_update());
             *self.descriptor.write() = Some(self.key.sign(self.federation, descriptor.clone()));
+            self.info_changed.notify_waiters();
             if let Err(error) = self.publish_descriptor(descriptor).await {
                 tracing::warn!(%error, "cannot publish the relay's descriptor");
                 tokio::time::sleep(PUBLISH_RETRY_DELAY).await;

@@ -86,6 +86,7 @@ async fn run_terms(relay: &Arc<Relay>) -> anyhow::Result<()> {
         let leadership = relay.replica.wait_for_term().await?;
         let (term, mut tasks) = Term::start(relay.clone(), leadership.commit_queue());
         *relay.term.write() = Some(term);
+        relay.info_changed.notify_waiters();
         tokio::select! {
             () = leadership.wait_for_end() => {}
             Some(Err(error)) = tasks.join_next() => return Err(error).context("a task of the relay failed"),

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
+use tokio::sync::Notify;
 use vireo_api::Sessions;
 use vireo_config::{read_federation_file, read_key_file};
 use vireo_core::SLOT_COUNT;
@@ -40,6 +41,8 @@ pub struct Relay {
     pub(crate) metrics: Metrics,
     pub(crate) descriptor: RwLock<Option<Signed<RelayDescriptor>>>,
     pub(crate) term: RwLock<Option<Arc<Term>>>,
+    /// Notified when a term starts, and when it sets the descriptor.
+    pub(crate) info_changed: Notify,
     pub(crate) is_descriptor_published: AtomicBool,
     pub(crate) has_disk_space: AtomicBool,
     pub(crate) is_draining: AtomicBool,
@@ -80,6 +83,7 @@ impl Relay {
             metrics: Metrics::default(),
             descriptor: RwLock::default(),
             term: RwLock::default(),
+            info_changed: Notify::new(),
             is_descriptor_published: AtomicBool::new(false),
             has_disk_space: AtomicBool::new(true),
             is_draining: AtomicBool::new(false),

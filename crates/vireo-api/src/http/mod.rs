@@ -22,7 +22,7 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{OpenApi, openapi};
 use utoipa_axum::router::OpenApiRouter;
 use vireo_protocol::limits::MAX_FRAME_BYTES;
-use vireo_protocol::{ApiError, ErrorCode};
+use vireo_protocol::{ApiError, ErrorCode, LEADER_HEADER};
 
 use self::problem::Problem;
 use super::listener::{Client, STALL_TIMEOUT};
@@ -43,6 +43,7 @@ pub(super) fn build_router(service: Arc<Service>) -> Router {
         .layer((
             cors,
             map_response_with_state(service.clone(), count_refusal),
+            map_response_with_state(service.clone(), add_leader_header),
             DefaultBodyLimit::max(MAX_FRAME_BYTES),
         ))
         .layer(RequestBodyTimeoutLayer::new(STALL_TIMEOUT))
@@ -93,6 +94,15 @@ async fn limit_address_rate(
 ) -> Result<Request, Problem> {
     service.rate_limits.check_address(client.address)?;
     Ok(request)
+}
+
+async fn add_leader_header(service: ServiceState, mut response: Response) -> Response {
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE
+        && let Some(Ok(url)) = service.backend.get_leader_url().map(TryInto::try_into)
+    {
+        response.headers_mut().insert(LEADER_HEADER, url);
+    }
+    response
 }
 
 async fn count_refusal(service: ServiceState, response: Response) -> Response {

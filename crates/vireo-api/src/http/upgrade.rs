@@ -6,7 +6,7 @@ use axum::extract::{Request, State};
 use axum::response::Response;
 use hyper_util::rt::TokioIo;
 use tungstenite::handshake::server::create_response_with_body;
-use vireo_protocol::{ApiError, ErrorCode};
+use vireo_protocol::{ApiError, ErrorCode, WAIT_FOR_LEADERSHIP_HEADER};
 
 use super::{Problem, ServiceState};
 use crate::dispatcher::Dispatcher;
@@ -20,7 +20,10 @@ pub(super) async fn upgrade_to_socket(
     Extension(client): Extension<Client>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let info = service.backend.get_info()?;
+    let info = match request.headers().contains_key(WAIT_FOR_LEADERSHIP_HEADER) {
+        true => service.backend.wait_for_info().await?,
+        false => service.backend.get_info()?,
+    };
     let response = create_response_with_body(&request, Body::empty)
         .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
     tokio::spawn(async move {

@@ -13,7 +13,7 @@ use vireo_protocol::{
 };
 
 use super::connection::SharedConnection;
-use super::socket::{Hello, MAX_CACHED_RELAYS, Socket, apply_timeout, race_attempts};
+use super::socket::{Hello, MAX_CACHED_RELAYS, OnFollower, Socket, apply_timeout, race_attempts};
 use super::{RelayUrl, SessionOptions};
 use crate::{Error, Result};
 
@@ -167,7 +167,7 @@ impl Federation {
     }
 
     async fn connect_node(&self, url: RelayUrl, index: usize) -> Result<(NodeConnection, usize)> {
-        let attempt = Box::pin(Socket::open(&url, self.options()));
+        let attempt = Box::pin(Socket::open(&url, self.options(), OnFollower::Wait));
         let (socket, hello) = apply_timeout(self.options().request_timeout, &url, attempt).await?;
         Ok((NodeConnection { socket, hello, url }, index))
     }
@@ -215,7 +215,8 @@ impl Federation {
 }
 
 async fn fetch_hello(url: &RelayUrl, options: &SessionOptions) -> Result<Hello> {
-    Ok(apply_timeout(options.request_timeout, url, Box::pin(Socket::open(url, options))).await?.1)
+    let attempt = Box::pin(Socket::open(url, options, OnFollower::Redirect));
+    Ok(apply_timeout(options.request_timeout, url, attempt).await?.1)
 }
 
 /// Bounds a lookup that a connection attempt waits for.

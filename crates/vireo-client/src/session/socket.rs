@@ -15,12 +15,14 @@ use rustls::pki_types::ServerName;
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Duration, sleep, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{
-    ClientFrame, Nonce, RelayFrame, RelayId, RelayInfo, Request, Response, decode, encode,
+    ClientFrame, LEADER_HEADER, Nonce, RelayFrame, RelayId, RelayInfo, Request, Response,
+    WAIT_FOR_LEADERSHIP_HEADER, decode, encode,
 };
 use vireo_transport::{ClientStream, build_device_client_config};
 
@@ -42,9 +44,22 @@ pub(super) struct Hello {
     pub nonce: Nonce,
 }
 
+/// What [`Socket::open`] does at a node that is not its relay's leader.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OnFollower {
+    /// Waits for the node to win an election. The caller tries the other nodes meanwhile.
+    Wait,
+    /// Connects to the leader that the node names.
+    Redirect,
+}
+
 impl Socket {
-    pub async fn open(url: &RelayUrl, options: &SessionOptions) -> Result<(Box<Self>, Hello)> {
-        let stream = open_stream(url, options)
+    pub async fn open(
+        url: &RelayUrl,
+        options: &SessionOptions,
+        on_follower: OnFollower,
+    ) -> Result<(Box<Self>, Hello)> {
+        let stream = open_stream(url, options, on_follower)
             .await
             .map_err(|error| Error::Unreachable(format!("cannot connect to {url}: {error}")))?;
         let mut socket = Box::new(Self {
@@ -173,6 +188,7 @@ pub(super) async fn race_attempts<T, E>(
 async fn open_stream(
     url: &RelayUrl,
     options: &SessionOptions,
+    on_follower: OnFollower,
 ) -> io::Result<WebSocketStream<ClientStream>> {
     let addresses = lookup_host((url.host_name(), url.port)).await?;
     let attempts = addresses.map(|address| connect_tcp(address, options)).collect();
@@ -183,8 +199,26 @@ async fn open_stream(
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_message_size(Some(MAX_FRAME_BYTES))
         .max_frame_size(Some(MAX_FRAME_BYTES));
-    let handshake = client_async_with_config(url.to_socket_url(), stream, Some(config));
-    Ok(Box::pin(handshake).await.map_err(io::Error::other)?.0)
+    let mut request = url.to_socket_url().into_client_request().map_err(io::Error::other)?;
+    if on_follower == OnFollower::Wait {
+        request.headers_mut().insert(WAIT_FOR_LEADERSHIP_HEADER, 1.into());
+    }
+    let error = match Box::pin(client_async_with_config(request, stream, Some(config))).await {
+        Ok((stream, _)) => return Ok(stream),
+        Err(error) => error,
+    };
+    match parse_leader_url(&error).filter(|_| on_follower == OnFollower::Redirect) {
+        Some(mut leader_url) => {
+            leader_url.relay = url.relay;
+            Box::pin(open_stream(&leader_url, options, OnFollower::Wait)).await
+        }
+        None => Err(io::Error::other(error)),
+    }
+}
+
+fn parse_leader_url(error: &tungstenite::Error) -> Option<RelayUrl> {
+    let tungstenite::Error::Http(response) = error else { return None };
+    response.headers().get(LEADER_HEADER)?.to_str().ok()?.parse().ok()
 }
 
 async fn connect_tcp(address: SocketAddr, options: &SessionOptions) -> io::Result<TcpStream> {

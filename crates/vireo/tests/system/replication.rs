@@ -51,6 +51,17 @@ async fn saved_messages_survive_the_erasure_of_each_disk_and_a_total_power_loss(
 }
 
 #[tokio::test]
+async fn account_is_created_through_the_url_of_any_node() {
+    let (federation, _) = start_replicated_relay().await;
+    let relay = federation.get_relay(0);
+    for (index, url) in relay.urls.iter().enumerate() {
+        let arguments = ["account", "create", "--relay", url];
+        let output = federation.run_user_command(&format!("profile-{index}"), &arguments).await;
+        assert_eq!(output.expect_success()[0]["home"], relay.id.to_string());
+    }
+}
+
+#[tokio::test]
 async fn operator_grows_a_running_relay_and_removes_its_first_node() {
     // Relays 2 and 3 only provide the addresses of the two new nodes.
     let federation = TestFederation::start(4).await;
