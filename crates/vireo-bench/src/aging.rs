@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use vireo_cluster::Cluster;
 use vireo_core::StoredAccount;
+use vireo_faults::{Fault, Target, Testbed};
 use vireo_protocol::{AccountId, DeviceId, FlowId, MessageKey, Timestamp};
 use vireo_storage::{Store, StoreConfig, Urgency};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -33,15 +33,15 @@ impl AgedHistory {
     }
 
     /// Stops relay 0, writes the history of each of its accounts, and starts it again.
-    pub async fn load_into(self, cluster: &Cluster) -> Result<()> {
-        let [node] = &cluster.relays()[0].nodes[..] else {
+    pub async fn load_into(self, testbed: &Testbed) -> Result<()> {
+        let [node] = &testbed.cluster().relays()[0].nodes[..] else {
             bail!("[aging] needs a single-node relay 0")
         };
         ensure!(node.is_local, "[aging] cannot be combined with --hosts");
-        node.kill().await?;
+        let crash = testbed.inject_fault(Fault::ProcessKill, &[Target::Relay(0)]).await?;
         let directory = node.data_directory.clone();
         tokio::task::spawn_blocking(move || self.write_records(&directory)).await??;
-        node.start()?;
+        testbed.remove_fault(crash).await?;
         node.wait_until_ready(START_TIMEOUT).await
     }
 

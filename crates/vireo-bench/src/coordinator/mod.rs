@@ -183,7 +183,7 @@ impl Coordinator<'_> {
         .await?;
         if let Some(history) = AgedHistory::new(self.workload, setup_time) {
             self.log_phase("loading aged records");
-            history.load_into(cluster).await?;
+            history.load_into(self.testbed).await?;
         }
         self.log_phase("sending preload messages");
         self.run_step(&()).await?;
