@@ -11,6 +11,7 @@ mod directory;
 mod disk_faults;
 mod drain;
 mod expiry;
+mod fixtures;
 mod move_crashes;
 mod moves;
 mod peer_guards;

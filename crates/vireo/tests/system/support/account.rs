@@ -33,6 +33,17 @@ impl TestAccount {
         standby_homes: &[RelayId],
     ) -> Self {
         let (account_key, device_key) = (SecretKey::generate(), SecretKey::generate());
+        Self::register_with_keys(federation, home, standby_homes, account_key, device_key).await
+    }
+
+    /// Like [`Self::register`], with the given keys.
+    pub async fn register_with_keys(
+        federation: &Federation,
+        home: RelayId,
+        standby_homes: &[RelayId],
+        account_key: SecretKey,
+        device_key: SecretKey,
+    ) -> Self {
         let account = account_key.to_id();
         let devices =
             DeviceList { account, version: 1, devices: vec![describe_device(&device_key)] };
@@ -182,7 +193,8 @@ impl TestAccount {
         self.read_timeline().await.into_iter().filter_map(get_text).collect()
     }
 
-    async fn log_in(
+    /// Opens the session of an existing device.
+    pub async fn log_in(
         federation: &Federation,
         account_key: SecretKey,
         device_key: SecretKey,
