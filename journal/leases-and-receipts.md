@@ -1,0 +1,54 @@
+# Leases, claims and rollback detection
+
+These decisions were made by argument and checked by the tests in `crates/vireo/tests/system/` (`recovery.rs`,
+`rollback.rs`, `directory/leases.rs`). The rejected options were not built, and the lease timing is not model-checked.
+
+## When a claim commits
+
+The starting design committed a claim "once the home has acknowledged it or its lease has run out". A home that keeps
+renewing and never acknowledges then blocks the account forever, and "a home that will not release" is one of the two
+cases that recovery exists for.
+
+| Option | Problem |
+|---|---|
+| Refuse renewals while a claim is unacknowledged | A steady stream of claims, which any account can send, keeps an honest relay from ever renewing. |
+| Commit one lease after the claim | Safe, but a home that vanished a week ago still costs 24 h. |
+| **Commit at the end of the last lease granted without the claim** | Chosen. The relay must record a renewal's claims before it uses that lease. |
+
+The end time is on the leader's monotonic clock, so the notice stores it with a random id of that clock and a new leader
+falls back to a full lease. Known cost: a directory that elects more often than once a lease never completes a recovery
+from a vanished home. Storing wall-clock times would fix that, but would make safety depend on a clock.
+
+Two gaps found while writing it:
+
+- An operator who lowers `lease_duration` and restarts the directory would make the new leader outwait only the short
+  lease. The longest outstanding duration is now a row.
+- A notice must outlast its commit. Otherwise a home that returns gets a clean renewal and serves the account again.
+
+## Where the boot history lives
+
+The first plan put boot ids and the durable index in the storage layer, for single nodes only, because a replicated relay
+"has something to catch up from". That misses three rollbacks: all three disks restored, all three erased and
+bootstrapped again, and the single-node backup of a relay that has since grown. The history is now ordinary rows, which
+replicate like everything else. It costs one lazy commit a second on a busy relay and none on an idle one.
+
+Two consequences in a group:
+
+- A new boot id for each term would need the directory at each failover. A group keeps one boot id, and followers hold
+  their own lease.
+- A deposed leader can be shown its successor's receipt, which is outside its history. It therefore commits the evidence
+  before it exits, and that commit fails. The same row makes a rollback that only a device detected survive a restart.
+
+## A second copy
+
+With last-writer-wins receipts, an exact copy of an idle relay passes the start-up check and both run. Compare-and-swap
+alone lets the copy win, and the original loses what it saved in the second before it notices. The directory now also
+refuses a new boot id while the old one's connection is open and renewed within 2.5 s. A restart after SIGKILL does not
+wait, because the kernel closes the connection; one after a power loss waits out the 2.5 s, which a reboot exceeds.
+
+## The way back after a rollback
+
+Keeping the relay's key would need an epoch in every route, because the register still names the relay as the home of
+accounts that it no longer has, and old receipts held by devices would stop it again. `vireo relay reset` takes a new key
+instead and decommissions the old one, which also ends its lease. The protocol gained one directory request and no new state
+in the relay.
