@@ -15,7 +15,7 @@ use vireo_storage::Urgency;
 use vireo_transport::PublicKey;
 
 use crate::DirectoryConfig;
-use crate::leader::{Leader, prepare_operations};
+use crate::leader::{Leader, LeaderHandle, prepare_operations};
 use crate::metrics::Metrics;
 use crate::queries::answer_query;
 use crate::reachability::probe_descriptor;
@@ -27,7 +27,7 @@ pub(crate) struct Service {
     pub metrics: Metrics,
     config: Arc<DirectoryConfig>,
     key: SecretKey,
-    leader: Mutex<Option<Arc<Mutex<Leader>>>>,
+    leader: Mutex<Option<LeaderHandle>>,
     query_permits: Semaphore,
     /// One for each core, held during signature work.
     compute_permits: Semaphore,
@@ -74,12 +74,17 @@ impl Service {
                 Err(error) => return error,
             };
             let writer = term.commit_queue().create_writer();
-            match Leader::new(self.config.clone(), self.key.clone(), writer) {
-                Ok(leader) => *self.leader.lock() = Some(Arc::new(Mutex::new(leader))),
-                Err(error) => return ReplicationError::Failed(error.detail),
-            }
+            let (leader, thread) =
+                match LeaderHandle::start(self.config.clone(), self.key.clone(), writer) {
+                    Ok(started) => started,
+                    Err(error) => return ReplicationError::Failed(error.detail),
+                };
+            *self.leader.lock() = Some(leader);
             tracing::info!("this node leads the directory");
-            term.wait_for_end().await;
+            tokio::select! {
+                () = term.wait_for_end() => {}
+                Err(error) = thread => return ReplicationError::Failed(error.to_string()),
+            }
             *self.leader.lock() = None;
         }
     }
@@ -251,14 +256,10 @@ impl Service {
         urgency: Urgency,
         handle_request: impl FnOnce(&mut Leader) -> Result<Response, ApiError> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        let leader = self.get_leader()?;
-        let (result, ticket) =
-            run_blocking(move || leader.lock().run_transaction(urgency, handle_request)).await?;
-        ticket.await.map_err(create_unavailable_error)?;
-        result
+        self.get_leader()?.run_transaction(urgency, handle_request).await
     }
 
-    fn get_leader(&self) -> Result<Arc<Mutex<Leader>>, ApiError> {
+    fn get_leader(&self) -> Result<LeaderHandle, ApiError> {
         self.leader
             .lock()
             .clone()
@@ -272,7 +273,7 @@ async fn run_blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.map_err(create_unavailable_error)
 }
 
-fn create_unavailable_error(cause: impl ToString) -> ApiError {
+pub(crate) fn create_unavailable_error(cause: impl ToString) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, cause.to_string())
 }
 
