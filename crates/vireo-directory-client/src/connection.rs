@@ -34,6 +34,10 @@ pub(crate) async fn run_connection(
         for request_id in 1.. {
             let permit = permits.acquire().await;
             let Some((request, reply)) = calls.recv().await else { break };
+            // Serving calls that have timed out would keep an overloaded node overloaded.
+            if reply.is_closed() && request != Request::GetStatus {
+                continue;
+            }
             pending.lock().insert(request_id, (reply, Instant::now(), permit));
             sink.send(RequestFrame { request_id, request }).await?;
         }
@@ -65,7 +69,8 @@ pub(crate) async fn run_connection(
     }
 }
 
-/// Bounds the unanswered calls of a connection, and separately those that wait to be sent.
-pub(crate) const MAX_PENDING_CALL_COUNT: usize = 256;
+/// Bounds the unanswered calls of a connection, and separately those that wait to be sent. A sent
+/// call cannot be withdrawn, so a low bound also limits the work that timeouts waste.
+pub(crate) const MAX_PENDING_CALL_COUNT: usize = 32;
 /// A silent connection is closed once a call is this old. Failover does not wait for it.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);

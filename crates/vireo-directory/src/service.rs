@@ -156,12 +156,11 @@ impl Service {
             Consistency::Stale => self.check_readiness()?,
             Consistency::Linearizable => self.confirm_leadership().await?,
         }
-        if let Query::Routes(accounts) = &query {
-            self.metrics.lookups.inc_by(accounts.len() as u64);
-        }
-        let _permit = self.query_permits.acquire().await;
+        let account_count = if let Query::Routes(accounts) = &query { accounts.len() } else { 0 };
+        self.metrics.lookups.inc_by(account_count as u64);
         let mut reader = self.replica.database().reader();
-        run_blocking(move || answer_query(&mut reader, query)).await?
+        run_work(account_count, &self.query_permits, move || answer_query(&mut reader, query))
+            .await?
     }
 
     async fn handle_relay_request(
@@ -210,10 +209,9 @@ impl Service {
         }
         self.metrics.register_operations.inc_by(operations.len() as u64);
         let _permits = self.operation_permits.acquire_many(operations.len() as u32).await;
-        let operations = {
-            let (_permit, key) = (self.compute_permits.acquire().await, self.key.clone());
-            run_blocking(move || prepare_operations(&key, operations)).await?
-        };
+        let (operation_count, key) = (operations.len(), self.key.clone());
+        let prepare = move || prepare_operations(&key, operations);
+        let operations = run_work(operation_count, &self.compute_permits, prepare).await?;
         self.run_on_leader(Urgency::Immediate, move |leader| {
             leader.apply_operations(caller, operations)
         })
@@ -267,9 +265,17 @@ impl Service {
     }
 }
 
-async fn run_blocking<T: Send + 'static>(
+/// Runs a large request on a thread of its own, and a small one in place: on a busy machine the two
+/// thread switches take longer than the work, and would hold a permit meanwhile.
+async fn run_work<T: Send + 'static>(
+    item_count: usize,
+    permits: &Semaphore,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, ApiError> {
+    if item_count <= MAX_INLINE_ITEM_COUNT {
+        return Ok(work());
+    }
+    let _permit = permits.acquire().await;
     tokio::task::spawn_blocking(work).await.map_err(create_unavailable_error)
 }
 
@@ -277,6 +283,8 @@ pub(crate) fn create_unavailable_error(cause: impl ToString) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, cause.to_string())
 }
 
+/// About 2 ms of signature work or of cold reads.
+const MAX_INLINE_ITEM_COUNT: usize = 32;
 /// Enough threads to keep an SSD busy with cold lookups.
 const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
 const MAX_CONCURRENT_PROBE_COUNT: usize = 8;

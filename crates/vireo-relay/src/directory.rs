@@ -120,5 +120,6 @@ async fn process_batches<T, F: Future<Output = ()>>(
     batches.for_each_concurrent(MAX_CONCURRENT_BATCHES, process).await;
 }
 
-const MAX_CONCURRENT_BATCHES: usize = 16;
+/// Few, so that batches grow when the directory is slow. A request waits a quarter of a round trip.
+const MAX_CONCURRENT_BATCHES: usize = 4;
 const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_secs(5);
