@@ -25,6 +25,7 @@ async function refreshPage() {
     if (status.unavailable_reason === null) {
       renderPeers(await fetchJson(`peers?limit=${MAX_SCANNED_FLOW_COUNT}`));
       renderMoves(await fetchJson("moves"));
+      renderDrain(await fetchJson("drain"));
     }
   } catch (error) {
     problem = `Cannot read from the relay: ${error.message}`;
@@ -116,6 +117,19 @@ function describeMove({ progress, timeline_bytes }) {
   const { source_reachable, copied_bytes, estimated_bytes } = progress.copying;
   if (!source_reachable) return "the previous home is unreachable";
   return `copied ${formatBytes(copied_bytes)} of ${formatBytes(estimated_bytes)}`;
+}
+
+function renderDrain(drain) {
+  getElement("drain").hidden = drain === null;
+  if (drain === null) return;
+  const { state, moved_count, remaining_count, estimated_seconds } = drain;
+  const total = moved_count + remaining_count;
+  const parts = [state, `${formatCount(moved_count)} of ${formatCount(total)} accounts have left`];
+  if (state === "running" && estimated_seconds !== null) {
+    parts.push(`about ${formatDuration(1000 * estimated_seconds)} remaining`);
+  }
+  getElement("drain-summary").textContent = parts.join(" · ");
+  getElement("drain-progress").value = total ? moved_count / total : 1;
 }
 
 function renderTable(id, items, createCells) {

@@ -104,39 +104,41 @@ impl Default for AcmeConfig {
 }
 
 /// The `[admission]` section: which accounts may make this relay their home.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AdmissionConfig {
     /// The policy for new accounts.
     pub registrations: AdmissionPolicy,
     /// The policy for accounts that move or are recovered from another relay.
     pub moves: AdmissionPolicy,
-    /// Relays whose accounts are admitted regardless of `moves`.
+    /// Whether to admit, unless `moves` is closed, the accounts that a draining relay offers. Their
+    /// devices are offline, so they cannot present an invite.
+    pub drains: bool,
+    /// Relays whose accounts are admitted regardless of `moves` and `drains`.
     pub moves_from: Vec<RelayId>,
 }
 
 impl AdmissionConfig {
-    /// Admits every account.
-    pub const OPEN: Self = Self {
-        registrations: AdmissionPolicy::Open,
-        moves: AdmissionPolicy::Open,
-        moves_from: Vec::new(),
-    };
+    /// Returns whether a drain of `source` may move accounts here.
+    pub fn admits_drain_from(&self, source: RelayId) -> bool {
+        (self.drains && self.moves != AdmissionPolicy::Closed) || self.moves_from.contains(&source)
+    }
+}
 
-    /// Returns whether the accounts of `source` may move here without an invite.
-    pub fn admits_moves_from(&self, source: RelayId) -> bool {
-        self.moves == AdmissionPolicy::Open || self.moves_from.contains(&source)
+impl Default for AdmissionConfig {
+    fn default() -> Self {
+        let policy = AdmissionPolicy::Invite;
+        Self { registrations: policy, moves: policy, drains: true, moves_from: Vec::new() }
     }
 }
 
 /// Who is admitted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AdmissionPolicy {
     /// Every account.
     Open,
     /// An account that presents an invite code.
-    #[default]
     Invite,
     /// No account.
     Closed,

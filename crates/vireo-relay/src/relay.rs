@@ -112,7 +112,7 @@ impl Relay {
     }
 
     pub(crate) fn admits_offer_from(&self, source: RelayId) -> bool {
-        !self.is_draining.load(Relaxed) && self.config.admission.admits_moves_from(source)
+        !self.is_draining.load(Relaxed) && self.config.admission.admits_drain_from(source)
     }
 }
 

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{FromRequest, FromRequestParts};
+use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{ApiError, ErrorCode, Timestamp};
 
@@ -14,9 +16,34 @@ use crate::login::Caller;
 use crate::service::Service;
 
 /// The JSON body of a request.
-#[derive(FromRequest)]
-#[from_request(via(axum::Json), rejection(Problem))]
 pub struct JsonBody<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
+        let axum::Json(mut value) = axum::Json::from_request(request, state).await?;
+        normalize_integers(&mut value);
+        let body = serde_path_to_error::deserialize(value).map(Self);
+        body.map_err(|error| Problem::new_malformed(format!("invalid request body: {error}")))
+    }
+}
+
+/// JSON Schema counts `1.0` as an integer, and serde does not.
+fn normalize_integers(value: &mut Value) {
+    const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+    let is_integer =
+        |number: &f64| number.fract() == 0.0 && (0.0..=MAX_EXACT_INTEGER).contains(number);
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(normalize_integers),
+        Value::Object(fields) => fields.values_mut().for_each(normalize_integers),
+        _ => {
+            if let Some(number) = value.as_f64().filter(is_integer) {
+                *value = (number as u64).into();
+            }
+        }
+    }
+}
 
 /// The path parameters of a request.
 #[derive(FromRequestParts)]
@@ -56,18 +83,18 @@ impl From<JsonRejection> for Problem {
             let detail = format!("the request body exceeds the maximum of {MAX_FRAME_BYTES} bytes");
             return ApiError::new(ErrorCode::TooLarge, detail).into();
         }
-        ApiError::new(ErrorCode::InvalidRequest, rejection.body_text()).into()
+        Self::new_malformed(rejection.body_text())
     }
 }
 
 impl From<PathRejection> for Problem {
     fn from(rejection: PathRejection) -> Self {
-        ApiError::new(ErrorCode::InvalidRequest, rejection.body_text()).into()
+        Self::new_malformed(rejection.body_text())
     }
 }
 
 impl From<QueryRejection> for Problem {
     fn from(rejection: QueryRejection) -> Self {
-        ApiError::new(ErrorCode::InvalidRequest, rejection.body_text()).into()
+        Self::new_malformed(rejection.body_text())
     }
 }

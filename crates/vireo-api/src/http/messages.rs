@@ -72,9 +72,9 @@ struct TimelineQuery {
     /// page starts at the first entry of the current one.
     incarnation: Option<u64>,
     /// Maximum number of entries; at most, and by default, 1,000 are returned.
-    limit: Option<u32>,
+    limit: Option<u64>,
     /// If there is no entry, how long to wait for one; the relay waits for at most 30 seconds.
-    wait_ms: u32,
+    wait_ms: u64,
     /// Reads the timeline that this relay kept after the account was recovered elsewhere.
     archived: bool,
 }
@@ -88,7 +88,7 @@ async fn read_timeline(
     Query(query): Query<TimelineQuery>,
 ) -> Result<Json<TimelinePage>, Problem> {
     let after = Cursor { incarnation: query.incarnation.unwrap_or(1), position: query.after };
-    let limit = query.limit.unwrap_or(MAX_PAGE_ENTRIES);
+    let limit = query.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(MAX_PAGE_ENTRIES);
     let read = ReadTimeline { after, limit, archived: query.archived };
     if query.wait_ms > 0 {
         // Subscribed before the read, so that no entry is appended unnoticed between the two.
@@ -99,7 +99,7 @@ async fn read_timeline(
         if (page.incarnation, page.last_position) != (after.incarnation, after.position) {
             return Ok(Json(page));
         }
-        let timeout = MAX_WAIT.min(Duration::from_millis(query.wait_ms.into()));
+        let timeout = MAX_WAIT.min(Duration::from_millis(query.wait_ms));
         _ = tokio::time::timeout(timeout, session.wait_for_entry()).await;
     }
     Ok(Json(read_page(&service, caller, read).await?))

@@ -22,6 +22,11 @@ impl Problem {
     pub(crate) fn new(status: StatusCode, error: ApiError) -> Self {
         Self { title: status.canonical_reason().unwrap_or_default(), status: status.into(), error }
     }
+
+    /// Creates the problem of a request that does not parse.
+    pub(crate) fn new_malformed(detail: String) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, ApiError::new(ErrorCode::InvalidRequest, detail))
+    }
 }
 
 impl From<ApiError> for Problem {
@@ -50,7 +55,7 @@ impl IntoResponse for Problem {
 fn get_status(code: ErrorCode) -> StatusCode {
     use ErrorCode::*;
     match code {
-        InvalidRequest => StatusCode::BAD_REQUEST,
+        InvalidRequest => StatusCode::UNPROCESSABLE_ENTITY,
         Unauthorized => StatusCode::UNAUTHORIZED,
         InvalidSignature | NotAdmitted | AccountClosed => StatusCode::FORBIDDEN,
         AccountNotFound | NotFound => StatusCode::NOT_FOUND,

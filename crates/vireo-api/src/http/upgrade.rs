@@ -6,7 +6,7 @@ use axum::extract::{Request, State};
 use axum::response::Response;
 use hyper_util::rt::TokioIo;
 use tungstenite::handshake::server::create_response_with_body;
-use vireo_protocol::{ApiError, ErrorCode, WAIT_FOR_LEADERSHIP_HEADER};
+use vireo_protocol::WAIT_FOR_LEADERSHIP_HEADER;
 
 use super::{Problem, ServiceState};
 use crate::dispatcher::Dispatcher;
@@ -25,7 +25,7 @@ pub(super) async fn upgrade_to_socket(
         false => service.backend.get_info()?,
     };
     let response = create_response_with_body(&request, Body::empty)
-        .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
+        .map_err(|error| Problem::new_malformed(error.to_string()))?;
     tokio::spawn(async move {
         let Ok(upgraded) = hyper::upgrade::on(request).await else { return };
         let parts = upgraded.downcast::<TokioIo<Stream>>().expect("the listener serves a Stream");

@@ -90,7 +90,7 @@ async fn invalid_http_requests_get_problem_details_that_name_the_cause() {
     );
     let request = client.build_request(Method::PUT, "/v1/account/push-subscription");
     let response = HttpClient::send_request(request.json(&json!({ "endpoint": "text" }))).await;
-    assert_problem(response, 400, "invalid_request", "not a URL");
+    assert_problem(response, 422, "invalid_request", "not a URL");
 }
 
 #[tokio::test]

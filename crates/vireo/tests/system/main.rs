@@ -17,6 +17,7 @@ mod moves;
 mod peer_guards;
 mod quotas;
 mod recovery;
+mod relay_setup;
 mod replication;
 mod restored_home;
 mod rollback;
