@@ -5,6 +5,7 @@ import os
 import socket
 import subprocess
 import time
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,8 @@ import pytest
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/vireo"
 TIMEOUT_SECONDS = 90
+# Below the range from which the kernel assigns ports.
+PORTS = range(9100, 10_000)
 
 
 def wait_until(get_result):
@@ -30,7 +33,7 @@ class Federation:
         self.directory = directory
         self.environment = {**os.environ, "SSL_CERT_FILE": str(directory / "roots.pem")}
         self.processes = []
-        self.reservations = []
+        self.reservations = ExitStack()
 
     def start_directory(self):
         self.run_vireo("directory", "init", "--node", f"127.0.0.1:{self.reserve_ports(3)}")
@@ -38,21 +41,15 @@ class Federation:
 
     def reserve_ports(self, count=1):
         """Returns the first of `count` consecutive ports that only SO_REUSEADDR can bind."""
-        while True:
-            first_port = self._bind_port(0)
-            try:
-                for offset in range(1, count):
-                    self._bind_port(first_port + offset)
+        for first_port in PORTS[::count]:
+            with suppress(OSError), ExitStack() as reservations:
+                for port in range(first_port, first_port + count):
+                    reservation = reservations.enter_context(socket.socket())
+                    reservation.bind(("127.0.0.1", port))
+                    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                self.reservations.enter_context(reservations.pop_all())
                 return first_port
-            except OSError:
-                continue
-
-    def _bind_port(self, port):
-        reservation = socket.socket()
-        self.reservations.append(reservation)
-        reservation.bind(("127.0.0.1", port))
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        return reservation.getsockname()[1]
+        raise OSError(f"{PORTS} has no {count} consecutive free ports")
 
     def start_process(self, *arguments, **options):
         process = subprocess.Popen(
@@ -77,8 +74,7 @@ class Federation:
         for process in self.processes:
             process.kill()
             process.wait()
-        for reservation in self.reservations:
-            reservation.close()
+        self.reservations.close()
 
 
 class Relay:

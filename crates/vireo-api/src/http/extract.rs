@@ -31,14 +31,15 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
 
 /// JSON Schema counts `1.0` as an integer, and serde does not.
 fn normalize_integers(value: &mut Value) {
-    const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
     let is_integer =
-        |number: &f64| number.fract() == 0.0 && (0.0..=MAX_EXACT_INTEGER).contains(number);
+        |number: &f64| number.fract() == 0.0 && (0.0..u64::MAX as f64).contains(number);
     match value {
         Value::Array(items) => items.iter_mut().for_each(normalize_integers),
         Value::Object(fields) => fields.values_mut().for_each(normalize_integers),
         _ => {
-            if let Some(number) = value.as_f64().filter(is_integer) {
+            if value.is_f64()
+                && let Some(number) = value.as_f64().filter(is_integer)
+            {
                 *value = (number as u64).into();
             }
         }

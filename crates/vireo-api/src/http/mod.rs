@@ -15,11 +15,12 @@ use axum::middleware::{map_request_with_state, map_response_with_state};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
+use serde_json::{Value, json};
 use tower_http::cors::CorsLayer;
 use tower_http::timeout::RequestBodyTimeoutLayer;
+use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
-use utoipa::{OpenApi, openapi};
 use utoipa_axum::router::OpenApiRouter;
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{ApiError, ErrorCode, LEADER_HEADER};
@@ -65,7 +66,7 @@ type ServiceState = State<Arc<Service>>;
 )]
 struct DocumentHeader;
 
-fn build_document() -> openapi::OpenApi {
+fn build_document() -> Value {
     let mut document = Routes::with_openapi(DocumentHeader::openapi())
         .merge(public::build_routes())
         .merge(account::build_routes())
@@ -84,7 +85,21 @@ fn build_document() -> openapi::OpenApi {
             operation.responses.responses.extend(refusals);
         }
     }
+    let mut document = json!(document);
+    add_integer_bounds(&mut document);
     document
+}
+
+/// Validators treat `format` as an annotation, so `uint64` alone implies no maximum.
+fn add_integer_bounds(value: &mut Value) {
+    if value["format"] == "uint64" {
+        value["maximum"] = u64::MAX.into();
+    }
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(add_integer_bounds),
+        Value::Object(fields) => fields.values_mut().for_each(add_integer_bounds),
+        _ => {}
+    }
 }
 
 async fn limit_address_rate(
