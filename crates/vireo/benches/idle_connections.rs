@@ -1,48 +1,54 @@
 //! Measures a relay's resident memory for each idle, logged-in and subscribed TLS connection.
 //!
-//! Each connection has its own new account, whose cached rows count too. Needs `ulimit -n 20000`.
+//! It needs `ulimit -n 20000`.
 
 #[path = "../tests/system/support/mod.rs"]
 pub mod support;
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use support::{RawSocket, TestAccount, TestFederation};
 use vireo_protocol::{Cursor, Request};
 
 #[tokio::main]
 async fn main() {
+    measure_connections("a new account each", 0).await;
+    measure_connections("200 existing accounts", 200).await;
+}
+
+/// If `account_count` is 0, each connection registers an account, whose cached rows count too.
+async fn measure_connections(label: &str, account_count: usize) {
     let federation = TestFederation::start_with(1, |spec| {
         (spec.network, spec.preload) = (None, false);
     })
     .await;
-    let mut sockets = Vec::new();
-    // The first step also grows pools and caches, so it is not part of the result.
-    sockets.extend(open_sockets(&federation, WARM_UP_COUNT).await);
+    let accounts = join_all((0..account_count).map(|_| federation.create_account(0))).await;
+    let open_sockets = |count| {
+        let open = async |index: usize| match index.checked_rem(account_count) {
+            Some(index) => open_socket(&federation, &accounts[index]).await,
+            None => open_socket(&federation, &federation.create_account(0).await).await,
+        };
+        stream::iter(0..count).map(open).buffer_unordered(CONCURRENCY).collect::<Vec<_>>()
+    };
+    // The first connections also grow the allocator's pools, so they are not part of the result.
+    let _first_sockets = open_sockets(WARM_UP_COUNT).await;
     let initial = measure_relay(&federation).await;
-    sockets.extend(open_sockets(&federation, MEASURED_COUNT).await);
-    print_increase("idle", initial, measure_relay(&federation).await);
+    let mut sockets = open_sockets(MEASURED_COUNT).await;
+    print_increase(label, initial, measure_relay(&federation).await);
 
-    for socket in &mut sockets[WARM_UP_COUNT..] {
+    for socket in &mut sockets {
         socket.write_bytes(vec![0; 64 * 1024]).await;
         socket.read_response().await.unwrap_err();
     }
-    print_increase("idle after a frame of 64 KiB", initial, measure_relay(&federation).await);
+    print_increase("after a frame of 64 KiB", initial, measure_relay(&federation).await);
 }
 
-async fn open_sockets(federation: &TestFederation, count: usize) -> Vec<RawSocket> {
-    let open_socket = async |_| {
-        // Dropping the account closes the connection of its own session.
-        let account: TestAccount = federation.create_account(0).await;
-        let mut socket = RawSocket::log_in(federation.get_relay(0), &account).await.unwrap();
-        socket
-            .send_request(Request::Subscribe(Cursor { incarnation: 1, position: 0 }))
-            .await
-            .unwrap();
-        socket
-    };
-    stream::iter(0..count).map(open_socket).buffer_unordered(CONCURRENCY).collect().await
+async fn open_socket(federation: &TestFederation, account: &TestAccount) -> RawSocket {
+    let mut socket = RawSocket::log_in(federation.get_relay(0), account).await.unwrap();
+    socket.send_request(Request::Subscribe(Cursor { incarnation: 1, position: 0 })).await.unwrap();
+    socket
 }
 
 /// Returns the number of connections and the resident bytes.

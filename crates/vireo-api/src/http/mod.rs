@@ -90,9 +90,10 @@ fn build_document() -> Value {
     document
 }
 
-/// Validators treat `format` as an annotation, so `uint64` alone implies no maximum.
+/// utoipa gives a `u64` an unregistered format name and no maximum.
 fn add_integer_bounds(value: &mut Value) {
-    if value["format"] == "uint64" {
+    if value["format"] == "u-int64" {
+        value["format"] = "uint64".into();
         value["maximum"] = u64::MAX.into();
     }
     match value {

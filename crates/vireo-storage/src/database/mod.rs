@@ -42,7 +42,7 @@ pub struct Statistics {
     pub disk_bytes: u64,
     /// Size of the table files of each of [`Keyspace::ALL`].
     pub keyspace_disk_bytes: [u64; Keyspace::ALL.len()],
-    /// Free space on the data directory's file system; 0 if it cannot be queried.
+    /// Free space for the data directory; 0 if it cannot be queried or writes wait for space.
     pub available_bytes: u64,
     /// Applied non-empty group commits. On a single node each costs one fsync.
     pub commit_count: u64,
@@ -170,7 +170,7 @@ impl Database {
         Statistics {
             disk_bytes: keyspace_disk_bytes.iter().sum(),
             keyspace_disk_bytes,
-            available_bytes,
+            available_bytes: if progress.is_disk_full() { 0 } else { available_bytes },
             is_damaged: progress.compaction_errors.iter().any(Option::is_some),
             ..progress.statistics
         }

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
@@ -47,6 +47,15 @@ pub(super) struct Progress {
     pub compaction_errors: [Option<StoreError>; Keyspace::ALL.len()],
     pub statistics: Statistics,
     pub is_stopping: bool,
+    /// When a write last failed for lack of disk space.
+    disk_full_at: Option<Instant>,
+}
+
+impl Progress {
+    /// Also holds for an exhausted quota, which the file system's free space does not show.
+    pub fn is_disk_full(&self) -> bool {
+        self.disk_full_at.is_some_and(|time| time.elapsed() < 2 * MAX_DISK_FULL_RETRY_DELAY)
+    }
 }
 
 impl Shared {
@@ -98,6 +107,7 @@ impl Shared {
             match operation() {
                 Err(error) if error.is_disk_full() && !self.progress.lock().is_stopping => {
                     tracing::error!(%error, "the disk is full; writes wait for free space");
+                    self.progress.lock().disk_full_at = Some(Instant::now());
                     thread::sleep(delay);
                     delay = (delay * 2).min(MAX_DISK_FULL_RETRY_DELAY);
                 }

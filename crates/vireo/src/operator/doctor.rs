@@ -116,7 +116,8 @@ async fn check_node(node: &Node) -> Vec<Finding> {
             .with_fix(Severity::Warning, "None, if another node of this relay is serving."),
     };
     let mut findings = vec![process, check_disk(&status), check_connections(&status)];
-    if status.unavailable_reason.is_none() {
+    // A query of the queue waits for pending writes, which a full disk blocks.
+    if status.unavailable_reason.is_none() && status.has_disk_space {
         findings.push(check_peers(node).await.unwrap_or_else(|error| {
             Finding::new("peers", error).with_fix(Severity::Warning, "Run `vireo admin peers`.")
         }));
