@@ -64,8 +64,10 @@ pub(crate) struct Connection {
     /// Whether the relay with the lower id dialed it. It wins when both sides dial at once.
     pub is_preferred: bool,
     pub closing: CancellationToken,
-    /// Whether the peer has delivered anything recently, and so has a share of the receive budget.
-    pub is_active: AtomicBool,
+    /// The size of the peer's recent deliveries, which decays exponentially.
+    pub recent_bytes: AtomicU64,
+    /// The peer's share of the receive budget.
+    pub window_bytes: AtomicU64,
     is_credit_requested: AtomicBool,
     completed_bytes: AtomicU64,
     unprocessed_bytes: AtomicU64,
@@ -97,7 +99,8 @@ impl Connection {
             opened_at: Instant::now(),
             is_preferred,
             closing: CancellationToken::new(),
-            is_active: AtomicBool::new(false),
+            recent_bytes: AtomicU64::new(0),
+            window_bytes: AtomicU64::new(MIN_WINDOW_BYTES),
             is_credit_requested: AtomicBool::new(true),
             completed_bytes: AtomicU64::new(0),
             unprocessed_bytes: AtomicU64::new(0),
@@ -122,7 +125,7 @@ impl Connection {
                 self.handle_frame(term, peer, frame?)?;
                 // This, not the peer's respect for its credit, bounds the memory that it can use.
                 while self.unprocessed_bytes.load(Relaxed)
-                    > 2 * self.get_window_bytes(term) + READ_AHEAD_BYTES
+                    > 2 * self.window_bytes.load(Relaxed) + READ_AHEAD_BYTES
                 {
                     self.input_processed.notified().await;
                 }
@@ -160,7 +163,7 @@ impl Connection {
                 term.broadcast_input(&Input::CreditAvailable(peer.id));
             }
             let credit @ (completed_bytes, window_bytes) =
-                (self.completed_bytes.load(Relaxed), self.get_window_bytes(term));
+                (self.completed_bytes.load(Relaxed), self.window_bytes.load(Relaxed));
             if self.is_credit_requested.swap(false, Relaxed)
                 | (std::mem::replace(&mut reported_credit, credit) != credit)
             {
@@ -239,16 +242,8 @@ impl Connection {
     fn acquire_permit(self: &Arc<Self>, credit_bytes: usize, other_bytes: usize) -> Permit {
         let memory_bytes = (credit_bytes + other_bytes).max(size_of::<Input>()) as u64;
         self.unprocessed_bytes.fetch_add(memory_bytes, Relaxed);
-        self.is_active.fetch_or(credit_bytes > 0, Relaxed);
+        self.recent_bytes.fetch_add(credit_bytes as u64, Relaxed);
         Permit { connection: self.clone(), credit_bytes: credit_bytes as u64, memory_bytes }
-    }
-
-    fn get_window_bytes(&self, term: &Term) -> u64 {
-        if self.is_active.load(Relaxed) {
-            term.links.fair_share_bytes.load(Relaxed)
-        } else {
-            MIN_WINDOW_BYTES
-        }
     }
 }
 

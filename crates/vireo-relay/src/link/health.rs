@@ -1,16 +1,16 @@
 //! Periodic checks of the links, and the operator's view and controls.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use vireo_core::{Input, LinkState};
 use vireo_protocol::RelayId;
 
-use super::connection::MIN_WINDOW_BYTES;
+use super::budget::update_windows;
+use super::connection::Connection;
 use super::frame::LinkFrame;
-use super::peer::{MAX_WINDOW_BYTES, Peer};
+use super::peer::Peer;
 use crate::Term;
 
 /// The state of the link to one peer.
@@ -71,25 +71,18 @@ impl Term {
     ///
     /// One timer serves all links, and an idle link carries no traffic.
     pub(crate) async fn monitor_links(self: Arc<Self>) {
-        for check_index in (0..CHECKS_PER_ACTIVITY_PERIOD).cycle() {
+        loop {
             let peers = self.links.list_peers();
-            let active_count =
-                peers.iter().filter(|peer| self.check_link(peer, check_index == 0)).count() as u64;
-            let share_bytes = (RECEIVE_BUDGET_BYTES / (active_count + 1))
-                .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-            // Within a period the count is incomplete, so the share may only fall.
-            if check_index == 0 {
-                self.links.fair_share_bytes.store(share_bytes, Relaxed);
-            }
-            self.links.fair_share_bytes.fetch_min(share_bytes, Relaxed);
+            let connections = peers.iter().filter_map(|peer| self.check_link(peer));
+            update_windows(&connections.collect::<Vec<_>>());
             sleep(CHECK_INTERVAL).await;
         }
     }
 
-    /// Returns whether the peer has delivered anything in this activity period.
-    fn check_link(&self, peer: &Peer, is_period_over: bool) -> bool {
+    /// Returns the peer's connection, if it is still open.
+    fn check_link(&self, peer: &Peer) -> Option<Arc<Connection>> {
         let mut state = peer.state.lock();
-        let Some(connection) = state.connection.clone() else { return false };
+        state.connection.as_ref()?;
         let silence = state.awaiting_since.map_or(Duration::ZERO, |since| since.elapsed());
         if silence >= REPLICATED_SILENCE_TIMEOUT / 4 {
             let timeout = if self.is_peer_replicated(peer.id) {
@@ -106,17 +99,14 @@ impl Term {
             } else if silence >= timeout / 4 {
                 state.queue_frame(LinkFrame::Ping, false);
             }
-        } else if is_period_over && state.last_used_at.elapsed() >= IDLE_TIMEOUT {
+        } else if state.last_used_at.elapsed() >= IDLE_TIMEOUT {
             self.close_connection(peer.id, &mut state, None);
         }
-        connection.is_active.fetch_and(!is_period_over, Relaxed)
+        state.connection.clone()
     }
 }
 
-/// The deliveries that all peers together may have outstanding, above their minimum windows.
-const RECEIVE_BUDGET_BYTES: u64 = 16 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-const CHECKS_PER_ACTIVITY_PERIOD: u32 = 8;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
 /// About one election, after which another of the peer's nodes can answer.
 const REPLICATED_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,5 +1,6 @@
 //! The links to other relays: one multiplexed connection for each peer, opened on demand.
 
+mod budget;
 mod connection;
 mod establish;
 mod frame;
@@ -9,14 +10,13 @@ mod peer;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use parking_lot::RwLock;
 use tokio::time::Instant;
 use vireo_protocol::{FlowOperation, PeerMessage, RelayId};
 
 pub(crate) use self::connection::Permit;
-use self::connection::{MIN_WINDOW_BYTES, get_chunk_bytes};
+use self::connection::get_chunk_bytes;
 pub(crate) use self::establish::accept_links;
 pub use self::frame::{LinkFrame, PEER_PROTOCOL, create_link_codec};
 pub use self::health::PeerStatus;
@@ -26,13 +26,11 @@ use crate::Term;
 /// The peers of one term. Only admitted relays and homes of committed routes get an entry.
 pub(crate) struct Links {
     peers: RwLock<HashMap<RelayId, Arc<Peer>>>,
-    /// The window of each peer that is delivering.
-    fair_share_bytes: AtomicU64,
 }
 
 impl Links {
     pub fn new() -> Self {
-        Self { peers: RwLock::default(), fair_share_bytes: MIN_WINDOW_BYTES.into() }
+        Self { peers: RwLock::default() }
     }
 
     pub fn get_peer(&self, id: RelayId) -> Arc<Peer> {

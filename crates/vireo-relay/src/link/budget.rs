@@ -1,0 +1,62 @@
+//! Division of the relay-wide receive budget among the peers' windows.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::connection::{Connection, MIN_WINDOW_BYTES};
+use super::peer::MAX_WINDOW_BYTES;
+
+/// Sets each connection's window from its recent deliveries, and decays their count.
+pub(super) fn update_windows(connections: &[Arc<Connection>]) {
+    let demands: Vec<u64> =
+        connections.iter().map(|connection| connection.recent_bytes.load(Relaxed)).collect();
+    for ((connection, window_bytes), demand) in
+        connections.iter().zip(compute_windows(&demands)).zip(&demands)
+    {
+        connection.recent_bytes.fetch_sub(demand.div_ceil(4), Relaxed);
+        if connection.window_bytes.swap(window_bytes, Relaxed) < window_bytes.min(*demand) {
+            // The peer has used a whole window, so it may be waiting for the larger one.
+            connection.wake_writer();
+        }
+    }
+}
+
+/// Three quarters of the budget follow demand, so that every window holds the same duration of its
+/// link's traffic and a busy, distant peer fills its round trip. The rest is divided equally among
+/// the active peers, which makes the windows converge when all of them are saturated.
+fn compute_windows(demands: &[u64]) -> impl Iterator<Item = u64> {
+    let total_demand = demands.iter().sum::<u64>().max(1);
+    let active_count = demands.iter().filter(|&&demand| demand > 0).count().max(1) as u64;
+    demands.iter().map(move |&demand| {
+        let equal_bytes = RECEIVE_BUDGET_BYTES / 4 * u64::from(demand > 0) / active_count;
+        let proportional_bytes = RECEIVE_BUDGET_BYTES / 4 * 3 * demand / total_demand;
+        (equal_bytes + proportional_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    })
+}
+
+/// The deliveries that all peers together may have outstanding, above their minimum windows.
+const RECEIVE_BUDGET_BYTES: u64 = 16 << 20;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busy_peer_among_many_gets_its_share_of_the_traffic() {
+        let mut demands = vec![1_000; 400];
+        (demands[0], demands[1]) = (2_000 + 398_000 / 5, 0);
+        let windows: Vec<_> = compute_windows(&demands).collect();
+        assert!(windows[0] > RECEIVE_BUDGET_BYTES / 8, "{}", windows[0]);
+        assert_eq!(windows[1..], [MIN_WINDOW_BYTES; 399]);
+    }
+
+    #[test]
+    fn saturated_peers_converge_to_equal_windows_within_the_budget() {
+        let mut windows = vec![MAX_WINDOW_BYTES, 4 << 20, 4 << 20, MIN_WINDOW_BYTES];
+        for _ in 0..16 {
+            windows = compute_windows(&windows).collect();
+            assert!(windows.iter().sum::<u64>() <= RECEIVE_BUDGET_BYTES, "{windows:?}");
+        }
+        assert!(windows[0] < windows[3] * 21 / 20, "{windows:?}");
+    }
+}
