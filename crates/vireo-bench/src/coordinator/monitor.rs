@@ -40,7 +40,7 @@ pub struct NodeReport {
 pub struct NodeSample {
     pub time_s: f64,
     /// CPU time since the start of the load phase.
-    pub cpu_time_s: f64,
+    pub cpu_time_s: Option<f64>,
     pub resident_bytes: u64,
     pub storage_bytes: u64,
     pub outbox_message_count: Option<u64>,
@@ -121,11 +121,8 @@ impl Monitor {
                 window.into_iter().filter(|&boundary| boundary > time).fold(next_tick, Time::min);
         }
         self.take_sample(clock.now()).await;
-        let [start, end] = window.map(|boundary| {
-            let sample =
-                self.report.samples.iter().find(|sample| sample.time_s >= to_seconds(boundary));
-            sample.map_or(0.0, |sample| sample.cpu_time_s)
-        });
+        let [start, end] =
+            window.map(|time| interpolate_cpu_time(&self.report.samples, to_seconds(time)));
         let message_count =
             self.get_counter("vireo_messages_saved_total") + self.get_counter(APPENDED_METRIC);
         let network_bytes_per_message =
@@ -147,7 +144,7 @@ impl Monitor {
             self.report.peak_resident_bytes.max(get_gauge(PEAK_RESIDENT_METRIC).unwrap_or(0));
         self.report.samples.push(NodeSample {
             time_s: to_seconds(time),
-            cpu_time_s: self.get_counter(CPU_METRIC),
+            cpu_time_s: values.contains_key(CPU_METRIC).then(|| self.get_counter(CPU_METRIC)),
             resident_bytes: get_gauge(RESIDENT_METRIC).unwrap_or(0),
             storage_bytes: get_gauge(STORAGE_METRIC).unwrap_or(0),
             outbox_message_count: get_gauge(OUTBOX_METRIC),
@@ -183,4 +180,14 @@ impl Monitor {
     fn get_counter(&self, name: &str) -> f64 {
         self.report.counters.get(name).copied().unwrap_or_default()
     }
+}
+
+/// Returns the CPU time at `time_s`, when an overloaded remote node may not have answered.
+fn interpolate_cpu_time(samples: &[NodeSample], time_s: f64) -> f64 {
+    let points = samples.iter().filter_map(|sample| Some((sample.time_s, sample.cpu_time_s?)));
+    let (start_s, first) = points.clone().rfind(|point| point.0 <= time_s).unwrap_or_default();
+    let next = points.clone().find(|point| point.0 > time_s);
+    next.map_or(first, |(end_s, last)| {
+        first + (last - first) * (time_s - start_s) / (end_s - start_s)
+    })
 }
