@@ -19,20 +19,33 @@ impl ChangeFeed {
         Self { client, sequence: None, next_poll_time: Instant::now() }
     }
 
+    /// Waits for the first answer. Every change after it is reported.
+    pub async fn wait_until_started(&mut self) {
+        while self.sequence.is_none() {
+            self.poll_changes().await;
+        }
+    }
+
     /// Waits for at least one change. Cancel safe.
     pub async fn next_changes(&mut self) -> Vec<Change> {
         loop {
-            sleep_until(self.next_poll_time).await;
-            self.next_poll_time = Instant::now() + POLL_INTERVAL;
-            let Ok(page) = self.client.read_changes(self.sequence).await else { continue };
-            self.sequence = Some(page.sequence);
-            if page.has_more {
-                self.next_poll_time = Instant::now();
-            }
-            if !page.changes.is_empty() {
-                return page.changes;
+            let changes = self.poll_changes().await;
+            if !changes.is_empty() {
+                return changes;
             }
         }
+    }
+
+    /// Returns no changes for the first answer, or if the directory does not answer.
+    async fn poll_changes(&mut self) -> Vec<Change> {
+        sleep_until(self.next_poll_time).await;
+        self.next_poll_time = Instant::now() + POLL_INTERVAL;
+        let Ok(page) = self.client.read_changes(self.sequence).await else { return Vec::new() };
+        self.sequence = Some(page.sequence);
+        if page.has_more {
+            self.next_poll_time = Instant::now();
+        }
+        page.changes
     }
 }
 

@@ -25,16 +25,15 @@ impl Term {
 
     /// Keeps cached routes and descriptors current. Safety does not depend on it.
     pub(crate) async fn follow_changes(self: Arc<Self>) {
-        let relay = self.relay.clone();
-        self.spawn_task(async move {
-            while relay.descriptors.load_all().await.is_err() {
-                tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
-            }
-        });
+        // The feed starts first, so that it reports every descriptor that the list lacks.
+        let mut feed = ChangeFeed::new(self.relay.directory.clone());
+        feed.wait_until_started().await;
+        while self.relay.descriptors.load_all().await.is_err() {
+            tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
+        }
         if self.relay.config.peers.ignore_change_feed {
             return;
         }
-        let mut feed = ChangeFeed::new(self.relay.directory.clone());
         loop {
             for change in feed.next_changes().await {
                 match change {
@@ -51,8 +50,12 @@ impl Term {
     }
 
     async fn refresh_descriptor(&self, id: RelayId) {
-        if let Ok(None) = self.relay.descriptors.refresh(id).await {
-            self.disconnect_peer(id);
+        loop {
+            match self.relay.descriptors.refresh(id).await {
+                Ok(Some(_)) => return,
+                Ok(None) => return self.disconnect_peer(id),
+                Err(_) => tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await,
+            }
         }
     }
 
