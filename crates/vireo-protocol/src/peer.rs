@@ -45,6 +45,15 @@ impl PeerMessage {
         }
     }
 
+    /// Returns whether the message belongs to a flow that has waited on disk.
+    pub fn is_backlog(&self) -> bool {
+        matches!(
+            self,
+            Self::FlowRequest(FlowRequest { backlog: true, .. })
+                | Self::FlowReply(FlowReply { backlog: true, .. })
+        )
+    }
+
     /// Returns the link credit that the message consumes: nonzero for `Deliver` only.
     pub fn get_credit_bytes(&self) -> usize {
         match self {
@@ -88,6 +97,8 @@ pub struct FlowRequest {
     pub incarnation: u64,
     /// Echoed in the reply, so that the sender can ignore refusals of earlier attempts.
     pub attempt: u32,
+    /// Echoed in the reply. Both relays may handle other flows' messages first.
+    pub backlog: bool,
     /// The operation.
     pub operation: FlowOperation,
 }
@@ -147,6 +158,8 @@ pub struct FlowReply {
     pub incarnation: u64,
     /// The attempt of the request.
     pub attempt: u32,
+    /// The `backlog` flag of the request.
+    pub backlog: bool,
     /// The result.
     pub verdict: Verdict,
 }

@@ -132,11 +132,19 @@ fn add_peer_messages(vectors: &mut Vectors, records: &Records) {
             sender_route: records.committed,
             incarnation: 1,
             attempt: 2,
+            backlog: true,
             operation,
         })
     }));
     messages.extend(verdicts.map(|verdict| {
-        PeerMessage::FlowReply(FlowReply { flow, key, incarnation: 1, attempt: 2, verdict })
+        PeerMessage::FlowReply(FlowReply {
+            flow,
+            key,
+            incarnation: 1,
+            attempt: 2,
+            backlog: true,
+            verdict,
+        })
     }));
     messages.extend(results.map(|result| {
         PeerMessage::PullReply(PullReply {

@@ -147,6 +147,15 @@ impl Step<'_> {
             let error = ApiError::new(ErrorCode::QuotaExceeded, detail).with_retry_after_ms(1000);
             return self.refuse_submit(Rule::SubmitOverQuota, error);
         }
+        // Expiry reports are appended even to a full timeline, so only this bounds them.
+        if account.header.timeline_bytes
+            >= self.config.max_timeline_bytes.saturating_add(self.config.max_outbox_bytes)
+        {
+            let detail =
+                "the timeline is full of unacknowledged entries; read and acknowledge them";
+            let error = ApiError::new(ErrorCode::QuotaExceeded, detail).with_retry_after_ms(1000);
+            return self.refuse_submit(Rule::SubmitOverQuota, error);
+        }
         Ok(())
     }
 

@@ -186,6 +186,7 @@ impl Step<'_> {
             sender_route: outbox.account.route,
             incarnation: destination.incarnation,
             attempt: loaded.attempt,
+            backlog: loaded.class == TrafficClass::Backlog,
             operation,
         };
         self.send_message(destination.home, PeerMessage::FlowRequest(request));

@@ -86,8 +86,13 @@ impl Step<'_> {
                 }
                 self.host.record_rule(Rule::RetireConfirmed);
                 let operation = FlowOperation::ConfirmRetire { flow, key: highest_key };
-                let request =
-                    FlowRequest { sender_route: account.route, incarnation, attempt: 0, operation };
+                let request = FlowRequest {
+                    sender_route: account.route,
+                    incarnation,
+                    attempt: 0,
+                    backlog: true,
+                    operation,
+                };
                 self.send_message(peer, PeerMessage::FlowRequest(request));
             }
             Presence::Moved(route) => self.send_message(peer, PeerMessage::RouteUpdate(*route)),

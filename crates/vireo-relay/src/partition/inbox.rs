@@ -34,6 +34,7 @@ struct Queues {
     requests: VecDeque<(Instant, Input, Attachment)>,
     request_bytes: usize,
     other_inputs: VecDeque<(Input, Attachment)>,
+    backlog_inputs: VecDeque<(Input, Attachment)>,
     is_closed: bool,
 }
 
@@ -56,6 +57,9 @@ impl Inbox {
                 queues.request_bytes += get_request_bytes(&input);
                 queues.requests.push_back((Instant::now(), input, attachment));
             }
+            _ if matches!(&input, Input::Peer { message, .. } if message.is_backlog()) => {
+                queues.backlog_inputs.push_back((input, attachment))
+            }
             _ => queues.other_inputs.push_back((input, attachment)),
         }
         drop(queues);
@@ -63,17 +67,20 @@ impl Inbox {
         true
     }
 
-    /// Takes a bounded number of inputs from each queue, so that neither starves the other.
+    /// Takes a bounded number of inputs from each queue, so that none starves another.
     pub(super) fn take_batch(&self) -> (Vec<Input>, Vec<Attachment>) {
         let queues = &mut *self.queues.lock();
         let other_count = queues.other_inputs.len().min(MAX_BATCH_OTHER_INPUTS);
+        let backlog_count = queues.backlog_inputs.len().min(MAX_BATCH_BACKLOG_INPUTS);
         let request_count = queues.requests.len().min(MAX_BATCH_REQUESTS);
         let requests = queues.requests.drain(..request_count).map(|(_, input, attachment)| {
             queues.request_bytes -= get_request_bytes(&input);
             (input, attachment)
         });
-        let batch = queues.other_inputs.drain(..other_count).chain(requests).unzip();
-        if !(queues.requests.is_empty() && queues.other_inputs.is_empty()) {
+        let backlog_inputs = queues.backlog_inputs.drain(..backlog_count);
+        let batch =
+            queues.other_inputs.drain(..other_count).chain(backlog_inputs).chain(requests).unzip();
+        if queues.requests.len() + queues.other_inputs.len() + queues.backlog_inputs.len() > 0 {
             self.input_queued.notify_one();
         }
         batch
@@ -113,5 +120,6 @@ fn get_request_bytes(input: &Input) -> usize {
 const MAX_BATCH_REQUESTS: usize = 128;
 /// A submit leads to a verdict, and typically a delivery arrives for it too.
 const MAX_BATCH_OTHER_INPUTS: usize = 3 * MAX_BATCH_REQUESTS;
+const MAX_BATCH_BACKLOG_INPUTS: usize = 256;
 const MAX_REQUEST_BYTES: usize = 32 << 20;
 const MAX_SUBMIT_DELAY: Duration = Duration::from_millis(200);

@@ -18,8 +18,8 @@ use vireo_storage::{Urgency, Writer};
 use self::host::TermHost;
 use self::inbox::AdminReply;
 pub(crate) use self::inbox::{Attachment, Inbox};
-use self::release::Batch;
 pub(crate) use self::release::release_batches;
+use self::release::{Batch, release_batch};
 use crate::Term;
 
 /// Runs partition `index`. It does not wait for a commit before it starts the next batch.
@@ -110,6 +110,13 @@ impl Runner {
             }
         }
         let delay = self.partition.poll(&mut context);
+        // These reveal no state, so they need not wait for the commit.
+        let is_early =
+            |output: &mut Output| matches!(output, Output::Connect(_) | Output::LookUp { .. });
+        let outputs: Vec<Output> = batch.outputs.extract_if(.., is_early).collect();
+        if !outputs.is_empty() {
+            release_batch(&self.host.0, Batch { outputs, ..Batch::default() });
+        }
         if self.writer.uncommitted_bytes() > 0 || !batch.outputs.is_empty() {
             self.commit_batch(batch);
         }

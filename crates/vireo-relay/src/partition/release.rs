@@ -42,7 +42,7 @@ pub(crate) async fn release_batches(
     }
 }
 
-fn release_batch(term: &Arc<Term>, batch: Batch) {
+pub(super) fn release_batch(term: &Arc<Term>, batch: Batch) {
     let (mut replies, mut admin_replies) =
         (batch.replies.into_iter(), batch.admin_replies.into_iter());
     let (sessions, metrics) = (&term.relay.sessions, &term.relay.metrics);

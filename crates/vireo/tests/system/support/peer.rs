@@ -56,6 +56,7 @@ impl RawPeer {
         operation: FlowOperation,
     ) -> Verdict {
         self.send_message(PeerMessage::FlowRequest(FlowRequest {
+            backlog: false,
             sender_route,
             incarnation: 1,
             attempt: 0,
