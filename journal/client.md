@@ -1,0 +1,35 @@
+# Client: retries, profile and speed
+
+## Order across retries
+
+A device pipelines submits, and any of them may be refused for a while. Retrying each by itself fails: `after` makes
+every later message of the flow fail too, and under a steady stream each new message is chained to one that will fail.
+The session uses go-back-N instead: the first retryable refusal stops all transmission until the window is answered,
+and the window is then repeated in order. The retryable causes (moving, overload, quota) apply to the whole account, so
+little is lost. The window refills only when half is free, so that one signature covers many messages.
+
+`reset_on_close` exists for the load driver, whose short connections would otherwise leave a `TIME_WAIT` socket each.
+It was not measured by itself.
+
+## Several processes on one profile
+
+Options: a lock held by one sending process (a stopped process then blocks the others, and they need a channel to it), or
+no lock. We use no lock. Keys are assigned in a SQLite transaction, and every process submits all sealed rows in key
+order; the relay's idempotency removes the repeats. The cost is duplicate submits while two processes send at once.
+
+## What measuring found
+
+`examples/operations`, on 8 cores unless noted. Before and after were run in sequence, not alternately.
+
+| Finding | Before | After | Change |
+|---|---|---|---|
+| Sequential `send`, p50 (one run each) | 3.1 ms | 2.2 ms | a result is stored by the next transaction instead of its own fsync |
+| Library move, p50 (the WebSocket alone took 12 ms) | 62 ms (one run) | 35, 37, 39 ms | no backoff once the route version has risen; standby relays sampled on the open connection (not timed apart) |
+| Sender's profile after 100,000 short messages | 102 MB | 6.1 MB | bodies have their own tables; a row that shrinks in place does not free its page |
+
+The benchmark also checks every message, and found that 4,096 concurrent `send` calls could arrive out of call order:
+callers that waited for room in a bounded channel overtook each other. The channel now never makes a caller wait. Its
+memory is bounded by the callers themselves.
+
+A test found that an account created just after its home started got one standby route instead of two, for good,
+because routes were signed only when there were none. Each login now tops them up.
