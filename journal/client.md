@@ -33,3 +33,7 @@ memory is bounded by the callers themselves.
 
 A test found that an account created just after its home started got one standby route instead of two, for good,
 because routes were signed only when there were none. Each login now tops them up.
+
+Wrong guess: we expected the change of the TLS key exchange from P-384 to X25519 to fix mass connection. 10,000 devices
+connected at 1,709, 1,900 and 1,721 a second before it, and at 1,692, 1,921 and 2,350 after. The bottleneck is
+elsewhere, and may be the benchmark's four client threads.
