@@ -132,8 +132,8 @@ impl PeerState {
     }
 }
 
-/// Carries 20,000 messages of 1 KiB per second at a round trip of 300 ms.
-pub(super) const MAX_WINDOW_BYTES: u64 = 8 << 20;
+/// Carries 50,000 messages of 1 KiB per second at a round trip of 300 ms.
+pub(super) const MAX_WINDOW_BYTES: u64 = 16 << 20;
 const MAX_UNWRITTEN_DELIVERY_BYTES: u64 = 2 << 20;
 const MAX_BUFFER_BYTES: usize = 8 << 20;
 const MAX_UNCONNECTED_BUFFER_BYTES: usize = 64 << 10;
