@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use bytes::BytesMut;
 use futures_util::StreamExt;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
@@ -14,7 +15,7 @@ use tokio_util::codec::{Encoder, FramedRead};
 use tokio_util::sync::CancellationToken;
 use vireo_core::Input;
 use vireo_protocol::{PROTOCOL_VERSION, PeerMessage, PullReply, PullResult};
-use vireo_transport::FrameCodec;
+use vireo_transport::{FrameCodec, FrameError};
 
 use super::frame::{LinkFrame, create_link_codec};
 use super::peer::{Peer, SendCredit};
@@ -23,7 +24,7 @@ use crate::partition::Attachment;
 
 /// A connection whose two sides have exchanged `Hello`.
 pub(super) struct Channel {
-    reader: FramedRead<Box<dyn AsyncRead + Send + Unpin>, FrameCodec<LinkFrame>>,
+    reader: FrameReader,
     writer: Box<dyn AsyncWrite + Send + Unpin>,
 }
 
@@ -36,7 +37,7 @@ impl Channel {
             reader: FramedRead::new(Box::new(reader), create_link_codec()),
             writer: Box::new(writer),
         };
-        let mut hello = bytes::BytesMut::new();
+        let mut hello = BytesMut::new();
         create_link_codec()
             .encode(LinkFrame::Hello { protocol_versions: vec![PROTOCOL_VERSION] }, &mut hello)?;
         channel.writer.write_all(&hello).await?;
@@ -56,6 +57,20 @@ impl Channel {
         );
         Ok(channel)
     }
+}
+
+type FrameReader = FramedRead<Box<dyn AsyncRead + Send + Unpin>, FrameCodec<LinkFrame>>;
+
+/// Returns the next frame. An idle link does not keep the buffer that its longest frame needed.
+async fn read_frame(reader: &mut FrameReader) -> Option<Result<LinkFrame, FrameError>> {
+    std::future::poll_fn(|context| {
+        let frame = reader.poll_next_unpin(context);
+        if frame.is_pending() && reader.read_buffer().is_empty() {
+            *reader.read_buffer_mut() = BytesMut::with_capacity(IDLE_READ_BUFFER_BYTES);
+        }
+        frame
+    })
+    .await
 }
 
 /// The shared state of a running connection.
@@ -121,7 +136,7 @@ impl Connection {
         mut channel: Channel,
     ) -> anyhow::Result<()> {
         let read_frames = async {
-            while let Some(frame) = channel.reader.next().await {
+            while let Some(frame) = read_frame(&mut channel.reader).await {
                 self.handle_frame(term, peer, frame?)?;
                 // This, not the peer's respect for its credit, bounds the memory that it can use.
                 while self.unprocessed_bytes.load(Relaxed)
@@ -264,6 +279,7 @@ pub(super) fn get_chunk_bytes(message: &PeerMessage) -> usize {
 pub(super) const MIN_WINDOW_BYTES: u64 = 48 << 10;
 /// Leaves room for replies, which need no credit.
 const READ_AHEAD_BYTES: u64 = 256 << 10;
+const IDLE_READ_BUFFER_BYTES: usize = 4 << 10;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// A receipt accompanies other frames at most this often.
 const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);
