@@ -144,7 +144,7 @@ pub enum AdmissionPolicy {
     Closed,
 }
 
-/// The `[rate_limits]` section. Each limit allows a burst of ten seconds at its rate.
+/// The `[rate_limits]` section. Each rate allows a burst of ten seconds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RateLimitConfig {
@@ -158,6 +158,8 @@ pub struct RateLimitConfig {
     pub account_key_queries_per_second: NonZeroU32,
     /// Logins and requests without a login, of one IPv4 address or IPv6 /64 prefix.
     pub address_requests_per_second: NonZeroU32,
+    /// Open connections of one such address. Behind a reverse proxy, the proxy must limit them.
+    pub address_connections: NonZeroU32,
 }
 
 impl Default for RateLimitConfig {
@@ -169,6 +171,7 @@ impl Default for RateLimitConfig {
                 account_requests_per_second: NonZeroU32::new(20_000).unwrap(),
                 account_key_queries_per_second: NonZeroU32::new(500).unwrap(),
                 address_requests_per_second: NonZeroU32::new(500).unwrap(),
+                address_connections: NonZeroU32::new(2000).unwrap(),
             }
         }
     }

@@ -65,11 +65,22 @@ pub async fn serve(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow:
     let acceptor = tls::build_acceptor(&options.api, &options.relay_key, &mut tasks)?;
     let listener = bind_tcp_listener(options.api.listen).context("api.listen")?;
     let connection_limit = get_connection_limit(&options.api);
+    // Behind a reverse proxy, every connection comes from one address.
+    let address_limit = (options.rate_limits.enabled && acceptor.is_some())
+        .then_some(options.rate_limits.address_connections);
     let service = Arc::new(Service::new(options, backend)?);
     tasks.spawn(wake_ups::send_wake_ups(service.clone()));
     tasks.spawn(remove_idle_rate_limits(service.clone()));
     let (metrics, router) = (service.metrics().clone(), http::build_router(service));
-    listener::accept_connections(listener, acceptor, router, connection_limit, metrics).await;
+    listener::accept_connections(
+        listener,
+        acceptor,
+        router,
+        connection_limit,
+        address_limit,
+        metrics,
+    )
+    .await;
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! Accepts the connections of devices, and bounds their number and their stalls.
 
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{HeaderMap, Request};
 use axum::serve::Listener;
+use dashmap::DashMap;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -18,9 +20,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
+use vireo_protocol::ErrorCode;
 
 use crate::config::ApiConfig;
 use crate::metrics::ApiMetrics;
+use crate::rate_limit::get_prefix;
 
 /// A connection, with or without TLS.
 pub(crate) type Stream = Pin<Box<dyn Transport>>;
@@ -48,13 +52,22 @@ pub(crate) async fn accept_connections(
     acceptor: Option<TlsAcceptor>,
     router: Router,
     connection_limit: usize,
+    address_limit: Option<NonZeroU32>,
     metrics: Arc<ApiMetrics>,
 ) {
     let permits = Arc::new(Semaphore::new(connection_limit));
+    let address_counts = Arc::new(DashMap::new());
     while let Ok(permit) = permits.clone().acquire_owned().await {
         let (stream, address) = Listener::accept(&mut listener).await;
         metrics.connections.inc();
-        let permit = ConnectionPermit { _permit: permit, metrics: metrics.clone() };
+        let prefix = get_prefix(address.ip());
+        let count = *address_counts.entry(prefix).and_modify(|count| *count += 1).or_insert(1);
+        let (address_counts, metrics) = (address_counts.clone(), metrics.clone());
+        let permit = ConnectionPermit { _permit: permit, prefix, address_counts, metrics };
+        if address_limit.is_some_and(|limit| count > limit.get()) {
+            permit.metrics.count_refusal(ErrorCode::RateLimited);
+            continue;
+        }
         let client = Client { address: address.ip(), _permit: Arc::new(permit) };
         let (acceptor, router) = (acceptor.clone(), router.clone());
         tokio::spawn(async move {
@@ -109,11 +122,17 @@ fn get_forwarded_address(headers: &HeaderMap) -> Option<IpAddr> {
 
 struct ConnectionPermit {
     _permit: OwnedSemaphorePermit,
+    prefix: IpAddr,
+    address_counts: Arc<DashMap<IpAddr, u32>>,
     metrics: Arc<ApiMetrics>,
 }
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
+        self.address_counts.remove_if_mut(&self.prefix, |_, count| {
+            *count -= 1;
+            *count == 0
+        });
         self.metrics.connections.dec();
     }
 }

@@ -39,11 +39,8 @@ impl RateLimits {
     }
 
     pub(crate) fn check_address(&self, address: IpAddr) -> Result<(), ApiError> {
-        let prefix = match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
-        self.addresses.check_key(&prefix, "logins and anonymous requests from this address")
+        self.addresses
+            .check_key(&get_prefix(address), "logins and anonymous requests from this address")
     }
 
     /// Drops the state of keys whose burst is replenished, so that memory is bounded by the keys
@@ -53,6 +50,14 @@ impl RateLimits {
         self.accounts.remove_idle_keys();
         self.key_queries.remove_idle_keys();
         self.addresses.remove_idle_keys();
+    }
+}
+
+/// Returns the part of `address` that identifies one subscriber.
+pub(crate) fn get_prefix(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
     }
 }
 

@@ -81,3 +81,19 @@ async fn admin_api_needs_the_token_of_a_private_file() {
     std::fs::remove_file(path).unwrap();
     run_cli(&arguments, "").await.expect_error("not_running");
 }
+
+#[tokio::test]
+async fn blocked_peer_exchanges_nothing_in_either_direction() {
+    let federation = TestFederation::start(2).await;
+    let (local, remote) = (federation.create_account(0).await, federation.create_account(1).await);
+    let peer = federation.get_relay(1).id.to_string();
+    federation.get_node(0).update_config(toml::toml! { peers = { blocklist = [peer] } }).unwrap();
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    local.send_text(remote.id, "outgoing").await;
+    remote.send_text(local.id, "incoming").await;
+    for (relay_index, expected) in [(0, "blocked"), (1, "unreachable")] {
+        let node = federation.get_node(relay_index);
+        wait_until(async || run_admin(node, &["queue"]).await[0]["state"] == expected).await;
+    }
+    assert_eq!([local.read_texts().await, remote.read_texts().await].concat(), [""; 0]);
+}

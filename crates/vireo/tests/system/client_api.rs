@@ -6,7 +6,9 @@ use toml::toml;
 use vireo_protocol::limits::{MAX_CIPHERTEXT_BYTES, MAX_FRAME_BYTES};
 use vireo_protocol::{Cursor, ErrorCode, MessageKey, Request, Submit, Timestamp};
 
-use crate::support::{HttpClient, RawSocket, TestAccount, TestFederation, apply_timeout};
+use crate::support::{
+    HttpClient, RawSocket, TestAccount, TestFederation, apply_timeout, wait_until,
+};
 
 async fn log_in(
     federation: &TestFederation,
@@ -59,10 +61,7 @@ async fn json_client_submits_waits_reads_and_follows_a_move() {
     );
 
     let route = recipient.move_to(federation.get_relay(0).id).await.unwrap();
-    crate::support::wait_until(async || {
-        receiving.get("/v1/timeline").await.1["route"] == json!(route)
-    })
-    .await;
+    wait_until(async || receiving.get("/v1/timeline").await.1["route"] == json!(route)).await;
     let (_, descriptor) = receiving.get(&format!("/v1/relays/{}", route.home)).await;
     assert_eq!(descriptor["record"]["client_urls"], json!([federation.get_relay(0).url]));
     assert_eq!(log_in(&federation, 0, &recipient).await.get("/v1/timeline").await.1, page);
@@ -153,4 +152,19 @@ async fn device_over_its_rate_limit_is_refused_while_others_are_served() {
     assert_eq!(log_in(&federation, 0, &other).await.get("/v1/account").await.0, 200);
     let metrics = federation.get_node(0).fetch_metrics().await.unwrap();
     assert!(metrics.sum("vireo_api_refusals_total{code=\"rate_limited\"}") >= 1.0);
+}
+
+#[tokio::test]
+async fn address_at_its_connection_limit_is_refused_until_one_closes() {
+    let federation = TestFederation::start_with(1, |spec| {
+        spec.cluster.relays[0].config_overrides =
+            toml! { rate_limits = { enabled = true, address_connections = 1 } };
+    })
+    .await;
+    let client = HttpClient::new(federation.get_relay(0));
+    let is_served = async || client.build_request(Method::GET, "/v1/info").send().await.is_ok();
+    let socket = RawSocket::connect(federation.get_relay(0)).await;
+    assert!(!is_served().await);
+    drop(socket);
+    wait_until(is_served).await;
 }
