@@ -105,12 +105,16 @@ async fn run_while_healthy<T>(
     testbed: &Testbed,
     future: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let mut future = std::pin::pin!(future);
-    loop {
-        if let Ok(result) = tokio::time::timeout(POLL_INTERVAL, &mut future).await {
-            return result;
+    // Both are polled together, because `future` may hold a lock that `check_health` waits for.
+    let wait_for_failure = async {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            testbed.check_health().await?;
         }
-        testbed.check_health().await?;
+    };
+    tokio::select! {
+        result = future => result,
+        result = wait_for_failure => result,
     }
 }
 
