@@ -94,7 +94,7 @@ impl AddressAllocator {
     pub(crate) fn save_ports(&self) -> Result<()> {
         let ports: Vec<_> =
             self.reservations.iter().map(|reservation| reservation.address().port()).collect();
-        Ok(fs::write(&self.ports_path, serde_json::to_vec(&ports)?)?)
+        crate::replace_file(&self.ports_path, serde_json::to_vec(&ports)?)
     }
 
     fn allocate_direct_listener(&mut self, host_index: usize) -> Result<Listener> {

@@ -18,7 +18,7 @@ impl Node {
     pub fn update_config(&self, overrides: Table) -> Result<()> {
         let mut config = vireo_config::load_toml(&self.config_path)?;
         merge_tables(&mut config, overrides);
-        Ok(fs::write(&self.config_path, config.to_string())?)
+        crate::replace_file(&self.config_path, config.to_string())
     }
 }
 
@@ -44,7 +44,7 @@ pub(crate) fn write_node_files(
             request_bootstrap(&node.data_directory, Bootstrap::NewGroup)?;
         }
     }
-    Ok(fs::write(&node.config_path, config.to_string())?)
+    crate::replace_file(&node.config_path, config.to_string())
 }
 
 pub(crate) fn build_directory_config(

@@ -6,6 +6,7 @@
 mod address;
 mod cluster;
 mod config;
+mod files;
 mod metrics;
 mod node;
 mod port;
@@ -15,6 +16,7 @@ mod usage;
 
 pub use address::Listener;
 pub use cluster::{Cluster, Relay, find_leader};
+pub use files::replace_file;
 pub use metrics::Metrics;
 pub use node::{LaunchOptions, Node};
 pub use port::PortReservation;

@@ -68,9 +68,7 @@ async fn supervise_cluster(
 ) -> Result<()> {
     cluster.start().await?;
     let description = describe_cluster(cluster)?;
-    let temporary_path = description_path.with_extension("tmp");
-    fs::write(&temporary_path, format!("{description:#}\n"))?;
-    fs::rename(temporary_path, description_path)?;
+    vireo_cluster::replace_file(description_path, format!("{description:#}\n"))?;
     let relays = cluster.relays().iter().enumerate();
     let lines: Vec<_> = relays
         .map(|(index, relay)| {
