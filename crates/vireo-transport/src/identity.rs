@@ -85,8 +85,9 @@ pub(crate) fn start_server_config() -> ConfigBuilder<ServerConfig, WantsVerifier
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is simpler to build")]
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     use rustls::crypto::ring::{default_provider, kx_group};
-    // The provider's own order starts with P-384, which dominates the cost of a handshake.
-    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    // A rustls server chooses P-384 whenever both sides list it, in any order. That costs an extra
+    // round trip and most of a handshake's CPU time.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     Arc::new(CryptoProvider { kx_groups, ..default_provider() })
 });
 
