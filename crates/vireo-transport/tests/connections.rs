@@ -39,6 +39,11 @@ async fn only_the_pinned_key_and_protocol_connect() {
     assert!(error.to_string().contains("NoApplicationProtocol"), "{error}");
 
     let stream = dialer.dial(&address, &server_key, PROTOCOL).await.unwrap();
+    assert_eq!(
+        stream.get_ref().1.handshake_kind(),
+        Some(rustls::HandshakeKind::Full),
+        "expected no HelloRetryRequest"
+    );
     let mut sender = Framed::new(stream, FrameCodec::<u64>::new(16));
     sender.send(42).await.unwrap();
     let accepted = server.await.unwrap();
