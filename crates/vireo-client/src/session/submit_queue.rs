@@ -70,6 +70,9 @@ pub(super) struct SubmitQueue {
     /// Set by a retryable refusal: nothing is transmitted until the window is repeated.
     retry_at: Option<Instant>,
     failure_count: u32,
+    /// Set by an `overloaded` refusal: the maximum number of unanswered submits. Each final result
+    /// raises it by one (slow start), so that a retry does not repeat the whole window.
+    unanswered_limit: Option<usize>,
     /// When the oldest unanswered request became the oldest.
     waiting_since: Option<Instant>,
 }
@@ -103,6 +106,10 @@ impl SubmitQueue {
         }
         self.fill_window(signer);
         for (&sequence, (submit, _)) in self.window.range(self.first_unsent_sequence..) {
+            if self.unanswered_limit.is_some_and(|limit| self.unanswered.len() >= limit) {
+                self.first_unsent_sequence = sequence;
+                return;
+            }
             let Message { flow, key, .. } = submit.envelope.message;
             let highest_key = self.unconfirmed_keys.entry(flow.recipient).or_insert(key);
             let after = Some(*highest_key).filter(|&previous| previous < key);
@@ -140,6 +147,9 @@ impl SubmitQueue {
         if let Err(error) = &result
             && error.is_retryable()
         {
+            if error.is_refusal(ErrorCode::Overloaded) {
+                self.unanswered_limit = Some(1);
+            }
             if self.retry_at.is_none() {
                 self.retry_at = Some(now + options.compute_retry_delay(self.failure_count, error));
                 // `after_not_saved` as the first refusal follows a final one and is no congestion.
@@ -156,6 +166,7 @@ impl SubmitQueue {
             self.unconfirmed_keys.remove(&flow.recipient);
         }
         self.failure_count = 0;
+        self.unanswered_limit = self.unanswered_limit.map(|limit| limit.saturating_add(1));
         callback(result.map(|status| Saved { key, status }));
     }
 
@@ -281,11 +292,40 @@ mod tests {
         (0..300).for_each(check_seed);
     }
 
+    #[test]
+    fn transmission_restarts_with_one_submit_after_an_overload_and_then_doubles() {
+        let device_key = &SecretKey::from_seed([1; 32]);
+        let (signer, options) = (create_signer(device_key), SessionOptions::default());
+        let (mut queue, mut now) = (SubmitQueue::default(), Instant::now());
+        for _ in 0..15 {
+            let (recipient, ciphertext) = (signer.account, Blob::default());
+            let submission = Submission::Unsigned { recipient, ciphertext, key: None };
+            queue.push_submission(submission, Box::new(|result| assert!(result.is_ok())));
+        }
+        let mut result = Err(ApiError::new(ErrorCode::Overloaded, "refused").into());
+        for expected_count in [15, 1, 2, 4, 8, 0] {
+            let mut request_count = 0;
+            queue.poll_transmit(now, &signer, |_| {
+                request_count += 1;
+                request_count
+            });
+            assert_eq!(request_count, expected_count);
+            for request_id in 1..=request_count {
+                queue.handle_response(request_id, result.clone(), now, &options);
+            }
+            (result, now) = (Ok(MessageStatus::Pending), now + Duration::from_secs(60));
+        }
+    }
+
+    fn create_signer(device_key: &SecretKey) -> Signer<'_> {
+        let (federation, account) = (FederationId([2; 32]), AccountId([3; 32]));
+        Signer { federation, account, device_key, incarnation: 1, now: Timestamp(1) }
+    }
+
     fn check_seed(seed: u64) {
         let mut random = StdRng::seed_from_u64(seed);
         let device_key = &SecretKey::from_seed([1; 32]);
-        let (federation, account) = (FederationId([2; 32]), AccountId([3; 32]));
-        let signer = Signer { federation, account, device_key, incarnation: 1, now: Timestamp(1) };
+        let signer = create_signer(device_key);
         let options = SessionOptions { retry_jitter: false, ..SessionOptions::default() };
         let (mut queue, mut home, mut now) =
             (SubmitQueue::default(), Home::default(), Instant::now());
