@@ -133,3 +133,51 @@ async fn directory_keeps_every_route_through_faults_of_its_leader() {
         assert_eq!(federation.look_up_route(alice.id).await, Some(route));
     }
 }
+
+#[tokio::test]
+async fn random_bit_flip_in_a_relay_or_directory_node_never_gives_a_wrong_answer() {
+    let federation = TestFederation::start(8).await;
+    let texts = generate_large_texts(3);
+    let directory_flip = federation
+        .inject_fault(Fault::BitFlip { seed: 0 }, &[Target::DirectoryLeader])
+        .await
+        .unwrap();
+    federation.remove_fault(directory_flip).await.unwrap();
+    let mut report_count = 0;
+    for relay_index in 0..8 {
+        let (account, node) =
+            (federation.create_account(relay_index).await, federation.get_node(relay_index));
+        let keys = account.send_texts(account.id, &texts).await;
+        account.wait_for_resolution(keys[2]).await;
+        let timeline = account.read_timeline().await;
+        if relay_index % 2 == 0 {
+            // A graceful stop moves the data from the log to the tables.
+            node.send_signal(Signal::TERM).unwrap();
+            node.wait_for_exit(TIMEOUT).await.unwrap();
+            node.start().unwrap();
+        }
+        let flip = federation
+            .inject_relay_fault(Fault::BitFlip { seed: relay_index as u64 }, relay_index)
+            .await;
+        federation.remove_fault(flip).await.unwrap();
+
+        let read_entries = async {
+            for (position, entry) in timeline.iter().enumerate() {
+                match account.read_page(position as u64).await {
+                    Ok(page) => assert_eq!(page.entries.first(), Some(entry)),
+                    Err(error) if error.is_refusal(ErrorCode::DataDamaged) => return 1,
+                    Err(error) => panic!("{error}"),
+                }
+            }
+            0
+        };
+        report_count += tokio::select! {
+            count = read_entries => count,
+            status = node.wait_for_exit(TIMEOUT) => {
+                assert_eq!(status.unwrap().code(), Some(1), "expected an error report, not a panic");
+                1
+            }
+        };
+    }
+    assert!(report_count > 0, "no flip hit live data");
+}

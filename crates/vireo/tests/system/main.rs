@@ -22,4 +22,5 @@ mod replication;
 mod restored_home;
 mod rollback;
 pub mod support;
+mod testbed;
 mod web_push;

@@ -31,6 +31,7 @@ async fn advance_move(
     account: &TestAccount,
     step: Step,
 ) -> Vec<ActiveFault> {
+    federation.wait_for_descriptors().await;
     let fault = if step == Step::Requested { Fault::Partition } else { Fault::LookupOutage };
     let source_fault = federation.inject_relay_fault(fault, SOURCE).await;
     let destination = federation.get_relay(DESTINATION);

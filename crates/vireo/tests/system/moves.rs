@@ -36,11 +36,7 @@ async fn former_home_refuses_and_supplies_the_newer_route() {
     let federation = TestFederation::start(3).await;
     let (alice, bob) = (federation.create_account(2).await, federation.create_account(0).await);
     alice.deliver_text(bob.id, "before").await;
-    // A redirect names a relay, whose descriptor arrives through the change feed.
-    wait_until(async || {
-        federation.client.sample_relays(alice.route().home).await.unwrap().len() == 2
-    })
-    .await;
+    federation.wait_for_descriptors().await;
     let _stale_route_cache = federation.inject_relay_fault(Fault::LookupOutage, 2).await;
     let mut stale_socket = RawSocket::log_in(federation.get_relay(0), &bob).await.unwrap();
     let route = bob.move_to(federation.get_relay(1).id).await.unwrap();
@@ -158,6 +154,7 @@ async fn consecutive_and_concurrent_moves_keep_accounts_separate() {
 async fn fence_times_out_and_the_move_completes_without_a_device() {
     let federation = TestFederation::start(2).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(0).await);
+    federation.wait_for_descriptors().await;
     let source_outage = federation.inject_relay_fault(Fault::LookupOutage, 0).await;
     let request =
         Request::Place { placement: bob.sign_move(federation.get_relay(1).id), invite: None };

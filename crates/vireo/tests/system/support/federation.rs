@@ -79,6 +79,20 @@ impl TestFederation {
         }
     }
 
+    /// Waits until each of at most four relays knows all others, which it cannot learn during a lookup outage.
+    pub async fn wait_for_descriptors(&self) {
+        let relays = self.cluster().relays();
+        for relay in relays {
+            wait_until(async || {
+                self.client
+                    .sample_relays(relay.id)
+                    .await
+                    .is_ok_and(|others| others.len() == relays.len() - 1)
+            })
+            .await;
+        }
+    }
+
     /// Looks up the route of `account`, retrying while the directory is unavailable.
     pub async fn look_up_route(&self, account: AccountId) -> Option<CommittedRoute> {
         let mut route = None;
