@@ -1,0 +1,68 @@
+/** Process and disk faults. */
+
+import { rm } from "node:fs/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+import { getTime } from "../client/transport.js";
+import type { AppendRecord, FaultKind } from "../history.js";
+import type { Federation, NodeProcess } from "./federation.js";
+import type { Random } from "./random.js";
+
+/** Longer than the recorder's delivery window, so that messages expire. */
+const LONG_OUTAGE_MS = 4000;
+const MAX_SHORT_OUTAGE_MS = 1500;
+const MAX_FAULT_INTERVAL_MS = 2000;
+
+async function injectFault(kind: FaultKind, node: NodeProcess, durationMs: number): Promise<void> {
+  if (kind === "pause") {
+    node.sendSignal("SIGSTOP");
+    await sleep(durationMs);
+    node.sendSignal("SIGCONT");
+    return;
+  }
+  await node.killProcess();
+  if (kind === "erase") await rm(node.description.data_dir, { recursive: true });
+  await sleep(durationMs);
+  node.startProcess();
+}
+
+/** Cycles through every combination of kind and scope. Only one node of a replicated group is ever erased. */
+function* generateFaults(federation: Federation, random: Random): Generator<[FaultKind, NodeProcess[]]> {
+  const chooseGroup = () => random.chooseItem(federation.relays).nodes;
+  const chooseReplicas = () => federation.relays.map((relay) => random.chooseItem(relay.nodes));
+  const isReplicated = chooseGroup().length > 1;
+  for (;;) {
+    for (const kind of ["kill", "pause"] as const) {
+      yield [kind, chooseGroup()];
+      if (isReplicated) yield ["erase", chooseReplicas()];
+      yield [kind, isReplicated ? chooseReplicas() : chooseGroup()];
+      yield [kind, [random.chooseItem(federation.directory)]];
+      yield [kind, federation.directory];
+    }
+    yield ["erase", [random.chooseItem(federation.directory)]];
+    yield ["kill", federation.nodes];
+  }
+}
+
+/** Injects one fault at a time until `signal` is aborted. */
+export async function injectFaults(
+  federation: Federation,
+  random: Random,
+  appendRecord: AppendRecord,
+  signal: AbortSignal,
+): Promise<void> {
+  let faultCount = 0;
+  for (const [kind, nodes] of generateFaults(federation, random)) {
+    await sleep(random.drawFraction() * MAX_FAULT_INTERVAL_MS);
+    await federation.waitUntilReady();
+    if (signal.aborted) return;
+    const start = getTime();
+    const isLong = faultCount++ === 0 || random.drawFraction() < 0.25;
+    const durationMs = isLong ? LONG_OUTAGE_MS : random.drawFraction() * MAX_SHORT_OUTAGE_MS;
+    try {
+      await Promise.all(nodes.map((node) => injectFault(kind, node, durationMs)));
+      await federation.waitUntilReady();
+    } finally {
+      appendRecord({ type: "fault", kind, nodes: nodes.map((node) => node.name), start, end: getTime() });
+    }
+  }
+}

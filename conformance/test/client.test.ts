@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { registerAccount } from "../src/client/device.js";
+import { verifyRoute } from "../src/client/signing.js";
+import { Transport } from "../src/client/transport.js";
+import { startFederation, waitUntil } from "../src/recorder/federation.js";
+
+test("a client written from the documentation registers, submits, reads and follows a move", async (context) => {
+  const dataDirectory = await mkdtemp(join(tmpdir(), "vireo-conformance-"));
+  const federation = await startFederation(dataDirectory, 1, 3_600_000);
+  context.after(() => federation.stopProcesses().then(() => rm(dataDirectory, { recursive: true })));
+  const [first, second, third] = federation.relays;
+  assert(first && second && third);
+  const transport = new Transport();
+  const [sender] = await registerAccount(transport, first);
+  const [owner, reader] = await registerAccount(transport, second);
+  const deliverText = async (text: string) => {
+    const envelope = sender.createEnvelope(reader.account.id, Buffer.from(text));
+    const { key } = await sender.submitEnvelope(envelope);
+    await waitUntil(`${key} is delivered`, async () => (await sender.getStatus(key)).status === "delivered");
+    return envelope;
+  };
+
+  const beforeMove = await deliverText("before the move");
+  await owner.moveAccount(third);
+  const afterMove = await deliverText("after the move");
+  assert.equal((await sender.submitEnvelope(beforeMove)).status, "delivered");
+
+  assert.equal(reader.route.home, second.id);
+  const { entries } = await reader.readTimeline(0, 0);
+  assert.equal(reader.route.home, third.id);
+  assert.deepEqual(
+    entries.map(({ event }) => event),
+    [{ message: beforeMove }, { message: afterMove }],
+  );
+  await reader.requestHome({ method: "PUT", path: "/v1/timeline/cursor", body: { incarnation: 1, position: 2 } });
+
+  const altered = { ...beforeMove.message, ciphertext: "AAAA" };
+  await assert.rejects(sender.submitEnvelope({ ...beforeMove, message: altered }), /invalid_signature/);
+  await assert.rejects(sender.submitEnvelope(sender.signer.signMessage(altered)), /key_conflict/);
+  const { route } = await reader.getAccount();
+  assert.throws(
+    () => verifyRoute(reader.account.federation, { ...route, directory_signature: route.account_signature }),
+    /committed-route/,
+  );
+  await assert.rejects(
+    transport.sendRequest({ id: first.id, urls: second.urls }, { method: "GET", path: "/v1/info" }),
+    /certificate key/,
+  );
+});
