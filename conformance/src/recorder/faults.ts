@@ -29,16 +29,15 @@ async function injectFault(kind: FaultKind, node: NodeProcess, durationMs: numbe
 function* generateFaults(federation: Federation, random: Random): Generator<[FaultKind, NodeProcess[]]> {
   const chooseGroup = () => random.chooseItem(federation.relays).nodes;
   const chooseReplicas = () => federation.relays.map((relay) => random.chooseItem(relay.nodes));
+  const chooseDirectoryNode = () => [random.chooseItem(federation.directory)];
   const isReplicated = chooseGroup().length > 1;
   for (;;) {
-    for (const kind of ["kill", "pause"] as const) {
-      yield [kind, chooseGroup()];
-      if (isReplicated) yield ["erase", chooseReplicas()];
-      yield [kind, isReplicated ? chooseReplicas() : chooseGroup()];
-      yield [kind, [random.chooseItem(federation.directory)]];
-      yield [kind, federation.directory];
+    for (const chooseNodes of [chooseGroup, chooseReplicas, chooseDirectoryNode, () => federation.directory]) {
+      yield ["kill", chooseNodes()];
+      yield ["pause", chooseNodes()];
+      yield isReplicated ? ["erase", chooseReplicas()] : ["kill", chooseGroup()];
     }
-    yield ["erase", [random.chooseItem(federation.directory)]];
+    yield ["erase", chooseDirectoryNode()];
     yield ["kill", federation.nodes];
   }
 }
