@@ -1,0 +1,52 @@
+# The load driver
+
+## Problem
+
+The driver must check every one of up to 56 million messages, hold 2 million connections with 20,000 descriptors a
+process, and on one machine share 32 cores with the relays without adding to the latency that it measures.
+
+## Shards that derive the schedule
+
+A coordinator could generate the schedule and send each shard its part. Instead every shard generates all of it and keeps
+the messages from and to its own accounts. That repeats the work, but in parallel, and the recipient's shard then knows what
+to expect without any message during the load phase. The join afterwards needs no identifiers, because both shards list the
+messages between them in the same order: one byte a message one way, and a key, a hash and a time the other.
+
+Each shard has one thread, so no task wakes another core. The pacer uses a `timerfd`, because Tokio's timer rounds up to a
+millisecond and the latency goal is 2 ms. On dedicated machines the p99 scheduling lag was 0.7 ms at 22,000 messages/s
+(16 shards) and 2.6 ms at 156,000 (128 shards).
+
+## Set-up through the client API
+
+Bulk-loading the stores offline would be faster, but needs a second writer of every stored format. Registering through the
+API keeps one path, and it exposed a real defect.
+
+| Variant | Registrations/s |
+|---|---|
+| 17 relays, 16,384 registrations in flight, spread evenly | 39,000 |
+| 400 relays, the same (directory on 4 cores instead of 8) | 3,300 |
+| 400 relays in four sites, 256 accounts to one relay at a time | 20,000 |
+
+Wrong guess: that enough requests in flight make batches by themselves. Each of 400 relays sent up to 16 concurrent requests
+with about one operation each, and the directory spent its time on single signature checks and 300 blocked threads. The
+driver now sends batches, and the directory runs its transactions on one thread.
+
+## The audit
+
+Most recipients are offline, so the audit reads from up to a million devices.
+
+| Variant | Devices/s | Where |
+|---|---|---|
+| A TLS connection for each device | 2,900 | one machine, shared with other work |
+| 64 devices log in one after another on one connection | 20,000 | 8 dedicated machines |
+
+The machines differ, and handshakes then used a slow curve, so the ratio overstates the gain. Devices of moved accounts
+still use a session of their own, because finding the home is part of what is audited.
+
+The audit reads, asks for statuses, and reads again. With one read, a message delivered between the read and the status
+query looks lost, which would make every overloaded run of a capacity search look like a safety failure.
+
+## Ending the drain
+
+The first rule was that every online device has as many messages as were scheduled for it. A workload in which messages
+expire then always waited for its timeout. Such a device now asks its home for the last position.
