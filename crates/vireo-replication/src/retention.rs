@@ -25,9 +25,12 @@ pub(crate) async fn run_purges(
             trigger.snapshot().await.map_err(ReplicationError::from_failure)?;
         }
         let mut purge_index = snapshot_index.min(log.find_index_before_suffix(MIN_RETAINED_BYTES));
+        let available_bytes = database.collect_statistics().available_bytes;
+        let disk_budget_bytes = (available_bytes + log.count_bytes(0..u64::MAX)) / 2;
         for (&node_id, matched) in metrics.replication.iter().flatten() {
             let is_live = snapshot_activity.is_recent() || running.is_responsive(&metrics, node_id);
             let max_bytes = if is_live { MAX_LIVE_LAG_BYTES } else { MAX_UNREACHABLE_LAG_BYTES };
+            let max_bytes = max_bytes.min(disk_budget_bytes);
             let unneeded_index = matched.index().max(log.find_index_before_suffix(max_bytes));
             purge_index = purge_index.min(unneeded_index);
         }
@@ -80,6 +83,7 @@ const MIN_PURGE_BYTES: u64 = 16 << 20;
 /// Lets a new leader serve a slightly lagging follower without a snapshot.
 const MIN_RETAINED_BYTES: u64 = 32 << 20;
 /// An unreachable follower that lags by more than this receives a snapshot when it returns.
-const MAX_UNREACHABLE_LAG_BYTES: u64 = 512 << 20;
+/// It covers a restart of about 30 s at full load.
+const MAX_UNREACHABLE_LAG_BYTES: u64 = 2 << 30;
 /// Must cover the writes during one snapshot transfer, or the follower needs another snapshot.
 const MAX_LIVE_LAG_BYTES: u64 = 32 << 30;

@@ -120,10 +120,24 @@ impl Driver {
     async fn serve_home(&mut self, mut connection: NodeConnection) -> Error {
         loop {
             self.is_reset_requested = false;
+            let url = connection.url.clone();
             let result = self.serve_connection(connection).await;
             self.abandon_unanswered_requests();
             match result {
                 Ok(replacement) => connection = replacement,
+                // The node has lost leadership, so a handshake with it would be wasted.
+                Err(error)
+                    if error.is_refusal(ErrorCode::Unavailable)
+                        && self.connector.is_home_replicated() =>
+                {
+                    let connector = self.connector.clone();
+                    connector.handle_error(&error).await;
+                    let attempt = Box::pin(connector.attempt_login(Some(&url)));
+                    match self.wait_disconnected(attempt).await {
+                        Ok(replacement) => connection = replacement,
+                        Err(error) => return error,
+                    }
+                }
                 Err(error) => return error,
             }
         }

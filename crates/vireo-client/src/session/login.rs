@@ -97,6 +97,10 @@ impl Connector {
 
     /// Looks up the route and the home's addresses while no login succeeds.
     async fn poll_directory(&self) -> std::convert::Infallible {
+        // Otherwise each failover would send all of the relay's devices to the directory.
+        if self.is_home_replicated() {
+            sleep(FAILOVER_PERIOD).await;
+        }
         let mut interval = INITIAL_LOOKUP_INTERVAL;
         loop {
             sleep(interval.mul_f64(rand::random_range(0.5..1.0))).await;
@@ -113,7 +117,7 @@ impl Connector {
         descriptor.is_some_and(|descriptor| descriptor.client_urls.len() > 1)
     }
 
-    async fn attempt_login(&self, excluded_url: Option<&RelayUrl>) -> Result<NodeConnection> {
+    pub async fn attempt_login(&self, excluded_url: Option<&RelayUrl>) -> Result<NodeConnection> {
         let SessionState { home, receipt, .. } = *self.state.borrow();
         let mut connection = self.federation.connect(home, excluded_url).await?;
         let relay_time = connection.hello.info.time;
