@@ -83,6 +83,9 @@ impl Inbox {
         if queues.requests.len() + queues.other_inputs.len() + queues.backlog_inputs.len() > 0 {
             self.input_queued.notify_one();
         }
+        shrink_drained_queue(&mut queues.requests);
+        shrink_drained_queue(&mut queues.other_inputs);
+        shrink_drained_queue(&mut queues.backlog_inputs);
         batch
     }
 
@@ -108,6 +111,14 @@ impl Queues {
     }
 }
 
+/// A ring buffer cycles through its whole capacity, so that of a burst would stay resident and make
+/// each push a cache miss.
+fn shrink_drained_queue<T>(queue: &mut VecDeque<T>) {
+    if queue.is_empty() && queue.capacity() > MAX_IDLE_CAPACITY {
+        *queue = VecDeque::new();
+    }
+}
+
 fn get_request_bytes(input: &Input) -> usize {
     match input {
         Input::Request { request: AccountRequest::Submit(submit), .. } => {
@@ -121,5 +132,6 @@ const MAX_BATCH_REQUESTS: usize = 128;
 /// A submit leads to a verdict, and typically a delivery arrives for it too.
 const MAX_BATCH_OTHER_INPUTS: usize = 3 * MAX_BATCH_REQUESTS;
 const MAX_BATCH_BACKLOG_INPUTS: usize = 256;
+const MAX_IDLE_CAPACITY: usize = 1024;
 const MAX_REQUEST_BYTES: usize = 32 << 20;
 const MAX_SUBMIT_DELAY: Duration = Duration::from_millis(200);
