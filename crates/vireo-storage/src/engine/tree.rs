@@ -5,6 +5,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -28,7 +29,9 @@ const MAX_FULL_COMPACTION_BYTES: u64 = 1024 * MIB;
 pub(crate) struct Tree {
     inner: AnyTree,
     lookup: ArcSwap<Lookup>,
-    /// Keeps an older `lookup` from replacing a newer one.
+    /// A copy that can be read while `inner` is locked.
+    disk_bytes: AtomicU64,
+    /// Keeps an older `lookup` or `disk_bytes` from replacing a newer one.
     refresh_lock: Mutex<()>,
     /// Shared while new files are written; exclusive while incomplete ones are removed.
     files_lock: RwLock<()>,
@@ -47,6 +50,7 @@ impl Tree {
         let inner = tune_tables(config, keyspace).open().map_err(convert_error(&path))?;
         Ok(Self {
             lookup: ArcSwap::from_pointee(create_lookup(&inner)),
+            disk_bytes: inner.disk_space().into(),
             inner,
             refresh_lock: Mutex::default(),
             files_lock: RwLock::default(),
@@ -155,7 +159,7 @@ impl Tree {
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
-        self.inner.disk_space()
+        self.disk_bytes.load(Ordering::Relaxed)
     }
 
     fn get_target_table_bytes(&self) -> u64 {
@@ -180,6 +184,7 @@ impl Tree {
         }
         let refresh_guard = self.refresh_lock.lock();
         let previous_lookup = self.lookup.swap(Arc::new(create_lookup(&self.inner)));
+        self.disk_bytes.store(self.inner.disk_space(), Ordering::Relaxed);
         drop(refresh_guard);
         // The last owner deletes the replaced files, which would delay a reader.
         while Arc::strong_count(&previous_lookup) > 1 {
