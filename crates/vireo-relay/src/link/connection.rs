@@ -18,7 +18,7 @@ use vireo_protocol::{PROTOCOL_VERSION, PeerMessage, PullReply, PullResult};
 use vireo_transport::{FrameCodec, FrameError};
 
 use super::frame::{LinkFrame, create_link_codec};
-use super::peer::{Peer, SendCredit};
+use super::peer::Peer;
 use crate::Term;
 use crate::partition::Attachment;
 
@@ -85,6 +85,8 @@ pub(crate) struct Connection {
     pub window_bytes: AtomicU64,
     is_credit_requested: AtomicBool,
     completed_bytes: AtomicU64,
+    /// The highest `completed_bytes + window_bytes` that the peer has been told.
+    granted_bytes: AtomicU64,
     unprocessed_bytes: AtomicU64,
     output_queued: Notify,
     input_processed: Notify,
@@ -118,6 +120,7 @@ impl Connection {
             window_bytes: AtomicU64::new(MIN_WINDOW_BYTES),
             is_credit_requested: AtomicBool::new(true),
             completed_bytes: AtomicU64::new(0),
+            granted_bytes: AtomicU64::new(0),
             unprocessed_bytes: AtomicU64::new(0),
             output_queued: Notify::new(),
             input_processed: Notify::new(),
@@ -139,9 +142,7 @@ impl Connection {
             while let Some(frame) = read_frame(&mut channel.reader).await {
                 self.handle_frame(term, peer, frame?)?;
                 // This, not the peer's respect for its credit, bounds the memory that it can use.
-                while self.unprocessed_bytes.load(Relaxed)
-                    > 2 * self.window_bytes.load(Relaxed) + READ_AHEAD_BYTES
-                {
+                while self.unprocessed_bytes.load(Relaxed) > self.get_read_limit() {
                     self.input_processed.notified().await;
                 }
             }
@@ -182,6 +183,7 @@ impl Connection {
             if self.is_credit_requested.swap(false, Relaxed)
                 | (std::mem::replace(&mut reported_credit, credit) != credit)
             {
+                self.granted_bytes.fetch_max(completed_bytes + window_bytes, Relaxed);
                 create_link_codec()
                     .encode(LinkFrame::Credit { completed_bytes, window_bytes }, &mut buffer)?;
             }
@@ -222,7 +224,7 @@ impl Connection {
             ),
             LinkFrame::Credit { .. } if self.closing.is_cancelled() => {}
             LinkFrame::Credit { completed_bytes, window_bytes } => {
-                state.credit = SendCredit { completed_bytes, window_bytes, ..state.credit };
+                state.credit.update_grant(completed_bytes, window_bytes);
                 if state.take_credit_signal() {
                     term.broadcast_input(&Input::CreditAvailable(peer.id));
                 }
@@ -252,6 +254,12 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Small deliveries occupy more memory than credit, hence the factor.
+    fn get_read_limit(&self) -> u64 {
+        2 * self.granted_bytes.load(Relaxed).saturating_sub(self.completed_bytes.load(Relaxed))
+            + READ_AHEAD_BYTES
     }
 
     fn acquire_permit(self: &Arc<Self>, credit_bytes: usize, other_bytes: usize) -> Permit {

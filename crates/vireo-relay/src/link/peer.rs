@@ -55,6 +55,16 @@ pub(crate) struct SendCredit {
     pub sent_bytes: u64,
     pub completed_bytes: u64,
     pub window_bytes: u64,
+    /// The highest `completed_bytes + window_bytes` so far.
+    pub granted_bytes: u64,
+}
+
+impl SendCredit {
+    pub fn update_grant(&mut self, completed_bytes: u64, window_bytes: u64) {
+        (self.completed_bytes, self.window_bytes) =
+            (completed_bytes.min(self.sent_bytes), window_bytes.min(MAX_WINDOW_BYTES));
+        self.granted_bytes = self.granted_bytes.max(self.completed_bytes + self.window_bytes);
+    }
 }
 
 impl Peer {
@@ -91,16 +101,19 @@ impl PeerState {
         }
     }
 
-    /// Backlog may fill three quarters of the window, so live traffic always finds credit.
+    /// Backlog may fill three quarters of the current window. Live traffic may use all that was ever
+    /// granted, so it finds credit even when the window shrinks below the outstanding backlog.
     pub fn has_credit(&self, class: TrafficClass) -> bool {
-        let SendCredit { sent_bytes, completed_bytes, window_bytes } = self.credit;
-        let get_share =
-            |bytes: u64| if class == TrafficClass::Live { bytes } else { bytes / 4 * 3 };
-        let outstanding_bytes = self.reserved_bytes + sent_bytes.saturating_sub(completed_bytes);
-        let unwritten_bytes = self.reserved_bytes + self.buffer.len() as u64;
+        let SendCredit { sent_bytes, completed_bytes, window_bytes, granted_bytes } = self.credit;
+        let (max_sent_bytes, max_unwritten_bytes) = match class {
+            TrafficClass::Live => (granted_bytes, MAX_UNWRITTEN_DELIVERY_BYTES),
+            TrafficClass::Backlog => {
+                (completed_bytes + window_bytes / 4 * 3, MAX_UNWRITTEN_DELIVERY_BYTES / 4 * 3)
+            }
+        };
         !self.is_paused
-            && outstanding_bytes < get_share(window_bytes.min(MAX_WINDOW_BYTES))
-            && unwritten_bytes < get_share(MAX_UNWRITTEN_DELIVERY_BYTES)
+            && self.reserved_bytes + sent_bytes < max_sent_bytes
+            && self.reserved_bytes + (self.buffer.len() as u64) < max_unwritten_bytes
     }
 
     /// Returns true once if a partition waits for credit that is now available.
