@@ -50,7 +50,7 @@ pub enum Rule {
     DeliverRefused,
     /// A message was appended to a timeline.
     DeliverAppended,
-    /// A cancellation was early or over quota.
+    /// A cancellation was early.
     CancelDeferred,
     /// A cancellation was committed.
     CancelAccepted,

@@ -45,13 +45,9 @@ impl PeerMessage {
         }
     }
 
-    /// Returns whether the message belongs to a flow that has waited on disk.
+    /// Returns whether the message is a request of a flow that has waited on disk.
     pub fn is_backlog(&self) -> bool {
-        matches!(
-            self,
-            Self::FlowRequest(FlowRequest { backlog: true, .. })
-                | Self::FlowReply(FlowReply { backlog: true, .. })
-        )
+        matches!(self, Self::FlowRequest(FlowRequest { backlog: true, .. }))
     }
 
     /// Returns the link credit that the message consumes: nonzero for `Deliver` only.
@@ -97,7 +93,7 @@ pub struct FlowRequest {
     pub incarnation: u64,
     /// Echoed in the reply, so that the sender can ignore refusals of earlier attempts.
     pub attempt: u32,
-    /// Echoed in the reply. Both relays may handle other flows' messages first.
+    /// If true, the recipient's home may handle other flows' messages first.
     pub backlog: bool,
     /// The operation.
     pub operation: FlowOperation,
@@ -158,8 +154,7 @@ pub struct FlowReply {
     pub incarnation: u64,
     /// The attempt of the request.
     pub attempt: u32,
-    /// The `backlog` flag of the request.
-    pub backlog: bool,
+
     /// The result.
     pub verdict: Verdict,
 }

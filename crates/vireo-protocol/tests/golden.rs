@@ -137,14 +137,7 @@ fn add_peer_messages(vectors: &mut Vectors, records: &Records) {
         })
     }));
     messages.extend(verdicts.map(|verdict| {
-        PeerMessage::FlowReply(FlowReply {
-            flow,
-            key,
-            incarnation: 1,
-            attempt: 2,
-            backlog: true,
-            verdict,
-        })
+        PeerMessage::FlowReply(FlowReply { flow, key, incarnation: 1, attempt: 2, verdict })
     }));
     messages.extend(results.map(|result| {
         PeerMessage::PullReply(PullReply {

@@ -33,9 +33,9 @@ fn promises_hold_in_every_behavior() {
 fn mutants_have_counterexamples() {
     use vireo_core::Mutant;
     for (mutant, bounds) in [
-        (Mutant::NoCancelledCheck, Bounds { tick_count: 2, ..ONE_MESSAGE }),
+        (Mutant::NoCancelledCheck, Bounds { message_count: 2, tick_count: 4, ..ONE_MESSAGE }),
         (Mutant::NoPreviousKeyCheck, Bounds { message_count: 2, ..ONE_MESSAGE }),
-        (Mutant::NoFlowFloorCheck, Bounds { tick_count: 3, ..ONE_MESSAGE }),
+        (Mutant::NoFlowFloorCheck, Bounds { tick_count: 2, ..ONE_MESSAGE }),
         (Mutant::RetireOnTimer, Bounds { tick_count: 2, ..ONE_MESSAGE }),
         (Mutant::ExpireTransmitted, Bounds { tick_count: 1, ..ONE_MESSAGE }),
         (

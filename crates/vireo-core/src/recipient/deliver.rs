@@ -65,11 +65,15 @@ impl Step<'_> {
     }
 
     pub(super) fn cancel_messages(&mut self, mut flow: IncomingFlow, key: MessageKey) -> Verdict {
-        if !self.is_overdue(key) || self.is_over_flow_quota(&flow) {
+        if !self.is_overdue(key) {
             return self.record_verdict(Rule::CancelDeferred, Verdict::RetryLater);
         }
         let delivered_through = flow.record.delivered_through;
-        if key > flow.record.cancelled_through {
+        if !flow.is_stored {
+            // Nothing unresolved was delivered, so the floor suffices, and no quota can block expiry.
+            flow.account.header.flow_floor = flow.account.header.flow_floor.max(key);
+            self.save_header(&flow.account);
+        } else if key > flow.record.cancelled_through {
             flow.record.cancelled_through = key;
             flow.record.refusal_reason = None;
             self.save_incoming_flow(flow);

@@ -22,13 +22,12 @@ pub(crate) struct ReplyAddress {
     key: MessageKey,
     incarnation: u64,
     attempt: u32,
-    backlog: bool,
 }
 
 impl ReplyAddress {
     /// Returns none for a request that is not answered.
     pub fn new(peer: RelayId, request: &FlowRequest) -> Option<Self> {
-        let FlowRequest { incarnation, attempt, backlog, .. } = *request;
+        let FlowRequest { incarnation, attempt, .. } = *request;
         let is_answered = !matches!(request.operation, FlowOperation::ConfirmRetire { .. });
         is_answered.then(|| Self {
             peer,
@@ -36,22 +35,14 @@ impl ReplyAddress {
             key: request.key(),
             incarnation,
             attempt,
-            backlog,
         })
     }
 
     pub fn create_reply(self, verdict: Verdict) -> Output {
-        let Self { peer, flow, key, incarnation, attempt, backlog } = self;
+        let Self { peer, flow, key, incarnation, attempt } = self;
         Output::Send {
             peer,
-            message: PeerMessage::FlowReply(FlowReply {
-                flow,
-                key,
-                incarnation,
-                attempt,
-                backlog,
-                verdict,
-            }),
+            message: PeerMessage::FlowReply(FlowReply { flow, key, incarnation, attempt, verdict }),
         }
     }
 }

@@ -76,7 +76,9 @@ impl Scheduler {
     ///
     /// `is_new` says that the flow has no earlier unresolved message, and so is probably not blocked.
     pub fn load_flow(&mut self, id: OutboxId, peer: RelayId, class: TrafficClass, is_new: bool) {
-        if !self.flows.contains_key(&id) {
+        // A flow that expiry has emptied stays loaded, and its next submit may adopt another route.
+        if self.flows.get(&id).is_none_or(|flow| flow.peer != peer) {
+            self.unload_flow(id);
             if self.count_free_entries(peer, class) == 0 {
                 return self.request_scan(peer);
             }

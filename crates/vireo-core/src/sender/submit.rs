@@ -1,5 +1,7 @@
 //! The rules that save a message, and its status.
 
+use std::time::Duration;
+
 use vireo_protocol::{
     AccountResponse, ApiError, DeviceId, ErrorCode, MessageKey, MessageStatus, Submit,
 };
@@ -129,7 +131,7 @@ impl Step<'_> {
         Ok(())
     }
 
-    fn check_capacity(&mut self, account: &Account) -> Result<(), RequestError> {
+    fn check_capacity(&mut self, account: &mut Account) -> Result<(), RequestError> {
         check_not_closed(account)?;
         if !self.conditions.is_clock_trusted {
             let detail = "the relay's clock is over 5 minutes from the directory's";
@@ -151,6 +153,7 @@ impl Step<'_> {
         if account.header.timeline_bytes
             >= self.config.max_timeline_bytes.saturating_add(self.config.max_outbox_bytes)
         {
+            self.schedule_trim(account, Duration::ZERO)?;
             let detail =
                 "the timeline is full of unacknowledged entries; read and acknowledge them";
             let error = ApiError::new(ErrorCode::QuotaExceeded, detail).with_retry_after_ms(1000);

@@ -124,7 +124,8 @@ impl Simulation {
         }
     }
 
-    fn run_events(&mut self) -> CheckResult { self.print_trace(&self.profile);
+    fn run_events(&mut self) -> CheckResult {
+        self.print_trace(&self.profile);
         for index in 0..self.relays.len() {
             self.schedule_event(Duration::ZERO, Event::RenewLease(index));
         }
