@@ -1,9 +1,11 @@
 //! What the admin API needs from its relay.
 
+use std::time::Duration;
+
 use futures_util::future::{BoxFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 use vireo_core::{AdminQuery, AdminResponse, get_partition_index};
-use vireo_protocol::{AccountId, ApiError, RelayId};
+use vireo_protocol::{AccountId, ApiError, ErrorCode, RelayId};
 use vireo_storage::Database;
 
 /// A relay node.
@@ -100,21 +102,39 @@ impl LinkStatus {
 }
 
 impl dyn Backend {
+    /// Queries one partition. Fails if the answer waits for a write that a full disk blocks.
+    pub(crate) async fn run_query(
+        &self,
+        partition_index: usize,
+        query: AdminQuery,
+    ) -> Result<AdminResponse, ApiError> {
+        let mut response = self.query_partition(partition_index, query);
+        loop {
+            if let Ok(result) = tokio::time::timeout(DISK_CHECK_INTERVAL, &mut response).await {
+                return result;
+            }
+            if self.get_status().available_bytes == 0 {
+                let detail = "the relay's disk is full, and this query waits for pending writes";
+                return Err(ApiError::new(ErrorCode::Unavailable, detail));
+            }
+        }
+    }
+
     pub(crate) async fn query_account(
         &self,
         account: AccountId,
         query: AdminQuery,
     ) -> Result<AdminResponse, ApiError> {
-        self.query_partition(get_partition_index(account, self.partition_count()), query).await
+        self.run_query(get_partition_index(account, self.partition_count()), query).await
     }
 
     pub(crate) async fn query_all_partitions(
         &self,
         query: AdminQuery,
     ) -> Result<Vec<AdminResponse>, ApiError> {
-        try_join_all(
-            (0..self.partition_count()).map(|index| self.query_partition(index, query.clone())),
-        )
-        .await
+        try_join_all((0..self.partition_count()).map(|index| self.run_query(index, query.clone())))
+            .await
     }
 }
+
+const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(2);

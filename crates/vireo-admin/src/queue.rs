@@ -100,8 +100,7 @@ pub(crate) async fn visit_flows(
         (0..backend.partition_count()).map(|index| (index, Blob::default())).collect();
     while let Some((index, cursor)) = cursors.pop_front() {
         let page_query = AdminQuery::ListQueue { peer: query.peer, cursor };
-        let AdminResponse::Queue { flows, cursor } =
-            backend.query_partition(index, page_query).await?
+        let AdminResponse::Queue { flows, cursor } = backend.run_query(index, page_query).await?
         else {
             unreachable!("ListQueue is answered with Queue");
         };

@@ -112,7 +112,7 @@ async fn list_accounts(
 ) -> JsonResult<Vec<AccountSummary>> {
     for index in 0..backend.partition_count() {
         let query = AdminQuery::ListAccounts { after, limit: MAX_ADMIN_ROWS };
-        let accounts = extract_accounts(backend.query_partition(index, query).await?);
+        let accounts = extract_accounts(backend.run_query(index, query).await?);
         if !accounts.is_empty() {
             return Ok(Json(accounts));
         }

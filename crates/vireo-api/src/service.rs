@@ -12,6 +12,7 @@ use crate::login::{Authenticator, Caller};
 use crate::metrics::ApiMetrics;
 use crate::rate_limit::RateLimits;
 use crate::reply::extract_response;
+use crate::wake_ups::ExpiredEndpoints;
 use crate::web_push::PushClient;
 use crate::{AdmissionConfig, AdmissionPolicy, Backend, Reply, ServerOptions};
 
@@ -20,6 +21,7 @@ pub(crate) struct Service {
     pub authenticator: Authenticator,
     pub rate_limits: RateLimits,
     pub push_client: PushClient,
+    pub expired_endpoints: ExpiredEndpoints,
     relay: RelayId,
     federation: FederationId,
     admission: AdmissionConfig,
@@ -35,6 +37,7 @@ impl Service {
             authenticator: Authenticator::new(&options.relay_key, federation),
             rate_limits: RateLimits::new(&options.rate_limits),
             push_client: PushClient::new(options.dial_policy, options.api.url)?,
+            expired_endpoints: ExpiredEndpoints::new(),
             relay: options.relay_key.to_id(),
             federation,
             admission: options.admission,
@@ -48,10 +51,12 @@ impl Service {
     }
 
     pub(crate) fn send_request(&self, caller: Caller, request: AccountRequest, reply: Reply) {
-        if let AccountRequest::SetPushSubscription(Some(subscription)) = &request
-            && let Err(error) = self.push_client.build_request(subscription)
-        {
-            return reply.send(Err(ApiError::new(ErrorCode::InvalidRequest, format!("{error:#}"))));
+        if let AccountRequest::SetPushSubscription(Some(subscription)) = &request {
+            if let Err(error) = self.push_client.build_request(subscription) {
+                let detail = format!("{error:#}");
+                return reply.send(Err(ApiError::new(ErrorCode::InvalidRequest, detail)));
+            }
+            self.expired_endpoints.remove(caller);
         }
         self.backend.send_request(caller.account, caller.device, request, reply);
     }

@@ -1,10 +1,12 @@
 //! Decides when to wake a device, and coalesces its wake-ups.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -51,6 +53,32 @@ impl WakeUpQueue {
     }
 }
 
+/// The hash of each device's endpoint that its push service has reported as expired.
+///
+/// The subscription stays stored: a removal could delete a replacement that the device has just set.
+pub(crate) struct ExpiredEndpoints {
+    hashes: Cache<Caller, u64>,
+    hasher: RandomState,
+}
+
+impl ExpiredEndpoints {
+    pub(crate) fn new() -> Self {
+        Self { hashes: Cache::new(MAX_DEVICE_COUNT), hasher: RandomState::new() }
+    }
+
+    pub(crate) fn remove(&self, caller: Caller) {
+        self.hashes.remove(&caller);
+    }
+
+    fn insert(&self, caller: Caller, endpoint: &str) {
+        self.hashes.insert(caller, self.hasher.hash_one(endpoint));
+    }
+
+    fn contains(&self, caller: Caller, endpoint: &str) -> bool {
+        self.hashes.get(&caller).is_some_and(|hash| hash == self.hasher.hash_one(endpoint))
+    }
+}
+
 /// Sends the requested wake-ups until the future is dropped.
 pub(crate) async fn send_wake_ups(service: Arc<Service>) {
     let queue = &service.backend.sessions().wake_ups;
@@ -70,6 +98,9 @@ pub(crate) async fn send_wake_ups(service: Arc<Service>) {
 async fn wake_device(service: Arc<Service>, caller: Caller) {
     let sessions = service.backend.sessions();
     while let Some(subscription) = sessions.wake_ups.take_request(caller) {
+        if service.expired_endpoints.contains(caller, &subscription.endpoint) {
+            continue;
+        }
         // The connection of a suspended phone can stay open for a minute without being read.
         if sessions.is_subscribed(caller) {
             let result = wait_for_acknowledgement(&service, caller).await;
@@ -79,6 +110,9 @@ async fn wake_device(service: Arc<Service>, caller: Caller) {
         }
         for _ in 0..MAX_ATTEMPT_COUNT {
             let result = service.push_client.send_wake_up(&subscription).await;
+            if matches!(result, Err(PushError::Expired(_))) {
+                service.expired_endpoints.insert(caller, &subscription.endpoint);
+            }
             match &result {
                 Ok(()) => sessions.metrics.wake_ups.inc(),
                 Err(error) => {

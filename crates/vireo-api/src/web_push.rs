@@ -29,6 +29,8 @@ pub(crate) enum PushError {
     Transient(anyhow::Error),
     #[error("{0:#}")]
     Permanent(anyhow::Error),
+    #[error("the subscription has expired: the push service answered {0}")]
+    Expired(StatusCode),
 }
 
 impl PushClient {
@@ -60,6 +62,8 @@ impl PushClient {
         let create_error = || anyhow!("the push service answered {status}");
         if status.is_success() {
             Ok(())
+        } else if matches!(status, StatusCode::NOT_FOUND | StatusCode::GONE) {
+            Err(PushError::Expired(status))
         } else if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
             Err(PushError::Transient(create_error()))
         } else {

@@ -194,7 +194,10 @@ async fn open_stream(
     let attempts = addresses.map(|address| connect_tcp(address, options)).collect();
     let stream = race_attempts(attempts).await.ok_or(io::ErrorKind::AddrNotAvailable)??;
     let server_name = ServerName::try_from(url.host_name().to_owned()).map_err(io::Error::other)?;
-    let stream = TlsConnector::from(get_tls_config(url.relay)).connect(server_name, stream).await?;
+    let stream = TlsConnector::from(get_tls_config(url.relay))
+        .connect(server_name, stream)
+        .await
+        .map_err(explain_tls_error)?;
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_message_size(Some(MAX_FRAME_BYTES))
@@ -213,6 +216,18 @@ async fn open_stream(
             Box::pin(open_stream(&leader_url, options, OnFollower::Wait)).await
         }
         None => Err(io::Error::other(error)),
+    }
+}
+
+fn explain_tls_error(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|source| source.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(rustls::CertificateError::UnknownIssuer)) => {
+            io::Error::other(format!(
+                "{error}; a relay with a self-signed certificate needs its own id in the URL, as \
+                 in https://HOST#RELAY_ID"
+            ))
+        }
+        _ => error,
     }
 }
 

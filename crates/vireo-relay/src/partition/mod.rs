@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::UnboundedSender;
 use vireo_api::Reply;
-use vireo_core::{Conditions, Context, Input, Output, Partition, RequestId};
+use vireo_core::{AdminResponse, Conditions, Context, Input, Output, Partition, RequestId};
 use vireo_protocol::{AccountRequest, Timestamp, verify_batch};
 use vireo_storage::{Urgency, Writer};
 
@@ -110,6 +110,7 @@ impl Runner {
             }
         }
         let delay = self.partition.poll(&mut context);
+        self.answer_queue_listings(&mut batch.outputs);
         // These reveal no state, so they need not wait for the commit.
         let is_early =
             |output: &mut Output| matches!(output, Output::Connect(_) | Output::LookUp { .. });
@@ -121,6 +122,20 @@ impl Runner {
             self.commit_batch(batch);
         }
         delay
+    }
+
+    /// A listing of the queue confirms nothing, and must work while a full disk blocks commits.
+    fn answer_queue_listings(&mut self, outputs: &mut Vec<Output>) {
+        let is_listing = |output: &mut Output| {
+            matches!(output, Output::AdminReply { result: Ok(AdminResponse::Queue { .. }), .. })
+        };
+        for output in outputs.extract_if(.., is_listing) {
+            if let Output::AdminReply { request_id, result } = output
+                && let Some(reply) = self.admin_replies.remove(&request_id)
+            {
+                let _ = reply.send(result);
+            }
+        }
     }
 
     /// A batch that nobody waits for shares the sync of a later one.

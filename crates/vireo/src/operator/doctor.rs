@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 use serde::Serialize;
-use vireo_admin::{NodeStatus, PeersReport};
+use vireo_admin::{NodeStatus, PeerReport, PeersReport};
 use vireo_api::TlsConfig;
 use vireo_config::{read_federation_file, read_key_file};
 use vireo_directory_client::{Admission, ClientOptions, DirectoryClient, DirectoryError};
@@ -149,17 +149,25 @@ fn check_connections(status: &NodeStatus) -> Finding {
 
 async fn check_peers(node: &Node) -> Result<Finding> {
     let PeersReport { mut peers, .. } = node.get("/peers", &()).await?;
+    let link_finding = check_links(&peers);
     peers.retain(|report| {
         let is_failing = report.link.last_error.is_some() || report.link.is_paused;
         report.oldest_age_ms.is_some_and(|age_ms| is_failing || age_ms > STALLED_AGE_MS)
     });
     let Some(first) = peers.first() else {
-        return Ok(Finding::new("peers", "no queue is stalled"));
+        return Ok(link_finding.unwrap_or_else(|| Finding::new("peers", "no queue is stalled")));
     };
     let cause = first.link.last_error.as_ref().unwrap_or(&first.state);
     let detail = format!("stalled queues: {}; the link of the largest: {cause}", peers.len());
-    let fix = "`vireo admin peers` lists each cause; `vireo admin retry` retries after a repair.";
-    Ok(Finding::new("peers", detail).with_fix(Severity::Warning, fix))
+    Ok(Finding::new("peers", detail).with_fix(Severity::Warning, PEERS_FIX))
+}
+
+/// An isolated relay can have no queue: a first message waits on its device for the recipient's keys.
+fn check_links(peers: &[PeerReport]) -> Option<Finding> {
+    let cause = peers.iter().find_map(|report| report.link.last_error.as_ref())?;
+    let finding = Finding::new("peers", format_args!("no peer is connected: {cause}"))
+        .with_fix(Severity::Warning, PEERS_FIX);
+    peers.iter().all(|report| report.state != "connected").then_some(finding)
 }
 
 async fn check_directory(
@@ -247,6 +255,8 @@ async fn probe_client_api(url: &str, relay: RelayId) -> Result<()> {
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(8);
 const LOW_DISK_BYTES: u64 = 2 << 30;
+const PEERS_FIX: &str =
+    "`vireo admin peers` lists each cause; `vireo admin retry` retries after a repair.";
 const STALLED_AGE_MS: u64 = 60_000;
 
 #[cfg(test)]

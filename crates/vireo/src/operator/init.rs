@@ -11,6 +11,7 @@ use vireo_config::{
     read_federation_file, write_config_file, write_federation_file, write_key_file,
 };
 use vireo_protocol::{RelayId, SecretKey};
+use vireo_transport::is_private_address;
 
 use crate::error::CodedError;
 use crate::node_files::{check_output_directory, select_interface};
@@ -103,6 +104,13 @@ fn format_config(options: &Options) -> Result<String> {
         options.tls.acme_email.is_none() || (url.domain().is_some() && port == HTTPS_PORT),
         CodedError::new("usage", detail)
     );
+    // Relays at private addresses could register accounts, but never exchange a message.
+    let is_private = host.trim_matches(['[', ']']).parse().is_ok_and(is_private_address);
+    let detail = format!(
+        "--url has the private or loopback address {host}, which relays do not dial by default; \
+         add --allow-private-addresses on every relay of a private federation"
+    );
+    ensure!(options.allow_private_addresses || !is_private, CodedError::new("usage", detail));
     Ok(format!(
         include_str!("relay.toml.template"),
         api_listen = api_listen,

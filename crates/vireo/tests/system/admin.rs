@@ -97,3 +97,37 @@ async fn blocked_peer_exchanges_nothing_in_either_direction() {
     }
     assert_eq!([local.read_texts().await, remote.read_texts().await].concat(), [""; 0]);
 }
+
+#[tokio::test]
+async fn queue_is_listed_on_a_full_disk_and_other_queries_name_the_cause() {
+    let federation = TestFederation::start(2).await;
+    let (sender, recipient) =
+        (federation.create_account(0).await, federation.create_account(1).await);
+    let (node, peer) = (federation.get_node(0), federation.get_relay(1).id.to_string());
+    sender.deliver_text(recipient.id, "before").await;
+    run_admin(node, &["pause", &peer]).await;
+    sender.send_text(recipient.id, "held").await;
+    let _fault = federation.inject_relay_fault(Fault::DiskFull, 0).await;
+    recipient.send_text(sender.id, "blocked write").await;
+    wait_until(async || node.read_log_tail().contains("No space left")).await;
+
+    assert_eq!(run_admin(node, &["queue"]).await[0]["message_count"], 1);
+    let error = node.run_admin_command(&["accounts"]).await.unwrap_err().to_string();
+    assert!(error.contains("disk is full"), "{error}");
+}
+
+#[tokio::test]
+async fn restart_overwrites_the_endpoint_file_in_place_and_so_needs_no_free_space() {
+    let federation = TestFederation::start(1).await;
+    let node = federation.get_node(0);
+    run_admin(node, &["status"]).await;
+    let path = node.data_directory.join("admin.json");
+    std::fs::write(&path, "x".repeat(200)).unwrap();
+    let file = std::fs::File::open(&path).unwrap();
+    file.set_permissions(std::fs::Permissions::from_mode(0o644)).unwrap();
+
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    wait_until(async || node.run_admin_command(&["status"]).await.is_ok()).await;
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(std::io::read_to_string(file).unwrap(), std::fs::read_to_string(path).unwrap());
+}

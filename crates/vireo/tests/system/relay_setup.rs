@@ -7,6 +7,7 @@ use serde_json::Value;
 use toml::toml;
 use vireo_cluster::{Node, PortReservation, Signal};
 use vireo_faults::Fault;
+use vireo_protocol::KeyQuery;
 use vireo_relay::RelayConfig;
 
 use crate::support::{TIMEOUT, TestFederation, run_cli, wait_until};
@@ -40,6 +41,9 @@ async fn init_writes_safe_defaults_and_config_errors_name_key_and_line() {
         "--output-directory",
         directory.to_str().unwrap(),
     ];
+    let mut private_arguments = arguments;
+    private_arguments[2] = "--url=https://127.0.0.1:8443";
+    run_cli(&private_arguments, "").await.expect_error("usage");
     run_cli(&arguments, "").await.expect_success();
     run_cli(&arguments, "").await.expect_error("already_exists");
 
@@ -107,4 +111,29 @@ async fn relocated_data_directory_serves_but_an_outdated_backup_does_not() {
     node.update_config(toml! { data_directory = relocated }).unwrap();
     node.start().unwrap();
     assert_eq!(account.read_texts().await, ["before", "after"]);
+}
+
+#[tokio::test]
+async fn doctor_warns_of_an_isolated_relay_whose_queue_is_empty() {
+    let federation = TestFederation::start(2).await;
+    let (local, remote) = (federation.create_account(0).await, federation.create_account(1).await);
+    let get_peers_finding = async || {
+        let findings = federation.get_node(0).run_admin_command(&["doctor"]).await.unwrap();
+        findings.into_iter().find(|finding| finding["check"] == "peers").unwrap()
+    };
+    assert_eq!(get_peers_finding().await["severity"], "ok");
+    let _fault = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    let query = KeyQuery { account: remote.id, claim_devices: Vec::new() };
+    tokio::spawn(async move { local.session.get_keys(query).await });
+    wait_until(async || get_peers_finding().await["severity"] == "warning").await;
+}
+
+#[tokio::test]
+async fn self_signed_certificate_of_another_relay_id_is_explained() {
+    let federation = TestFederation::start(2).await;
+    let url = format!("{}#{}", federation.get_relay(0).url, federation.get_relay(1).id);
+    let profile = format!("--profile={}", federation.root_directory().join("profile").display());
+    let output =
+        run_cli(&[&profile, "account", "create", "--relay", &url, "--timeout=5s"], "").await;
+    assert!(!output.is_success && format!("{output:?}").contains("HOST#RELAY_ID"), "{output:?}");
 }

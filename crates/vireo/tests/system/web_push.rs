@@ -29,13 +29,18 @@ impl PushService {
         tokio::spawn(
             axum::serve(listener, axum::Router::new().route("/push", handler)).into_future(),
         );
+        let service = Self { origin, requests };
+        service.subscribe_device(account).await;
+        service
+    }
+
+    async fn subscribe_device(&self, account: &TestAccount) {
         let subscription = PushSubscription {
-            endpoint: format!("{origin}/push"),
+            endpoint: format!("{}/push", self.origin),
             vapid_key: Some(vec![7; 32].into()),
         };
         let request = AccountRequest::SetPushSubscription(Some(subscription));
         apply_timeout(account.session.update_account(request)).await.unwrap();
-        Self { origin, requests }
     }
 
     /// Waits for a valid wake-up and returns its VAPID public key.
@@ -97,4 +102,29 @@ async fn subscriber_that_does_not_acknowledge_is_woken_and_a_failure_is_retried(
     socket.send_request(Request::Subscribe(Cursor { incarnation: 1, position: 0 })).await.unwrap();
     sender.deliver_text(recipient.id, "unread").await;
     assert_eq!(service.receive_wake_up().await, service.receive_wake_up().await);
+}
+
+#[tokio::test]
+async fn expired_endpoint_gets_no_wake_up_until_the_device_stores_it_again() {
+    let federation = TestFederation::start(1).await;
+    let sender = federation.create_account(0).await;
+    let check_status = async |status| {
+        let (recipient, control) =
+            (federation.create_account(0).await, federation.create_account(0).await);
+        let mut service = PushService::start(&recipient, status).await;
+        let mut control_service = PushService::start(&control, StatusCode::CREATED).await;
+        sender.deliver_text(recipient.id, "first").await;
+        service.receive_wake_up().await;
+        sender.deliver_text(recipient.id, "second").await;
+        // The second wake-up of `recipient` would precede the second one of `control`.
+        for text in ["first", "second"] {
+            sender.deliver_text(control.id, text).await;
+            control_service.receive_wake_up().await;
+        }
+        assert!(service.requests.is_empty(), "a wake-up followed {status}");
+        service.subscribe_device(&recipient).await;
+        sender.deliver_text(recipient.id, "third").await;
+        service.receive_wake_up().await;
+    };
+    tokio::join!(check_status(StatusCode::NOT_FOUND), check_status(StatusCode::GONE));
 }
