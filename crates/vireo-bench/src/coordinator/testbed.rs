@@ -109,11 +109,12 @@ fn assign_hosts(
     };
     cluster.directory_host_indices =
         directory_hosts.iter().map(|host| find_host(host)).collect::<Result<_>>()?;
-    for (relay, host_index) in cluster
-        .relays
-        .iter_mut()
-        .zip(balance_relays(&workload.get_relay_shares(), arguments.hosts.len()))
-    {
+    let replica_counts = Vec::from_iter(cluster.relays.iter().map(|relay| relay.replica_count));
+    for (relay, host_index) in cluster.relays.iter_mut().zip(balance_relays(
+        &workload.get_relay_shares(),
+        |relay| replica_counts[relay],
+        arguments.hosts.len(),
+    )) {
         relay.host_index = host_index;
     }
     cluster.key_seed = Sha256::digest(arguments.key_seed.as_deref().unwrap_or_default()).into();
@@ -124,7 +125,11 @@ fn assign_hosts(
 }
 
 /// Returns for each relay the least loaded host of its site.
-fn balance_relays(shares: &[f64], host_count: usize) -> Vec<usize> {
+fn balance_relays(
+    shares: &[f64],
+    get_replica_count: impl Fn(usize) -> usize,
+    host_count: usize,
+) -> Vec<usize> {
     // Commits and links cost a small relay more per message, which this fixed load stands for.
     let process_load = 1.0 / shares.len() as f64;
     let site_count = SITE_COUNT.min(host_count);
@@ -135,7 +140,9 @@ fn balance_relays(shares: &[f64], host_count: usize) -> Vec<usize> {
         let host = candidates
             .min_by(|&first, &second| loads[first].total_cmp(&loads[second]))
             .unwrap_or(site);
-        loads[host] += share + process_load;
+        for node_host in host..host + get_replica_count(relay) {
+            loads[node_host % host_count] += share + process_load;
+        }
         host
     };
     shares.iter().enumerate().map(assign_relay).collect()
@@ -149,7 +156,8 @@ mod tests {
     fn relays_go_to_the_least_loaded_host_of_their_site() {
         let mut shares = [0.05; 9];
         shares[0] = 0.6;
-        assert_eq!(balance_relays(&shares, 5), [0, 1, 2, 3, 4, 1, 2, 3, 4]);
-        assert_eq!(balance_relays(&shares, 9), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
+        assert_eq!(balance_relays(&shares, |_| 1, 5), [0, 1, 2, 3, 4, 1, 2, 3, 4]);
+        assert_eq!(balance_relays(&shares, |_| 1, 9), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
+        assert_eq!(balance_relays(&shares[..3], |relay| [3, 1, 1][relay], 7), [0, 5, 6]);
     }
 }
