@@ -157,7 +157,13 @@ impl Node {
             log.save_vote(&vote).await.map_err(ReplicationError::from_failure)?;
         }
         let (connector, database) = (self.connector.clone(), self.database.clone());
-        let network = RaftClientFactory { connector, group_id, database, snapshot_activity };
+        let network = RaftClientFactory {
+            connector,
+            group_id,
+            database,
+            log: log.clone(),
+            snapshot_activity,
+        };
         let config = Arc::new(self.config.build_raft_config());
         let raft = Raft::new(key.node_id, config, network, log.clone(), state_machine).await;
         let running = RunningNode {
@@ -165,6 +171,7 @@ impl Node {
             raft: raft.map_err(ReplicationError::from_failure)?,
             log,
             floor: Mutex::new(floor.progress),
+            leader_first_index: 0.into(),
             membership_lock: Default::default(),
             request_timeout: self.connector.timeout,
         };

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use openraft::LogIdOptionExt;
@@ -27,6 +28,11 @@ pub(crate) async fn run_purges(
         let mut purge_index = snapshot_index.min(log.find_index_before_suffix(MIN_RETAINED_BYTES));
         let available_bytes = database.collect_statistics().available_bytes;
         let disk_budget_bytes = (available_bytes + log.count_bytes(0..u64::MAX)) / 2;
+        if !metrics.state.is_leader() {
+            let unneeded_index = running.leader_first_index.load(Relaxed).checked_sub(1);
+            let excess_index = log.find_index_before_suffix(disk_budget_bytes);
+            purge_index = purge_index.min(unneeded_index.max(excess_index));
+        }
         for (&node_id, matched) in metrics.replication.iter().flatten() {
             let is_live = snapshot_activity.is_recent() || running.is_responsive(&metrics, node_id);
             let max_bytes = if is_live { MAX_LIVE_LAG_BYTES } else { MAX_UNREACHABLE_LAG_BYTES };

@@ -1,5 +1,6 @@
 //! A started Raft instance, and queries of its state.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use openraft::Instant;
@@ -17,6 +18,9 @@ pub(crate) struct RunningNode {
     pub log: RaftLog,
     /// See [`crate::startup_rule`].
     pub floor: Mutex<Progress>,
+    /// The first index that the last leader retained. Purging beyond it would force a snapshot
+    /// on a lagging member if this node were elected.
+    pub leader_first_index: AtomicU64,
     /// Held from reading the membership until the change that is based on it has committed.
     pub membership_lock: tokio::sync::Mutex<()>,
     pub request_timeout: Duration,

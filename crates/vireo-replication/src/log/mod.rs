@@ -105,6 +105,11 @@ impl RaftLog {
         self.index.lock().last_log_id()
     }
 
+    /// Returns the index after the last purged entry.
+    pub fn get_first_index(&self) -> u64 {
+        self.index.lock().last_purged.next_index()
+    }
+
     /// Returns the last membership entry from `index` on.
     pub fn find_membership(&self, index: u64) -> Option<Membership> {
         self.index.lock().find_membership(index).cloned()

@@ -36,7 +36,8 @@ pub(crate) enum LeaderRequest {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum RaftRequest {
-    Append(AppendEntriesRequest<Types>),
+    /// With the first index that the leader's log retains.
+    Append(AppendEntriesRequest<Types>, u64),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),

@@ -16,6 +16,7 @@ use vireo_storage::Database;
 
 use super::client::{Client, Connector};
 use super::message::{RaftRequest, Request, Response};
+use crate::log::RaftLog;
 use crate::retention::SnapshotActivity;
 use crate::state_machine::{Snapshot, SnapshotData, decode_snapshot_meta};
 use crate::types::{Addresses, GroupId, NodeId, NodeKey, Types, Vote};
@@ -25,6 +26,7 @@ pub(crate) struct RaftClientFactory {
     pub connector: Connector,
     pub group_id: GroupId,
     pub database: Database,
+    pub log: RaftLog,
     pub snapshot_activity: Arc<SnapshotActivity>,
 }
 
@@ -106,7 +108,8 @@ impl RaftNetworkV2<Types> for RaftClient {
             _ => 0,
         });
         let byte_count = lengths.sum();
-        match self.send_request(RaftRequest::Append(request), byte_count).await {
+        let request = RaftRequest::Append(request, self.factory.log.get_first_index());
+        match self.send_request(request, byte_count).await {
             Response::Append(result) => Ok(result.map_err(Into::into)),
             response => Err(response.into()),
         }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::{SinkExt, TryStreamExt};
 use openraft::LogIdOptionExt;
@@ -85,7 +86,8 @@ impl Handler {
     ) -> Result<Response, Refusal> {
         let raft = &running.raft;
         Ok(match request {
-            RaftRequest::Append(request) => {
+            RaftRequest::Append(request, first_index) => {
+                running.leader_first_index.store(first_index, Relaxed);
                 if !request.entries.is_empty() {
                     wait_for_apply_capacity(running).await?;
                 }
