@@ -110,14 +110,15 @@ async fn list_accounts(
     backend: BackendState,
     Query(AccountQuery { after }): Query<AccountQuery>,
 ) -> JsonResult<Vec<AccountSummary>> {
+    let mut accounts = Vec::new();
     for index in 0..backend.partition_count() {
-        let query = AdminQuery::ListAccounts { after, limit: MAX_ADMIN_ROWS };
-        let accounts = extract_accounts(backend.run_query(index, query).await?);
-        if !accounts.is_empty() {
-            return Ok(Json(accounts));
+        let query = AdminQuery::ListAccounts { after, limit: MAX_ADMIN_ROWS - accounts.len() };
+        accounts.extend(extract_accounts(backend.run_query(index, query).await?));
+        if accounts.len() >= MAX_ADMIN_ROWS {
+            break;
         }
     }
-    Ok(Json(Vec::new()))
+    Ok(Json(accounts))
 }
 
 async fn get_account(

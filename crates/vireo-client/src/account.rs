@@ -17,23 +17,34 @@ use crate::{Client, Error, Result};
 /// Gets each intermediate status of a registration, move or recovery, and each retried error.
 pub type ProgressCallback<'a> = &'a (dyn Fn(Result<PlacementStatus>) + Sync);
 
+const REGISTRATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
+
 impl Client {
     /// Opens the profile in `directory`; if it has no account, creates one at `relay_url`.
+    ///
+    /// A registration that still fails after 30 s returns its error, because no client exists yet
+    /// to report it. Repeating the call continues the registration.
     pub async fn open_or_create(
         directory: impl AsRef<Path>,
         relay_url: &str,
         invite: Option<String>,
     ) -> Result<Self> {
-        let log_error = |progress| {
-            if let Err(error) = progress {
-                tracing::warn!(%error, "retrying the registration");
-            }
+        let directory = match Self::open(directory.as_ref()).await {
+            Err(Error::NoAccount(directory)) => directory,
+            result => return result,
         };
-        match Self::open(directory.as_ref()).await {
-            Err(Error::NoAccount(directory)) => {
-                Self::create(directory, relay_url, invite, &log_error).await
+        let deadline = tokio::time::Instant::now() + REGISTRATION_TIMEOUT;
+        let (error_sender, mut errors) = tokio::sync::mpsc::channel(1);
+        let report_error = |progress| match progress {
+            Err(error) if tokio::time::Instant::now() >= deadline => {
+                _ = error_sender.try_send(error)
             }
-            result => result,
+            Err(error) => tracing::warn!(%error, "retrying the registration"),
+            Ok(_) => {}
+        };
+        tokio::select! {
+            result = Self::create(directory, relay_url, invite, &report_error) => result,
+            Some(error) = errors.recv() => Err(error),
         }
     }
 
@@ -210,5 +221,20 @@ pub(crate) async fn retry_request<T, F: Future<Output = Result<T>>>(
             }
             result => return result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn open_or_create_reports_a_relay_that_stays_unreachable() {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let url = format!("https://{}", socket.local_addr().unwrap());
+        let directory = tempfile::tempdir().unwrap();
+        let result = Client::open_or_create(directory.path(), &url, None).await;
+        assert!(matches!(result, Err(Error::Unreachable(_))), "{:?}", result.err());
     }
 }

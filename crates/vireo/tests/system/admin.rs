@@ -3,6 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 
 use serde_json::{Value, json};
+use vireo_admin::AdminClient;
 use vireo_cluster::Node;
 use vireo_faults::Fault;
 use vireo_protocol::MessageStatus;
@@ -130,4 +131,17 @@ async fn restart_overwrites_the_endpoint_file_in_place_and_so_needs_no_free_spac
     wait_until(async || node.run_admin_command(&["status"]).await.is_ok()).await;
     assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     assert_eq!(std::io::read_to_string(file).unwrap(), std::fs::read_to_string(path).unwrap());
+}
+
+#[tokio::test]
+async fn one_page_of_accounts_spans_all_partitions() {
+    let federation = TestFederation::start(1).await;
+    let mut expected = Vec::new();
+    for _ in 0..8 {
+        expected.push(federation.create_account(0).await.id);
+    }
+    expected.sort();
+    let client = AdminClient::new(&federation.get_node(0).data_directory).unwrap();
+    let page: Vec<vireo_core::AccountSummary> = client.get("/accounts", &()).await.unwrap();
+    assert_eq!(page.iter().map(|summary| summary.account).collect::<Vec<_>>(), expected);
 }
