@@ -131,9 +131,12 @@ impl Node {
     /// Returns the route under which the relay would accept the account's messages, given a lease.
     pub fn get_served_route(&mut self, account: AccountId) -> Option<Route> {
         let summary = self.summarize_account(account)?;
-        summary
+        let route = summary
             .route
-            .filter(|_| matches!(summary.state, AccountState::Active | AccountState::Exporting))
+            .filter(|_| matches!(summary.state, AccountState::Active | AccountState::Exporting));
+        route.inspect(|route| {
+            assert_eq!(route.home, self.config.relay, "the relay serves another home's route")
+        })
     }
 
     /// Executes a read-only request for an account that the relay serves.
