@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, try_join_all};
 use vireo_core::{AccountState, AccountSummary, AdminQuery, AdminResponse, MAX_ADMIN_ROWS};
-use vireo_protocol::{AccountId, ApiError};
+use vireo_protocol::{AccountId, ApiError, RelayId};
 
 use crate::scheduler::{Destinations, PartitionScheduler};
 use crate::{DrainHost, DrainProgress, DrainState, Settings};
@@ -106,7 +106,19 @@ impl Driver {
             {
                 host.offer_move(route);
                 self.token_count -= 1.0;
+                self.complete_batch(host, route.home, now);
                 idle_count = 0;
+            }
+        }
+    }
+
+    fn complete_batch(&mut self, host: &impl DrainHost, home: RelayId, now: Instant) {
+        for scheduler in &mut self.schedulers {
+            while self.token_count >= 1.0
+                && let Some(route) = scheduler.poll_offer_to(home, &mut self.destinations, now)
+            {
+                host.offer_move(route);
+                self.token_count -= 1.0;
             }
         }
     }

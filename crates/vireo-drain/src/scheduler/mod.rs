@@ -9,7 +9,7 @@ mod tests;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use vireo_core::{AccountState, AccountSummary};
+use vireo_core::{AccountState, AccountSummary, MAX_ADMIN_ROWS};
 use vireo_protocol::{AccountId, RelayId, Route, Signed};
 
 /// The record of each relay that a standby route has named in the last [`DESTINATION_RETENTION`].
@@ -26,6 +26,10 @@ struct Destination {
 }
 
 impl Destination {
+    fn get_load(&self) -> usize {
+        self.moved_count + self.pending_count
+    }
+
     fn is_refusing(&self) -> bool {
         self.refusal_count >= REFUSAL_THRESHOLD
     }
@@ -67,7 +71,7 @@ pub(crate) struct PartitionScheduler {
     pub last_scan: Option<ScanResult>,
     current_scan: ScanResult,
     next_scan_time: Instant,
-    /// The untried standby routes of at most one page of accounts and one window of retries.
+    /// The untried standby routes of at most two pages of accounts and one window of retries.
     queue: VecDeque<Vec<Signed<Route>>>,
     offers: BTreeMap<AccountId, Offer>,
 }
@@ -84,8 +88,12 @@ impl PartitionScheduler {
         Self { cursor, last_scan, current_scan, next_scan_time: now, queue, offers }
     }
 
+    /// A long queue allows large batches. A scan starts on an empty one, so no account is in it twice.
     pub fn needs_page(&self, now: Instant) -> bool {
-        self.queue.is_empty() && now >= self.next_scan_time
+        match self.cursor {
+            Some(_) => self.queue.len() < MAX_ADMIN_ROWS,
+            None => self.queue.is_empty() && now >= self.next_scan_time,
+        }
     }
 
     /// Takes the accounts after `cursor`. An empty page ends the scan.
@@ -153,25 +161,11 @@ impl PartitionScheduler {
             let routes = self.queue.front()?;
             let candidates = routes.iter().map(|route| destinations.get(route.home)).enumerate();
             let best = candidates.min_by_key(|(_, destination)| {
-                let load = destination.moved_count + destination.pending_count;
-                (destination.is_refusing(), !destination.has_capacity(), load)
+                (destination.is_refusing(), !destination.has_capacity(), destination.get_load())
             });
             match best {
                 Some((index, destination)) if destination.has_capacity() => {
-                    let mut untried_routes = self.queue.pop_front()?;
-                    let route = untried_routes.swap_remove(index);
-                    let pending_count = destination.pending_count + 1;
-                    destinations.0.insert(
-                        route.home,
-                        Destination { pending_count, last_offer_time: Some(now), ..destination },
-                    );
-                    let offer = Offer {
-                        destination: route.home,
-                        deadline: now + OFFER_TIMEOUT,
-                        untried_routes,
-                    };
-                    self.offers.insert(route.account, offer);
-                    return Some(route);
+                    return self.start_offer(0, index, destinations, now);
                 }
                 Some((_, destination)) if !destination.is_refusing() => return None,
                 // The next scan finds the account again.
@@ -180,12 +174,57 @@ impl PartitionScheduler {
         }
         None
     }
+
+    /// Returns a route of any queued account to `home`, which has just received an offer.
+    ///
+    /// Moves that start together share the destination's fsyncs and directory requests.
+    pub fn poll_offer_to(
+        &mut self,
+        home: RelayId,
+        destinations: &mut Destinations,
+        now: Instant,
+    ) -> Option<Signed<Route>> {
+        let destination = destinations.get(home);
+        if self.offers.len() >= MAX_MOVES_PER_PARTITION || !destination.has_capacity() {
+            return None;
+        }
+        let is_preferable = |route: &Signed<Route>| {
+            let other = destinations.get(route.home);
+            !other.is_refusing() && other.get_load() + MAX_IMBALANCE <= destination.get_load()
+        };
+        let (queue_index, route_index) =
+            self.queue.iter().enumerate().find_map(|(queue_index, routes)| {
+                let route_index = routes.iter().position(|route| route.home == home)?;
+                (!routes.iter().any(is_preferable)).then_some((queue_index, route_index))
+            })?;
+        self.start_offer(queue_index, route_index, destinations, now)
+    }
+
+    fn start_offer(
+        &mut self,
+        queue_index: usize,
+        route_index: usize,
+        destinations: &mut Destinations,
+        now: Instant,
+    ) -> Option<Signed<Route>> {
+        let mut untried_routes = self.queue.remove(queue_index)?;
+        let route = untried_routes.swap_remove(route_index);
+        let destination = destinations.0.entry(route.home).or_default();
+        destination.pending_count += 1;
+        destination.last_offer_time = Some(now);
+        let offer =
+            Offer { destination: route.home, deadline: now + OFFER_TIMEOUT, untried_routes };
+        self.offers.insert(route.account, offer);
+        Some(route)
+    }
 }
 
 /// The number of exports that a partition runs at once.
 const MAX_MOVES_PER_PARTITION: usize = 64;
 /// The number of imports that a destination with one partition runs at once.
 const MAX_MOVES_PER_DESTINATION: usize = 32;
+/// An account joins a batch unless another of its destinations has received this many fewer accounts.
+const MAX_IMBALANCE: usize = 16;
 /// Covers opening a link, a directory read and the first pull, at a round trip of 300 ms.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(4);
 const REFUSAL_THRESHOLD: u32 = 3;

@@ -12,7 +12,24 @@ fn accounts_spread_evenly_within_the_window_limits() {
         poll_offers(&mut scheduler, &mut destinations, now).len(),
         MAX_MOVES_PER_DESTINATION
     );
-    assert!(!scheduler.needs_page(now), "accounts that wait for capacity stay queued");
+    assert!(
+        !scheduler.needs_page(now + SCAN_INTERVAL),
+        "accounts that wait for capacity stay queued"
+    );
+}
+
+#[test]
+fn batch_ends_at_the_maximum_imbalance_or_at_the_capacity_of_its_destination() {
+    for (homes, expected) in
+        [(&[1, 2][..], MAX_IMBALANCE), (&[1], MAX_MOVES_PER_DESTINATION), (&[2], 0)]
+    {
+        let (mut scheduler, mut destinations, now) = create_scheduler(200, homes);
+        let poll_batch = || scheduler.poll_offer_to(RelayId([1; 32]), &mut destinations, now);
+        assert_eq!(
+            count_by_destination(&Vec::from_iter(std::iter::from_fn(poll_batch))),
+            [expected, 0, 0, 0]
+        );
+    }
 }
 
 #[test]
@@ -71,6 +88,7 @@ fn create_scheduler(
     let now = Instant::now();
     let mut scheduler = PartitionScheduler::new(now);
     scheduler.handle_page((0..account_count).map(create_summary).collect(), now);
+    scheduler.handle_page(Vec::new(), now);
     (scheduler, Destinations::default(), now)
 }
 

@@ -13,12 +13,12 @@ async fn accounts_spread_over_admitting_destinations_and_outlive_the_source() {
         spec.cluster.relays[3].config_overrides = toml::toml! { admission.moves = "closed" };
     })
     .await;
-    let (contact, accounts) = create_accounts(&federation, 30, &[1, 2, 3]).await;
+    let (contact, accounts) = create_accounts(&federation, 60, &[1, 2, 3]).await;
 
     let progress = run_drain(&federation, &["--wait"]).await.expect_success().remove(0);
-    assert_eq!((&progress["state"], &progress["moved_count"]), (&"complete".into(), &30.into()));
+    assert_eq!((&progress["state"], &progress["moved_count"]), (&"complete".into(), &60.into()));
     for relay_index in [1, 2] {
-        assert!(count_accounts(&federation, relay_index).await >= 10);
+        assert!(count_accounts(&federation, relay_index).await >= 20);
     }
     assert_eq!(count_accounts(&federation, 3).await, 0);
     let registration = ["account", "create", "--relay", &federation.get_relay(0).url];
