@@ -105,7 +105,8 @@ async fn get_state(federation: &TestFederation) -> Value {
     run_drain(federation, &["--status"]).await.expect_success()[0]["state"].take()
 }
 
-async fn count_accounts(federation: &TestFederation, relay_index: usize) -> u64 {
-    let status = federation.get_node(relay_index).run_admin_command(&["status"]).await.unwrap();
-    status[0]["account_count"].as_u64().unwrap()
+/// Lists the accounts, because the count in `admin status` is only sampled.
+async fn count_accounts(federation: &TestFederation, relay_index: usize) -> usize {
+    let accounts = federation.get_node(relay_index).run_admin_command(&["accounts"]).await.unwrap();
+    accounts.iter().filter(|account| account["state"] != "departed").count()
 }
