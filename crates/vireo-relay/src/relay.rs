@@ -103,10 +103,7 @@ impl Relay {
     pub(crate) fn get_serving_term(&self) -> Result<Arc<Term>, ApiError> {
         let term = self.get_term()?;
         if !self.lease.is_valid() {
-            return Err(ApiError::new(
-                ErrorCode::Unavailable,
-                "the relay has no lease from the directory",
-            ));
+            return Err(create_no_lease_error());
         }
         Ok(term)
     }
@@ -114,6 +111,10 @@ impl Relay {
     pub(crate) fn admits_offer_from(&self, source: RelayId) -> bool {
         !self.is_draining.load(Relaxed) && self.config.admission.admits_drain_from(source)
     }
+}
+
+pub(crate) fn create_no_lease_error() -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, "the relay has no lease from the directory")
 }
 
 pub(crate) fn create_not_leader_error() -> ApiError {

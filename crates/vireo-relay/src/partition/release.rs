@@ -12,6 +12,7 @@ use vireo_protocol::{Event, Timestamp};
 use super::inbox::AdminReply;
 use crate::Term;
 use crate::link::Permit;
+use crate::relay::create_no_lease_error;
 
 /// The outputs of one commit, and what waits for them.
 #[derive(Default)]
@@ -38,6 +39,29 @@ pub(crate) async fn release_batches(
         // The process may have been paused past the end of its lease.
         if !batch.had_lease || term.relay.lease.is_valid() {
             release_batch(&term, batch);
+        } else {
+            discard_batch(&term, batch);
+        }
+    }
+}
+
+/// Returns the credit that the batch's deliveries reserved, and closes the sessions that would miss
+/// an entry or their closure. Dropping the batch answers its requests with `unavailable`.
+fn discard_batch(term: &Term, batch: Batch) {
+    let sessions = &term.relay.sessions;
+    for output in batch.outputs {
+        match output {
+            Output::Send { peer, message } => {
+                let credit_bytes = message.get_credit_bytes() as u64;
+                term.links.get_peer(peer).state.lock().reserved_bytes -= credit_bytes;
+            }
+            Output::Appended { account, .. } => {
+                sessions.close_sessions(account, None, &create_no_lease_error())
+            }
+            Output::CloseSessions { account, device, error } => {
+                sessions.close_sessions(account, device, &error)
+            }
+            _ => {}
         }
     }
 }
