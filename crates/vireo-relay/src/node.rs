@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 use tokio_util::sync::CancellationToken;
 use vireo_api::ServerOptions;
 use vireo_metrics::Registry;
@@ -89,9 +89,18 @@ async fn run_terms(relay: &Arc<Relay>) -> anyhow::Result<()> {
         relay.info_changed.notify_waiters();
         tokio::select! {
             () = leadership.wait_for_end() => {}
-            Some(Err(error)) = tasks.join_next() => return Err(error).context("a task of the relay failed"),
+            Some(error) = wait_for_task_failure(&mut tasks) => return Err(error).context("a task of the relay failed"),
         }
         end_term(relay, &create_not_leader_error()).await;
+    }
+}
+
+/// Skips the tasks that finish normally, such as an ignored change feed.
+async fn wait_for_task_failure(tasks: &mut JoinSet<()>) -> Option<JoinError> {
+    loop {
+        if let Err(error) = tasks.join_next().await? {
+            return Some(error);
+        }
     }
 }
 
