@@ -13,7 +13,7 @@ use vireo_protocol::{
 use vireo_state::ReadError;
 
 pub(crate) use self::devices::validate_devices;
-pub(crate) use self::settings::validate_standby_routes;
+pub(crate) use self::settings::{validate_push_subscription, validate_standby_routes};
 use crate::lookup::Purpose;
 use crate::partition::{Step, get_slot};
 use crate::store::{

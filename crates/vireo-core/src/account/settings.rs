@@ -64,14 +64,7 @@ impl Step<'_> {
         device: DeviceId,
         subscription: Option<PushSubscription>,
     ) -> RequestResult {
-        if let Some(PushSubscription { endpoint, vapid_key }) = &subscription {
-            ApiError::check_limit("endpoint length", endpoint.len(), MAX_PUSH_ENDPOINT_BYTES)?;
-            ApiError::check_limit(
-                "vapid_key length",
-                vapid_key.as_ref().map_or(0, |key| key.len()),
-                32,
-            )?;
-        }
+        subscription.iter().try_for_each(validate_push_subscription)?;
         let key = account.storage.push_subscriptions_key();
         let mut subscriptions = self.read_or_default(&key)?;
         subscriptions.retain(|(subscribed_device, _)| *subscribed_device != device);
@@ -88,6 +81,12 @@ impl Step<'_> {
         self.save_header(account);
         Ok(AccountResponse::Done)
     }
+}
+
+pub(crate) fn validate_push_subscription(subscription: &PushSubscription) -> Result<(), ApiError> {
+    let PushSubscription { endpoint, vapid_key } = subscription;
+    ApiError::check_limit("endpoint length", endpoint.len(), MAX_PUSH_ENDPOINT_BYTES)?;
+    ApiError::check_limit("vapid_key length", vapid_key.as_ref().map_or(0, |key| key.len()), 32)
 }
 
 pub(crate) fn validate_standby_routes(

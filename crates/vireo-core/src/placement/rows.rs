@@ -1,13 +1,14 @@
 //! The rows that a move transfers: their digest, validation and storage.
 
 use serde::de::DeserializeOwned;
+use vireo_protocol::limits::MAX_ACTIVE_DEVICES;
 use vireo_protocol::{
     DeviceId, DeviceList, Digest, Envelope, Event, MessageKey, PeerMessage, PullReply, PullResult,
     PushSubscription, Route, Row, SignatureChecks, Signed, TimelineEntry, Verify, decode, encode,
 };
 
 use crate::Mutant;
-use crate::account::validate_devices;
+use crate::account::{validate_devices, validate_push_subscription};
 use crate::partition::Step;
 use crate::store::{
     DeviceCursor, DevicePrekeys, FlowRecord, Header, KeyRecord, OutgoingFlow, StorageId, Table,
@@ -46,7 +47,7 @@ pub(super) fn validate_row(route: &Route, row: &Row) -> Option<Table> {
             }),
         ),
         Table::StandbyRoutes => (0, is_decodable::<Vec<Signed<Route>>>(row)),
-        Table::PushSubscriptions => (0, is_decodable::<Vec<(DeviceId, PushSubscription)>>(row)),
+        Table::PushSubscriptions => (0, check_value(row, is_valid_subscription_list)),
         Table::Cursors => (
             32,
             check_value(row, |cursor: DeviceCursor| cursor.acknowledged_position <= MAX_COUNTER),
@@ -132,6 +133,13 @@ fn is_valid_header(header: Header) -> bool {
     ];
     header.trimmed_position <= last_position
         && counters.iter().all(|counter| *counter <= MAX_COUNTER)
+}
+
+fn is_valid_subscription_list(subscriptions: Vec<(DeviceId, PushSubscription)>) -> bool {
+    subscriptions.len() <= MAX_ACTIVE_DEVICES
+        && subscriptions
+            .iter()
+            .all(|(_, subscription)| validate_push_subscription(subscription).is_ok())
 }
 
 fn is_decodable<T: DeserializeOwned>(row: &Row) -> bool {

@@ -77,8 +77,12 @@ impl Step<'_> {
     ) -> Result {
         let transmitted_through = self.get_transmitted_through(outbox);
         if first_key > transmitted_through {
-            self.expire_untransmitted(outbox)?;
-            self.memory.scheduler.mark_ready(outbox.id);
+            if self.expire_untransmitted(outbox)? > 0 {
+                self.memory.scheduler.mark_ready(outbox.id);
+            } else {
+                // A former home exported an outbox row at or below `resolved_through`.
+                self.memory.scheduler.evict_flow(outbox.id);
+            }
             return Ok(());
         }
         let key = transmitted_through.min(self.get_highest_overdue_key());
