@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use vireo_api::{Invites, Reply};
-use vireo_core::{AdminQuery, AdminResponse, Input, RequestId, Statistics, get_partition_index};
+use vireo_core::{AdminQuery, AdminResponse, Input, RequestId, Statistics};
 use vireo_protocol::{AccountId, ApiError, RegisterOperation, Route, Signed};
 use vireo_storage::CommitQueue;
 
@@ -133,15 +133,6 @@ impl Term {
             Attachment::AdminReply(request_id, sender),
         );
         receiver.await.map_err(|_| create_not_leader_error())?
-    }
-
-    /// Runs `query` in the partition of `account`.
-    pub async fn query_account(
-        &self,
-        account: AccountId,
-        query: AdminQuery,
-    ) -> Result<AdminResponse, ApiError> {
-        self.query_partition(get_partition_index(account, self.inboxes.len()), query).await
     }
 
     /// Returns the totals of all partitions.
