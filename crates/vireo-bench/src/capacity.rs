@@ -15,7 +15,7 @@ use crate::workload::Metric;
 const RESOLUTION: f64 = 1.05;
 /// The step while only one side of the capacity is known.
 const EXPANSION_FACTOR: f64 = 1.45;
-/// The search gives up this far below its first multiplier.
+/// The search stops this far below its first multiplier.
 const MIN_RELATIVE_MULTIPLIER: f64 = 0.02;
 
 /// The result of a search and all its runs.

@@ -1,4 +1,4 @@
-//! The state of one leadership term, and the ways into its partitions.
+//! The state of one leadership term, and the entry points of its partitions.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

@@ -212,7 +212,7 @@ impl Step<'_> {
                 value: value.map(Blob),
             });
         };
-        // Changed rows wait for the end of the scan, so that each is sent once, unless they pile up.
+        // Changed rows follow the scan, so each is sent once, unless `dirty_keys` is large.
         if let Some(after) = export.cursor.take_if(|_| export.dirty_keys.len() < MAX_DIRTY_KEYS / 4)
         {
             for &table in Table::VARIANTS {

@@ -26,7 +26,7 @@ pub(crate) struct Transfers {
     imports: BTreeMap<AccountId, Import>,
     /// Until when an account whose move timed out is not fenced again.
     cooldowns: BTreeMap<AccountId, Duration>,
-    /// The requests that wait, for at most a second, for the fate of a route.
+    /// The requests that wait, for at most a second, for the outcome of a route.
     waiters: BTreeMap<AccountId, Vec<(RequestId, Route)>>,
 }
 

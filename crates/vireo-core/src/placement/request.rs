@@ -69,7 +69,7 @@ impl Step<'_> {
         }
     }
 
-    /// Gives up the pending route, and answers the requests that wait for it with `error`.
+    /// Aborts the pending route, and answers the requests that wait for it with `error`.
     pub(super) fn fail_placement(&mut self, entry: &mut AccountEntry, error: &ApiError) {
         let Some(pending) = entry.pending.take() else { return };
         self.discard_import(pending.route.account, pending.storage);
@@ -115,7 +115,7 @@ impl Step<'_> {
         let route = placement.route;
         let mut entry = self.read_entry(route.account)?;
         let is_renewal = entry.hosting.is_some_and(|hosting| route.is_move_from(&hosting.route));
-        // Only a copy can be given up: in every other stage the directory may commit the route.
+        // Only a copy can be aborted: in every other stage the directory may commit the route.
         let get_priority = |route: &Route| (route.version, route.incarnation, !route.standby);
         let is_blocked = (is_renewal && (route.standby || entry.get_active_hosting().is_none()))
             || entry.pending.as_ref().is_some_and(|pending| {

@@ -121,7 +121,7 @@ impl Step<'_> {
         self.send_operation(match stage {
             Stage::Create => RegisterOperation::Create(route),
             Stage::Renew => RegisterOperation::Renew(route),
-            // A claim is sent only in a stage that is never given up, because it may be committed later.
+            // A claim is sent only in a stage that is never aborted, because it may be committed later.
             Stage::Copy | Stage::Claim(None) => RegisterOperation::Read(route.account),
             Stage::Imported(release) => RegisterOperation::CommitMove { route, release },
             Stage::Claim(Some(_)) => RegisterOperation::Claim(route),

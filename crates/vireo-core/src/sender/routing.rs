@@ -19,7 +19,7 @@ impl Step<'_> {
     }
 
     /// Moves a loaded flow to the home that `route` names. Returns false, and changes nothing, unless
-    /// `route` raises the version, so that a message cannot bounce between relays.
+    /// `route` raises the version, so that redirects cannot form a cycle.
     pub(super) fn redirect_flow(&mut self, outbox: &mut Outbox<'_>, route: Route) -> Result<bool> {
         let Some(destination) = find_newer_destination(&outbox.flow, route) else {
             return Ok(false);

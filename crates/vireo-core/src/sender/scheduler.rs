@@ -34,7 +34,7 @@ pub(super) struct LoadedFlow {
     pub attempt: u32,
     /// The number of failed attempts since the last verdict.
     pub failure_count: u32,
-    /// When to give up on the reply, the lookup or the delay that the flow waits for.
+    /// The deadline of the reply, the lookup or the delay that the flow waits for.
     pub timeout_at: Option<Duration>,
     pub has_refreshed_route: bool,
     is_ready: bool,

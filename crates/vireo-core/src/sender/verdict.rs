@@ -132,7 +132,7 @@ impl Step<'_> {
         let loaded = self.get_loaded_flow(id);
         let (class, failure_count) = (loaded.class, loaded.failure_count);
         loaded.failure_count += 1;
-        // A refused backlog flow leaves at once, so that it cannot hold up the scan of its peer.
+        // A refused backlog flow leaves at once, so that it cannot block the scan of its peer.
         let is_evicted = failure_count >= policy.max_failure_count
             || (class == TrafficClass::Backlog && !policy.is_transient);
         if is_evicted || failure_count >= 2 {

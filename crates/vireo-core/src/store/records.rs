@@ -20,7 +20,7 @@ pub(crate) struct SlotCounters {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AccountEntry {
     pub hosting: Option<Hosting>,
-    /// A route to this relay whose fate the register has not yet shown.
+    /// A route to this relay whose outcome the register has not yet shown.
     pub pending: Option<Box<PendingRoute>>,
     /// The newest known route to another relay, once the account has left.
     pub tombstone: Option<Box<CommittedRoute>>,

@@ -25,7 +25,7 @@ pub enum LinkFrame {
         /// The other side's current share of the receive budget.
         window_bytes: u64,
     },
-    /// Asks for a `Credit` frame as a sign of life.
+    /// Asks for a `Credit` frame as a liveness check.
     Ping,
     /// A message for a partition.
     Message(PeerMessage),

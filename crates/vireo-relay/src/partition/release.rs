@@ -104,7 +104,7 @@ pub(super) fn release_batch(term: &Arc<Term>, batch: Batch) {
                 sessions.close_sessions(account, device, &error)
             }
             Output::Damage(error) => {
-                // A damaged row can be read at the rate of requests, so the log is thinned out.
+                // A damaged row can be read at the rate of requests, so logging is sampled.
                 if (metrics.damaged_reads.inc() + 1).is_power_of_two() {
                     tracing::error!(%error, "an operation failed");
                 }

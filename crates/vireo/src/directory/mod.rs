@@ -68,7 +68,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
     let output = context.output;
     let connect = |node: NodeOption| Administrator::new(&node.config, output);
     match command {
-        Command::Init(options) => setup::found_federation(options, output),
+        Command::Init(options) => setup::create_federation(options, output),
         Command::AddNode(options) => setup::add_node(options, output),
         Command::RemoveNode { address, node } => connect(node)?.remove_node(address).await,
         Command::Status(node) => connect(node)?.print_status().await,

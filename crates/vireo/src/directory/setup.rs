@@ -52,7 +52,7 @@ pub(crate) struct AddNodeOptions {
     output_directory: PathBuf,
 }
 
-pub(super) fn found_federation(options: InitOptions, output: Output) -> Result<()> {
+pub(super) fn create_federation(options: InitOptions, output: Output) -> Result<()> {
     let InitOptions { nodes, output_directory, delivery_window, lease_duration } = options;
     validate_duration("delivery_window", delivery_window)
         .and(validate_duration("lease_duration", lease_duration))
