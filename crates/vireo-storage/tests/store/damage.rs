@@ -10,7 +10,7 @@ use crate::support::{
 };
 
 #[test]
-fn flipped_bit_in_any_checkpoint_file_gives_an_error_or_the_original_rows() {
+fn flipped_bit_in_any_checkpoint_file_returns_an_error_or_the_original_rows() {
     let (directory, store) = create_store();
     for keyspace in [Keyspace::Records, Keyspace::Timelines] {
         put_row(&store, keyspace, b"first", &[1; 300]);

@@ -90,7 +90,7 @@ async fn route_signed_by_another_key_is_refused() {
 }
 
 #[tokio::test]
-async fn invalid_submits_name_their_cause_and_do_not_disturb_the_pipeline() {
+async fn invalid_submits_name_their_cause_and_do_not_affect_the_pipeline() {
     let federation = TestFederation::start(1).await;
     let alice = federation.create_account(0).await;
     let mut modified = alice.sign_envelope(alice.id, generate_key(), "signed");

@@ -63,7 +63,7 @@ fn generate_large_texts(count: usize) -> Vec<String> {
 }
 
 #[tokio::test]
-async fn flipped_bit_in_a_stored_message_is_reported_and_spares_the_others() {
+async fn flipped_bit_in_a_stored_message_is_reported_and_does_not_affect_the_others() {
     let federation = TestFederation::start(2).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
     let texts = generate_large_texts(7);
@@ -135,7 +135,7 @@ async fn directory_keeps_every_route_through_faults_of_its_leader() {
 }
 
 #[tokio::test]
-async fn random_bit_flip_in_a_relay_or_directory_node_never_gives_a_wrong_answer() {
+async fn random_bit_flip_in_a_relay_or_directory_node_never_returns_incorrect_data() {
     let federation = TestFederation::start(8).await;
     let texts = generate_large_texts(3);
     let directory_flip = federation

@@ -11,7 +11,7 @@ use crate::support::{RawSocket, TIMEOUT, TestFederation, wait_until};
 const LEASE_DURATION: Duration = Duration::from_secs(6);
 
 #[tokio::test]
-async fn account_recovers_from_a_vanished_home_and_the_conversation_resumes() {
+async fn account_recovers_from_an_unreachable_home_and_the_conversation_resumes() {
     let federation =
         TestFederation::start_with(3, |spec| spec.cluster.lease_period = LEASE_DURATION).await;
     let (alice, bob) = start_conversation(&federation).await;

@@ -98,7 +98,7 @@ async fn second_copy_stops_and_the_first_keeps_serving() {
 }
 
 #[tokio::test]
-async fn receipt_from_a_device_stops_the_relay_for_good_only_if_the_relay_signed_it() {
+async fn receipt_from_a_device_stops_the_relay_permanently_only_if_the_relay_signed_it() {
     let federation = TestFederation::start(1).await;
     let (relay, node) = (federation.get_relay(0), federation.get_node(0));
     let alice = federation.create_account(0).await;

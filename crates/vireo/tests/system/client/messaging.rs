@@ -149,7 +149,7 @@ async fn exhausted_prekeys_fall_back_and_are_refilled() {
 }
 
 #[tokio::test]
-async fn conversations_resume_after_recovery_from_a_vanished_home() {
+async fn conversations_resume_after_recovery_from_an_unreachable_home() {
     let federation =
         TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_secs(5))
             .await;

@@ -11,7 +11,7 @@ use super::{MockRelay, get_refusal_code};
 use crate::support::{BINARY, CliOutput, run_cli, wait_until};
 
 #[tokio::test]
-async fn operator_founds_a_federation_admits_a_relay_and_replaces_every_node() {
+async fn operator_creates_a_federation_admits_a_relay_and_replaces_every_node() {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path();
     let ports = [(); 3].map(|()| reserve_consecutive_ports());
