@@ -28,6 +28,9 @@ last three bugs.
 
 - The P4 check first demanded that a served route equal the register's, and failed 2,277 of 3,000 seeds
   on renewals, where the same home keeps serving. It now also accepts the next version with the same home.
+- The second million failed twice. Seed 315580 had a timeline of 1,012 entries, and the order check
+  expected them in one page of 1,000. In seed 634551 the simulated device named, in `after`, a key of an
+  earlier incarnation, and waited forever for it to be saved.
 - The model did not count ticks against their bound, so its search never ended and exhausted memory
   twice. It now fails any behavior longer than 250 steps.
 

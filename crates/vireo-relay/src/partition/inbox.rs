@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use vireo_api::Reply;
 use vireo_core::{AdminResponse, Input, RequestId};
-use vireo_protocol::{AccountRequest, ApiError, ErrorCode};
+use vireo_protocol::{AccountRequest, ApiError, ErrorCode, encode};
 
 use crate::link::Permit;
 
@@ -120,12 +120,16 @@ fn shrink_drained_queue<T>(queue: &mut VecDeque<T>) {
 }
 
 fn get_request_bytes(input: &Input) -> usize {
-    match input {
+    let payload_bytes = match input {
         Input::Request { request: AccountRequest::Submit(submit), .. } => {
-            size_of::<Input>() + submit.envelope.byte_count()
+            submit.envelope.byte_count()
         }
-        _ => size_of::<Input>(),
-    }
+        Input::Request { request, .. } => encode(request).len(),
+        Input::Place { placement, .. } => encode(placement).len(),
+        Input::GetKeys { query, .. } => encode(query).len(),
+        _ => 0,
+    };
+    size_of::<Input>() + payload_bytes
 }
 
 const MAX_BATCH_REQUESTS: usize = 128;

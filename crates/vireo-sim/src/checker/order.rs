@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{AccountId, Cursor, Event, FlowId, MessageKey, TimelineEntry, TimelinePage};
 
 use super::{CheckResult, ensure};
@@ -45,7 +46,7 @@ impl OrderChecker {
         timeline.acknowledged_position = timeline.acknowledged_position.max(cursor.position);
     }
 
-    /// Checks a page that was requested from position 0 without a limit.
+    /// Checks a page that was requested from position 0 with the highest limit.
     pub fn check_page(&self, account: AccountId, page: &TimelinePage) -> CheckResult {
         let timeline = self.0.get(&(account, page.incarnation));
         let (events, acknowledged_position) = timeline
@@ -56,7 +57,8 @@ impl OrderChecker {
             ExactlyOnce,
             "unread position {trimmed_position} was dropped"
         );
-        let expected = (1..).zip(events).skip(trimmed_position as usize);
+        let expected =
+            (1..).zip(events).skip(trimmed_position as usize).take(MAX_PAGE_ENTRIES as usize);
         let is_equal = page.entries.iter().map(|entry| (entry.position, &entry.event)).eq(expected);
         ensure!(
             is_equal && page.last_position == events.len() as u64,
