@@ -55,15 +55,14 @@ pub(crate) struct SendCredit {
     pub sent_bytes: u64,
     pub completed_bytes: u64,
     pub window_bytes: u64,
-    /// The highest `completed_bytes + window_bytes` so far.
-    pub granted_bytes: u64,
+    /// The bytes outstanding after the last delivery that fitted the backlog's share.
+    pub backlog_peak_bytes: u64,
 }
 
 impl SendCredit {
     pub fn update_grant(&mut self, completed_bytes: u64, window_bytes: u64) {
         (self.completed_bytes, self.window_bytes) =
             (completed_bytes.min(self.sent_bytes), window_bytes.min(MAX_WINDOW_BYTES));
-        self.granted_bytes = self.granted_bytes.max(self.completed_bytes + self.window_bytes);
     }
 }
 
@@ -101,19 +100,32 @@ impl PeerState {
         }
     }
 
-    /// Backlog may fill three quarters of the current window. Live traffic may use all that was ever
-    /// granted, so it finds credit even when the window shrinks below the outstanding backlog.
+    /// Backlog may fill three quarters of the window. Live traffic always has a quarter beyond the
+    /// backlog, even after a large message or a shrinking window has let that exceed its share.
     pub fn has_credit(&self, class: TrafficClass) -> bool {
-        let SendCredit { sent_bytes, completed_bytes, window_bytes, granted_bytes } = self.credit;
-        let (max_sent_bytes, max_unwritten_bytes) = match class {
-            TrafficClass::Live => (granted_bytes, MAX_UNWRITTEN_DELIVERY_BYTES),
-            TrafficClass::Backlog => {
-                (completed_bytes + window_bytes / 4 * 3, MAX_UNWRITTEN_DELIVERY_BYTES / 4 * 3)
-            }
+        let SendCredit { window_bytes, backlog_peak_bytes, .. } = self.credit;
+        let (max_outstanding_bytes, max_unwritten_bytes) = match class {
+            TrafficClass::Live => (
+                window_bytes.max(backlog_peak_bytes + window_bytes / 4),
+                MAX_UNWRITTEN_DELIVERY_BYTES,
+            ),
+            TrafficClass::Backlog => (window_bytes / 4 * 3, MAX_UNWRITTEN_DELIVERY_BYTES / 4 * 3),
         };
         !self.is_paused
-            && self.reserved_bytes + sent_bytes < max_sent_bytes
+            && self.get_outstanding_bytes() < max_outstanding_bytes
             && self.reserved_bytes + (self.buffer.len() as u64) < max_unwritten_bytes
+    }
+
+    /// Accounts for a delivery that waits for its commit.
+    pub fn reserve_credit(&mut self, byte_count: u64) {
+        if self.has_credit(TrafficClass::Backlog) {
+            self.credit.backlog_peak_bytes = self.get_outstanding_bytes() + byte_count;
+        }
+        self.reserved_bytes += byte_count;
+    }
+
+    fn get_outstanding_bytes(&self) -> u64 {
+        self.reserved_bytes + self.credit.sent_bytes - self.credit.completed_bytes
     }
 
     /// Returns true once if a partition waits for credit that is now available.

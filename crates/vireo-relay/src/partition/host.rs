@@ -31,7 +31,7 @@ impl Host for TermHost {
     }
 
     fn consume_credit(&mut self, peer: RelayId, byte_count: usize) {
-        self.0.links.get_peer(peer).state.lock().reserved_bytes += byte_count as u64;
+        self.0.links.get_peer(peer).state.lock().reserve_credit(byte_count as u64);
     }
 
     fn generate_random(&mut self) -> u64 {

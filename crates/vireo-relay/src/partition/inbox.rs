@@ -135,7 +135,8 @@ fn get_request_bytes(input: &Input) -> usize {
 const MAX_BATCH_REQUESTS: usize = 128;
 /// A submit leads to a verdict, and typically a delivery arrives for it too.
 const MAX_BATCH_OTHER_INPUTS: usize = 3 * MAX_BATCH_REQUESTS;
-const MAX_BATCH_BACKLOG_INPUTS: usize = 256;
+/// Twice what a poll sends, because received backlog waits in memory and unsent backlog on disk.
+const MAX_BATCH_BACKLOG_INPUTS: usize = 512;
 const MAX_IDLE_CAPACITY: usize = 1024;
 const MAX_REQUEST_BYTES: usize = 32 << 20;
 const MAX_SUBMIT_DELAY: Duration = Duration::from_millis(200);
