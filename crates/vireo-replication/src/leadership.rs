@@ -4,11 +4,8 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
 use openraft::impls::ProgressResponder;
 use openraft::{Instant, ReadPolicy};
-use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 use vireo_storage::{CommitError, CommitQueue};
@@ -91,74 +88,36 @@ async fn serve_term(
     let queue = QueueGuard(CommitQueue::new(&node.database));
     tracing::info!(term = vote.leader_id.term, "this node is the leader");
     node.signals.start_term(Term::new(queue.0.clone()));
-    let (sender, receiver) = mpsc::channel(MAX_UNAPPLIED_GROUPS);
-    tokio::select! {
-        result = propose_groups(running, vote, &queue.0, sender) => result,
-        () = complete_groups(receiver) => Ok(()),
-    }
-}
-
-/// Resolves to `true` once a committed group is applied, or to `false` if leadership is lost first.
-type Applied = BoxFuture<'static, bool>;
-
-/// Replicates each group while the previous one is applied.
-///
-/// A group is proposed only after the previous one has committed. A leader whose lease lapses
-/// briefly refuses a proposal and accepts the next, which would leave a gap in the commits.
-async fn propose_groups(
-    running: &RunningNode,
-    vote: Vote,
-    queue: &CommitQueue,
-    committed: mpsc::Sender<(GroupGuard, Applied)>,
-) -> Result<(), ReplicationError> {
-    while let Ok(permit) = committed.reserve().await {
-        let queue = queue.clone();
+    loop {
+        let queue = queue.0.clone();
         let take_group = move || {
             queue.take_group().map(|group| (group.payload().clone(), GroupGuard(Some(group))))
         };
         let taken = spawn_blocking(take_group).await.map_err(ReplicationError::from_failure)?;
-        let Some((payload, group)) = taken else { break };
-        let applied = loop {
-            match commit_payload(running, vote, &payload).await? {
-                Some(applied) => break applied,
-                None => tokio::time::sleep(RETRY_DELAY).await,
-            }
-        };
-        permit.send((group, applied));
-    }
-    Ok(())
-}
-
-async fn complete_groups(mut committed: mpsc::Receiver<(GroupGuard, Applied)>) {
-    while let Some((mut group, applied)) = committed.recv().await
-        && applied.await
-    {
+        let Some((payload, mut group)) = taken else { return Ok(()) };
+        while !commit_payload(running, vote, &payload).await? {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
         group.complete_with(Ok(()));
     }
 }
 
-/// Returns `None` if the leader of `vote` cannot commit now. While it remains the leader, that
+/// Returns `false` if the leader of `vote` cannot commit now. While it remains the leader, that
 /// means that the payload was not appended.
 async fn commit_payload(
     running: &RunningNode,
     vote: Vote,
     payload: &Bytes,
-) -> Result<Option<Applied>, ReplicationError> {
-    let create_applied = || std::future::ready(true).boxed();
+) -> Result<bool, ReplicationError> {
     if payload.is_empty() {
         let result = running.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
-        let is_confirmed = result.is_ok_and(|read| *read.committed_leader_id() == vote.leader_id);
-        return Ok(is_confirmed.then(create_applied));
+        return Ok(result.is_ok_and(|read| *read.committed_leader_id() == vote.leader_id));
     }
-    let (responder, commitment, completion) = ProgressResponder::new();
+    let (responder, completion) = ProgressResponder::complete_only();
     let write = running.raft.write(Payload(payload.clone()));
     let result = write.with_leader(vote.leader_id).responder(responder).await;
     result.map_err(ReplicationError::from_failure)?;
-    let applied = completion.map(|result| matches!(result, Ok(Ok(_))));
-    Ok(match commitment.await {
-        Ok(_) => Some(applied.boxed()),
-        Err(_) => applied.await.then(create_applied),
-    })
+    Ok(matches!(completion.await, Ok(Ok(_))))
 }
 
 async fn complete_membership_changes(running: &RunningNode) -> Infallible {
@@ -198,5 +157,3 @@ impl Drop for GroupGuard {
 }
 
 const RETRY_DELAY: Duration = Duration::from_millis(5);
-/// Committed groups that wait behind the one being applied.
-const MAX_UNAPPLIED_GROUPS: usize = 1;
