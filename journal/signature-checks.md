@@ -1,0 +1,21 @@
+# Signature checks
+
+A profile of the large relay showed `curve25519-dalek`'s AVX2 functions on a processor with AVX-512 IFMA. The library
+compiles its IFMA backend only if the target enables that feature, or with `--cfg curve25519_dalek_backend="avx512"`.
+
+`cargo run --release -p vireo-protocol --example verification_cost`, three alternating runs on a busy 32-core AMD EPYC.
+The figures are the minimum microseconds per envelope, because preemption made the medians of large batches useless.
+
+| Batch size | AVX2 | IFMA |
+|---|---|---|
+| 1 | 40.3, 38.9, 40.4 | 25.6, 26.3, 24.8 |
+| 4 | 26.4, 34.0, 26.2 | 18.3, 18.8, 20.0 |
+| 16 | 21.4, 26.6, 20.8 | 15.4, 15.9, 18.2 |
+| 256 | 19.9, 24.1, 17.5 | 14.2, 24.6, 29.2 |
+
+`.cargo/config.toml` sets the `--cfg`, which keeps the selection at run time. `-C target-cpu=native` was rejected without a
+measurement: such a binary does not run on older processors. A `RUSTFLAGS` variable replaces the setting, and
+`cargo install --git` ignores it; both give the AVX2 backend.
+
+The wrong guess was that this would show end to end. Signature checks were 13.5% of a later profile, and
+[messages per CPU-second](../docs/performance/capacity.md#against-baseline) at a fixed rate did not improve.
