@@ -32,6 +32,7 @@ pub(crate) struct NodeAddresses {
 pub(crate) struct AddressAllocator {
     placement: Placement,
     proxied: bool,
+    has_stable_ports: bool,
     node_count: u32,
     port_counts: Vec<u16>,
     reservations: Vec<PortReservation>,
@@ -59,6 +60,7 @@ impl AddressAllocator {
             saved_ports,
             placement: spec.placement.clone(),
             proxied: spec.proxied,
+            has_stable_ports: spec.has_stable_ports,
             node_count: 0,
             port_counts,
             reservations: Vec::new(),
@@ -101,8 +103,13 @@ impl AddressAllocator {
         match &self.placement {
             Placement::Loopback => {
                 let port = self.saved_ports.get(self.reservations.len()).copied().unwrap_or(0);
-                let reservation = PortReservation::bind(port)
-                    .with_context(|| format!("cannot reserve loopback port {port}"))?;
+                let reservation = if port == 0 && self.has_stable_ports {
+                    PortReservation::bind_stable()
+                } else {
+                    PortReservation::bind(port)
+                };
+                let reservation =
+                    reservation.with_context(|| format!("cannot reserve loopback port {port}"))?;
                 let address = reservation.address();
                 self.reservations.push(reservation);
                 Ok(Listener { listen_address: address, advertised_address: address.to_string() })

@@ -25,8 +25,26 @@ impl PortReservation {
         Ok(Self { address: socket.local_addr()?, _socket: socket })
     }
 
+    /// Reserves a free port below the ephemeral range, which no outgoing connection takes while the
+    /// reservation is released.
+    pub fn bind_stable() -> io::Result<Self> {
+        let bind_exclusively = |_| {
+            let socket = TcpSocket::new_v4()?;
+            // Without `SO_REUSEADDR`, this fails on another reservation's port.
+            socket.bind((Ipv4Addr::LOCALHOST, rand::random_range(STABLE_PORTS)).into())?;
+            socket.set_reuseaddr(true)?;
+            Ok(Self { address: socket.local_addr()?, _socket: socket })
+        };
+        STABLE_PORTS
+            .map(bind_exclusively)
+            .find(Result::is_ok)
+            .unwrap_or_else(|| Err(io::ErrorKind::AddrInUse.into()))
+    }
+
     /// Returns the reserved address.
     pub fn address(&self) -> SocketAddr {
         self.address
     }
 }
+
+const STABLE_PORTS: std::ops::Range<u16> = 12_000..32_000;

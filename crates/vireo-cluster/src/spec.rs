@@ -16,6 +16,8 @@ pub struct ClusterSpec {
     /// Whether each advertised address differs from its listen address and each node dials from its
     /// own source address. The caller must then forward [`Node::listeners`](crate::Node::listeners).
     pub proxied: bool,
+    /// Chooses loopback ports that are likely to be free when the cluster is created again.
+    pub has_stable_ports: bool,
     /// The federation's delivery window.
     pub delivery_window: Duration,
     /// The period of a relay's lease.
@@ -45,6 +47,7 @@ impl ClusterSpec {
             key_seed: rand::random(),
             placement: Placement::Loopback,
             proxied: false,
+            has_stable_ports: false,
             delivery_window: Duration::from_hours(7 * 24),
             lease_period: Duration::from_hours(24),
             directory_voter_count: 3,

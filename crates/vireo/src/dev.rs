@@ -50,6 +50,7 @@ pub(crate) async fn run_command(arguments: Arguments, output: Output) -> Result<
     let mut spec =
         ClusterSpec::new(std::env::current_exe()?, &data_directory, settings.relay_count.into());
     spec.key_seed = load_key_seed(&data_directory, &settings)?;
+    spec.has_stable_ports = true;
     spec.delivery_window = settings.delivery_window;
     spec.relays.iter_mut().for_each(|relay| relay.replica_count = settings.replica_count.into());
     let cluster = Cluster::create(&spec)?;

@@ -30,9 +30,11 @@ fn accepts_byte_order_mark_crlf_and_scale_up_table() {
 
 #[test]
 fn errors_name_the_key_and_the_value() {
+    let line_index = SMOKE_WORKLOAD.lines().position(|line| line.starts_with("activity_sigma"));
+    let line = format!("line {},", line_index.unwrap() + 1);
     for (original, replacement, expected) in [
         ("activity_sigma", "activity_sigmas", "unknown field `activity_sigmas`"),
-        ("activity_sigma = 1.5", "activity_sigma = \"high\"", "line 23"),
+        ("activity_sigma = 1.5", "activity_sigma = \"high\"", line.as_str()),
         ("schema_version = 1", "schema_version = 2", "schema_version is 2, expected 1"),
         ("online_fraction = 0.3", "online_fraction = nan", "online_fraction is NaN"),
         ("[0, -2]", "[0, 4]", "a relay index in relay_range is 4"),

@@ -3,7 +3,7 @@
 use std::{
     fs,
     path::Path,
-    process::{Child, Command, Stdio},
+    process::{Child, Command},
 };
 
 use serde_json::Value;
@@ -18,11 +18,7 @@ struct DevProcess {
 impl DevProcess {
     async fn start(directory: &Path, arguments: &[&str]) -> Self {
         let mut command = Command::new(BINARY);
-        command
-            .args(["--json", "dev", "--data-dir"])
-            .arg(directory)
-            .args(arguments)
-            .stdout(Stdio::null());
+        command.args(["--json", "dev", "--data-dir"]).arg(directory).args(arguments);
         let child = vireo_cluster::spawn_child(command).unwrap();
         let path = directory.join("cluster.json");
         wait_until(async || path.exists()).await;
