@@ -9,6 +9,8 @@ use crate::node_control::NodeControl;
 
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+const MAX_CORES_WITHOUT_EXCLUSION: u32 = 8;
+
 /// Limits on each node of one relay. They are not reservations.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ResourceLimits {
@@ -20,6 +22,14 @@ pub struct ResourceLimits {
     pub load_weight: f64,
 }
 
+/// Returns the CPU that has handled most disk completions, as with a single-queue virtual disk.
+fn find_disk_interrupt_cpu(softirqs: &str) -> Option<usize> {
+    let row = softirqs.lines().find_map(|line| line.trim_start().strip_prefix("BLOCK:"))?;
+    let counts: Vec<u64> = row.split_whitespace().filter_map(|count| count.parse().ok()).collect();
+    let total_count: u64 = counts.iter().sum();
+    counts.iter().position(|count| count * 2 > total_count)
+}
+
 /// Assigns the least loaded cores of this process's affinity mask.
 pub(crate) struct CoreAllocator {
     /// Sum of weights, node count and CPU number of each core.
@@ -29,9 +39,12 @@ pub(crate) struct CoreAllocator {
 impl CoreAllocator {
     pub(crate) fn new() -> Result<Self> {
         let mask = sched_getaffinity(None)?;
+        // With hundreds of relays syncing, interrupts saturate that core and starve a node pinned to it.
+        let excluded_cpu = find_disk_interrupt_cpu(&std::fs::read_to_string("/proc/softirqs")?)
+            .filter(|_| mask.count() > MAX_CORES_WITHOUT_EXCLUSION);
         Ok(Self {
             cores: (0..CpuSet::MAX_CPU)
-                .filter(|&cpu| mask.is_set(cpu))
+                .filter(|&cpu| mask.is_set(cpu) && Some(cpu) != excluded_cpu)
                 .map(|cpu| (0.0, 0, cpu))
                 .collect(),
         })

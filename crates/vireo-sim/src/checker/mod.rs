@@ -101,7 +101,7 @@ impl Checkers {
             (
                 Output::Reply { result: Ok(AccountResponse::Timeline(page)), .. },
                 Some((account, _)),
-            ) => self.timelines.check_page(*account, page),
+            ) => self.timelines.check_page(*account, 0, page),
             (
                 Output::Reply { result: Ok(_), .. },
                 Some((account, AccountRequest::Acknowledge(cursor))),
@@ -122,15 +122,27 @@ impl Checkers {
     ) -> CheckResult {
         let Route { account, incarnation, .. } = route;
         self.submits.observe_clock(node);
-        let read = ReadTimeline {
-            after: Cursor { incarnation, position: 0 },
-            limit: u32::MAX,
-            archived: false,
-        };
-        match node.read_account(account, AccountRequest::ReadTimeline(read)) {
-            Ok(AccountResponse::Timeline(page)) => self.timelines.check_page(account, &page)?,
-            result => {
-                ensure!(false, LosslessMove, "reading the timeline of {account} gave {result:?}")
+        let mut after = Some(0);
+        while let Some(position) = after.take() {
+            let read = ReadTimeline {
+                after: Cursor { incarnation, position },
+                limit: u32::MAX,
+                archived: false,
+            };
+            match node.read_account(account, AccountRequest::ReadTimeline(read)) {
+                Ok(AccountResponse::Timeline(page)) => {
+                    self.timelines.check_page(account, position, &page)?;
+                    after = page
+                        .entries
+                        .last()
+                        .map(|entry| entry.position)
+                        .filter(|last| *last < page.last_position);
+                }
+                result => ensure!(
+                    false,
+                    LosslessMove,
+                    "reading the timeline of {account} gave {result:?}"
+                ),
             }
         }
         for (flow, key) in self.submits.list_saved_messages(route) {

@@ -46,8 +46,8 @@ impl OrderChecker {
         timeline.acknowledged_position = timeline.acknowledged_position.max(cursor.position);
     }
 
-    /// Checks a page that was requested from position 0 with the highest limit.
-    pub fn check_page(&self, account: AccountId, page: &TimelinePage) -> CheckResult {
+    /// Checks a page that was requested after position `after` with the highest limit.
+    pub fn check_page(&self, account: AccountId, after: u64, page: &TimelinePage) -> CheckResult {
         let timeline = self.0.get(&(account, page.incarnation));
         let (events, acknowledged_position) = timeline
             .map_or((&[][..], 0), |timeline| (&timeline.events, timeline.acknowledged_position));
@@ -57,8 +57,10 @@ impl OrderChecker {
             ExactlyOnce,
             "unread position {trimmed_position} was dropped"
         );
-        let expected =
-            (1..).zip(events).skip(trimmed_position as usize).take(MAX_PAGE_ENTRIES as usize);
+        let expected = (1..)
+            .zip(events)
+            .skip(trimmed_position.max(after) as usize)
+            .take(MAX_PAGE_ENTRIES as usize);
         let is_equal = page.entries.iter().map(|entry| (entry.position, &entry.event)).eq(expected);
         ensure!(
             is_equal && page.last_position == events.len() as u64,

@@ -254,10 +254,17 @@ impl Simulation {
             (START_TIME + self.time).max(clients.last_timestamp + Duration::from_millis(1));
         let key = MessageKey::new(clients.last_timestamp, [0; 10]);
         let previous = clients.last_keys.insert(flow, (key, clients.requests.len() as RequestId));
+        // The key records of an earlier incarnation are lost, so `after` cannot name them.
+        let is_same_incarnation = |request_id| match clients.get_request(request_id) {
+            Input::Request { request: AccountRequest::Submit(submit), .. } => {
+                submit.incarnation == route.incarnation
+            }
+            _ => false,
+        };
         let previous = previous.filter(|(_, request_id)| {
-            // The key records of an earlier incarnation are lost, so `after` cannot name them.
-let is_same_incarnation = matches!(clients.get_request(*request_id), Input::Request { request: AccountRequest::Submit(submit), .. } if submit.incarnation == route.incarnation);
-self.profile.is_after_used && is_same_incarnation && clients.outstanding_ids.contains(request_id)
+            self.profile.is_after_used
+                && is_same_incarnation(*request_id)
+                && clients.outstanding_ids.contains(request_id)
         });
         let submit = Submit {
             envelope: create_envelope(flow, key, 0),
