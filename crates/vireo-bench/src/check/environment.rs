@@ -74,10 +74,7 @@ impl<'a> Environment<'a> {
     /// routes is expected to have left.
     pub fn is_destroyed(&self, account: AccountIndex) -> bool {
         self.find_decommission(account).is_some()
-            && self
-                .schedule
-                .get_cohort(account)
-                .is_none_or(|cohort| cohort.standby_relay_range.is_none())
+            && self.schedule.get_standby_relays(account).is_empty()
     }
 
     /// Returns the decommission of the last recorded home of `account`.

@@ -148,6 +148,12 @@ impl Schedule {
         (self.shard.index as AccountIndex..self.workload.accounts.count).step_by(self.shard.count)
     }
 
+    /// Returns the relays from which the standby destinations of `account` are drawn.
+    pub fn get_standby_relays(&self, account: AccountIndex) -> std::ops::Range<usize> {
+        let range = self.get_cohort(account).and_then(|cohort| cohort.standby_relay_range);
+        range.map(|range| self.workload.resolve_relay_range(range)).unwrap_or_default()
+    }
+
     /// Returns the `[[cohorts]]` entry of `account`, or `None` for the cohort `default`.
     pub fn get_cohort(&self, account: AccountIndex) -> Option<&crate::workload::Cohort> {
         self.workload.cohorts.get(self.population.get_cohort_index(account))

@@ -46,7 +46,7 @@ pub async fn run_audit(driver: &Arc<Driver>, exchange: &mut Exchange) -> Result<
 
     audit
         .read_timelines(|account| {
-            generator.sample_bool(SAMPLE_FRACTION) || audit.has_moved(account)
+            generator.sample_bool(SAMPLE_FRACTION) || audit.may_have_moved(account)
         })
         .await;
     audit.exchange_receipts(exchange).await?;
@@ -54,7 +54,7 @@ pub async fn run_audit(driver: &Arc<Driver>, exchange: &mut Exchange) -> Result<
         audit.query_statuses(|| is_window_short || generator.sample_bool(SAMPLE_FRACTION)).await;
     audit
         .query_aged_keys(|account| {
-            generator.sample_bool(SAMPLE_FRACTION) || audit.has_moved(account)
+            generator.sample_bool(SAMPLE_FRACTION) || audit.may_have_moved(account)
         })
         .await;
     // After every shard's queries, a second read finds the messages and expiry reports that were
@@ -99,7 +99,8 @@ impl Audit<'_> {
             let selected =
                 devices.filter(|&device| is_selected || self.driver.has_unread_messages(device));
             let home = schedule.population.get_initial_home(account);
-            let queue = if self.has_moved(account) { &mut individual } else { &mut by_relay[home] };
+            let queue =
+                if self.may_have_moved(account) { &mut individual } else { &mut by_relay[home] };
             queue.extend(selected.map(|device| (account, device)));
         }
         let mut batches = Vec::new();
@@ -266,24 +267,29 @@ impl Audit<'_> {
         Ok(())
     }
 
-    fn has_moved(&self, account: AccountIndex) -> bool {
+    fn may_have_moved(&self, account: AccountIndex) -> bool {
         !self.environment.get_moves(account).is_empty()
             || self.environment.find_decommission(account).is_some()
+            || !self.driver.schedule.get_standby_relays(account).is_empty()
     }
 
-    /// Returns a move for each account that the audit found away from its decommissioned home.
+    /// Returns a move for each account that the audit found at one of its standby relays. Without a
+    /// `decommission`, an operator has drained its home at an unknown time of the run.
     fn list_drained_accounts(&self) -> Vec<MoveRecord> {
         let (schedule, records) = (&self.driver.schedule, self.driver.records.lock());
         let describe_move = |account| {
-            let fault = self.environment.find_decommission(account)?;
-            let read =
-                records.devices.get(&schedule.population.get_devices(account).start)?.audit?;
-            Some(MoveRecord {
+            let fault = self.environment.find_decommission(account);
+            let read = records
+                .devices
+                .get(&schedule.population.get_devices(account).start)?
+                .audit
+                .filter(|read| read.route_version > 1)?;
+            schedule.get_standby_relays(account).contains(&read.home).then(|| MoveRecord {
                 account,
                 destination: read.home,
                 origin: MoveOrigin::Drain,
-                requested_at: fault.start,
-                answered_at: fault.end.min(records.drain_end),
+                requested_at: fault.map_or(0, |fault| fault.start),
+                answered_at: fault.map_or(NEVER, |fault| fault.end).min(records.drain_end),
                 result: Some(Ok(read.route_version)),
             })
         };

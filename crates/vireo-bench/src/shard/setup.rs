@@ -110,9 +110,7 @@ async fn register_account(driver: &Driver, account: AccountIndex, relay: usize) 
         .map(|device| identities.derive_device(device, 0))
         .collect();
     let devices = DeviceList { account: route.account, version: 1, devices };
-    let standby_range = schedule.get_cohort(account).and_then(|cohort| cohort.standby_relay_range);
-    let standby_relays =
-        standby_range.map(|range| schedule.workload.resolve_relay_range(range)).unwrap_or_default();
+    let standby_relays = schedule.get_standby_relays(account);
     let mut generator = driver.client_generator.derive_for(u64::from(account) << 32);
     let standby_relays = generator.sample_subset(
         standby_relays.filter(|&other| other != relay).collect(),
