@@ -2,7 +2,6 @@
 
 mod host;
 mod inbox;
-mod pacer;
 mod release;
 
 use std::collections::HashMap;
@@ -19,7 +18,6 @@ use vireo_storage::{Urgency, Writer};
 use self::host::TermHost;
 use self::inbox::AdminReply;
 pub(crate) use self::inbox::{Attachment, Inbox};
-use self::pacer::Pacer;
 pub(crate) use self::release::release_batches;
 use self::release::{Batch, release_batch};
 use crate::Term;
@@ -41,10 +39,8 @@ pub(crate) async fn run_partition(
         admin_replies: HashMap::new(),
         durable_batches,
     };
-    let mut pacer = Pacer::new(tokio::time::Instant::now());
     loop {
         let (inputs, attachments) = inbox.take_batch();
-        let next_batch_at = pacer.record_batch(tokio::time::Instant::now(), inputs.len());
         let delay = runner.process_batch(inputs, attachments);
         if runner.writer.is_congested() && runner.writer.commit(Urgency::Immediate).await.is_err() {
             return;
@@ -52,9 +48,6 @@ pub(crate) async fn run_partition(
         // Lets the tasks that read sockets run, which also makes the next batch larger.
         tokio::task::yield_now().await;
         if !delay.is_zero() {
-            if let Some(next_batch_at) = next_batch_at {
-                tokio::time::sleep_until(next_batch_at).await;
-            }
             let _ = tokio::time::timeout(delay, inbox.input_queued.notified()).await;
         }
     }
