@@ -36,7 +36,7 @@ stay stale. The status carries the feed's sequence number, and a node that lags 
 
 At 2,000 moves a second, pushing signed routes (about 200 bytes) to 400 relays is 160 MB/s; (account, version) is 27 MB/s.
 Both figures are computed. A poll each second makes the request rate independent of the move rate and needs no state per
-subscriber. In `shutdown.toml`, 200,000 moves caused about 500 redirects.
+subscriber. `drain.md` has what it saves.
 
 ## Admission
 
