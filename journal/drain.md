@@ -16,9 +16,9 @@ moves a second over 399 relays arrive one by one, and each pays for its own fsyn
 On 32 cores all accounts left in 117 s and about 110 s with no violation, but both runs failed on latency: moving p99 3.5 s
 and 14.8 s, maximum 82 s and 124 s, bystander p99 8.5 s and 39 s. The first guess was the directory. The second run's logs
 showed otherwise: the median stayed near 5 ms, I/O wait was 20%, and a few relays (three lease timeouts, 840 connection
-timeouts) answered nothing until after the drain. **The cause of that stall was not found.** It did not recur on another
-machine under a watchdog. The suspect is a one-core relay's only runtime thread waiting for a storage lock that is held
-across fsyncs.
+timeouts) answered nothing until after the drain. The second guess, a storage lock held across fsyncs, did not
+reproduce on another machine. Work on `federation.toml` then found that one core takes all disk interrupts, and that the
+test bed pinned about 12 one-core relays to it. That fits these runs, but was not confirmed on them.
 
 The scheduler now follows each offer with every queued account that names the same destination, up to an imbalance of 16.
 
@@ -30,7 +30,7 @@ The scheduler now follows each offer with every queued account that names the sa
 
 The second binary also had half an hour of other changes, such as faster TLS handshakes, so the gain is not the batching's
 alone. With batches and those changes, the full run passed: relay cores fell from 10.5 to 7.8, I/O wait to about 10%, and
-no relay logged a timeout. That shows that the stall is avoided, not that it is impossible on a saturated disk.
+no relay logged a timeout.
 
 ## The change feed
 
