@@ -7,7 +7,7 @@ a number is given, it was chosen by reasoning and the alternative was not built.
 | Starting design | Built | Why |
 |---|---|---|
 | Protobuf | postcard over serde types | One definition gives the signed bytes, the wire, the stored rows, JSON and OpenAPI, and the encoding is canonical. The cost: a new field needs a new protocol version. |
-| One signature for each envelope | A signature over a Merkle root of up to 128 | A check costs 14 to 42 µs (see `relay-speed.md`); a burst or a fan-out now pays it once on each relay and device. |
+| One signature for each envelope | A signature over a Merkle root of up to 128 | A check costs 14 to 42 µs (see `signature-checks.md`); a burst or a fan-out now pays it once on each relay and device. |
 | A `transmitted` flag for each outbox entry | One watermark for each flow | Transmission is in key order, so the flagged entries are a prefix. Envelopes stay immutable and are written once. |
 | Keys unique on a device, a highest key for each device | Unique in the account, one highest key | A key record then needs no device id, and status needs only the key. Two devices collide with probability 2^-74 in one millisecond, and get `key_conflict`. |
 | Data keyed by (account, route version) | An 8-byte storage id for each copy | 32 bytes less in each key, and a renewal or a second import attempt needs no rewrite. |
