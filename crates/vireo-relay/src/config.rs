@@ -1,7 +1,7 @@
 //! The relay's configuration file.
 
 use std::net::{IpAddr, SocketAddr};
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -83,11 +83,19 @@ pub struct PeersConfig {
     /// Relays with which this one exchanges nothing.
     #[serde(default)]
     pub blocklist: Vec<RelayId>,
+    /// The rate past which a peer's connection is not read.
+    #[serde(default = "get_default_frame_rate")]
+    pub max_frames_per_second: NonZeroU32,
     /// Saves one directory request a second and the lookups of moved accounts. Off by default,
     /// because each move then costs its senders a redirect; turn it on to test that nothing depends
     /// on the feed. See `journal/drain.md`.
     #[serde(default)]
     pub ignore_change_feed: bool,
+}
+
+/// Above the traffic of the whole federation.
+fn get_default_frame_rate() -> NonZeroU32 {
+    const { NonZeroU32::new(500_000).unwrap() }
 }
 
 impl PeersConfig {

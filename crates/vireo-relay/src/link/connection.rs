@@ -19,6 +19,7 @@ use vireo_transport::{FrameCodec, FrameError};
 
 use super::frame::{LinkFrame, create_link_codec};
 use super::peer::Peer;
+use super::rate_limit::FrameRateLimit;
 use crate::Term;
 use crate::partition::Attachment;
 
@@ -139,8 +140,14 @@ impl Connection {
         mut channel: Channel,
     ) -> anyhow::Result<()> {
         let read_frames = async {
+            let mut rate_limit = FrameRateLimit::new();
             while let Some(frame) = read_frame(&mut channel.reader).await {
                 self.handle_frame(term, peer, frame?)?;
+                if let Some(resume_at) =
+                    rate_limit.count_frame(term.relay.config.peers.max_frames_per_second)
+                {
+                    tokio::time::sleep_until(resume_at).await;
+                }
                 // This, not the peer's respect for its credit, bounds the memory that it can use.
                 while self.unprocessed_bytes.load(Relaxed) > self.get_read_limit() {
                     self.input_processed.notified().await;

@@ -7,6 +7,7 @@ mod frame;
 mod health;
 mod keys;
 mod peer;
+mod rate_limit;
 
 use std::collections::HashMap;
 use std::sync::Arc;
