@@ -30,7 +30,8 @@ fn find_disk_interrupt_cpu(softirqs: &str) -> Option<usize> {
     counts.iter().position(|count| count * 2 > total_count)
 }
 
-/// Assigns the least loaded cores of this process's affinity mask.
+/// Assigns the least loaded cores of this process's affinity mask, highest first: some kernels pack
+/// unconfined processes, such as the driver, onto the lowest cores while others are idle.
 pub(crate) struct CoreAllocator {
     /// Sum of weights, node count and CPU number of each core.
     cores: Vec<(f64, usize, usize)>,
@@ -57,7 +58,7 @@ impl CoreAllocator {
         };
         ensure!(core_count > 0, "core_count is 0, expected at least 1");
         self.cores.sort_by(|left, right| {
-            left.0.total_cmp(&right.0).then((left.1, left.2).cmp(&(right.1, right.2)))
+            left.0.total_cmp(&right.0).then(left.1.cmp(&right.1)).then(right.2.cmp(&left.2))
         });
         let mut cpus = Vec::new();
         for (weight, node_count, cpu) in &mut self.cores[..core_count] {
@@ -93,6 +94,6 @@ mod tests {
                     ResourceLimits { core_count: Some(core_count), memory_mib: None, load_weight };
                 allocator.allocate_cores(&limits).unwrap().pop().unwrap()
             });
-        assert_eq!(cpu_lists, ["0,1", "2", "3", "3"]);
+        assert_eq!(cpu_lists, ["3,2", "1", "0", "0"]);
     }
 }
