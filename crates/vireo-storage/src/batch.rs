@@ -1,5 +1,7 @@
 //! The encoding of write batches. A concatenation of batches is a batch.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use vireo_state::Keyspace;
 
@@ -36,13 +38,18 @@ enum StoredKeyspace {
 }
 
 impl Operation<'_> {
-    pub fn append_to(&self, batch: &mut Vec<u8>) {
+    /// Returns the ranges of `batch` that hold the key and the value.
+    pub fn append_to(&self, batch: &mut Vec<u8>) -> (Range<usize>, Range<usize>) {
         assert!(
             self.has_valid_key(),
             "key length {} is not in 1..={MAX_KEY_BYTES}",
             self.key.len()
         );
-        postcard::to_io(self, batch).expect("writing to a Vec cannot fail");
+        postcard::to_io(self, &mut *batch).expect("writing to a Vec cannot fail");
+        let value_start = batch.len() - self.value.len();
+        // The value's length precedes it, as a varint with 7 bits in each byte.
+        let key_end = value_start - (self.value.len().max(1).ilog2() as usize / 7 + 1);
+        (key_end - self.key.len()..key_end, value_start..batch.len())
     }
 
     fn has_valid_key(&self) -> bool {

@@ -13,6 +13,7 @@ mod error;
 mod files;
 mod log;
 mod memtable;
+mod overlay;
 mod row_cache;
 mod rows;
 mod store;

@@ -43,7 +43,7 @@ impl RowCache {
     /// Replaces the value of `key` if it is cached, so that bulk writes evict nothing.
     pub fn update_row(&mut self, key: &[u8], value: Option<&[u8]>) {
         if let Some(mut row) = self.rows.get_mut(&self.hasher.hash_one(key)) {
-            *row = CachedRow::new(key, value);
+            row.overwrite(key, value);
         }
     }
 
@@ -64,6 +64,18 @@ impl CachedRow {
             key_and_value: [key, value.unwrap_or_default()].concat().into(),
             key_length: key.len() as u32,
             is_present: value.is_some(),
+        }
+    }
+
+    /// Reuses the allocation if the length is unchanged, as it is in most updates.
+    fn overwrite(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let (cached_key, cached_value) = self.key_and_value.split_at_mut(self.key_length as usize);
+        match value {
+            Some(value) if value.len() == cached_value.len() && cached_key == key => {
+                cached_value.copy_from_slice(value);
+                self.is_present = true;
+            }
+            _ => *self = Self::new(key, value),
         }
     }
 }

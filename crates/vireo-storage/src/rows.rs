@@ -21,10 +21,7 @@ pub(crate) struct SortKey {
 
 impl SortKey {
     pub fn new(bytes: Bytes) -> Self {
-        let mut prefix = [0; 16];
-        let length = bytes.len().min(prefix.len());
-        prefix[..length].copy_from_slice(&bytes[..length]);
-        Self { prefix: u128::from_be_bytes(prefix), bytes }
+        Self { prefix: get_key_prefix(&bytes), bytes }
     }
 
     pub fn from_slice(key: &[u8]) -> Self {
@@ -35,6 +32,15 @@ impl SortKey {
     pub fn create_range(start: &[u8], end: &[u8]) -> Range<Self> {
         Self::from_slice(start)..Self::from_slice(end.max(start))
     }
+}
+
+/// Returns the first 16 bytes of `key`, padded with zeros. Unequal prefixes order as their keys do.
+pub(crate) fn get_key_prefix(key: &[u8]) -> u128 {
+    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
+        let mut prefix = [0; 16];
+        prefix[..key.len()].copy_from_slice(key);
+        prefix
+    }))
 }
 
 /// Applies sorted `changes` to sorted `rows`.

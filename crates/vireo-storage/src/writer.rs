@@ -1,6 +1,5 @@
 //! One thread's view of the state: its own unapplied writes over the database.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -10,47 +9,30 @@ use vireo_state::{Keyspace, ReadError, ScanLimit, State};
 
 use crate::batch::{Operation, OperationKind};
 use crate::commit::Commit;
+use crate::overlay::Overlay;
 use crate::row_cache::RowCache;
-use crate::rows::SortKey;
 use crate::{CommitError, CommitQueue, Ticket, Urgency};
 
 /// Reads and writes a set of keys that no other writer uses.
 pub struct Writer {
     queue: CommitQueue,
-    /// The encoded writes since the last commit.
-    batch: Vec<u8>,
-    /// For each keyspace, the writes that the database may not have applied yet.
-    overlays: [BTreeMap<SortKey, OverlayRow>; Keyspace::ALL.len()],
-    /// The overlay entry that each write since the savepoint replaced.
-    undo_log: Vec<(Keyspace, SortKey, Option<OverlayRow>)>,
-    savepoint_batch_length: usize,
+    /// The writes that the database may not have applied yet.
+    overlay: Overlay,
     /// Current values of recently read `Records` keys.
     row_cache: RowCache,
     /// The number of commits so far, which is also the number of the last one.
     commit_count: u64,
     applied_count: Arc<AtomicU64>,
-    /// The value of `applied_count` when the overlays were last pruned.
-    pruned_count: u64,
-}
-
-struct OverlayRow {
-    /// `None` if deleted.
-    value: Option<Bytes>,
-    commit_number: u64,
 }
 
 impl Writer {
     pub(crate) fn new(queue: CommitQueue) -> Self {
         queue.0.writer_count.fetch_add(1, Ordering::Relaxed);
         Self {
-            batch: Vec::new(),
-            overlays: Default::default(),
-            undo_log: Vec::new(),
-            savepoint_batch_length: 0,
+            overlay: Overlay::default(),
             row_cache: RowCache::new(get_row_cache_share(&queue)),
             commit_count: 0,
             applied_count: Arc::default(),
-            pruned_count: 0,
             queue,
         }
     }
@@ -82,10 +64,9 @@ impl Writer {
             }
             callback(result);
         });
-        self.queue
-            .push_commit(Commit { batch: std::mem::take(&mut self.batch), callback }, urgency);
-        self.set_savepoint();
-        self.prune_overlays();
+        let batch = self.overlay.get_uncommitted_batch().to_vec();
+        self.queue.push_commit(Commit { batch, callback }, urgency);
+        self.overlay.finish_commit(commit_number, self.applied_count.load(Ordering::Acquire));
         self.row_cache.set_capacity(get_row_cache_share(&self.queue));
     }
 
@@ -97,34 +78,14 @@ impl Writer {
 
     /// Returns the encoded length of the writes since the last commit.
     pub fn uncommitted_bytes(&self) -> usize {
-        self.batch.len()
+        self.overlay.get_uncommitted_batch().len()
     }
 
-    fn prune_overlays(&mut self) {
-        let applied_count = self.applied_count.load(Ordering::Acquire);
-        if std::mem::replace(&mut self.pruned_count, applied_count) < applied_count {
-            for overlay in &mut self.overlays {
-                overlay.retain(|_, row| row.commit_number > applied_count);
-            }
-        }
-    }
-
-    fn write_row(
-        &mut self,
-        kind: OperationKind,
-        keyspace: Keyspace,
-        key: &[u8],
-        value: Option<Bytes>,
-    ) {
-        Operation { kind, keyspace, key, value: value.as_deref().unwrap_or_default() }
-            .append_to(&mut self.batch);
+    fn write_row(&mut self, kind: OperationKind, keyspace: Keyspace, key: &[u8], value: &[u8]) {
+        self.overlay.add_write(&Operation { kind, keyspace, key, value });
         if keyspace == Keyspace::Records {
-            self.row_cache.update_row(key, value.as_deref());
+            self.row_cache.update_row(key, (kind != OperationKind::Delete).then_some(value));
         }
-        let key = SortKey::from_slice(key);
-        let row = OverlayRow { value, commit_number: self.commit_count + 1 };
-        let previous_row = self.overlays[keyspace as usize].insert(key.clone(), row);
-        self.undo_log.push((keyspace, key, previous_row));
     }
 }
 
@@ -134,13 +95,12 @@ impl State for Writer {
         if is_cacheable && let Some(value) = self.row_cache.get_row(key) {
             return Ok(value);
         }
-        let key = SortKey::from_slice(key);
-        let value = match self.overlays[keyspace as usize].get(&key) {
-            Some(row) => row.value.clone(),
-            None => self.queue.0.reader.get_by_sort_key(keyspace, &key)?,
+        let value = match self.overlay.get_change(keyspace, key) {
+            Some(value) => value,
+            None => self.queue.0.reader.get(keyspace, key)?,
         };
         if is_cacheable {
-            self.row_cache.insert_row(&key.bytes, value.as_deref());
+            self.row_cache.insert_row(key, value.as_deref());
         }
         Ok(value)
     }
@@ -152,41 +112,32 @@ impl State for Writer {
         end: &[u8],
         limit: ScanLimit,
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
-        let overlay = self.overlays[keyspace as usize]
-            .range(SortKey::create_range(start, end))
-            .map(|(key, row)| (key.bytes.clone(), row.value.clone()));
+        let overlay = self.overlay.iterate_range(keyspace, start, end);
         self.queue.0.reader.scan_with_overlay(overlay, keyspace, start, end, limit)
     }
 
     fn put(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes) {
-        self.write_row(OperationKind::Put, keyspace, key, Some(value));
+        self.write_row(OperationKind::Put, keyspace, key, &value);
     }
 
     fn insert(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes) {
-        self.write_row(OperationKind::Insert, keyspace, key, Some(value));
+        self.write_row(OperationKind::Insert, keyspace, key, &value);
     }
 
     fn delete(&mut self, keyspace: Keyspace, key: &[u8]) {
-        self.write_row(OperationKind::Delete, keyspace, key, None);
+        self.write_row(OperationKind::Delete, keyspace, key, &[]);
     }
 
     fn set_savepoint(&mut self) {
-        self.undo_log.clear();
-        self.savepoint_batch_length = self.batch.len();
+        self.overlay.set_savepoint();
     }
 
     fn roll_back(&mut self) {
-        self.batch.truncate(self.savepoint_batch_length);
-        for (keyspace, key, previous_row) in self.undo_log.drain(..).rev() {
+        self.overlay.roll_back(|keyspace, key| {
             if keyspace == Keyspace::Records {
-                self.row_cache.remove_row(&key.bytes);
+                self.row_cache.remove_row(key);
             }
-            let overlay = &mut self.overlays[keyspace as usize];
-            match previous_row {
-                Some(row) => overlay.insert(key, row),
-                None => overlay.remove(&key),
-            };
-        }
+        });
     }
 }
 

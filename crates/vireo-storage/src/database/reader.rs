@@ -36,7 +36,12 @@ impl Layers {
 impl Reader {
     /// Returns the value of `key`.
     pub fn get(&self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.get_by_sort_key(keyspace, &SortKey::from_slice(key))
+        let (layers, sort_key) = (self.layers.load(), SortKey::from_slice(key));
+        let mut memtables = std::iter::once(&layers.active).chain(&layers.frozen);
+        match memtables.find_map(|memtable| memtable.get_change(keyspace, &sort_key)) {
+            Some(value) => Ok(value),
+            None => Ok(layers.engine.get_tree(keyspace).get(key)?),
+        }
     }
 
     /// Returns the rows with `start <= key < end` in key order, until `limit` is reached.
@@ -48,19 +53,6 @@ impl Reader {
         limit: ScanLimit,
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
         self.scan_with_overlay(std::iter::empty(), keyspace, start, end, limit)
-    }
-
-    pub(crate) fn get_by_sort_key(
-        &self,
-        keyspace: Keyspace,
-        key: &SortKey,
-    ) -> Result<Option<Bytes>, ReadError> {
-        let layers = self.layers.load();
-        let mut memtables = std::iter::once(&layers.active).chain(&layers.frozen);
-        match memtables.find_map(|memtable| memtable.get_change(keyspace, key)) {
-            Some(value) => Ok(value),
-            None => Ok(layers.engine.get_tree(keyspace).get(&key.bytes)?),
-        }
     }
 
     pub(crate) fn scan_with_overlay(
