@@ -14,6 +14,7 @@ mod files;
 mod log;
 mod memtable;
 mod overlay;
+mod reclamation;
 mod row_cache;
 mod rows;
 mod store;

@@ -8,6 +8,7 @@ use vireo_state::Keyspace;
 use super::Shared;
 use super::reader::Layers;
 use crate::StoreError;
+use crate::reclamation::drop_after_readers;
 
 /// A quiet node checkpoints this often, so that deleted rows release their disk space.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
@@ -71,6 +72,8 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     progress.manifest = manifest;
     progress.statistics.checkpoint_count += 1;
     shared.progress_changed.notify_all();
+    drop(progress);
+    drop_after_readers(memtable);
     Ok(())
 }
 

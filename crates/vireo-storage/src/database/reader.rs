@@ -66,9 +66,10 @@ impl Reader {
         let layers = self.layers.load();
         let frozen =
             layers.frozen.iter().flat_map(|table| table.iterate_range(keyspace, start, end));
-        let rows =
-            merge_changes(frozen, layers.engine.get_tree(keyspace).iterate_range(start, end));
-        let rows = merge_changes(layers.active.iterate_range(keyspace, start, end), rows);
-        collect_rows(merge_changes(overlay, rows), limit)
+        layers.engine.get_tree(keyspace).scan_range(start, end, |rows| {
+            let rows = merge_changes(frozen, rows);
+            let rows = merge_changes(layers.active.iterate_range(keyspace, start, end), rows);
+            collect_rows(merge_changes(overlay, rows), limit)
+        })
     }
 }

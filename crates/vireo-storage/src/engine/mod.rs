@@ -2,9 +2,10 @@
 //!
 //! Sorted changes are written straight to table files, so the trees need no journal or memtable.
 
-mod lookup;
+mod blobs;
 mod tree;
 mod tuning;
+mod view;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use vireo_state::Keyspace;
 use crate::StoreError;
 use crate::config::MemoryBudget;
 
-/// Table and blob files that stay open, per keyspace.
+/// Table files that stay open in each keyspace, and likewise blob files.
 const MAX_OPEN_FILES: usize = 128;
 
 pub(crate) struct Engine {

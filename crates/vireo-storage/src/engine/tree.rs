@@ -15,11 +15,12 @@ use parking_lot::{Mutex, RwLock};
 use vireo_state::Keyspace;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::lookup::{Lookup, create_lookup};
 use super::tuning::{create_strategy, get_table_bytes, tune_tables};
+use super::view::View;
 use crate::StoreError;
 use crate::config::{MIB, MemoryBudget};
 use crate::files::{create_directory, list_numbered_entries};
+use crate::reclamation::drop_after_readers;
 use crate::rows::{Change, RowResult};
 
 /// Tombstones trigger a full compaction only in trees up to this size, since it rewrites them.
@@ -28,10 +29,10 @@ const MAX_FULL_COMPACTION_BYTES: u64 = 1024 * MIB;
 /// Every read takes the latest list of tables, and an iterator keeps its files alive.
 pub(crate) struct Tree {
     inner: AnyTree,
-    lookup: ArcSwap<Lookup>,
+    view: ArcSwap<View>,
     /// A copy that can be read while `inner` is locked.
     disk_bytes: AtomicU64,
-    /// Keeps an older `lookup` or `disk_bytes` from replacing a newer one.
+    /// Keeps an older `view` or `disk_bytes` from replacing a newer one.
     refresh_lock: Mutex<()>,
     /// Shared while new files are written; exclusive while incomplete ones are removed.
     files_lock: RwLock<()>,
@@ -49,7 +50,7 @@ impl Tree {
         create_directory(&path)?;
         let inner = tune_tables(config, keyspace).open().map_err(convert_error(&path))?;
         Ok(Self {
-            lookup: ArcSwap::from_pointee(create_lookup(&inner)),
+            view: ArcSwap::from_pointee(View::from_tree(&inner)),
             disk_bytes: inner.disk_space().into(),
             inner,
             refresh_lock: Mutex::default(),
@@ -76,22 +77,19 @@ impl Tree {
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        let value = self.lookup.load()(key).and_then(|entry| match entry {
-            Some(entry) if entry.key.value_type == ValueType::Indirection => {
-                self.inner.get(key, SeqNo::MAX)
-            }
-            entry => Ok(entry.filter(|entry| !entry.is_tombstone()).map(|entry| entry.value)),
-        });
-        Ok(value.map_err(convert_error(self.path()))?.map(|value| Bytes::copy_from_slice(&value)))
+        self.view.load().get_value(key).map_err(convert_error(self.path()))
     }
 
-    pub fn iterate_range<'a>(
-        &'a self,
+    /// Passes the rows with `start <= key < end` to `consume`.
+    pub fn scan_range<T>(
+        &self,
         start: &[u8],
         end: &[u8],
-    ) -> impl Iterator<Item = RowResult> + use<'a> {
-        let guards = self.inner.range(start..end.max(start), SeqNo::MAX, None);
-        guards.map(|guard| read_row(self.path(), guard))
+        consume: impl FnOnce(&mut dyn Iterator<Item = RowResult>) -> T,
+    ) -> T {
+        let view = self.view.load();
+        let rows = view.iterate_range(start, end);
+        consume(&mut rows.map(|row| row.map_err(convert_error(self.path()))))
     }
 
     /// Iterates over the present rows, whatever is written later.
@@ -183,13 +181,11 @@ impl Tree {
             self.remove_incomplete_files(&initial_file_ids)?;
         }
         let refresh_guard = self.refresh_lock.lock();
-        let previous_lookup = self.lookup.swap(Arc::new(create_lookup(&self.inner)));
+        let previous_view = self.view.swap(Arc::new(View::from_tree(&self.inner)));
         self.disk_bytes.store(self.inner.disk_space(), Ordering::Relaxed);
         drop(refresh_guard);
         // The last owner deletes the replaced files, which would delay a reader.
-        while Arc::strong_count(&previous_lookup) > 1 {
-            std::thread::sleep(std::time::Duration::from_millis(1));
-        }
+        drop_after_readers(previous_view);
         result
     }
 

@@ -1,0 +1,51 @@
+//! Reads values from the blob files of `lsm-tree`, whose own reader requires the tree's lock.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use lsm_tree::{BlobFile, Checksum, Error};
+use quick_cache::sync::Cache;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::MAX_OPEN_FILES;
+
+/// A blob is a header, the key and the value. The header's checksum covers the key and the value.
+const HEADER_BYTES: usize = 38;
+const CHECKSUM_OFFSET: usize = 4;
+
+pub(super) struct BlobReader {
+    files: BTreeMap<u64, BlobFile>,
+    open_files: Cache<u64, Arc<File>>,
+}
+
+impl BlobReader {
+    pub fn new(files: impl Iterator<Item = BlobFile>) -> Self {
+        let files = files.map(|file| (file.id(), file)).collect();
+        Self { files, open_files: Cache::new(MAX_OPEN_FILES) }
+    }
+
+    /// Returns the value of `key`, whose table entry holds `pointer`.
+    pub fn read_blob(&self, key: &[u8], pointer: &[u8]) -> lsm_tree::Result<Bytes> {
+        let (offset, file_id, length): (u64, u64, u32) =
+            postcard::from_bytes(pointer).map_err(|_| Error::InvalidHeader("blob pointer"))?;
+        let path = self.files.get(&file_id).ok_or(Error::InvalidHeader("blob file id"))?.path();
+        let file =
+            self.open_files.get_or_insert_with(&file_id, || File::open(path).map(Arc::new))?;
+        let mut blob = vec![0; HEADER_BYTES + key.len() + length as usize];
+        file.read_exact_at(&mut blob, offset)?;
+        let expected = Checksum::from_raw((&blob[CHECKSUM_OFFSET..]).get_u128_le());
+        let got = Checksum::from_raw(xxh3_128(&blob[HEADER_BYTES..]));
+        if got != expected {
+            return Err(Error::ChecksumMismatch { got, expected });
+        }
+        if !blob[HEADER_BYTES..].starts_with(key) {
+            return Err(Error::InvalidHeader("blob key"));
+        }
+        let mut value = Bytes::from(blob);
+        value.advance(HEADER_BYTES + key.len());
+        Ok(value)
+    }
+}
