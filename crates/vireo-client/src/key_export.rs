@@ -42,6 +42,9 @@ impl Client {
 
     /// Creates a profile in `directory` as a new device of the exported account. It reads the
     /// messages that arrive from now on.
+    ///
+    /// Unlike a linked device, it inherits no sessions. A message whose sender has not yet fetched
+    /// the new device list is [`Unreadable`](crate::EntryKind::Unreadable) on this device.
     pub async fn import_key(
         directory: impl AsRef<Path>,
         export: &str,

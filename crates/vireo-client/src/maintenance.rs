@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use tokio::time::{interval, timeout};
 use vireo_protocol::limits::MAX_STANDBY_ROUTES;
-use vireo_protocol::{AccountInfo, AccountRequest};
+use vireo_protocol::{AccountInfo, AccountRequest, Cursor};
 
 use crate::client::Context;
+use crate::crypto::fallback::{
+    HomeState, is_fallback_upload_due, record_publication, rotate_fallback_key,
+};
 use crate::crypto::prekeys::create_prekey_upload;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::delete_finished_rows;
@@ -100,14 +103,30 @@ impl Context {
 
     async fn refill_prekeys(&self, info: &AccountInfo) -> Result<()> {
         let missing_count = TARGET_PREKEY_COUNT.saturating_sub(info.prekey_count as usize);
-        if info.has_fallback_prekey && missing_count < TARGET_PREKEY_COUNT / 4 {
+        let get_home_time = || self.session.state().borrow().get_relay_time();
+        let home = HomeState {
+            now: get_home_time(),
+            timeline_end: Cursor {
+                incarnation: info.route.incarnation,
+                position: info.last_position,
+            },
+            delivery_window: self.federation.info().delivery_window(),
+        };
+        if info.has_fallback_prekey
+            && missing_count < TARGET_PREKEY_COUNT / 4
+            && !self.profile.read(move |database| is_fallback_upload_due(database, home)).await?
+        {
             return Ok(());
         }
         let (federation, device_key) = (self.federation.id(), self.device_key.clone());
         let upload = self.profile.write(move |database| {
+            rotate_fallback_key(database, device_key.to_id(), home)?;
             create_prekey_upload(database, federation, &device_key, missing_count)
         });
-        self.session.update_account(AccountRequest::AddPrekeys(upload.await?)).await
+        let upload = upload.await?;
+        self.session.update_account(AccountRequest::AddPrekeys(upload.clone())).await?;
+        let now = get_home_time();
+        self.profile.write(move |database| record_publication(database, &upload, now)).await
     }
 
     async fn renew_standby_routes(&self, info: &AccountInfo) -> Result<()> {

@@ -1,5 +1,6 @@
 //! End-to-end encryption inside profile transactions. `docs/encryption.md` describes the scheme.
 
+pub(crate) mod fallback;
 pub(crate) mod inheritance;
 pub(crate) mod opener;
 pub(crate) mod payload;

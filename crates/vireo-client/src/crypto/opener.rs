@@ -152,7 +152,10 @@ impl<'a> Opener<'a> {
         let find_key = |owner| payload.wrapped_keys.iter().find(|wrapped| wrapped.device == owner);
         let wrapped = self.owners.iter().copied().find_map(find_key);
         let wrapped = wrapped.ok_or_else(|| {
-            create_unreadable_error("the message is not encrypted for this device")
+            create_unreadable_error(
+                "the message is not encrypted for this device, which was not in the sender's copy \
+                 of the device list; read it on an older device, or ask the sender to repeat it",
+            )
         })?;
         let peer = Peer { account: message.flow.sender, device: message.flow.device };
         let content_key = self

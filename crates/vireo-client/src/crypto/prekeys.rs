@@ -19,11 +19,7 @@ pub(crate) fn create_identity(
     account_seed: Option<[u8; 32]>,
 ) -> Result<Identity> {
     let mut olm_account = Account::new();
-    olm_account.generate_fallback_key();
-    for key in olm_account.fallback_key().into_values() {
-        PublishedPrekeys { sequence: 0, fallback_key: EncryptionKey(key.to_bytes()) }
-            .store(database)?;
-    }
+    generate_fallback_key(database, &mut olm_account)?;
     let device_key = SecretKey::generate();
     store_olm_account(database, device_key.to_id(), &olm_account)?;
     let encryption_key = EncryptionKey(olm_account.curve25519_key().to_bytes());
@@ -31,6 +27,18 @@ pub(crate) fn create_identity(
         Identity { account, account_seed, device_seed: device_key.to_seed(), encryption_key };
     identity.store(database)?;
     Ok(identity)
+}
+
+/// Generates the fallback key of the next upload. The caller stores `olm_account`.
+pub(super) fn generate_fallback_key(
+    database: &Connection,
+    olm_account: &mut Account,
+) -> Result<()> {
+    olm_account.generate_fallback_key();
+    let sequence = PublishedPrekeys::load(database)?.map_or(0, |published| published.sequence);
+    olm_account.fallback_key().into_values().try_for_each(|key| {
+        PublishedPrekeys { sequence, fallback_key: EncryptionKey(key.to_bytes()) }.store(database)
+    })
 }
 
 /// Generates and stores `count` one-time keys.

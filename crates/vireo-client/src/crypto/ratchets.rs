@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, DeviceId, EncryptionKey, Timestamp};
 use vodozemac::olm::{Account, OlmMessage, Session, SessionConfig};
 
+use super::fallback::load_stored_key;
 use super::payload::{SessionTag, WrappedKey};
 use super::prekeys::{decode_pickle, encode_pickle, load_olm_account, store_olm_account};
 use crate::Result;
@@ -54,9 +55,7 @@ impl<'a> Ratchets<'a> {
             let oldest_use = Timestamp::now() - MAX_SENDING_IDLE_TIME;
             let parameters = (self.device.0, Encoded(peer), oldest_use.0);
             if let Some(tag) = self.database.query_value(sql, parameters)?
-                && self
-                    .load_session((self.device, peer, tag))?
-                    .is_some_and(|loaded| loaded.can_send)
+                && self.can_send(peer, tag)?
             {
                 self.sending_tags.insert(peer, tag);
             }
@@ -153,6 +152,20 @@ impl<'a> Ratchets<'a> {
             )?;
         }
         Ok(())
+    }
+
+    /// Until its first reply, a session needs the prekey that it started from.
+    fn can_send(&mut self, peer: Peer, tag: SessionTag) -> Result<bool> {
+        let database = self.database;
+        let Some(LoadedSession { session, can_send: true, .. }) =
+            self.load_session((self.device, peer, tag))?
+        else {
+            return Ok(false);
+        };
+        let prekey = EncryptionKey(session.session_keys().one_time_key.to_bytes());
+        Ok(session.has_received_message()
+            || !load_stored_key(database, peer)?
+                .is_some_and(|stored| stored.is_expired && stored.key == prekey))
     }
 
     fn load_account(&mut self, owner: DeviceId) -> Result<&mut Account> {

@@ -6,13 +6,13 @@ use vireo_protocol::{
     MessageKey, Prekey, SecretKey, Signed, Timestamp, encode,
 };
 
+use super::fallback::{load_stored_key, store_fetched_key};
 use super::payload::{Payload, Purpose, encrypt_once};
 use super::ratchets::{Peer, Ratchets};
 use crate::Result;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{RowId, store_envelope};
 use crate::profile::properties::Property;
-use crate::profile::sql::{Encoded, Statements};
 
 /// The sending device while it is logged in.
 pub(crate) struct Sender {
@@ -80,8 +80,7 @@ impl<'a> Sealer<'a> {
             )
         };
         if let Some(key) = find_key(true) {
-            let sql = "REPLACE INTO fallback_prekeys VALUES (?, ?)";
-            self.database.execute_cached(sql, (Encoded(peer), key.0))?;
+            store_fetched_key(self.database, peer, key)?;
         }
         match find_key(false).or(self.load_fallback_key(peer)?) {
             Some(key) => self.ratchets.start_session(peer, device.encryption_key, key),
@@ -90,8 +89,9 @@ impl<'a> Sealer<'a> {
     }
 
     pub fn load_fallback_key(&self, peer: Peer) -> Result<Option<EncryptionKey>> {
-        self.database
-            .query_value("SELECT key FROM fallback_prekeys WHERE peer = ?", [Encoded(peer)])
+        Ok(load_stored_key(self.database, peer)?
+            .filter(|stored| !stored.is_expired)
+            .map(|stored| stored.key))
     }
 
     /// Assigns the next key and encrypts `content` for those of `devices` with a selected session.

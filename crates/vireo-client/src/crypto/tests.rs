@@ -1,12 +1,15 @@
 //! The encryption scheme on in-memory profiles, without a relay.
 
+use std::time::Duration;
+
 use rusqlite::Connection;
 use vireo_protocol::limits::{MAX_ACTIVE_DEVICES, MAX_CIPHERTEXT_BYTES};
 use vireo_protocol::{
-    AccountId, Device, DeviceList, FederationId, Message, MessageKey, SecretKey, Timestamp, decode,
-    encode,
+    AccountId, Cursor, Device, DeviceList, FederationId, Message, MessageKey, Prekey, SecretKey,
+    Timestamp, decode, encode,
 };
 
+use super::fallback::{HomeState, record_publication, rotate_fallback_key};
 use super::opener::{OpenError, Opener, Recipient};
 use super::payload::{Payload, Purpose};
 use super::prekeys::{create_identity, create_prekey_upload};
@@ -14,7 +17,7 @@ use super::ratchets::delete_obsolete_keys;
 use super::sealer::{Sealer, Sender};
 use crate::devices::MAX_REVOKED_DEVICES;
 use crate::link::{open_inherited_state, seal_inherited_state};
-use crate::profile::SCHEMA;
+use crate::profile::MIGRATIONS;
 use crate::profile::device_lists::{load_own_device_list, store_device_list};
 use crate::profile::outbox::{insert_draft, load_sealed_row};
 use crate::profile::properties::Identity;
@@ -37,7 +40,7 @@ impl TestDevice {
 
     fn new_unlisted(account_key: SecretKey) -> Self {
         let database = Connection::open_in_memory().unwrap();
-        database.execute_batch(SCHEMA).unwrap();
+        database.execute_batch(&MIGRATIONS.concat()).unwrap();
         let identity = create_identity(&database, account_key.to_id(), None).unwrap();
         Self { database, identity, account_key }
     }
@@ -64,13 +67,23 @@ impl TestDevice {
     }
 
     fn seal_messages(&self, recipients: &[&Self], text: &str, count: usize) -> Vec<Message> {
-        let (sender, account) = (self.to_sender(), recipients[0].identity.account);
-        let devices: Vec<_> = recipients.iter().map(|device| device.identity.to_device()).collect();
         let mut prekeys = Vec::new();
         for Self { database, identity, .. } in recipients {
             let upload = create_prekey_upload(database, FEDERATION, &identity.to_device_key(), 1);
             prekeys.extend(upload.unwrap().prekeys.iter().map(|prekey| prekey.record));
         }
+        self.seal_with_prekeys(recipients, prekeys, text, count)
+    }
+
+    fn seal_with_prekeys(
+        &self,
+        recipients: &[&Self],
+        mut prekeys: Vec<Prekey>,
+        text: &str,
+        count: usize,
+    ) -> Vec<Message> {
+        let (sender, account) = (self.to_sender(), recipients[0].identity.account);
+        let devices: Vec<_> = recipients.iter().map(|device| device.identity.to_device()).collect();
         let mut sealer = Sealer::new(&self.database, &sender).unwrap();
         for _ in 0..count {
             for device in sealer.select_sessions(account, &devices).unwrap() {
@@ -83,6 +96,20 @@ impl TestDevice {
         }
         sealer.store_changes().unwrap();
         self.take_sealed_messages()
+    }
+
+    /// Runs the prekey maintenance of `day` without one-time keys, and returns the fallback key.
+    fn publish_fallback_key(&self, day: u64, unread_count: u64) -> Prekey {
+        let home = HomeState {
+            now: Timestamp(0) + Duration::from_hours(day * 24),
+            timeline_end: Cursor { incarnation: 1, position: unread_count },
+            delivery_window: Duration::from_hours(7 * 24),
+        };
+        let device_key = self.identity.to_device_key();
+        rotate_fallback_key(&self.database, device_key.to_id(), home).unwrap();
+        let upload = create_prekey_upload(&self.database, FEDERATION, &device_key, 0).unwrap();
+        record_publication(&self.database, &upload, home.now).unwrap();
+        upload.prekeys[0].record
     }
 
     fn seal_message(&self, recipient: &Self, text: &str) -> Message {
@@ -195,7 +222,7 @@ fn linked_devices_read_messages_to_a_stale_device_list_until_inherited_keys_expi
             assert_eq!(device.open_message(&message).unwrap(), "stale");
         }
     }
-    let after_expiry = Timestamp::now() + std::time::Duration::from_secs(31 * 24 * 3600);
+    let after_expiry = Timestamp::now() + Duration::from_secs(31 * 24 * 3600);
     delete_obsolete_keys(&third.database, after_expiry).unwrap();
     assert_unreadable(&third, &alice.seal_message(&first, "late"), "not encrypted for this device");
 
@@ -268,4 +295,50 @@ fn link_code_detects_a_typo_another_account_and_expiry() {
     assert_eq!(code.validate(identity.account, now), Ok(()));
     assert!(code.validate(AccountId(identity.account.0.map(|byte| !byte)), now).is_err());
     assert!(code.validate(identity.account, Timestamp(now.0 + 601_000)).is_err());
+}
+
+#[test]
+fn fallback_key_is_deleted_once_no_unread_or_future_message_can_need_it() {
+    let bob = TestDevice::new();
+    let first_key = bob.publish_fallback_key(0, 0);
+    let seal_message =
+        || TestDevice::new().seal_with_prekeys(&[&bob], vec![first_key], "text", 1).remove(0);
+    assert_eq!(bob.publish_fallback_key(37, 0), first_key);
+    let second_key = bob.publish_fallback_key(38, 0);
+    assert_ne!(second_key, first_key);
+    assert_eq!(bob.publish_fallback_key(75, 0), second_key);
+    assert_eq!(bob.publish_fallback_key(76, 1), second_key);
+    assert_eq!(bob.open_message(&seal_message()).unwrap(), "text");
+    assert_ne!(bob.publish_fallback_key(76, 0), second_key);
+    assert_unreadable(&bob, &seal_message(), "unknown one-time key");
+}
+
+#[test]
+fn expired_fallback_key_starts_no_session_and_ends_only_an_unanswered_one() {
+    for is_answered in [false, true] {
+        let (alice, bob) = (TestDevice::new(), TestDevice::new());
+        let messages =
+            alice.seal_with_prekeys(&[&bob], vec![bob.publish_fallback_key(0, 0)], "text", 1);
+        if is_answered {
+            bob.open_message(&messages[0]).unwrap();
+            assert_exchange(&bob, &alice);
+        }
+        alice
+            .database
+            .execute_batch("UPDATE fallback_prekeys SET fetched_at = fetched_at - 30 * 86400000")
+            .unwrap();
+        let (sender, account, device) =
+            (alice.to_sender(), bob.identity.account, bob.identity.to_device());
+        let mut sealer = Sealer::new(&alice.database, &sender).unwrap();
+        sealer.start_session(account, device, &[]).unwrap();
+        assert_eq!(sealer.select_sessions(account, &[device]).unwrap().is_empty(), is_answered);
+    }
+}
+
+#[test]
+fn imported_device_names_the_stale_device_list_and_reads_later_messages() {
+    let (alice, first) = (TestDevice::new(), TestDevice::new());
+    let imported = TestDevice::new_unlisted(first.account_key.clone());
+    assert_unreadable(&imported, &alice.seal_message(&first, "stale"), "copy of the device list");
+    assert_exchange(&alice, &imported);
 }

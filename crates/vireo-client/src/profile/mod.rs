@@ -111,19 +111,26 @@ fn open_connection(path: &Path) -> Result<Connection> {
 }
 
 fn initialize_schema(connection: &Connection, path: &Path) -> Result<()> {
-    match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-        0 => Ok(connection.execute_batch(&format!(
-            "PRAGMA journal_mode = WAL; BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
+    let version: usize = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    match MIGRATIONS.get(version..) {
+        Some([]) => Ok(()),
+        Some(migrations) => Ok(connection.execute_batch(&format!(
+            "PRAGMA journal_mode = WAL; BEGIN IMMEDIATE; {} \
+             PRAGMA user_version = {FORMAT_VERSION}; COMMIT",
+            migrations.concat()
         ))?),
-        FORMAT_VERSION => Ok(()),
-        version => Err(Error::Profile(format!(
+        None => Err(Error::Profile(format!(
             "{path:?} has format version {version}, and this release reads version {FORMAT_VERSION}; upgrade Vireo"
         ))),
     }
 }
 
-pub(crate) const SCHEMA: &str = include_str!("schema.sql");
-const FORMAT_VERSION: i64 = 1;
+/// The statements that raise a profile from each format version, starting with an empty file.
+pub(crate) const MIGRATIONS: [&str; 2] = [
+    include_str!("schema.sql"),
+    "ALTER TABLE fallback_prekeys ADD COLUMN fetched_at INTEGER NOT NULL DEFAULT 0;",
+];
+const FORMAT_VERSION: usize = MIGRATIONS.len();
 const DATABASE_FILE_NAME: &str = "profile.sqlite";
 /// Maximum wait for another process's transaction.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(120);

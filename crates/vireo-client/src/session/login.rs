@@ -184,11 +184,18 @@ impl Federation {
         device_key: &SecretKey,
         after: Cursor,
     ) -> Result<TimelinePage> {
-        let mut connection = self.connect(relay, None).await?;
-        // A former home refuses the login, and still accepts it as proof of the device.
-        match self.log_in(&mut connection, account, device_key, None).await {
-            Ok(_) | Err(Error::Refused(_)) => {}
-            Err(error) => return Err(error),
+        let prove_device = async || {
+            let mut connection = self.connect(relay, None).await?;
+            // A former home refuses the login, and still accepts it as proof of the device.
+            match self.log_in(&mut connection, account, device_key, None).await {
+                Ok(_) | Err(Error::Refused(_)) => Ok(connection),
+                Err(error) => Err(error),
+            }
+        };
+        let mut connection = prove_device().await?;
+        // The commit that creates the archive closes every session, including one that is logging in.
+        if connection.socket.is_closed {
+            connection = prove_device().await?;
         }
         let read = ReadTimeline { after, limit: MAX_PAGE_ENTRIES, archived: true };
         let request =

@@ -36,6 +36,8 @@ pub(super) struct Socket {
     unsent: VecDeque<Message>,
     needs_flush: bool,
     last_request_id: u64,
+    /// Whether the relay has sent `Closing`.
+    pub is_closed: bool,
 }
 
 /// The content of a relay's first frame.
@@ -67,6 +69,7 @@ impl Socket {
             unsent: VecDeque::new(),
             needs_flush: false,
             last_request_id: 0,
+            is_closed: false,
         });
         match socket.receive_frame().await? {
             RelayFrame::Hello { info, nonce } => match url.relay {
@@ -128,7 +131,10 @@ impl Socket {
         }
         Poll::Ready(match ready!(self.stream.poll_next_unpin(context)) {
             Some(Ok(Message::Binary(bytes))) => match decode(&bytes) {
-                Ok(RelayFrame::Closing(error)) => Err(error.into()),
+                Ok(RelayFrame::Closing(error)) => {
+                    self.is_closed = true;
+                    Err(error.into())
+                }
                 Ok(frame) => Ok(Some(frame)),
                 Err(error) => Err(Error::RelayMisbehaved(error.to_string())),
             },

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use vireo_faults::{Fault, Target};
-use vireo_protocol::ErrorCode;
+use vireo_protocol::{Cursor, ErrorCode};
 
 use crate::support::{RawSocket, TIMEOUT, TestFederation, wait_until};
 
@@ -42,6 +42,29 @@ async fn running_home_acknowledges_a_claim_without_waiting_for_its_lease() {
     bob.run_command(&["account", "recover", "--to", &federation.get_relay(2).url]).await;
     assert!(federation.get_rule_count(1, "claim_recorded").await > 0);
     assert_conversation_resumes(&alice, &bob).await;
+}
+
+#[tokio::test]
+async fn archive_read_continues_when_the_former_home_closes_the_sessions_during_its_login() {
+    let federation = TestFederation::start(2).await;
+    let bob = federation.create_account(0).await;
+    bob.deliver_text(bob.id, "unread").await;
+    let devices = bob.session.get_account().await.unwrap().devices.record;
+    let route = bob.route().recover_at(federation.get_relay(1).id);
+    let claim = federation.client.sign_initial_placement(&bob.account_key, route, devices, &[]);
+    let _fault = federation
+        .inject_relay_fault(Fault::SlowDisk { sync_delay: Duration::from_millis(300) }, 0)
+        .await;
+    let read_archive = async {
+        // The counter rises before the commit, whose outputs close the account's sessions.
+        federation.wait_for_rule(0, "archived").await;
+        let after = Cursor { incarnation: 1, position: 0 };
+        federation.client.read_archive(bob.route().home, bob.id, &bob.device_key, after).await
+    };
+    let (recovered, page) =
+        tokio::join!(federation.client.place_account(claim, None, |_| {}), read_archive);
+    assert_eq!(recovered.unwrap().route, route);
+    assert_eq!(page.unwrap().entries.len(), 1);
 }
 
 #[tokio::test]
