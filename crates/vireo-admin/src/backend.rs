@@ -6,7 +6,7 @@ use futures_util::future::{BoxFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 use vireo_core::{AdminQuery, AdminResponse, get_partition_index};
 use vireo_protocol::{AccountId, ApiError, ErrorCode, RelayId};
-use vireo_storage::Database;
+use vireo_storage::{Database, Ticket};
 
 /// A relay node.
 pub trait Backend: vireo_api::Backend {
@@ -35,8 +35,8 @@ pub trait Backend: vireo_api::Backend {
     /// Resets the backoff of `peer` and retransmits its queue.
     fn retry_peer(&self, peer: RelayId) -> Result<(), ApiError>;
 
-    /// Stops or resumes the deliveries to `peer`.
-    fn set_peer_paused(&self, peer: RelayId, is_paused: bool) -> Result<(), ApiError>;
+    /// Stops or resumes the deliveries to `peer`. The ticket resolves when that is durable.
+    fn set_peer_paused(&self, peer: RelayId, is_paused: bool) -> Result<Ticket, ApiError>;
 }
 
 /// The state of one node.
@@ -108,13 +108,20 @@ impl dyn Backend {
         partition_index: usize,
         query: AdminQuery,
     ) -> Result<AdminResponse, ApiError> {
-        let mut response = self.query_partition(partition_index, query);
+        self.wait_for_commit(self.query_partition(partition_index, query)).await?
+    }
+
+    /// Awaits `response`, unless a full disk blocks it.
+    pub(crate) async fn wait_for_commit<T>(
+        &self,
+        mut response: impl Future<Output = T> + Unpin,
+    ) -> Result<T, ApiError> {
         loop {
             if let Ok(result) = tokio::time::timeout(DISK_CHECK_INTERVAL, &mut response).await {
-                return result;
+                return Ok(result);
             }
             if self.get_status().available_bytes == 0 {
-                let detail = "the relay's disk is full, and this query waits for pending writes";
+                let detail = "the relay's disk is full, and this request waits for pending writes";
                 return Err(ApiError::new(ErrorCode::Unavailable, detail));
             }
         }

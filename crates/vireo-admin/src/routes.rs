@@ -71,7 +71,8 @@ async fn set_peer_paused(
     is_paused: bool,
 ) -> JsonResult<()> {
     check_peer(&backend, peer)?;
-    Ok(Json(backend.set_peer_paused(peer, is_paused)?))
+    let result = backend.wait_for_commit(backend.set_peer_paused(peer, is_paused)?).await?;
+    Ok(Json(result.map_err(|error| ApiError::new(ErrorCode::Unavailable, error.to_string()))?))
 }
 
 fn check_peer(backend: &BackendState, peer: RelayId) -> Result<(), ApiError> {

@@ -12,6 +12,7 @@ mod account;
 mod admin;
 mod aging;
 mod config;
+mod damage;
 mod host;
 mod input;
 mod lookup;

@@ -8,6 +8,7 @@ use vireo_protocol::{
 };
 use vireo_state::State;
 
+use crate::damage::Damage;
 use crate::lookup::Lookups;
 use crate::placement::Transfers;
 use crate::sender::Scheduler;
@@ -75,6 +76,7 @@ impl Partition {
             step.time_out_lookups();
             step.time_out_flows();
             step.time_out_transfers();
+            step.retry_failed_reads();
         }
         step.fire_timers();
         let has_runnable_flows = step.conditions.has_lease && step.run_scheduler();
@@ -112,6 +114,7 @@ pub(crate) struct Memory {
     pub lookups: Lookups,
     pub transfers: Transfers,
     pub timer_bounds: TimerBounds,
+    pub damage: Damage,
     next_tick_at: Duration,
 }
 

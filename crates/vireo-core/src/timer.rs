@@ -1,5 +1,6 @@
 //! Durable timers. An account has at most one of each kind, so a message rarely writes one.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -7,7 +8,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 use vireo_protocol::Timestamp;
-use vireo_state::ScanLimit;
 
 use crate::Result;
 use crate::account::Account;
@@ -15,7 +15,7 @@ use crate::partition::{Step, get_slot};
 use crate::store::{Timer, build_timer_prefix, decode_value};
 
 /// What a timer does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, VariantArray)]
 pub(crate) enum TimerKind {
     /// Expires or cancels overdue messages.
     Expiry = 0,
@@ -56,11 +56,17 @@ impl Default for TimerProgress {
 pub(crate) struct TimerBounds {
     first_slot: u8,
     bounds: Vec<[Timestamp; TimerKind::VARIANTS.len()]>,
+    /// By slot and kind, the key of the last timer that failed. Its row stays, and reads start above it.
+    failed_keys: BTreeMap<(u8, TimerKind), Bytes>,
 }
 
 impl TimerBounds {
     pub fn new(slots: Range<u8>) -> Self {
-        Self { first_slot: slots.start, bounds: vec![Default::default(); slots.len()] }
+        Self {
+            first_slot: slots.start,
+            bounds: vec![Default::default(); slots.len()],
+            failed_keys: BTreeMap::new(),
+        }
     }
 
     fn get_mut(&mut self, slot: u8, kind: TimerKind) -> &mut Timestamp {
@@ -174,34 +180,29 @@ impl Step<'_> {
 
     fn fire_queue(&mut self, slot: u8, kind: TimerKind, bound: Timestamp) {
         *self.memory.timer_bounds.get_mut(slot, kind) = Timestamp::MAX;
-        let Ok(timers) = self.run_atomically(|step| step.read_timers(slot, kind, bound)) else {
-            return;
-        };
-        for (index, (timer, progress)) in timers.into_iter().enumerate() {
-            if index == MAX_TIMERS_PER_POLL || !self.get_delay_until(kind, timer.due_at).is_zero() {
+        let prefix = build_timer_prefix(slot, kind);
+        let bound_key = build_timer_prefix(slot, kind).join(&bound.0.to_be_bytes());
+        let failed_key = self.memory.timer_bounds.failed_keys.get(&(slot, kind)).cloned();
+        let after = failed_key.as_deref().unwrap_or_default().max(&bound_key);
+        let page = self.scan_readable_rows(&prefix, after, MAX_TIMERS_PER_POLL + 1);
+        for (index, (key, value)) in page.rows.into_iter().enumerate() {
+            let timer = Timer::parse_key(kind, &key);
+            if let Ok(Timer { due_at, .. }) = timer
+                && (index == MAX_TIMERS_PER_POLL || !self.get_delay_until(kind, due_at).is_zero())
+            {
                 let bound = self.memory.timer_bounds.get_mut(slot, kind);
-                *bound = timer.due_at.min(*bound);
+                *bound = due_at.min(*bound);
                 return;
             }
-            // The deletion precedes the savepoint, so a timer that reads damaged data fires once.
-            self.delete_row(&timer.to_key());
-            let _ = self.run_atomically(|step| step.fire_timer(timer, progress));
+            let result = self.run_atomically(|step| {
+                step.delete_raw_row(prefix.keyspace, &key);
+                step.fire_timer(timer?, decode_value(&value)?)
+            });
+            if result.is_err() {
+                self.memory.timer_bounds.failed_keys.insert((slot, kind), key);
+                self.schedule_read_retry();
+            }
         }
-    }
-
-    fn read_timers(
-        &mut self,
-        slot: u8,
-        kind: TimerKind,
-        bound: Timestamp,
-    ) -> Result<Vec<(Timer, TimerProgress)>> {
-        let after = build_timer_prefix(slot, kind).join(&bound.0.to_be_bytes());
-        let limit = ScanLimit::from_row_count(MAX_TIMERS_PER_POLL + 1);
-        let page = self.scan_prefix(&build_timer_prefix(slot, kind), &after, limit)?;
-        page.rows
-            .iter()
-            .map(|(key, value)| Ok((Timer::parse_key(kind, key)?, decode_value(value)?)))
-            .collect()
     }
 
     fn fire_timer(&mut self, timer: Timer, progress: TimerProgress) -> Result {

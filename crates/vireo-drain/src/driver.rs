@@ -68,11 +68,12 @@ impl Driver {
         self.step_time = now;
     }
 
-    pub fn get_progress(&self, remaining_count: u64) -> DrainProgress {
+    pub fn get_progress(&self, remaining: AccountCount) -> DrainProgress {
+        let AccountCount { count: remaining_count, is_incomplete: is_count_incomplete } = remaining;
         let scans = || self.schedulers.iter().map(|scheduler| scheduler.last_scan);
         let has_no_arrival = scans().all(|scan| scan.is_some_and(|scan| scan.arriving_count == 0));
         let has_no_movable = scans().all(|scan| scan.is_some_and(|scan| scan.movable_count == 0));
-        let state = if remaining_count == 0 && has_no_arrival {
+        let state = if remaining_count == 0 && !is_count_incomplete && has_no_arrival {
             DrainState::Complete
         } else if (has_no_movable && has_no_arrival) || self.activity_time.elapsed() > STALL_TIMEOUT
         {
@@ -88,6 +89,7 @@ impl Driver {
             state,
             moved_count: self.settings.initial_count.saturating_sub(remaining_count),
             remaining_count,
+            is_count_incomplete,
             accounts_per_second: rate.unwrap_or(0.0),
             estimated_seconds: rate.map(|rate| (remaining_count as f64 / rate).ceil() as u64),
         }
@@ -124,14 +126,25 @@ impl Driver {
     }
 }
 
-pub(crate) async fn count_accounts(host: &impl DrainHost) -> Result<u64, ApiError> {
+#[derive(Default)]
+pub(crate) struct AccountCount {
+    pub count: u64,
+    /// Whether some of the relay's totals are unreadable.
+    is_incomplete: bool,
+}
+
+pub(crate) async fn count_accounts(host: &impl DrainHost) -> Result<AccountCount, ApiError> {
     let queries = (0..host.partition_count())
         .map(|index| host.query_partition(index, AdminQuery::GetStatistics));
-    let counts = try_join_all(queries).await?.into_iter().map(|response| match response {
-        AdminResponse::Statistics(statistics) => statistics.account_count,
-        _ => unreachable!("GetStatistics is answered with Statistics"),
-    });
-    Ok(counts.sum())
+    let mut total = AccountCount::default();
+    for response in try_join_all(queries).await? {
+        let AdminResponse::Statistics(statistics) = response else {
+            unreachable!("GetStatistics is answered with Statistics")
+        };
+        total.count += statistics.account_count;
+        total.is_incomplete |= statistics.unreadable_slot_count > 0;
+    }
+    Ok(total)
 }
 
 /// Returns the next page, if the scheduler needs one, and the state of each offered account.

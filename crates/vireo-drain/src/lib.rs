@@ -65,6 +65,8 @@ pub struct DrainProgress {
     pub moved_count: u64,
     /// The accounts that the relay still hosts.
     pub remaining_count: u64,
+    /// Whether both counts omit accounts, because stored data is damaged.
+    pub is_count_incomplete: bool,
     /// The recent rate of departures.
     pub accounts_per_second: f64,
     /// The time to completion at that rate.
@@ -77,7 +79,7 @@ pub struct DrainProgress {
 pub enum DrainState {
     /// Accounts are leaving.
     Running,
-    /// The remaining accounts have no standby route, or none that is accepted. Offers continue.
+    /// The remaining accounts are damaged or have no standby route that is accepted. Offers continue.
     Stalled,
     /// The relay hosts no account, and none is arriving.
     Complete,
@@ -170,7 +172,7 @@ async fn handle_command(
                 Some(driver) => driver.settings,
                 None => Settings {
                     accounts_per_second: DEFAULT_ACCOUNTS_PER_SECOND,
-                    initial_count: count_accounts(host).await?,
+                    initial_count: count_accounts(host).await?.count,
                 },
             };
             settings.accounts_per_second =

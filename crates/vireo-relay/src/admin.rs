@@ -6,7 +6,7 @@ use futures_util::future::BoxFuture;
 use vireo_admin::{LinkStatus, NodeStatus};
 use vireo_core::{AdminQuery, AdminResponse, LinkState};
 use vireo_protocol::{ApiError, RelayId};
-use vireo_storage::Database;
+use vireo_storage::{Database, Ticket};
 
 use crate::{PeerStatus, Relay};
 
@@ -70,7 +70,7 @@ impl vireo_admin::Backend for Relay {
         self.get_term().map(|term| term.retry_peer(peer))
     }
 
-    fn set_peer_paused(&self, peer: RelayId, is_paused: bool) -> Result<(), ApiError> {
+    fn set_peer_paused(&self, peer: RelayId, is_paused: bool) -> Result<Ticket, ApiError> {
         self.get_term().map(|term| term.set_peer_paused(peer, is_paused))
     }
 }

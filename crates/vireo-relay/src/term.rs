@@ -24,6 +24,7 @@ use crate::relay::create_not_leader_error;
 pub struct Term {
     pub(crate) relay: Arc<Relay>,
     pub(crate) links: Links,
+    pub(crate) commit_queue: CommitQueue,
     pub(crate) invites: Arc<Invites>,
     pub(crate) inboxes: Vec<Inbox>,
     lookups: mpsc::Sender<(u64, AccountId)>,
@@ -38,8 +39,10 @@ impl Term {
     pub(crate) fn start(relay: Arc<Relay>, commit_queue: &CommitQueue) -> (Arc<Self>, JoinSet<()>) {
         let (lookups, lookup_receiver) = mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS);
         let (operations, operation_receiver) = mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS);
+        let (own_id, descriptors) = (relay.id, relay.descriptors.clone());
         let term = Arc::new(Self {
-            links: Links::new(),
+            links: Links::new(move |id| id == own_id || descriptors.get_cached(id).is_some()),
+            commit_queue: commit_queue.clone(),
             invites: Arc::new(Invites::new(commit_queue.create_writer())),
             inboxes: (0..relay.partition_count).map(|_| Inbox::default()).collect(),
             relay,
@@ -49,6 +52,7 @@ impl Term {
             ending: CancellationToken::new(),
             tracker: TaskTracker::new(),
         });
+        term.load_paused_peers();
         let mut tasks = JoinSet::new();
         for index in 0..term.inboxes.len() {
             // The congestion limit of the writer bounds this channel.
@@ -147,6 +151,7 @@ impl Term {
             total.account_count += statistics.account_count;
             total.pending_message_count += statistics.pending_message_count;
             total.loaded_flow_count += statistics.loaded_flow_count;
+            total.unreadable_slot_count += statistics.unreadable_slot_count;
         }
         Ok(total)
     }

@@ -6,6 +6,7 @@
 
 mod campaign;
 mod checker;
+mod damage;
 mod directory;
 mod fixtures;
 mod model;

@@ -12,6 +12,7 @@ use vireo_protocol::{
 };
 use vireo_state::MemoryState;
 
+use crate::damage::{DamagedState, KeyRange};
 use crate::fixtures::{START_TIME, create_device_id, sign_record};
 
 /// How often each rule has fired, by discriminant.
@@ -22,6 +23,7 @@ pub struct Node {
     pub config: Config,
     pub conditions: Conditions,
     pub disk: MemoryState,
+    pub unreadable_range: Option<KeyRange>,
     pub shared: SharedState,
     partitions: Vec<Partition>,
 }
@@ -78,6 +80,7 @@ impl Node {
             config,
             conditions,
             disk: MemoryState::default(),
+            unreadable_range: None,
             shared,
             partitions: Vec::new(),
         };
@@ -131,9 +134,12 @@ impl Node {
     /// Returns the route under which the relay would accept the account's messages, given a lease.
     pub fn get_served_route(&mut self, account: AccountId) -> Option<Route> {
         let summary = self.summarize_account(account)?;
-        let route = summary
-            .route
-            .filter(|_| matches!(summary.state, AccountState::Active | AccountState::Exporting));
+        let route = summary.route.filter(|_| {
+            matches!(
+                summary.state,
+                AccountState::Active | AccountState::Exporting | AccountState::Damaged
+            )
+        });
         route.inspect(|route| {
             assert_eq!(route.home, self.config.relay, "the relay serves another home's route")
         })
@@ -175,7 +181,10 @@ impl Node {
         let mut outputs = Vec::new();
         let mut host = NodeHost { shared: &mut self.shared, rule_counts: &mut batch.rule_counts };
         let mut context = Context {
-            state: &mut self.disk,
+            state: &mut DamagedState {
+                state: &mut self.disk,
+                range: self.unreadable_range.as_ref(),
+            },
             host: &mut host,
             conditions: self.conditions,
             outputs: &mut outputs,

@@ -17,7 +17,7 @@ pub(crate) use self::settings::{validate_push_subscription, validate_standby_rou
 use crate::lookup::Purpose;
 use crate::partition::{Step, get_slot};
 use crate::store::{
-    AccountEntry, Header, Hosting, SlotCounters, Stage, StorageId, build_counters_key,
+    AccountEntry, Header, Hosting, Stage, StorageId, build_counter_deltas_key, build_counters_key,
     build_entry_key,
 };
 use crate::timer::TimerKind;
@@ -203,23 +203,35 @@ impl Step<'_> {
     }
 
     pub fn read_entry(&mut self, account: AccountId) -> Result<AccountEntry> {
-        self.read_or_default(&build_entry_key(account))
+        let mut entry = self.read_or_default(&build_entry_key(account))?;
+        if let Some(&version) = self.memory.damage.unrecorded_claims.get(&account) {
+            entry.claimed_version = entry.claimed_version.max(version);
+        }
+        Ok(entry)
     }
 
     pub fn save_header(&mut self, account: &Account) {
         self.write_row(&account.storage.header_key(), &account.header);
     }
 
-    pub fn update_counters<T>(
+    /// Adds to the totals of the account's slot, whose row all of the slot's accounts depend on.
+    pub fn adjust_counters(
         &mut self,
         account: AccountId,
-        update: impl FnOnce(&mut SlotCounters) -> T,
-    ) -> Result<T> {
-        let key = build_counters_key(get_slot(account));
-        let mut counters = self.read_or_default(&key)?;
-        let result = update(&mut counters);
+        account_delta: i64,
+        message_delta: i64,
+    ) -> Result {
+        let mut key = build_counters_key(get_slot(account));
+        let mut counters = self.read_or_default(&key).or_else(|error| {
+            self.report_damage(error);
+            key = build_counter_deltas_key(get_slot(account));
+            self.read_or_default(&key)
+        })?;
+        counters.account_count = counters.account_count.wrapping_add_signed(account_delta);
+        counters.pending_message_count =
+            counters.pending_message_count.wrapping_add_signed(message_delta);
         self.write_row(&key, &counters);
-        Ok(result)
+        Ok(())
     }
 
     fn describe_account(

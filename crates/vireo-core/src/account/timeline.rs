@@ -6,13 +6,13 @@ use bytes::Bytes;
 use vireo_protocol::limits::{MAX_PAGE_ENTRIES, PAGE_BYTES};
 use vireo_protocol::{
     AccountId, AccountResponse, ApiError, Cursor, DeviceId, ErrorCode, Event, ReadTimeline,
-    TimelineEntry, TimelinePage,
+    TimelineEntry, TimelinePage, Timestamp,
 };
 use vireo_state::{Keyspace, ReadError, ScanLimit};
 
-use super::{Account, RequestResult, create_unauthorized_error};
+use super::{Account, RequestResult, create_moving_error, create_unauthorized_error};
 use crate::partition::Step;
-use crate::store::{Header, StorageId, WORK_LIMIT, decode_value};
+use crate::store::{Header, StorageId, Table, WORK_LIMIT, decode_value};
 use crate::timer::{TimerKind, TimerProgress};
 use crate::{Output, Result, Rule};
 
@@ -50,9 +50,16 @@ impl Step<'_> {
         device: DeviceId,
         read: ReadTimeline,
     ) -> RequestResult {
-        let archives = self.read_entry(account)?.archives;
+        let entry = self.read_entry(account)?;
         let incarnation = read.after.incarnation;
-        let Some(&(_, storage)) = archives.iter().rfind(|(archived, _)| *archived == incarnation)
+        if entry.hosting.is_some_and(|hosting| hosting.route.incarnation == incarnation)
+            && (entry.get_active_hosting().is_none() || !self.conditions.has_lease)
+        {
+            // The copy becomes the archive once this relay has read the register.
+            return Err(create_moving_error().into());
+        }
+        let Some(&(_, storage)) =
+            entry.archives.iter().rfind(|(archived, _)| *archived == incarnation)
         else {
             let detail =
                 format!("this relay has no archive of incarnation {incarnation} of {account}");
@@ -157,19 +164,9 @@ impl Step<'_> {
         {
             return Ok(());
         }
-        let (mut read_by_any, mut read_by_active) = (0, u64::MAX);
-        for device in self.read_devices(account.storage)?.iter_active() {
-            let cursor = self.read_or_default(&account.storage.cursor_key(device.id))?;
-            read_by_any = read_by_any.max(cursor.acknowledged_position);
-            if now < cursor.last_active_at + DEVICE_IDLE_TIMEOUT {
-                read_by_active = read_by_active.min(cursor.acknowledged_position);
-            }
-        }
-        let through = read_by_any.min(read_by_active);
+        let (read_by_any, through) = self.read_acknowledged_positions(account)?;
         if through > account.header.trimmed_position {
-            let cursor = Bytes::copy_from_slice(&through.to_be_bytes());
-            let progress = TimerProgress { cursor, ..TimerProgress::default() };
-            self.arm_timer_with(account, TimerKind::Trim, now + retention, &progress);
+            self.arm_trim_timer(account, now + retention, through);
         } else if read_by_any > account.header.trimmed_position {
             self.arm_timer(account, TimerKind::Trim, now + retention.max(IDLE_CHECK_INTERVAL));
         } else {
@@ -179,25 +176,93 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// Deletes the entries through `position` at the next poll, unless a device retains that one.
+    pub fn trim_if_acknowledged(&mut self, account: &mut Account, position: u64) -> Result<bool> {
+        let is_acknowledged = self.conditions.is_clock_trusted
+            && position <= self.read_acknowledged_positions(account)?.1;
+        if is_acknowledged {
+            self.arm_trim_timer(account, self.conditions.now, position);
+            self.save_header(account);
+        }
+        Ok(is_acknowledged)
+    }
+
+    /// Returns the first unreadable position among one chunk of entries above the row key `after`.
+    pub fn find_unreadable_position(&mut self, account: &Account, after: &[u8]) -> Option<u64> {
+        let prefix = account.storage.table_prefix::<()>(Table::Timeline);
+        let after = parse_position(after.strip_prefix(&*prefix).unwrap_or_default());
+        let mut free_bytes = self.config.chunk_bytes;
+        for position in
+            after.max(account.header.trimmed_position) + 1..=account.header.last_position
+        {
+            let Ok(value) =
+                self.state.get(prefix.keyspace, &account.storage.timeline_key(position))
+            else {
+                return Some(position);
+            };
+            // A scan also reads the row that follows its last one.
+            if free_bytes == 0 {
+                break;
+            }
+            free_bytes = free_bytes.saturating_sub(value?.len());
+        }
+        None
+    }
+
+    /// Returns the highest position that any device has acknowledged, and the highest that none retains.
+    fn read_acknowledged_positions(&mut self, account: &Account) -> Result<(u64, u64)> {
+        let (mut read_by_any, mut read_by_active) = (0, u64::MAX);
+        for device in self.read_devices(account.storage)?.iter_active() {
+            let cursor = self.read_or_default(&account.storage.cursor_key(device.id))?;
+            read_by_any = read_by_any.max(cursor.acknowledged_position);
+            if self.conditions.now < cursor.last_active_at + DEVICE_IDLE_TIMEOUT {
+                read_by_active = read_by_active.min(cursor.acknowledged_position);
+            }
+        }
+        Ok((read_by_any, read_by_any.min(read_by_active)))
+    }
+
+    fn arm_trim_timer(&mut self, account: &mut Account, due_at: Timestamp, through: u64) {
+        let cursor = Bytes::copy_from_slice(&through.to_be_bytes());
+        let progress = TimerProgress { cursor, ..TimerProgress::default() };
+        self.arm_timer_with(account, TimerKind::Trim, due_at, &progress);
+    }
+
     pub fn trim_timeline(&mut self, account: &mut Account, progress: TimerProgress) -> Result {
-        let through = progress.cursor.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes));
-        for entry in self.read_entries(
+        let through = parse_position(&progress.cursor).min(account.header.last_position);
+        let entry_sizes = match self.read_entries(
             account.storage,
             account.header.trimmed_position,
             through,
             WORK_LIMIT,
-        )? {
-            self.delete_row(&account.storage.timeline_key(entry.position));
+        ) {
+            Ok(entries) => entries.iter().map(|entry| get_event_bytes(&entry.event)).collect(),
+            // No device needs the entry. Its size counts against the quota until the timeline is empty.
+            Err(error) => {
+                self.report_damage(error);
+                vec![0]
+            }
+        };
+        for byte_count in entry_sizes {
+            let header = &mut account.header;
+            header.trimmed_position += 1;
+            header.timeline_bytes = header.timeline_bytes.saturating_sub(byte_count);
+            self.delete_row(&account.storage.timeline_key(header.trimmed_position));
             self.host.record_rule(Rule::TimelineTrimmed);
-            account.header.trimmed_position = entry.position;
-            account.header.timeline_bytes =
-                account.header.timeline_bytes.saturating_sub(get_event_bytes(&entry.event));
+        }
+        if account.header.trimmed_position == account.header.last_position {
+            account.header.timeline_bytes = 0;
         }
         if account.header.trimmed_position < through {
             self.arm_timer_with(account, TimerKind::Trim, self.conditions.now, &progress);
         }
         self.schedule_trim(account, self.config.timeline_retention)
     }
+}
+
+/// Returns 0 if `bytes` is empty.
+fn parse_position(bytes: &[u8]) -> u64 {
+    bytes.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes))
 }
 
 /// Returns the position of `cursor` in the current incarnation; 0 if it names an earlier one.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use vireo_protocol::{AccountId, Blob, MessageKey, RelayId};
-use vireo_state::ScanLimit;
+use vireo_state::{ReadError, ScanLimit};
 
 use super::{
     AccountState, AccountSummary, AdminQuery, AdminResponse, MAX_ADMIN_ROWS, QueuedFlow, Statistics,
@@ -12,15 +12,15 @@ use crate::Result;
 use crate::account::RequestError;
 use crate::partition::Step;
 use crate::store::{
-    AccountEntry, OutboxId, Table, Timer, build_counters_key, build_entry_key, build_entry_prefix,
-    build_queue_prefix, build_timer_prefix, parse_field,
+    AccountEntry, OutboxId, Table, Timer, build_counter_deltas_key, build_counters_key,
+    build_entry_key, build_entry_prefix, build_queue_prefix, build_timer_prefix, parse_field,
 };
 use crate::timer::TimerKind;
 
 impl Step<'_> {
     pub(crate) fn answer_admin_query(&mut self, query: AdminQuery) -> Result<AdminResponse> {
         let accounts = match query {
-            AdminQuery::GetStatistics => return self.collect_statistics(),
+            AdminQuery::GetStatistics => return Ok(self.collect_statistics()),
             AdminQuery::ListQueue { peer, cursor } => return self.list_queue(peer, &cursor),
             AdminQuery::LocateMessage { sender, key } => return self.locate_message(sender, key),
             AdminQuery::GetAccount(account) => BTreeSet::from([account]),
@@ -29,20 +29,34 @@ impl Step<'_> {
             }
             AdminQuery::ListMoves => self.list_moving_accounts()?,
         };
-        let summaries =
-            accounts.into_iter().filter_map(|account| self.summarize_account(account).transpose());
-        summaries.collect::<Result<_>>().map(AdminResponse::Accounts)
+        let summaries = accounts.into_iter().filter_map(|account| {
+            self.summarize_account(account)
+                .unwrap_or_else(|error| Some(self.summarize_unreadable_account(account, error)))
+        });
+        Ok(AdminResponse::Accounts(summaries.collect()))
     }
 
-    fn collect_statistics(&mut self) -> Result<AdminResponse> {
+    /// Cannot fail, because lease renewals and drains wait for it.
+    fn collect_statistics(&mut self) -> AdminResponse {
         let loaded_flow_count = self.memory.scheduler.count_loaded_flows() as u64;
         let mut statistics = Statistics { loaded_flow_count, ..Statistics::default() };
         for slot in self.memory.slots.clone() {
-            let counters = self.read_or_default(&build_counters_key(slot))?;
-            statistics.account_count += counters.account_count;
-            statistics.pending_message_count += counters.pending_message_count;
+            let rows = [build_counters_key(slot), build_counter_deltas_key(slot)]
+                .map(|key| self.read_or_default(&key));
+            match rows {
+                [Ok(counters), Ok(deltas)] => {
+                    statistics.account_count +=
+                        counters.account_count.wrapping_add(deltas.account_count);
+                    statistics.pending_message_count +=
+                        counters.pending_message_count.wrapping_add(deltas.pending_message_count);
+                }
+                [Err(error), _] | [_, Err(error)] => {
+                    self.report_damage(error);
+                    statistics.unreadable_slot_count += 1;
+                }
+            }
         }
-        Ok(AdminResponse::Statistics(statistics))
+        AdminResponse::Statistics(statistics)
     }
 
     fn list_accounts(
@@ -54,11 +68,7 @@ impl Step<'_> {
         let mut accounts = BTreeSet::new();
         for slot in self.memory.slots.clone() {
             let prefix = build_entry_prefix(slot);
-            let page = self.scan_prefix(
-                &prefix,
-                &after,
-                ScanLimit::from_row_count(limit - accounts.len()),
-            )?;
+            let page = self.scan_readable_rows(&prefix, &after, limit - accounts.len());
             for (key, _) in &page.rows {
                 accounts.insert(AccountId(parse_field(key, prefix.len())?));
             }
@@ -72,10 +82,11 @@ impl Step<'_> {
     fn list_moving_accounts(&mut self) -> Result<BTreeSet<AccountId>> {
         let mut accounts: BTreeSet<AccountId> =
             self.memory.transfers.iter_exported_accounts().collect();
-        let limit = ScanLimit::from_row_count(MAX_ADMIN_ROWS / self.memory.slots.len());
+        let limit = MAX_ADMIN_ROWS / self.memory.slots.len();
         for slot in self.memory.slots.clone() {
-            for (key, _) in
-                self.scan_prefix(&build_timer_prefix(slot, TimerKind::Settle), &[], limit)?.rows
+            for (key, _) in self
+                .scan_readable_rows(&build_timer_prefix(slot, TimerKind::Settle), &[], limit)
+                .rows
             {
                 accounts.insert(Timer::parse_key(TimerKind::Settle, &key)?.account);
             }
@@ -88,7 +99,9 @@ impl Step<'_> {
         if entry == AccountEntry::default() {
             return Ok(None);
         }
+        let damage = entry.get_active_hosting().and(self.memory.damage.get_export_failure(id));
         let state = match entry.hosting {
+            _ if damage.is_some() => AccountState::Damaged,
             Some(_) if entry.is_claimed() => AccountState::Claimed,
             Some(hosting) if hosting.fence_epoch.is_some() => AccountState::Fenced,
             Some(hosting) if self.memory.transfers.is_exporting(hosting.storage) => {
@@ -111,17 +124,40 @@ impl Step<'_> {
             pending_message_count: header.outbox_count,
             flow_record_count: header.flow_record_count,
             standby_routes,
+            damage,
         }))
+    }
+
+    fn summarize_unreadable_account(
+        &mut self,
+        account: AccountId,
+        error: ReadError,
+    ) -> AccountSummary {
+        self.report_damage(error.clone());
+        AccountSummary {
+            account,
+            state: AccountState::Damaged,
+            route: None,
+            progress: None,
+            timeline_bytes: 0,
+            pending_message_count: 0,
+            flow_record_count: 0,
+            standby_routes: Vec::new(),
+            damage: Some(error.0),
+        }
     }
 
     fn list_queue(&mut self, peer: Option<RelayId>, cursor: &[u8]) -> Result<AdminResponse> {
         let mut flows = Vec::new();
-        let limit = ScanLimit::from_row_count(MAX_ADMIN_ROWS / self.memory.slots.len());
+        let limit = MAX_ADMIN_ROWS / self.memory.slots.len();
         for slot in self.memory.slots.clone() {
             let prefix = build_queue_prefix(slot).join(peer.as_ref().map_or(&[], |peer| &peer.0));
-            let page = self.scan_prefix(&prefix, cursor, limit)?;
+            let page = self.scan_readable_rows(&prefix, cursor, limit);
             for (key, value) in &page.rows {
-                flows.extend(self.describe_flow(OutboxId::parse_queue_row(key, value)?.1)?);
+                match self.describe_flow(OutboxId::parse_queue_row(key, value)?.1) {
+                    Ok(flow) => flows.extend(flow),
+                    Err(error) => self.report_damage(error),
+                }
             }
             if page.cursor.is_some() {
                 return Ok(AdminResponse::Queue { flows, cursor: page.cursor.map(Blob) });

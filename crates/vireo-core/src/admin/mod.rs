@@ -18,7 +18,7 @@ pub enum AdminQuery {
     /// Answered with `Accounts`, which is empty if this relay has no record of the account.
     GetAccount(AccountId),
     /// Lists accounts in id order, those that have left included. Partitions are in id order too.
-    /// Answered with `Accounts`, which is empty at the end.
+    /// Answered with `Accounts`, which is empty at the end. Unreadable ranges of ids are skipped.
     ListAccounts {
         /// The last account of the previous page.
         after: Option<AccountId>,
@@ -86,6 +86,8 @@ pub struct Statistics {
     pub pending_message_count: u64,
     /// The number of flows in the scheduler's window.
     pub loaded_flow_count: u64,
+    /// The number of slots that the account and message counts omit, because their totals are unreadable.
+    pub unreadable_slot_count: u64,
 }
 
 /// This relay's record of an account.
@@ -107,6 +109,8 @@ pub struct AccountSummary {
     pub flow_record_count: u64,
     /// The standby routes that a drain can offer.
     pub standby_routes: Vec<Signed<Route>>,
+    /// What is unreadable, in state `Damaged`.
+    pub damage: Option<String>,
 }
 
 /// Whether a relay serves an account.
@@ -125,6 +129,8 @@ pub enum AccountState {
     Arriving,
     /// Not hosted any more.
     Departed,
+    /// Cannot move, because some of its data is unreadable. The rest may still be served.
+    Damaged,
 }
 
 /// A flow with unresolved messages.

@@ -7,17 +7,18 @@ use crate::account::Account;
 use crate::partition::{Step, get_slot};
 use crate::store::{
     AccountEntry, Header, Hosting, OutboxId, OutgoingFlow, Stage, StorageId, Table, Timer,
-    WORK_LIMIT, decode_value,
+    WORK_LIMIT, build_counters_key, decode_value,
 };
 use crate::timer::{TimerKind, TimerProgress};
 use crate::{Output, Result, Rule};
 
 impl Step<'_> {
     pub(super) fn allocate_storage(&mut self, account: AccountId) -> Result<StorageId> {
-        self.update_counters(account, |counters| {
-            counters.next_storage_sequence += 1;
-            StorageId::new(get_slot(account), counters.next_storage_sequence - 1)
-        })
+        let key = build_counters_key(get_slot(account));
+        let mut counters = self.read_or_default(&key)?;
+        counters.next_storage_sequence += 1;
+        self.write_row(&key, &counters);
+        Ok(StorageId::new(get_slot(account), counters.next_storage_sequence - 1))
     }
 
     /// Creates the data of a registered or recovered account.
@@ -47,10 +48,7 @@ impl Step<'_> {
             fence_epoch: None,
         }))?;
         entry.tombstone = None;
-        self.update_counters(route.account, |counters| {
-            counters.account_count += 1;
-            counters.pending_message_count += account.header.outbox_count;
-        })?;
+        self.adjust_counters(route.account, 1, account.header.outbox_count.cast_signed())?;
         let rule = match stage {
             Stage::Imported(_) => {
                 self.restart_timers(&mut account);
@@ -92,11 +90,7 @@ impl Step<'_> {
         for kind in TimerKind::ACCOUNT_KINDS {
             self.cancel_timer(&mut account, kind);
         }
-        self.update_counters(account.id(), |counters| {
-            counters.account_count -= 1;
-            counters.pending_message_count =
-                counters.pending_message_count.saturating_sub(account.header.outbox_count);
-        })?;
+        self.adjust_counters(account.id(), -1, -account.header.outbox_count.cast_signed())?;
         if is_moved {
             self.host.record_rule(Rule::MovedOut);
             self.schedule_deletion(account.id(), account.storage);

@@ -11,9 +11,10 @@ use strum::VariantArray;
 use vireo_protocol::{
     AccountId, Blob, Chunk, Digest, Pull, PullResult, RegisterOperation, RelayId, Release, Row,
 };
-use vireo_state::ScanLimit;
+use vireo_state::{ReadError, ScanLimit};
 
 use super::rows::{INITIAL_DIGEST, extend_digest};
+use crate::account::Account;
 use crate::partition::Step;
 use crate::store::{AccountEntry, Hosting, Stage, StorageId, Table};
 use crate::{Mutant, Output, Result, Rule};
@@ -165,8 +166,14 @@ impl Step<'_> {
         let Some(mut export) = self.memory.transfers.exports.remove(&hosting.storage) else {
             return Ok(());
         };
-        let header = self.load_account(hosting)?.header;
-        let rows = self.read_changed_rows(hosting.storage, &mut export)?;
+        let mut account = self.load_account(hosting)?;
+        let cursor = export.cursor.clone().unwrap_or_default();
+        let rows = match self.read_changed_rows(&account, &mut export) {
+            Ok(rows) => rows,
+            Err(error) => return self.handle_export_error(&mut account, &cursor, error),
+        };
+        self.memory.damage.remove_failed_export(account.id());
+        let header = account.header;
         export.digest = extend_digest(export.digest, &rows);
         let is_complete = export.cursor.is_none() && export.dirty_keys.is_empty();
         if export.cursor.is_none() {
@@ -201,7 +208,31 @@ impl Step<'_> {
         Ok(())
     }
 
-    fn read_changed_rows(&mut self, storage: StorageId, export: &mut Export) -> Result<Vec<Row>> {
+    /// Fails unless the scan from `cursor` met a timeline entry that every device has acknowledged.
+    /// That entry is trimmed early, and the destination's next request starts the copy again.
+    fn handle_export_error(
+        &mut self,
+        account: &mut Account,
+        cursor: &[u8],
+        mut error: ReadError,
+    ) -> Result {
+        if let Some(position) = self.find_unreadable_position(account, cursor) {
+            if self.trim_if_acknowledged(account, position)? {
+                self.report_damage(error);
+                return Ok(());
+            }
+            error = ReadError(format!("unacknowledged timeline position {position}: {}", error.0));
+        }
+        self.memory.damage.record_failed_export(
+            account.id(),
+            error.0.clone(),
+            self.conditions.uptime,
+        );
+        Err(ReadError(format!("{} cannot move: {}", account.id(), error.0)))
+    }
+
+    fn read_changed_rows(&mut self, account: &Account, export: &mut Export) -> Result<Vec<Row>> {
+        let storage = account.storage;
         let mut rows = Vec::new();
         let mut free_bytes = self.config.chunk_bytes;
         let mut add_row = |free_bytes: &mut usize, key: Bytes, value: Option<Bytes>| {
@@ -216,8 +247,16 @@ impl Step<'_> {
         if let Some(after) = export.cursor.take_if(|_| export.dirty_keys.len() < MAX_DIRTY_KEYS / 4)
         {
             for &table in Table::VARIANTS {
+                // The key range of an empty outbox may lie in a damaged block of other accounts' rows.
+                if table == Table::Outbox && account.header.outbox_count == 0 {
+                    continue;
+                }
                 let limit = ScanLimit { row_count: usize::MAX, byte_count: free_bytes };
-                let page = self.scan_prefix(&storage.table_prefix::<()>(table), &after, limit)?;
+                // A scan reads a deleted row, which may be damaged, until the next checkpoint.
+                let trimmed_key = storage.timeline_key(account.header.trimmed_position);
+                let after =
+                    if table == Table::Timeline { (&after[..]).max(&trimmed_key) } else { &after };
+                let page = self.scan_prefix(&storage.table_prefix::<()>(table), after, limit)?;
                 page.rows
                     .into_iter()
                     .for_each(|(key, value)| add_row(&mut free_bytes, key, Some(value)));

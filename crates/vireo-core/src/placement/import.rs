@@ -113,7 +113,11 @@ impl Step<'_> {
             )),
             PullResult::Damaged => Err(ApiError::new(
                 ErrorCode::DataDamaged,
-                format!("{peer} cannot read all of the account's data"),
+                format!(
+                    "{peer} cannot read all of the account's data, and still serves the rest. Its \
+                     operator sees the cause in `vireo admin accounts`. Unless that is repaired, \
+                     recover the account at another relay"
+                ),
             )),
         };
         match result {

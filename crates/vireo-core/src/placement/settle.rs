@@ -61,7 +61,11 @@ impl Step<'_> {
     }
 
     pub fn handle_claim(&mut self, claim: &Route) -> Result {
+        // The lease is renewed even if this read fails, and a later read may succeed.
+        let version = self.memory.damage.unrecorded_claims.entry(claim.account).or_default();
+        *version = claim.version.max(*version);
         let mut entry = self.read_entry(claim.account)?;
+        self.memory.damage.unrecorded_claims.remove(&claim.account);
         self.record_claim(&mut entry, claim);
         self.save_entry(claim.account, &mut entry);
         Ok(())

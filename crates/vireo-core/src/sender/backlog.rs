@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vireo_protocol::RelayId;
-use vireo_state::ScanLimit;
 
 use crate::partition::{Step, compute_backoff};
 use crate::store::{OutboxId, build_queue_prefix};
@@ -52,8 +51,7 @@ impl Step<'_> {
     pub(super) fn discover_peers(&mut self, slot: u8) -> Result {
         let mut after = Vec::new();
         loop {
-            let page =
-                self.scan_prefix(&build_queue_prefix(slot), &after, ScanLimit::from_row_count(1))?;
+            let page = self.scan_readable_rows(&build_queue_prefix(slot), &after, 1);
             let Some((key, value)) = page.rows.first() else { return Ok(()) };
             let (peer, _) = OutboxId::parse_queue_row(key, value)?;
             self.memory.scheduler.request_scan(peer);
@@ -103,7 +101,7 @@ impl Step<'_> {
     ) -> Result<Option<Bytes>> {
         for slot in self.memory.slots.clone() {
             let prefix = build_queue_prefix(slot).join(&peer.0);
-            let page = self.scan_prefix(&prefix, after, ScanLimit::from_row_count(flow_count))?;
+            let page = self.scan_readable_rows(&prefix, after, flow_count);
             for (key, value) in &page.rows {
                 let (_, id) = OutboxId::parse_queue_row(key, value)?;
                 self.memory.scheduler.load_flow(id, peer, TrafficClass::Backlog, false);

@@ -94,12 +94,10 @@ impl Step<'_> {
             self.resolve_entry(outbox, entry, status)?;
         }
         let Outbox { account, id, flow } = outbox;
-        let subtract_count = |count: &mut u64| *count = count.saturating_sub(verdicts.len() as u64);
-        subtract_count(&mut flow.pending_count);
-        subtract_count(&mut account.header.outbox_count);
-        self.update_counters(account.id(), |counters| {
-            subtract_count(&mut counters.pending_message_count)
-        })?;
+        flow.pending_count = flow.pending_count.saturating_sub(verdicts.len() as u64);
+        let resolved_count = account.header.outbox_count.min(verdicts.len() as u64);
+        account.header.outbox_count -= resolved_count;
+        self.adjust_counters(account.id(), 0, -resolved_count.cast_signed())?;
         if is_prefix {
             flow.resolved_through = last_entry.key;
         }

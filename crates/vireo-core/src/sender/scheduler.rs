@@ -19,7 +19,7 @@ pub(crate) struct Scheduler {
     /// For each traffic class, the peers that may have work, in round-robin order.
     runnable_peers: [VecDeque<RelayId>; 2],
     /// Whether the peers with queue rows from before this start have been found.
-    pub(super) has_discovered_peers: bool,
+    pub has_discovered_peers: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

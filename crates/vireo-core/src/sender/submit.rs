@@ -40,7 +40,7 @@ impl Step<'_> {
         let mut flow = self.read_or_default(&id.flow_key())?;
         self.check_key_order(account, &flow, key, after)?;
         self.check_capacity(account)?;
-        self.update_counters(account.id(), |counters| counters.pending_message_count += 1)?;
+        self.adjust_counters(account.id(), 0, 1)?;
 
         let record = KeyRecord { digest, status: MessageStatus::Pending, retain_until: None };
         self.insert_row(&account.storage.key_record_key(key), &record);

@@ -215,6 +215,11 @@ pub(crate) fn build_counters_key(slot: u8) -> Key<SlotCounters> {
     Key::new(Keyspace::Records, &[slot, 0])
 }
 
+/// The row that takes the changes, modulo 2^64, of counters whose own row is unreadable.
+pub(crate) fn build_counter_deltas_key(slot: u8) -> Key<SlotCounters> {
+    Key::new(Keyspace::Records, &[slot, 4])
+}
+
 pub(crate) fn build_entry_prefix(slot: u8) -> Key<AccountEntry> {
     Key::new(Keyspace::Records, &[slot, 1])
 }
@@ -271,4 +276,4 @@ pub(crate) fn parse_field<const N: usize>(bytes: &[u8], offset: usize) -> Result
 /// The length of a storage id and a table tag.
 pub(crate) const TABLE_PREFIX_BYTES: usize = StorageId::BYTE_COUNT + 1;
 /// The length of a queue key, which is the longest.
-const MAX_KEY_BYTES: usize = 106;
+pub(crate) const MAX_KEY_BYTES: usize = 106;

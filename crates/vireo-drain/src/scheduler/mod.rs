@@ -105,7 +105,7 @@ impl PartitionScheduler {
         }
         for summary in page {
             match summary.state {
-                AccountState::Departed => {}
+                AccountState::Departed | AccountState::Damaged => {}
                 AccountState::Arriving => self.current_scan.arriving_count += 1,
                 AccountState::Active if summary.standby_routes.is_empty() => {}
                 state => {

@@ -77,6 +77,7 @@ fn create_scheduler(
         AccountSummary {
             account: route.account,
             state: AccountState::Active,
+            damage: None,
             route: Some(route),
             progress: None,
             timeline_bytes: 0,

@@ -19,7 +19,7 @@ use vireo_transport::{FrameCodec, FrameError};
 
 use super::frame::{LinkFrame, create_link_codec};
 use super::peer::Peer;
-use super::rate_limit::FrameRateLimit;
+use super::read_limit::ReadLimits;
 use crate::Term;
 use crate::partition::Attachment;
 
@@ -88,9 +88,8 @@ pub(crate) struct Connection {
     completed_bytes: AtomicU64,
     /// The highest `completed_bytes + window_bytes` that the peer has been told.
     granted_bytes: AtomicU64,
-    unprocessed_bytes: AtomicU64,
+    read_limits: Arc<ReadLimits>,
     output_queued: Notify,
-    input_processed: Notify,
 }
 
 /// A received frame's share of the receive budget, which dropping returns.
@@ -102,8 +101,7 @@ pub(crate) struct Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.connection.unprocessed_bytes.fetch_sub(self.memory_bytes, Relaxed);
-        self.connection.input_processed.notify_one();
+        self.connection.read_limits.release_memory(self.memory_bytes);
         if self.credit_bytes > 0 {
             self.connection.completed_bytes.fetch_add(self.credit_bytes, Relaxed);
             self.connection.wake_writer();
@@ -112,7 +110,7 @@ impl Drop for Permit {
 }
 
 impl Connection {
-    pub fn new(is_preferred: bool) -> Self {
+    pub fn new(is_preferred: bool, read_limits: Arc<ReadLimits>) -> Self {
         Self {
             opened_at: Instant::now(),
             is_preferred,
@@ -122,9 +120,8 @@ impl Connection {
             is_credit_requested: AtomicBool::new(true),
             completed_bytes: AtomicU64::new(0),
             granted_bytes: AtomicU64::new(0),
-            unprocessed_bytes: AtomicU64::new(0),
+            read_limits,
             output_queued: Notify::new(),
-            input_processed: Notify::new(),
         }
     }
 
@@ -140,20 +137,13 @@ impl Connection {
         mut channel: Channel,
     ) -> anyhow::Result<()> {
         let read_frames = async {
-            let mut rate_limit = FrameRateLimit::new();
-            while let Some(frame) = read_frame(&mut channel.reader).await {
+            let mut guard = self.read_limits.lock().await;
+            let frames_per_second = term.relay.config.peers.max_frames_per_second;
+            loop {
+                guard.admit_frame(frames_per_second, || self.get_read_limit()).await;
+                let Some(frame) = read_frame(&mut channel.reader).await else { return Ok(()) };
                 self.handle_frame(term, peer, frame?)?;
-                if let Some(resume_at) =
-                    rate_limit.count_frame(term.relay.config.peers.max_frames_per_second)
-                {
-                    tokio::time::sleep_until(resume_at).await;
-                }
-                // This, not the peer's respect for its credit, bounds the memory that it can use.
-                while self.unprocessed_bytes.load(Relaxed) > self.get_read_limit() {
-                    self.input_processed.notified().await;
-                }
             }
-            Ok(())
         };
         tokio::select! {
             result = read_frames => result,
@@ -271,7 +261,7 @@ impl Connection {
 
     fn acquire_permit(self: &Arc<Self>, credit_bytes: usize, other_bytes: usize) -> Permit {
         let memory_bytes = (credit_bytes + other_bytes).max(size_of::<Input>()) as u64;
-        self.unprocessed_bytes.fetch_add(memory_bytes, Relaxed);
+        self.read_limits.reserve_memory(memory_bytes);
         self.recent_bytes.fetch_add(credit_bytes as u64, Relaxed);
         Permit { connection: self.clone(), credit_bytes: credit_bytes as u64, memory_bytes }
     }

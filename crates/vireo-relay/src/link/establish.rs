@@ -148,7 +148,7 @@ impl Term {
 
     /// Makes `channel` the link's connection, unless it has lost against a simultaneous dial.
     fn install_connection(self: &Arc<Self>, peer: Arc<Peer>, channel: Channel, is_preferred: bool) {
-        let connection = Arc::new(Connection::new(is_preferred));
+        let connection = Arc::new(Connection::new(is_preferred, peer.read_limits.clone()));
         {
             let mut state = peer.state.lock();
             if let Some(current) = &state.connection {

@@ -56,12 +56,6 @@ impl Term {
         self.broadcast_input(&Input::LinkChanged(id));
     }
 
-    /// Stops or resumes deliveries to `id`, until the term ends.
-    pub fn set_peer_paused(&self, id: RelayId, is_paused: bool) {
-        self.links.get_peer(id).state.lock().is_paused = is_paused;
-        self.broadcast_input(&Input::CreditAvailable(id));
-    }
-
     /// Closes the link to a relay that has lost its admission.
     pub(crate) fn disconnect_peer(&self, id: RelayId) {
         self.close_connection(id, &mut self.links.get_peer(id).state.lock(), None);
@@ -72,6 +66,7 @@ impl Term {
     /// One timer serves all links, and an idle link carries no traffic.
     pub(crate) async fn monitor_links(self: Arc<Self>) {
         loop {
+            self.links.remove_unused_peers();
             let peers = self.links.list_peers();
             let connections = peers.iter().filter_map(|peer| self.check_link(peer));
             update_windows(&connections.collect::<Vec<_>>());

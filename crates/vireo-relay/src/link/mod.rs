@@ -6,13 +6,13 @@ mod establish;
 mod frame;
 mod health;
 mod keys;
+mod pause;
 mod peer;
-mod rate_limit;
+mod read_limit;
+mod table;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
 use tokio::time::Instant;
 use vireo_protocol::{FlowOperation, PeerMessage, RelayId};
 
@@ -22,29 +22,8 @@ pub(crate) use self::establish::accept_links;
 pub use self::frame::{LinkFrame, PEER_PROTOCOL, create_link_codec};
 pub use self::health::PeerStatus;
 use self::peer::Peer;
+pub(crate) use self::table::Links;
 use crate::Term;
-
-/// The peers of one term. Only admitted relays and homes of committed routes get an entry.
-pub(crate) struct Links {
-    peers: RwLock<HashMap<RelayId, Arc<Peer>>>,
-}
-
-impl Links {
-    pub fn new() -> Self {
-        Self { peers: RwLock::default() }
-    }
-
-    pub fn get_peer(&self, id: RelayId) -> Arc<Peer> {
-        let peer = self.peers.read().get(&id).cloned();
-        peer.unwrap_or_else(|| {
-            self.peers.write().entry(id).or_insert_with(|| Arc::new(Peer::new(id))).clone()
-        })
-    }
-
-    fn list_peers(&self) -> Vec<Arc<Peer>> {
-        self.peers.read().values().cloned().collect()
-    }
-}
 
 impl Term {
     /// Sends `message` to `peer`, opening the link if necessary. The message may be lost.

@@ -15,12 +15,14 @@ use vireo_transport::Backoff;
 
 use super::connection::Connection;
 use super::frame::{LinkFrame, create_link_codec};
+use super::read_limit::ReadLimits;
 
 pub(crate) struct Peer {
     pub id: RelayId,
     pub state: Mutex<PeerState>,
     /// Ends the delay before the next attempt to connect.
     pub retry_requested: Notify,
+    pub read_limits: Arc<ReadLimits>,
 }
 
 pub(crate) struct PeerState {
@@ -87,7 +89,12 @@ impl Peer {
             retry_at: None,
             last_error: None,
         };
-        Self { id, state: Mutex::new(state), retry_requested: Notify::new() }
+        Self {
+            id,
+            state: Mutex::new(state),
+            retry_requested: Notify::new(),
+            read_limits: Arc::new(ReadLimits::new()),
+        }
     }
 }
 

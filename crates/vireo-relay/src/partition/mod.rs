@@ -1,5 +1,6 @@
 //! The loop of one partition: verify, handle, poll, commit.
 
+mod held_outputs;
 mod host;
 mod inbox;
 mod release;
@@ -15,6 +16,7 @@ use vireo_core::{AdminResponse, Conditions, Context, Input, Output, Partition, R
 use vireo_protocol::{AccountRequest, Timestamp, verify_batch};
 use vireo_storage::{Urgency, Writer};
 
+use self::held_outputs::HeldOutputs;
 use self::host::TermHost;
 use self::inbox::AdminReply;
 pub(crate) use self::inbox::{Attachment, Inbox};
@@ -37,12 +39,14 @@ pub(crate) async fn run_partition(
         started_at: Instant::now(),
         replies: HashMap::new(),
         admin_replies: HashMap::new(),
+        held_outputs: HeldOutputs::default(),
         durable_batches,
     };
     loop {
         let (inputs, attachments) = inbox.take_batch();
         let delay = runner.process_batch(inputs, attachments);
-        if runner.writer.is_congested() && runner.writer.commit(Urgency::Immediate).await.is_err() {
+        let is_congested = runner.writer.is_congested() || runner.held_outputs.is_full();
+        if is_congested && runner.writer.commit(Urgency::Immediate).await.is_err() {
             return;
         }
         // Lets the tasks that read sockets run, which also makes the next batch larger.
@@ -61,6 +65,7 @@ struct Runner {
     /// The unanswered requests, each with whether its device waits for the answer.
     replies: HashMap<RequestId, (Reply, bool)>,
     admin_replies: HashMap<RequestId, AdminReply>,
+    held_outputs: HeldOutputs,
     durable_batches: UnboundedSender<Batch>,
 }
 
@@ -160,6 +165,7 @@ impl Runner {
             // These inputs caused no reply, so nothing of them stays in memory.
             batch.permits.clear();
         }
+        batch.reservation = Some(self.held_outputs.reserve_memory(&batch.outputs));
         batch.committed_at = is_urgent.then(Instant::now);
         let durable_batches = self.durable_batches.clone();
         self.writer.commit_with(

@@ -9,6 +9,7 @@ use vireo_api::Reply;
 use vireo_core::Output;
 use vireo_protocol::{Event, Timestamp};
 
+use super::held_outputs::Reservation;
 use super::inbox::AdminReply;
 use crate::Term;
 use crate::link::Permit;
@@ -23,6 +24,7 @@ pub(crate) struct Batch {
     /// One for each `Output::AdminReply`, in order.
     pub(super) admin_replies: Vec<Option<AdminReply>>,
     pub(super) permits: Vec<Permit>,
+    pub(super) reservation: Option<Reservation>,
     /// When the batch was committed, if it was urgent.
     pub(super) committed_at: Option<Instant>,
     pub(super) had_lease: bool,

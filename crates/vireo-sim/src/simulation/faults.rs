@@ -26,13 +26,15 @@ pub enum FaultKind {
     ClockStep,
     FullDisk,
     SlowDisk,
+    /// Makes a few adjacent rows unreadable, different ones in each batch.
+    ReadErrors,
     ClearRouteCache,
     StaleReplica,
     Drain,
 }
 
 /// Each kind with the probability that a seed enables it.
-pub const FAULT_KINDS: [(FaultKind, f64); 12] = [
+pub const FAULT_KINDS: [(FaultKind, f64); 13] = [
     (FaultKind::Crash, 0.5),
     (FaultKind::Destroy, 0.05),
     (FaultKind::Pause, 0.4),
@@ -42,6 +44,7 @@ pub const FAULT_KINDS: [(FaultKind, f64); 12] = [
     (FaultKind::ClockStep, 0.3),
     (FaultKind::FullDisk, 0.15),
     (FaultKind::SlowDisk, 0.3),
+    (FaultKind::ReadErrors, 0.3),
     (FaultKind::ClearRouteCache, 0.3),
     (FaultKind::StaleReplica, 0.4),
     (FaultKind::Drain, 0.3),

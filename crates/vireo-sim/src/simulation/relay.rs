@@ -11,6 +11,7 @@ use super::faults::FaultKind;
 use super::profile::Profile;
 use super::{Event, Simulation};
 use crate::checker::{CheckResult, check_single_home};
+use crate::damage::{KeyRange, is_damage_report};
 use crate::fixtures::{START_TIME, create_account_id, create_relay_id};
 use crate::node::{Batch, Node};
 
@@ -65,13 +66,21 @@ impl Simulation {
             return Ok(());
         }
         let conditions = self.get_conditions(index);
+        let has_read_errors = self.has_fault(FaultKind::ReadErrors, index);
         let relay = &mut self.relays[index];
         relay.node.conditions = conditions;
+        if has_read_errors {
+            relay.node.unreadable_range = KeyRange::choose_rows(&relay.node.disk, &mut self.random);
+        }
         inputs.iter().for_each(|input| relay.node.handle_input(input, &mut relay.batch));
         let delay = relay.node.poll_partitions(&mut relay.batch).max(MIN_POLL_INTERVAL);
+        relay.node.unreadable_range = None;
+        if has_read_errors {
+            relay.batch.effects.retain(|effect| !is_damage_report(&effect.output));
+        }
         self.checkers.submits.observe_clock(&relay.node);
         let has_writes = relay.node.disk.has_unsynced_writes();
-        if has_writes {
+        if has_writes || has_read_errors {
             relay.update_served_routes();
         }
         let is_sync_due = (has_writes || !relay.batch.effects.is_empty())

@@ -52,7 +52,10 @@ fn print_account_page(node: &Node, page: &[AccountSummary]) -> Result<()> {
 }
 
 fn format_state(summary: &AccountSummary) -> String {
-    format!("{:?}", summary.state).to_lowercase()
+    match &summary.damage {
+        Some(damage) => format!("damaged ({damage})"),
+        None => format!("{:?}", summary.state).to_lowercase(),
+    }
 }
 
 fn describe_move(summary: &AccountSummary) -> String {

@@ -77,10 +77,16 @@ fn describe_progress(progress: DrainProgress) -> String {
         state,
         moved_count,
         remaining_count,
+        is_count_incomplete,
         accounts_per_second,
         estimated_seconds,
     } = progress;
-    let counts = format!("{moved_count} moved, {remaining_count} remaining");
+    let note = if is_count_incomplete {
+        " (stored data is damaged, so both counts omit accounts)"
+    } else {
+        ""
+    };
+    let counts = format!("{moved_count} moved, {remaining_count} remaining{note}");
     match (state, estimated_seconds) {
         (DrainState::Complete, _) => {
             format!("Drain complete: {counts}. The relay can be stopped and decommissioned.")
@@ -103,20 +109,24 @@ async fn print_remaining_accounts(node: &Node) -> Result<()> {
         let page: Vec<AccountSummary> = node.get("/accounts", &query).await?;
         let Some(last) = page.last() else { return Ok(()) };
         query.after = Some(last.account);
-        for AccountSummary { account, state, standby_routes, .. } in page {
+        for AccountSummary { account, state, standby_routes, damage, .. } in page {
             let reason = match state {
                 AccountState::Departed => continue,
                 AccountState::Active if standby_routes.is_empty() => "no_standby_route",
                 AccountState::Active => "not_accepted",
+                AccountState::Damaged => "damaged",
                 AccountState::Arriving => "arriving",
                 AccountState::Exporting | AccountState::Fenced | AccountState::Claimed => "leaving",
             };
             let destinations: Vec<_> =
                 standby_routes.iter().map(|route| route.home.to_string()).collect();
-            node.output.print_result(
-                &json!({ "account": account, "reason": reason, "destinations": destinations }),
-                format_args!("{account}  {reason}  {}", destinations.join(" ")),
-            )?;
+            let mut row =
+                json!({ "account": account, "reason": reason, "destinations": destinations });
+            if let Some(damage) = &damage {
+                row["damage"] = json!(damage);
+            }
+            let detail = damage.unwrap_or_else(|| destinations.join(" "));
+            node.output.print_result(&row, format_args!("{account}  {reason}  {detail}"))?;
         }
     }
 }

@@ -49,7 +49,7 @@ async fn stalled_queue_names_its_peer_and_its_cause() {
 }
 
 #[tokio::test]
-async fn paused_peer_holds_messages_until_it_is_resumed() {
+async fn paused_peer_holds_messages_across_a_power_loss_until_it_is_resumed() {
     let federation = TestFederation::start(2).await;
     let (sender, recipient) =
         (federation.create_account(0).await, federation.create_account(1).await);
@@ -57,6 +57,7 @@ async fn paused_peer_holds_messages_until_it_is_resumed() {
     sender.deliver_text(recipient.id, "before").await;
     run_admin(node, &["pause", &peer]).await;
     let key = sender.send_text(recipient.id, "held").await;
+    federation.restart_relay(Fault::PowerLoss, 0).await;
     // A round trip on the same link, which the held message would have preceded.
     recipient.deliver_text(sender.id, "incoming").await;
     let row = &run_admin(node, &["peers"]).await[0];

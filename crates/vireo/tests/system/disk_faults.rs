@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use rand::{
     SeedableRng,
     distr::{Alphanumeric, SampleString},
@@ -11,7 +12,7 @@ use vireo_cluster::Signal;
 use vireo_faults::{Fault, Target, flip_bit_in_pattern};
 use vireo_protocol::{ErrorCode, MessageStatus};
 
-use crate::support::{TIMEOUT, TestFederation, wait_until};
+use crate::support::{TIMEOUT, TestAccount, TestFederation, wait_until};
 
 async fn fail_disks_of_both_homes(fault: Fault, expected_log_text: &str) {
     let federation = TestFederation::start(2).await;
@@ -56,8 +57,45 @@ async fn failed_fsync_acknowledges_nothing_and_the_retry_delivers_once() {
     fail_disks_of_both_homes(Fault::FsyncFailure, "Input/output error").await;
 }
 
+#[tokio::test]
+async fn relay_stops_taking_input_when_replies_accumulate_behind_a_stalled_write() {
+    let federation = TestFederation::start(1).await;
+    let alice = federation.create_account(0).await;
+    for text in generate_large_texts(6) {
+        alice.deliver_text(alice.id, &text).await;
+    }
+    let mut readers = Vec::new();
+    for _ in 0..40 {
+        let (account_key, device_key) = (alice.account_key.clone(), alice.device_key.clone());
+        readers.push(
+            TestAccount::log_in(&federation.client, account_key, device_key, alice.route()).await,
+        );
+    }
+    let fault = federation.inject_relay_fault(Fault::DiskFull, 0).await;
+    wait_until(async || federation.get_node(0).read_log_tail().contains("No space left")).await;
+
+    // Each page has 600 kB. The rule counter shows whether the submit that follows it was handled.
+    let (mut reads, mut submits) = (Vec::new(), Vec::new());
+    loop {
+        let reader = readers.pop().expect("the relay holds 24 MB of replies and still takes input");
+        let saved_count = federation.get_rule_count(0, "submit_saved").await;
+        reads.push(tokio::spawn(async move { reader.read_page(0).await }));
+        submits.push(alice.submit_text(alice.id, None, "held"));
+        let handled =
+            wait_until(async || federation.get_rule_count(0, "submit_saved").await > saved_count);
+        if tokio::time::timeout(Duration::from_secs(1), handled).await.is_err() {
+            break;
+        }
+    }
+    federation.remove_fault(fault).await.unwrap();
+    assert!(join_all(submits).await.iter().all(Result::is_ok));
+    for page in join_all(reads).await {
+        assert_eq!(page.unwrap().unwrap().entries.len(), 6);
+    }
+}
+
 /// Returns random texts, each larger than a storage block, so that damage to one spares the others.
-fn generate_large_texts(count: usize) -> Vec<String> {
+pub(crate) fn generate_large_texts(count: usize) -> Vec<String> {
     let mut random = StdRng::seed_from_u64(1);
     (0..count).map(|_| Alphanumeric.sample_string(&mut random, 100_000)).collect()
 }

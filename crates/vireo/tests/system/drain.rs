@@ -96,7 +96,7 @@ async fn assert_state_has_moved(contact: &TestAccount, accounts: &[(TestAccount,
     assert_eq!(contact.read_texts().await.len(), accounts.len());
 }
 
-async fn run_drain(federation: &TestFederation, arguments: &[&str]) -> CliOutput {
+pub(crate) async fn run_drain(federation: &TestFederation, arguments: &[&str]) -> CliOutput {
     let config = federation.get_node(0).config_path.to_str().unwrap();
     run_cli(&[&["admin", "--config", config, "drain"], arguments].concat(), "").await
 }

@@ -4,6 +4,7 @@ mod admin;
 mod admission;
 mod client;
 mod client_api;
+mod damage;
 mod delivery;
 mod dev;
 mod device_guards;

@@ -1,0 +1,82 @@
+//! The peers of one term.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use vireo_protocol::RelayId;
+
+use super::peer::Peer;
+
+/// An imported flow can name any id as its peer, so ids that are not known relays are bounded.
+pub(crate) struct Links {
+    peers: RwLock<HashMap<RelayId, Arc<Peer>>>,
+    is_known_relay: Box<dyn Fn(RelayId) -> bool + Send + Sync>,
+}
+
+impl Links {
+    pub fn new(is_known_relay: impl Fn(RelayId) -> bool + Send + Sync + 'static) -> Self {
+        Self { peers: RwLock::default(), is_known_relay: Box::new(is_known_relay) }
+    }
+
+    /// In a full table, an unknown id gets a temporary entry that is unreachable and not dialed.
+    pub fn get_peer(&self, id: RelayId) -> Arc<Peer> {
+        if let Some(peer) = self.peers.read().get(&id) {
+            return peer.clone();
+        }
+        let (peer, mut peers) = (Arc::new(Peer::new(id)), self.peers.write());
+        if peers.len() < MAX_UNKNOWN_PEERS || (self.is_known_relay)(id) {
+            return peers.entry(id).or_insert(peer).clone();
+        }
+        let mut state = peer.state.lock();
+        (state.is_unreachable, state.is_dialing) = (true, true);
+        drop(state);
+        peer
+    }
+
+    pub(super) fn list_peers(&self) -> Vec<Arc<Peer>> {
+        self.peers.read().values().cloned().collect()
+    }
+
+    /// Removes the unknown ids that no connection, dial, delivery or pause refers to.
+    pub(super) fn remove_unused_peers(&self) {
+        let is_unused = |peer: &mut Peer| {
+            let state = peer.state.get_mut();
+            state.last_used_at.elapsed() >= UNKNOWN_PEER_RETENTION
+                && state.reserved_bytes == 0
+                && !state.is_paused
+                && !(self.is_known_relay)(peer.id)
+        };
+        self.peers.write().retain(|_, peer| !Arc::get_mut(peer).is_some_and(is_unused));
+    }
+}
+
+const MAX_UNKNOWN_PEERS: usize = 16_384;
+const UNKNOWN_PEER_RETENTION: Duration = Duration::from_secs(600);
+
+#[cfg(test)]
+mod tests {
+    use vireo_core::LinkState;
+    use vireo_protocol::Digest;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn unknown_ids_are_bounded_expire_and_exclude_no_known_relay() {
+        let known_id = RelayId([1; 32]);
+        let links = Links::new(move |id| id == known_id);
+        let get_link_state = |id| links.get_peer(id).state.lock().get_link_state();
+        let create_id = |index: usize| RelayId(Digest::compute(&[&index.to_be_bytes()]).0);
+        for index in 0..MAX_UNKNOWN_PEERS {
+            links.get_peer(create_id(index)).state.lock().is_paused = index == 0;
+        }
+        assert_eq!(get_link_state(create_id(MAX_UNKNOWN_PEERS)), LinkState::Unreachable);
+        assert_eq!(get_link_state(known_id), LinkState::Connecting);
+        assert_eq!(links.list_peers().len(), MAX_UNKNOWN_PEERS + 1);
+
+        tokio::time::advance(UNKNOWN_PEER_RETENTION).await;
+        links.remove_unused_peers();
+        assert_eq!(links.list_peers().len(), 2);
+    }
+}
