@@ -14,7 +14,7 @@ use crate::cli::RunArguments;
 use crate::coordinator::{FaultReport, NodeReport};
 use crate::distribution::Summary;
 use crate::phases::ShardResult;
-use crate::workload::{Metric, Workload};
+use crate::workload::{FaultKind, Metric, Workload};
 
 const MIB: f64 = 1024.0 * 1024.0;
 
@@ -97,7 +97,10 @@ impl Report {
         let shard_core_usages = results.shards.iter().map(|shard| shard.core_usage).collect();
         let mut findings = Findings::default();
         results.shards.into_iter().for_each(|shard| findings.merge_from(shard.findings));
-        let Findings { violations, counts, failures, measurements } = findings;
+        let Findings { violations, counts, failures, mut measurements } = findings;
+        for count in results.nodes.iter().filter_map(|node| node.max_redirects_per_move) {
+            measurements.add_node_sample(workload, Metric::RedirectsPerMove, count as f64);
+        }
         let failed_operations =
             failures.iter().map(|(description, count)| format!("{description} ({count} times)"));
         let failed_faults = results
@@ -185,6 +188,30 @@ impl Report {
         }
     }
 
+    /// Writes when each decommissioned relay reached its final number of accounts.
+    fn format_decommissions(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        for fault in self.faults.iter().filter(|fault| fault.kind == FaultKind::Decommission) {
+            let Some(start_s) = fault.applied_at_s else { continue };
+            let is_affected =
+                |node: &&NodeReport| node.relay.is_some_and(|relay| fault.relays.contains(&relay));
+            for node in self.nodes.iter().filter(is_affected) {
+                let counts = node.samples.iter().filter(|sample| sample.time_s >= start_s);
+                let mut counts: Vec<_> = counts
+                    .filter_map(|sample| Some((sample.account_count?, sample.time_s - start_s)))
+                    .collect();
+                counts.dedup_by_key(|(account_count, _)| *account_count);
+                if let Some((account_count, time_s)) = counts.last() {
+                    writeln!(
+                        formatter,
+                        "decommission of {}: {account_count} accounts remain after {time_s:.0} s",
+                        node.name
+                    )?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn format_findings(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let counts: Vec<_> = self
             .counts
@@ -226,6 +253,7 @@ impl Display for Report {
             self.workload, self.rate_multiplier, self.schedule_hash
         )?;
         self.format_findings(formatter)?;
+        self.format_decommissions(formatter)?;
         let drain_outcome = if self.is_drained { "" } else { " (timed out)" };
         writeln!(
             formatter,

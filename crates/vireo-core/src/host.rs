@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vireo_protocol::{AccountId, RelayId, Release, Route, Signed, Timestamp};
+use vireo_protocol::{AccountId, FlowId, MessageKey, RelayId, Release, Route, Signed, Timestamp};
 
 use crate::{Mutant, Rule};
 
@@ -33,6 +33,11 @@ pub trait Host {
 
     /// Counts one application of `rule`.
     fn record_rule(&mut self, rule: Rule);
+
+    /// Counts a redirect to `route_version` that the message `key` of `flow` has followed.
+    fn record_redirect(&mut self, _flow: FlowId, _key: MessageKey, _route_version: u64) {
+        self.record_rule(Rule::Redirected);
+    }
 
     /// Selects a deliberate defect, to test a checker. A release build never calls this.
     fn get_mutant(&self) -> Option<Mutant> {

@@ -53,6 +53,12 @@ impl NodeControl {
         }
     }
 
+    /// Starts a drain. A later fault on this node waits until the node has answered the command.
+    pub(crate) async fn start_drain(&self) -> Result<()> {
+        let _state = self.state.lock().await;
+        self.node.run_admin_command(&["drain"]).await.map(drop)
+    }
+
     pub(crate) async fn inject_fault(&self, fault: Fault) -> Result<()> {
         let mut state = self.state.lock().await;
         self.check_state(&state)?;

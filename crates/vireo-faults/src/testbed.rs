@@ -80,11 +80,9 @@ impl Testbed {
                 "{target:?} has a node on another host"
             );
             if fault == Fault::Decommission {
-                find_leader(nodes).await?.run_admin_command(&["drain"]).await?;
+                self.controls[self.get_node_index(find_leader(nodes).await?)].start_drain().await?;
             }
-            node_indices.extend(nodes.iter().filter_map(|node| {
-                self.cluster.nodes().position(|other| Arc::ptr_eq(node, other))
-            }));
+            node_indices.extend(nodes.iter().map(|node| self.get_node_index(node)));
         }
         node_indices.sort_unstable();
         node_indices.dedup();
@@ -140,6 +138,11 @@ impl Testbed {
                 group.get(index..=index).with_context(describe_error)
             }
         }
+    }
+
+    fn get_node_index(&self, node: &Arc<Node>) -> usize {
+        let index = self.cluster.nodes().position(|other| Arc::ptr_eq(node, other));
+        index.expect("the node belongs to the cluster")
     }
 
     fn get_network(&self) -> Result<&Network> {

@@ -13,6 +13,7 @@ mod link;
 mod metrics;
 mod node;
 mod partition;
+mod redirects;
 mod relay;
 mod replication;
 mod routes;

@@ -10,6 +10,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use vireo_core::{LinkState, Rule, Statistics};
 use vireo_metrics::{Registry, create_registry, register_gauge_fn};
 
+use crate::redirects::RedirectCounts;
 use crate::{Relay, Term};
 
 pub(crate) struct Metrics {
@@ -23,6 +24,7 @@ pub(crate) struct Metrics {
     pub damaged_reads: Counter,
     pub accounts: Gauge,
     pub outbox_messages: Gauge,
+    pub redirects: RedirectCounts,
     pub commit_duration: Histogram,
     pub delivery_duration: Histogram,
 }
@@ -43,6 +45,7 @@ impl Default for Metrics {
             damaged_reads: Counter::default(),
             accounts: Gauge::default(),
             outbox_messages: Gauge::default(),
+            redirects: RedirectCounts::default(),
             commit_duration: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
             delivery_duration: Histogram::new(exponential_buckets(0.002, 2.0, 20)),
         }
@@ -97,6 +100,11 @@ impl Relay {
             "outbox_messages",
             "Unresolved messages",
             metrics.outbox_messages.clone(),
+        );
+        registry.register(
+            "max_redirects_per_move",
+            "Most redirects to one route version that one message has followed",
+            metrics.redirects.max_count.clone(),
         );
         registry.register(
             "commit_duration_seconds",

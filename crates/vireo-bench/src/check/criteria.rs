@@ -67,6 +67,13 @@ struct Selection {
     passing_count: u64,
 }
 
+impl Selection {
+    fn add_sample(&mut self, criterion: &Criterion, value: f64) {
+        self.distribution.add_sample(value);
+        self.passing_count += u64::from(value <= criterion.maximum);
+    }
+}
+
 /// The verdict of one criterion.
 #[derive(Debug, Serialize)]
 pub struct CriterionResult {
@@ -95,9 +102,17 @@ impl Measurements {
         for (index, criterion) in workload.criteria.iter().enumerate() {
             if criterion.metric == metric && is_selected(workload, criterion, attributes) {
                 let group = if criterion.group_by.is_some() { attributes.home } else { 0 };
-                let selection = self.selections.entry((index, group)).or_default();
-                selection.distribution.add_sample(value);
-                selection.passing_count += u64::from(value <= criterion.maximum);
+                self.selections.entry((index, group)).or_default().add_sample(criterion, value);
+            }
+        }
+    }
+
+    /// Adds a node's sample of `metric`, which covers the whole run, to each criterion on it.
+    pub fn add_node_sample(&mut self, workload: &Workload, metric: Metric, value: f64) {
+        self.metrics.entry(metric).or_default().add_sample(value);
+        for (index, criterion) in workload.criteria.iter().enumerate() {
+            if criterion.metric == metric {
+                self.selections.entry((index, 0)).or_default().add_sample(criterion, value);
             }
         }
     }

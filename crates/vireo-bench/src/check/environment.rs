@@ -73,8 +73,7 @@ impl<'a> Environment<'a> {
     /// Returns whether `account` stayed on a relay that was destroyed. An account with standby
     /// routes is expected to have left.
     pub fn is_destroyed(&self, account: AccountIndex) -> bool {
-        self.find_decommission(account).is_some()
-            && self.schedule.get_standby_relays(account).is_empty()
+        self.find_decommission(account).is_some() && !self.schedule.has_standby_routes(account)
     }
 
     /// Returns the decommission of the last recorded home of `account`.

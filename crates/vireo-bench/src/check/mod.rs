@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 
 pub use criteria::{CriterionResult, Measurements};
 pub use environment::Environment;
+pub use moves::list_drain_moves;
 use serde::{Deserialize, Serialize};
 
 use crate::records::Records;

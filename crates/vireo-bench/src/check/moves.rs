@@ -2,12 +2,47 @@
 
 use vireo_protocol::ErrorCode;
 
-use super::{Invariant, Run, Violations};
-use crate::records::{MoveOrigin, MoveRecord};
-use crate::schedule::AccountIndex;
+use super::{Environment, Invariant, Run, Violations};
+use crate::records::{MoveOrigin, MoveRecord, Records};
+use crate::schedule::{AccountIndex, Schedule};
+
+/// The version of the standby routes that an account signs at its registration.
+const STANDBY_ROUTE_VERSION: u64 = 2;
+
+/// Returns a move for each account of a decommissioned relay that the audit found at one of its
+/// standby routes. Any other change of home has no record, and so violates invariant 6.
+pub fn list_drain_moves(schedule: &Schedule, records: &Records) -> Vec<MoveRecord> {
+    let environment = Environment::new(schedule, &[]);
+    let describe_move = |account| {
+        let fault = environment.find_decommission(account)?;
+        let read = records.devices.get(&schedule.population.get_devices(account).start)?.audit?;
+        let is_standby_route = read.route_version == STANDBY_ROUTE_VERSION
+            && schedule.choose_standby_relays(account).contains(&read.home);
+        is_standby_route.then_some(MoveRecord {
+            account,
+            destination: read.home,
+            origin: MoveOrigin::Drain,
+            requested_at: fault.start,
+            answered_at: fault.end.min(records.drain_end),
+            result: Some(Ok(read.route_version)),
+        })
+    };
+    schedule.get_own_accounts().filter_map(describe_move).collect()
+}
 
 pub fn check_moves(run: &Run<'_>, account: AccountIndex, violations: &mut Violations) {
     let moves = run.environment.get_moves(account);
+    if run.schedule.has_standby_routes(account)
+        && let Some(fault) = run.environment.find_decommission(account)
+    {
+        violations.add_violation(
+            Invariant::Completion,
+            format_args!(
+                "the audit did not find account {account} at a standby route after fault {:?}",
+                fault.entry.name
+            ),
+        );
+    }
     let is_complete = |record: &MoveRecord| {
         record.get_route_version().is_some() && record.answered_at <= run.records.drain_end
     };

@@ -7,8 +7,8 @@ use super::*;
 use crate::records::*;
 use crate::schedule::{Message, ShardId};
 use crate::time::{MILLISECOND, SECOND, Time, from_seconds};
-use crate::workload::Workload;
 use crate::workload::tests::SMOKE_WORKLOAD;
+use crate::workload::{Metric, Workload};
 
 const EXPIRED: MessageStatus = MessageStatus::Expired(ExpiryReason::Deadline);
 
@@ -250,6 +250,49 @@ fn detects_a_second_home() {
         fixture.get_first_device().audit =
             Some(AuditRead { home, route_version: 1, last_position: u64::MAX });
     });
+}
+
+#[test]
+fn accepts_only_a_signed_standby_route_after_a_decommission() {
+    use Invariant::{Completion, SingleHome};
+    const COHORT: &str = "[[cohorts]]\nname = 'leaving'\nrelay_range = [0, 0]\naccount_count = 1\n\
+        standby_relay_range = [1, 2]\n";
+    const DRAIN: &str = "[[faults]]\nname = 'drain'\nkind = 'decommission'\nmanual = true\n\
+        relay_range = [0, 0]\nstart_s = 1\nduration_s = 5\n";
+    for (fault, home, route_version, expected) in [
+        (DRAIN, 1, 2, &[][..]),
+        ("", 0, 1, &[]),
+        ("", 1, 2, &[SingleHome]),
+        (DRAIN, 0, 1, &[Completion]),
+        (DRAIN, 3, 2, &[SingleHome, Completion]),
+        (DRAIN, 1, 3, &[SingleHome, Completion]),
+    ] {
+        let mut fixture = Fixture::new(&[COHORT, fault].concat());
+        let Fixture { schedule, records, .. } = &mut fixture;
+        let account = schedule.get_own_accounts().find(|&index| schedule.has_standby_routes(index));
+        for device in schedule.population.get_devices(account.unwrap()) {
+            let record = records.devices.entry(device).or_default();
+            let last_position = record.observations.len() as u64;
+            record.audit = Some(AuditRead { home, route_version, last_position });
+        }
+        records.moves = list_drain_moves(schedule, records);
+        let violations = fixture.compute_findings().violations;
+        assert_eq!(Vec::from_iter(violations.0.keys().copied()), expected, "{violations:?}");
+    }
+}
+
+#[test]
+fn redirect_criterion_fails_on_a_second_redirect_and_without_a_sample() {
+    let criterion = "[[criteria]]\nname = 'test'\nmetric = 'redirects_per_move'\nstatistic = 'max'\nmaximum = 1";
+    let workload = Workload::parse(&format!("{SMOKE_WORKLOAD}\n{criterion}"), 1.0).unwrap();
+    for (counts, expected) in [(&[0.0, 1.0][..], true), (&[1.0, 2.0, 0.0], false), (&[], false)] {
+        let mut measurements = Measurements::default();
+        for &count in counts {
+            measurements.add_node_sample(&workload, Metric::RedirectsPerMove, count);
+        }
+        let result = measurements.evaluate_criteria(&workload).pop().unwrap();
+        assert_eq!(result.holds, expected, "{counts:?}");
+    }
 }
 
 #[test]

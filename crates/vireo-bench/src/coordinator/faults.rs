@@ -24,7 +24,7 @@ pub struct FaultReport {
     pub error: Option<String>,
 }
 
-/// Runs all faults. `drain_ended` removes those that are still active.
+/// Runs all faults that are not `manual`. `drain_ended` removes those that are still active.
 pub async fn run_faults(
     workload: &Workload,
     testbed: &Testbed,
@@ -56,7 +56,8 @@ pub async fn run_faults(
         .await;
         FaultReport { error: result.err().map(|error| format!("{error:#}")), ..report }
     };
-    join_all(workload.schedule_faults().into_iter().map(run_fault)).await
+    let faults = workload.schedule_faults().into_iter().filter(|fault| !fault.entry.manual);
+    join_all(faults.map(run_fault)).await
 }
 
 /// Returns the testbed's form of `fault`.

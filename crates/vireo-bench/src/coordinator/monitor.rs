@@ -30,6 +30,8 @@ pub struct NodeReport {
     pub peak_resident_bytes: u64,
     /// Bytes sent to peers for each message that the relay saved or appended.
     pub network_bytes_per_message: f64,
+    /// The highest sampled value of the relay's gauge; `None` if the node never reported it.
+    pub max_redirects_per_move: Option<u64>,
     /// The increase of each Prometheus counter over the load and drain phases.
     pub counters: BTreeMap<String, f64>,
     pub samples: Vec<NodeSample>,
@@ -142,6 +144,8 @@ impl Monitor {
         let get_gauge = |name: &str| values.get(name).map(|&value| value as u64);
         self.report.peak_resident_bytes =
             self.report.peak_resident_bytes.max(get_gauge(PEAK_RESIDENT_METRIC).unwrap_or(0));
+        self.report.max_redirects_per_move =
+            self.report.max_redirects_per_move.max(get_gauge("vireo_max_redirects_per_move"));
         self.report.samples.push(NodeSample {
             time_s: to_seconds(time),
             cpu_time_s: values.contains_key(CPU_METRIC).then(|| self.get_counter(CPU_METRIC)),

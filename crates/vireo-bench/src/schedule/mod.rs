@@ -16,7 +16,9 @@ pub use events::ScheduledMove;
 pub use population::{AccountIndex, DeviceIndex, Population};
 pub use presence::{Presence, Session};
 use sha2::{Digest, Sha256};
+use vireo_protocol::limits::MAX_STANDBY_ROUTES;
 
+use crate::random::Generator;
 use crate::time::Time;
 use crate::workload::Workload;
 
@@ -148,10 +150,22 @@ impl Schedule {
         (self.shard.index as AccountIndex..self.workload.accounts.count).step_by(self.shard.count)
     }
 
-    /// Returns the relays from which the standby destinations of `account` are drawn.
-    pub fn get_standby_relays(&self, account: AccountIndex) -> std::ops::Range<usize> {
-        let range = self.get_cohort(account).and_then(|cohort| cohort.standby_relay_range);
-        range.map(|range| self.workload.resolve_relay_range(range)).unwrap_or_default()
+    /// Returns whether `account` signs standby routes.
+    pub fn has_standby_routes(&self, account: AccountIndex) -> bool {
+        self.get_cohort(account).is_some_and(|cohort| cohort.standby_relay_range.is_some())
+    }
+
+    /// Returns the relays to which `account` signs standby routes.
+    pub fn choose_standby_relays(&self, account: AccountIndex) -> Vec<usize> {
+        let Some(range) = self.get_cohort(account).and_then(|cohort| cohort.standby_relay_range)
+        else {
+            return Vec::new();
+        };
+        let home = self.population.get_initial_home(account);
+        let candidates = self.workload.resolve_relay_range(range).filter(|&relay| relay != home);
+        Generator::for_table(self.workload.seed, "client", 0)
+            .derive_for(u64::from(account) << 32)
+            .sample_subset(candidates.collect(), MAX_STANDBY_ROUTES)
     }
 
     /// Returns the `[[cohorts]]` entry of `account`, or `None` for the cohort `default`.

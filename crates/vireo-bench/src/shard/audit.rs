@@ -15,10 +15,10 @@ use vireo_protocol::{MessageStatus, ReadTimeline};
 
 use super::driver::Driver;
 use super::setup::{get_device_concurrency, interleave_relays};
-use crate::check::{Environment, join};
+use crate::check::{Environment, join, list_drain_moves};
 use crate::exchange::Exchange;
 use crate::random::Generator;
-use crate::records::{AuditRead, MoveOrigin, MoveRecord, Records};
+use crate::records::{AuditRead, Records};
 use crate::schedule::{AccountIndex, DeviceIndex};
 use crate::time::{NEVER, Time};
 
@@ -28,6 +28,9 @@ const SAMPLE_FRACTION: f64 = 0.01;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// Devices that read over one connection.
 const DEVICES_PER_CONNECTION: usize = 64;
+/// Sessions of one shard at once. A device whose home was destroyed waits for up to a second before
+/// its lookup, so this is also about the number of such devices that a shard audits in a second.
+const SESSION_CONCURRENCY: usize = 768;
 /// Status queries in flight on one connection.
 const STATUS_BATCH_LENGTH: usize = 256;
 
@@ -63,7 +66,7 @@ pub async fn run_audit(driver: &Arc<Driver>, exchange: &mut Exchange) -> Result<
     audit.read_timelines(|account| unconfirmed_senders.contains(&account)).await;
     audit.exchange_receipts(exchange).await?;
 
-    let mut moves = audit.list_drained_accounts();
+    let mut moves = list_drain_moves(schedule, &driver.records.lock());
     moves.extend_from_slice(&own_moves);
     let mut records = {
         // Sends that outlasted the drain may still complete, and need their records.
@@ -255,9 +258,7 @@ impl Audit<'_> {
                 self.driver.records.lock().add_failure(format!("audit of relay {home}: {error}"));
             }
         };
-        stream::iter(items)
-            .for_each_concurrent(get_device_concurrency(self.driver), visit_item)
-            .await;
+        stream::iter(items).for_each_concurrent(SESSION_CONCURRENCY, visit_item).await;
     }
 
     async fn exchange_receipts(&self, exchange: &mut Exchange) -> Result<()> {
@@ -270,29 +271,6 @@ impl Audit<'_> {
     fn may_have_moved(&self, account: AccountIndex) -> bool {
         !self.environment.get_moves(account).is_empty()
             || self.environment.find_decommission(account).is_some()
-            || !self.driver.schedule.get_standby_relays(account).is_empty()
-    }
-
-    /// Returns a move for each account that the audit found at one of its standby relays. Without a
-    /// `decommission`, an operator has drained its home at an unknown time of the run.
-    fn list_drained_accounts(&self) -> Vec<MoveRecord> {
-        let (schedule, records) = (&self.driver.schedule, self.driver.records.lock());
-        let describe_move = |account| {
-            let fault = self.environment.find_decommission(account);
-            let read = records
-                .devices
-                .get(&schedule.population.get_devices(account).start)?
-                .audit
-                .filter(|read| read.route_version > 1)?;
-            schedule.get_standby_relays(account).contains(&read.home).then(|| MoveRecord {
-                account,
-                destination: read.home,
-                origin: MoveOrigin::Drain,
-                requested_at: fault.map_or(0, |fault| fault.start),
-                answered_at: fault.map_or(NEVER, |fault| fault.end).min(records.drain_end),
-                result: Some(Ok(read.route_version)),
-            })
-        };
-        schedule.get_own_accounts().filter_map(describe_move).collect()
+            || self.driver.schedule.has_standby_routes(account)
     }
 }

@@ -43,6 +43,7 @@ pub async fn run_shard(arguments: &ShardArguments) -> Result<()> {
 
     let initial_cpu_time_s = read_cpu_time_s();
     moves::start_moves(&driver);
+    moves::start_drain_probes(&driver);
     pacer::run_load(&driver).await?;
     let core_usage = (read_cpu_time_s() - initial_cpu_time_s) / driver.schedule.workload.duration_s;
     let drain_end: Time = loop {

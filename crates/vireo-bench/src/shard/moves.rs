@@ -9,10 +9,15 @@ use vireo_client::Error;
 use vireo_protocol::Route;
 
 use super::driver::Driver;
+use crate::check::Environment;
+use crate::random::Generator;
 use crate::records::{MoveOrigin, MoveRecord, ProbeRecord};
 use crate::schedule::{AccountIndex, DeviceIndex, ScheduledMove};
-use crate::time::{NEVER, SECOND, from_seconds};
+use crate::time::{NEVER, SECOND, Time, from_seconds};
 use crate::workload::MovePattern;
+
+/// Lookups of one probed account's route during a decommission.
+const MAX_DRAIN_LOOKUP_COUNT: Time = 8;
 
 /// An account's relay and the route version that names it.
 #[derive(Clone, Copy)]
@@ -35,6 +40,44 @@ pub fn start_moves(driver: &Arc<Driver>) {
         };
         let home = homes.entry(scheduled.account).or_insert_with(|| Arc::new(Mutex::new(initial)));
         driver.spawn_operation(|driver| run_hops(driver, scheduled.clone(), home.clone()));
+    }
+}
+
+/// Starts a task for each account of this shard whose former home is probed after a drain.
+pub fn start_drain_probes(driver: &Arc<Driver>) {
+    let schedule = &driver.schedule;
+    let environment = Environment::new(schedule, &[]);
+    let generator = Generator::for_table(schedule.workload.seed, "drain_probes", 0);
+    for account in schedule.get_own_accounts() {
+        let mut generator = generator.derive_for(account.into());
+        if schedule.has_standby_routes(account)
+            && let Some(fault) = environment.find_decommission(account)
+            && generator.sample_bool(schedule.workload.client.former_home_probe_fraction)
+        {
+            let end = fault.end.min(schedule.workload.get_duration());
+            let interval = ((end - fault.start) / MAX_DRAIN_LOOKUP_COUNT).max(SECOND);
+            let start = fault.start + (generator.sample_unit() * interval as f64) as Time;
+            let times = (start..end).step_by(interval as usize);
+            driver.spawn_operation(|driver| probe_after_drain(driver, account, times));
+        }
+    }
+}
+
+/// Probes the initial home once a lookup at one of `lookup_times` shows that `account` has left.
+async fn probe_after_drain(
+    driver: Arc<Driver>,
+    account: AccountIndex,
+    lookup_times: impl Iterator<Item = Time>,
+) {
+    let home =
+        Home { relay: driver.schedule.population.get_initial_home(account), route_version: 1 };
+    for time in lookup_times {
+        driver.get_clock().sleep_until(time).await;
+        let account_id = driver.identities.derive_account_key(account).to_id();
+        let route = Box::pin(driver.federation.look_up_route(account_id)).await;
+        if matches!(route, Ok(Some(route)) if route.version > home.route_version) {
+            return probe_former_home(driver, account, home).await;
+        }
     }
 }
 

@@ -8,7 +8,6 @@ use futures_util::future::try_join_all;
 use futures_util::{TryStreamExt, stream};
 use tokio::sync::oneshot;
 use tokio_util::task::TaskTracker;
-use vireo_protocol::limits::MAX_STANDBY_ROUTES;
 use vireo_protocol::{DeviceList, Route};
 
 use super::driver::Driver;
@@ -110,12 +109,7 @@ async fn register_account(driver: &Driver, account: AccountIndex, relay: usize) 
         .map(|device| identities.derive_device(device, 0))
         .collect();
     let devices = DeviceList { account: route.account, version: 1, devices };
-    let standby_relays = schedule.get_standby_relays(account);
-    let mut generator = driver.client_generator.derive_for(u64::from(account) << 32);
-    let standby_relays = generator.sample_subset(
-        standby_relays.filter(|&other| other != relay).collect(),
-        MAX_STANDBY_ROUTES,
-    );
+    let standby_relays = schedule.choose_standby_relays(account);
     let standby_homes: Vec<_> =
         standby_relays.into_iter().map(|relay| identities.relays[relay]).collect();
     let placement = federation.sign_initial_placement(&account_key, route, devices, &standby_homes);

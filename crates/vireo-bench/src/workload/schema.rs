@@ -280,6 +280,8 @@ pub struct Fault {
     pub repeat_count: usize,
     #[serde(default)]
     pub repeat_interval_s: f64,
+    #[serde(default)]
+    pub manual: bool,
 }
 
 /// `target` of a fault.
@@ -345,6 +347,7 @@ pub enum Metric {
     CatchUpMs,
     Expired,
     ExpiryReportDelayMs,
+    RedirectsPerMove,
 }
 
 /// `statistic` of a criterion.

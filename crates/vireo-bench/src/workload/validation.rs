@@ -223,6 +223,10 @@ fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
             || matches!(fault.target, FaultTarget::Relay | FaultTarget::Directory),
         "node_index is not allowed for a leader target"
     );
+    ensure!(
+        !fault.manual || fault.kind == FaultKind::Decommission,
+        "manual is allowed only for kind \"decommission\""
+    );
     check_relay_range(workload, "relay_range", fault.relay_range)?;
     check_value("start_s", fault.start_s, 0.0..=MAX_TIME_S)?;
     check_value("duration_s", fault.duration_s, 0.0..=YEAR_S)?;
@@ -257,6 +261,15 @@ fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
 
 fn validate_criterion(workload: &Workload, criterion: &Criterion) -> Result<()> {
     check_value("maximum", criterion.maximum, 0.0..f64::INFINITY)?;
+    let has_selector = criterion.streams.is_some()
+        || criterion.cohorts.is_some()
+        || criterion.interval_s.is_some()
+        || criterion.scope != Scope::All
+        || criterion.group_by.is_some();
+    ensure!(
+        criterion.metric != Metric::RedirectsPerMove || !has_selector,
+        "metric \"redirects_per_move\" allows no streams, cohorts, interval_s, scope or group_by"
+    );
     for name in criterion.streams.iter().flatten() {
         check_name("streams", name, workload.streams.iter().map(|stream| stream.name.as_str()))?;
     }

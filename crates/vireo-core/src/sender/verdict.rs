@@ -53,7 +53,7 @@ impl Step<'_> {
             (Verdict::Moved(route), _) if route.account == id.flow.recipient => {
                 self.host.update_route(route.route);
                 if self.redirect_flow(&mut outbox, route.route)? {
-                    self.host.record_rule(Rule::Redirected);
+                    self.host.record_redirect(reply.flow, reply.key, route.version);
                 } else if is_current {
                     self.retry_flow(id, TRANSIENT_REFUSAL);
                 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vireo_core::{Host, LinkState, Rule, TrafficClass};
-use vireo_protocol::{AccountId, RelayId, Release, Route, Signed};
+use vireo_protocol::{AccountId, FlowId, MessageKey, RelayId, Release, Route, Signed};
 
 use crate::Term;
 
@@ -44,5 +44,10 @@ impl Host for TermHost {
 
     fn record_rule(&mut self, rule: Rule) {
         self.0.relay.metrics.rules[rule as usize].inc();
+    }
+
+    fn record_redirect(&mut self, flow: FlowId, key: MessageKey, route_version: u64) {
+        self.record_rule(Rule::Redirected);
+        self.0.relay.metrics.redirects.add_redirect(flow, key, route_version);
     }
 }
