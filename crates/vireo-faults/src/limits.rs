@@ -1,6 +1,12 @@
 //! Core and memory limits.
 
-use std::{ffi::OsString, sync::Weak, thread, time::Duration};
+use std::{
+    ffi::OsString,
+    process::{Command, Stdio},
+    sync::Weak,
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -30,11 +36,18 @@ fn find_disk_interrupt_cpu(softirqs: &str) -> Option<usize> {
     counts.iter().position(|count| count * 2 > total_count)
 }
 
-/// Assigns the least loaded cores of this process's affinity mask, highest first: some kernels pack
-/// unconfined processes, such as the driver, onto the lowest cores while others are idle.
+/// Assigns the least loaded cores of this process's affinity mask.
 pub(crate) struct CoreAllocator {
-    /// Sum of weights, node count and CPU number of each core.
-    cores: Vec<(f64, usize, usize)>,
+    cores: Vec<Core>,
+}
+
+#[derive(Default)]
+struct Core {
+    cpu: usize,
+    load_weight: f64,
+    node_count: usize,
+    /// Whether the core's only node has several cores.
+    is_reserved: bool,
 }
 
 impl CoreAllocator {
@@ -43,31 +56,61 @@ impl CoreAllocator {
         // With hundreds of relays syncing, interrupts saturate that core and starve a node pinned to it.
         let excluded_cpu = find_disk_interrupt_cpu(&std::fs::read_to_string("/proc/softirqs")?)
             .filter(|_| mask.count() > MAX_CORES_WITHOUT_EXCLUSION);
-        Ok(Self {
-            cores: (0..CpuSet::MAX_CPU)
-                .filter(|&cpu| mask.is_set(cpu) && Some(cpu) != excluded_cpu)
-                .map(|cpu| (0.0, 0, cpu))
-                .collect(),
-        })
+        Ok(Self::from_cpus(
+            (0..CpuSet::MAX_CPU).filter(|&cpu| mask.is_set(cpu) && Some(cpu) != excluded_cpu),
+        ))
     }
 
-    /// Returns the command prefix that confines a node to its cores; empty if it has no core limit.
-    pub(crate) fn allocate_cores(&mut self, limits: &ResourceLimits) -> Result<Vec<OsString>> {
+    fn from_cpus(cpus: impl Iterator<Item = usize>) -> Self {
+        Self { cores: cpus.map(|cpu| Core { cpu, ..Core::default() }).collect() }
+    }
+
+    /// Returns the CPU list of a node, or none if it has no core limit.
+    pub(crate) fn allocate_cores(&mut self, limits: &ResourceLimits) -> Result<Option<String>> {
         let Some(core_count) = limits.core_count.filter(|&count| count < self.cores.len()) else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         ensure!(core_count > 0, "core_count is 0, expected at least 1");
         self.cores.sort_by(|left, right| {
-            left.0.total_cmp(&right.0).then(left.1.cmp(&right.1)).then(right.2.cmp(&left.2))
+            let order = left.load_weight.total_cmp(&right.load_weight);
+            order.then(left.node_count.cmp(&right.node_count)).then(right.cpu.cmp(&left.cpu))
         });
-        let mut cpus = Vec::new();
-        for (weight, node_count, cpu) in &mut self.cores[..core_count] {
-            *weight += limits.load_weight / core_count as f64;
-            *node_count += 1;
-            cpus.push(cpu.to_string());
+        for core in &mut self.cores[..core_count] {
+            core.load_weight += limits.load_weight / core_count as f64;
+            core.node_count += 1;
+            core.is_reserved = core_count > 1 && core.node_count == 1;
         }
-        Ok(vec!["taskset".into(), "--cpu-list".into(), cpus.join(",").into()])
+        Ok(Some(format_cpu_list(&self.cores[..core_count])))
     }
+
+    /// Returns the CPU list for processes without a limit, unless it has under half of the cores.
+    ///
+    /// The kernel wakes a process on the core of its waker, so an unconfined driver takes a quarter
+    /// of the cores of the relay that it measures, even while other cores are idle.
+    pub(crate) fn list_unreserved_cpus(&self) -> Option<String> {
+        let cores: Vec<&Core> = self.cores.iter().filter(|core| !core.is_reserved).collect();
+        let core_count = self.cores.len();
+        (core_count.div_ceil(2)..core_count).contains(&cores.len()).then(|| format_cpu_list(cores))
+    }
+}
+
+fn format_cpu_list<'a>(cores: impl IntoIterator<Item = &'a Core>) -> String {
+    cores.into_iter().map(|core| core.cpu.to_string()).collect::<Vec<_>>().join(",")
+}
+
+/// Returns the command prefix that confines a process to `cpu_list`.
+pub(crate) fn build_wrapper(cpu_list: String) -> Vec<OsString> {
+    vec!["taskset".into(), "--cpu-list".into(), cpu_list.into()]
+}
+
+/// Confines every thread of a running process to `cpu_list`.
+pub(crate) fn confine_process(process_id: u32, cpu_list: &str) -> Result<()> {
+    let status = Command::new("taskset")
+        .args(["--all-tasks", "--pid", "--cpu-list", cpu_list, &process_id.to_string()])
+        .stdout(Stdio::null())
+        .status()?;
+    ensure!(status.success(), "cannot confine process {process_id} to CPUs {cpu_list}: {status}");
+    Ok(())
 }
 
 /// Enforces the memory limits on a background thread until `controls` is dropped.
@@ -85,15 +128,30 @@ pub(crate) fn start_memory_monitor(controls: Weak<Vec<NodeControl>>) {
 mod tests {
     use super::*;
 
+    fn allocate_cores(
+        allocator: &mut CoreAllocator,
+        core_count: usize,
+        load_weight: f64,
+    ) -> String {
+        let limits = ResourceLimits { core_count: Some(core_count), memory_mib: None, load_weight };
+        allocator.allocate_cores(&limits).unwrap().unwrap()
+    }
+
     #[test]
     fn nodes_get_the_least_loaded_cores() {
-        let mut allocator = CoreAllocator { cores: (0..4).map(|cpu| (0.0, 0, cpu)).collect() };
+        let mut allocator = CoreAllocator::from_cpus(0..4);
         let cpu_lists =
             [(2, 10.0), (1, 3.0), (1, 1.0), (1, 1.0)].map(|(core_count, load_weight)| {
-                let limits =
-                    ResourceLimits { core_count: Some(core_count), memory_mib: None, load_weight };
-                allocator.allocate_cores(&limits).unwrap().pop().unwrap()
+                allocate_cores(&mut allocator, core_count, load_weight)
             });
         assert_eq!(cpu_lists, ["3,2", "1", "0", "0"]);
+        assert_eq!(allocator.list_unreserved_cpus().unwrap(), "0,1");
+    }
+
+    #[test]
+    fn driver_is_not_confined_to_under_half_of_the_cores() {
+        let mut allocator = CoreAllocator::from_cpus(0..4);
+        allocate_cores(&mut allocator, 3, 1.0);
+        assert_eq!(allocator.list_unreserved_cpus(), None);
     }
 }

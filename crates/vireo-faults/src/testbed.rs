@@ -9,7 +9,7 @@ use vireo_cluster::{Cluster, ClusterSpec, LaunchOptions, Node, find_leader};
 use crate::{
     ActiveFault, Fault, NetworkSpec, ResourceLimits, Target,
     disk::preload::{PreloadControl, install_library},
-    limits::{CoreAllocator, start_memory_monitor},
+    limits::{CoreAllocator, build_wrapper, confine_process, start_memory_monitor},
     network::Network,
     node_control::NodeControl,
 };
@@ -33,6 +33,7 @@ pub struct Testbed {
     /// In the order of `Cluster::nodes`.
     controls: Arc<Vec<NodeControl>>,
     network: Option<Network>,
+    unreserved_cpus: Option<String>,
 }
 
 impl Testbed {
@@ -44,11 +45,14 @@ impl Testbed {
             .network
             .as_ref()
             .map(|network| Network::start(&cluster, &spec.cluster.root_directory, network));
+        let mut core_allocator = CoreAllocator::new()?;
         let testbed = Self {
             network: network.transpose()?,
-            controls: Arc::new(create_controls(&cluster, &spec)?),
+            controls: Arc::new(create_controls(&cluster, &spec, &mut core_allocator)?),
+            unreserved_cpus: core_allocator.list_unreserved_cpus(),
             cluster,
         };
+        testbed.confine_processes(testbed.network.iter().flat_map(Network::list_process_ids))?;
         start_memory_monitor(Arc::downgrade(&testbed.controls));
         let result = testbed.cluster.start().await;
         // An exceeded memory limit or a failed proxy is the cause of the start-up error, if there is one.
@@ -59,6 +63,12 @@ impl Testbed {
     /// Returns the federation.
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
+    }
+
+    /// Keeps processes off the cores of the relays whose limit is several cores.
+    pub fn confine_processes(&self, process_ids: impl IntoIterator<Item = u32>) -> Result<()> {
+        let Some(cpu_list) = &self.unreserved_cpus else { return Ok(()) };
+        process_ids.into_iter().try_for_each(|process_id| confine_process(process_id, cpu_list))
     }
 
     /// Replaces the round trips of [`NetworkSpec`], also for open connections.
@@ -150,20 +160,28 @@ impl Testbed {
     }
 }
 
-fn create_controls(cluster: &Cluster, spec: &TestbedSpec) -> Result<Vec<NodeControl>> {
+fn create_controls(
+    cluster: &Cluster,
+    spec: &TestbedSpec,
+    core_allocator: &mut CoreAllocator,
+) -> Result<Vec<NodeControl>> {
     let library =
         spec.preload.then(|| install_library(&spec.cluster.root_directory)).transpose()?;
-    let mut core_allocator = CoreAllocator::new()?;
     let directory_nodes = cluster.directory_nodes().iter().map(|node| (node, None));
     let relays = cluster.relays().iter().enumerate();
     let relay_nodes = relays.flat_map(|(index, relay)| {
         relay.nodes.iter().map(move |node| (node, spec.limits.get(index)))
     });
-    let mut controls = Vec::new();
+    let mut nodes = Vec::new();
     for (node, limits) in directory_nodes.chain(relay_nodes) {
         let limits = limits.filter(|_| node.is_local).copied().unwrap_or_default();
+        nodes.push((node, limits, core_allocator.allocate_cores(&limits)?));
+    }
+    let mut controls = Vec::new();
+    for (node, limits, cpu_list) in nodes {
+        let cpu_list = cpu_list.or_else(|| core_allocator.list_unreserved_cpus());
         let mut options = LaunchOptions {
-            wrapper: core_allocator.allocate_cores(&limits)?,
+            wrapper: cpu_list.map(build_wrapper).unwrap_or_default(),
             environment: Vec::new(),
         };
         let mut preload = None;

@@ -67,6 +67,7 @@ pub async fn run_workload(arguments: &RunArguments, history_path: Option<&Path>)
     let run_phases = async {
         let testbed =
             testbed::start_testbed(&workload, &arguments.nodes, directory.path(), None).await?;
+        testbed.confine_processes(shards.list_process_ids())?;
         let is_network_emulated = arguments.nodes.hosts.is_empty();
         Coordinator { workload: &workload, testbed: &testbed, exchange, started_at }
             .run_phases(is_network_emulated)

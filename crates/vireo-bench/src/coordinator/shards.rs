@@ -63,6 +63,10 @@ impl LocalShards {
         Ok(shards)
     }
 
+    pub fn list_process_ids(&self) -> impl Iterator<Item = u32> {
+        self.children.iter().filter_map(Child::id)
+    }
+
     /// Moves the histories of the finished shards to `output`.
     pub fn collect_history(&self, mut output: File) -> Result<()> {
         for path in &self.history_paths {

@@ -150,6 +150,10 @@ impl Network {
         self.proxies.check_health()
     }
 
+    pub(crate) fn list_process_ids(&self) -> Vec<u32> {
+        self.proxies.list_process_ids()
+    }
+
     fn list_links(&self) -> impl Iterator<Item = (Link, Endpoint, Endpoint)> {
         let count = self.endpoints.len();
         let links = (0..count).flat_map(move |source| {

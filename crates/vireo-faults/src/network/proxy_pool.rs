@@ -82,6 +82,10 @@ impl ProxyPool {
         Ok(pool)
     }
 
+    pub(crate) fn list_process_ids(&self) -> Vec<u32> {
+        self.children.lock().iter().map(Child::id).collect()
+    }
+
     pub(crate) fn check_health(&self) -> Result<()> {
         if let Some(error) = self.tasks.lock().try_join_next() {
             bail!("the fault proxy failed: {}", error?);
