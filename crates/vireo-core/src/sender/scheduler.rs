@@ -10,7 +10,7 @@ use super::backlog::Backlog;
 use super::outbox::OutboxEntry;
 use crate::TrafficClass;
 use crate::store::OutboxId;
-use vireo_protocol::RelayId;
+use vireo_protocol::{MessageKey, RelayId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Scheduler {
@@ -29,6 +29,8 @@ pub(super) struct LoadedFlow {
     pub phase: Phase,
     /// The messages sent in this attempt: always a prefix of the flow's unresolved messages.
     pub in_flight: VecDeque<OutboxEntry>,
+    /// The keys that directly precede the flow's last key, as noted since its last turn.
+    pub earlier_keys: Vec<MessageKey>,
     /// The maximum length of `in_flight`.
     pub window: usize,
     pub attempt: u32,
@@ -88,6 +90,7 @@ impl Scheduler {
                 class,
                 phase: Phase::Delivering,
                 in_flight: VecDeque::new(),
+                earlier_keys: Vec::new(),
                 window: if is_new { NEW_FLOW_WINDOW } else { RETRY_WINDOW },
                 attempt: 0,
                 failure_count: 0,
@@ -98,6 +101,15 @@ impl Scheduler {
             self.flows.insert(id, flow);
         }
         self.mark_ready(id);
+    }
+
+    /// Notes that `key` is no longer the last key of a flow, so that sending it needs no scan.
+    pub(super) fn record_earlier_key(&mut self, id: OutboxId, key: MessageKey) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        if flow.earlier_keys.len() == MAX_EARLIER_KEYS {
+            flow.earlier_keys.remove(0);
+        }
+        flow.earlier_keys.push(key);
     }
 
     /// Returns how many more flows of `class` may be loaded for `peer`.
@@ -242,6 +254,8 @@ const MAX_LOADED_FLOWS: usize = 32_768;
 const MIN_FLOWS_PER_PEER: usize = 64;
 const MAX_LIVE_FLOWS_PER_PEER: usize = 8192;
 const MAX_BACKLOG_FLOWS_PER_PEER: usize = 2048;
+/// One scan costs about as much as this many point reads.
+const MAX_EARLIER_KEYS: usize = 16;
 const NEW_FLOW_WINDOW: usize = 2048;
 /// Small, so that probing a blocked flow retransmits little. Each verdict widens it.
 const RETRY_WINDOW: usize = 8;

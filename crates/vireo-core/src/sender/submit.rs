@@ -49,6 +49,7 @@ impl Step<'_> {
             self.adopt_cached_route(&mut flow, id.flow.recipient);
             self.insert_row(&id.queue_key(flow.peer()), &account.id());
         }
+        self.memory.scheduler.record_earlier_key(id, flow.last_key);
         flow.last_key = key;
         flow.pending_count += 1;
         self.write_row(&id.flow_key(), &flow);

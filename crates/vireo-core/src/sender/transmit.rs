@@ -163,14 +163,24 @@ impl Step<'_> {
         unsent_count: usize,
         allowed_count: usize,
     ) -> Result<Vec<Envelope>> {
-        // A point read costs a tenth of a scan, and usually only the newest message is unsent.
-        if unsent_count == 1
-            && let Some(envelope) = self.read_row(&outbox.id.outbox_key(outbox.flow.last_key))?
-        {
-            return Ok(vec![envelope]);
-        }
         let limit = ScanLimit { row_count: allowed_count.min(TURN_LIMIT.row_count), ..TURN_LIMIT };
-        self.read_envelopes(outbox, after, limit)
+        // Point reads cost far less than a scan, and usually only the newest messages are unsent.
+        let earlier_keys = std::mem::take(&mut self.get_loaded_flow(outbox.id).earlier_keys);
+        let Some(first_index) = earlier_keys.len().checked_sub(unsent_count - 1) else {
+            return self.read_envelopes(outbox, after, limit);
+        };
+        let (mut envelopes, mut byte_count) = (Vec::with_capacity(unsent_count), 0);
+        for &key in earlier_keys[first_index..].iter().chain([&outbox.flow.last_key]) {
+            match self.read_row(&outbox.id.outbox_key(key))? {
+                Some(envelope) if !limit.is_reached(envelopes.len(), byte_count) => {
+                    byte_count += envelope.byte_count();
+                    envelopes.push(envelope);
+                }
+                // Only if all of the newest messages are unresolved are they the unsent ones.
+                _ => return self.read_envelopes(outbox, after, limit),
+            }
+        }
+        Ok(envelopes)
     }
 
     pub(super) fn send_flow_request(
