@@ -1,4 +1,7 @@
-/** Records a history in OUTPUT/history.jsonl. The nodes' data and logs are in OUTPUT/federation. */
+/**
+ * Records a history in OUTPUT/history.jsonl, and the nodes' final state in OUTPUT/nodes.txt.
+ * Their data and logs are in OUTPUT/federation.
+ */
 
 import { mkdirSync, openSync, writeFileSync } from "node:fs";
 import { resolve } from "node:path";
@@ -39,6 +42,7 @@ try {
 } catch (error) {
   appendRecord({ type: "failure", detail: inspect(error, { depth: 4 }) });
 }
+writeFileSync(resolve(values.output, "nodes.txt"), federation.describeNodes());
 await federation.stopProcesses();
 // After a failure, other tasks are still retrying.
 process.exit(0);

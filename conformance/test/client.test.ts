@@ -2,17 +2,22 @@ import assert from "node:assert/strict";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { registerAccount } from "../src/client/device.js";
 import { verifyRoute } from "../src/client/signing.js";
-import { Transport } from "../src/client/transport.js";
-import { startFederation, waitUntil } from "../src/recorder/federation.js";
+import { type Request, Transport } from "../src/client/transport.js";
+import { type Federation, startFederation, waitUntil } from "../src/recorder/federation.js";
+import { ignoreRefusal } from "../src/recorder/workload.js";
+
+async function startTemporaryFederation(context: TestContext, replicaCount: number): Promise<Federation> {
+  const dataDirectory = await mkdtemp(join(tmpdir(), "vireo-conformance-"));
+  const federation = await startFederation(dataDirectory, replicaCount, 3_600_000);
+  context.after(() => federation.stopProcesses().then(() => rm(dataDirectory, { recursive: true })));
+  return federation;
+}
 
 test("a client written from the documentation registers, submits, reads and follows a move", async (context) => {
-  const dataDirectory = await mkdtemp(join(tmpdir(), "vireo-conformance-"));
-  const federation = await startFederation(dataDirectory, 1, 3_600_000);
-  context.after(() => federation.stopProcesses().then(() => rm(dataDirectory, { recursive: true })));
-  const [first, second, third] = federation.relays;
+  const [first, second, third] = (await startTemporaryFederation(context, 1)).relays;
   assert(first && second && third);
   const transport = new Transport();
   const [sender] = await registerAccount(transport, first);
@@ -50,4 +55,19 @@ test("a client written from the documentation registers, submits, reads and foll
     transport.sendRequest({ id: first.id, urls: second.urls }, { method: "GET", path: "/v1/info" }),
     /certificate key/,
   );
+});
+
+test("a client whose descriptor lists only a follower reaches the leader", async (context) => {
+  const [relay] = (await startTemporaryFederation(context, 3)).relays;
+  assert(relay);
+  const request: Request = { method: "GET", path: "/v1/info" };
+  let followerCount = 0;
+  for (const url of relay.urls) {
+    const transport = new Transport();
+    const requestInfo = () => transport.sendRequest({ id: relay.id, urls: [url] }, request);
+    if (await ignoreRefusal(requestInfo())) continue;
+    followerCount++;
+    await waitUntil(`the leader is reached through ${url}`, async () => !!(await ignoreRefusal(requestInfo())));
+  }
+  assert(followerCount > 0);
 });

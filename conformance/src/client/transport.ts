@@ -69,22 +69,26 @@ function createPinnedAgent(relayId: string): https.Agent {
 }
 
 export class Transport {
-  private readonly pools = new Map<string, { agent: https.Agent; urlIndex: number }>();
+  private readonly pools = new Map<string, { agent: https.Agent; urlIndex: number; leaderUrl?: string }>();
 
   constructor(private readonly recordExchange?: (exchange: Exchange) => void) {}
 
-  /** Makes one attempt. After a transport failure or `unavailable`, the next attempt uses the relay's next URL. */
+  /**
+   * Makes one attempt. After a transport failure or `unavailable`, the next attempt uses the URL in `Vireo-Leader`,
+   * which an outdated `relay.urls` may lack, or else the relay's next URL.
+   */
   async sendRequest<T>(relay: Relay, request: Request, token?: string): Promise<T> {
     const poolKey = [relay.id, ...relay.urls].join(" ");
     const pool = this.pools.get(poolKey) ?? { agent: createPinnedAgent(relay.id), urlIndex: 0 };
     this.pools.set(poolKey, pool);
     const { agent, urlIndex } = pool;
-    const url = relay.urls[urlIndex];
+    const url = pool.leaderUrl ?? relay.urls[urlIndex];
     if (url === undefined) throw new Error(`relay ${relay.id} has no client URL`);
     const headers = { "content-type": "application/json", ...(token && { authorization: `Bearer ${token}` }) };
     const start = getTime();
     let status = 0;
     let responseText: string;
+    let leaderUrl: string | undefined;
     try {
       const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
       const incoming = await new Promise<IncomingMessage>((resolve, reject) => {
@@ -95,13 +99,17 @@ export class Transport {
       });
       responseText = await text(incoming);
       status = incoming.statusCode ?? 0;
+      leaderUrl = incoming.headersDistinct["vireo-leader"]?.[0];
     } catch (error) {
       responseText = JSON.stringify({ code: "no_response", detail: String(error) });
     }
     const response = JSON.parse(responseText || "null");
     this.recordExchange?.({ ...request, relay: relay.id, url, start, end: getTime(), status, response });
     if (status >= 200 && status < 300) return response;
-    if (status === 0 || response.code === "unavailable") pool.urlIndex = (urlIndex + 1) % relay.urls.length;
+    if (status === 0 || response.code === "unavailable") {
+      pool.urlIndex = (urlIndex + 1) % relay.urls.length;
+      pool.leaderUrl = leaderUrl;
+    }
     throw new RequestError(response);
   }
 }

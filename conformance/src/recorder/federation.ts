@@ -12,6 +12,8 @@ import { getTime, type Relay } from "../client/transport.js";
 const BINARY = process.env.VIREO_BINARY ?? fileURLToPath(new URL("../../../../target/debug/vireo", import.meta.url));
 const WAIT_TIMEOUT_MS = 90_000;
 const POLL_INTERVAL_MS = 50;
+const LOG_TAIL_LINE_COUNT = 8;
+const MAX_LOG_LINE_LENGTH = 240;
 
 interface NodeDescription {
   config: string;
@@ -94,6 +96,13 @@ export class NodeProcess {
     });
   }
 
+  /** Returns whether the process runs, and the end of its log. */
+  describeState(): string {
+    const lines = readFileSync(this.logFile, "utf8").trimEnd().split("\n").slice(-LOG_TAIL_LINE_COUNT);
+    const heading = `--- ${this.name} (${this.isRunning() ? "running" : "EXITED"})`;
+    return [heading, ...lines.map((line) => line.slice(0, MAX_LOG_LINE_LENGTH))].join("\n");
+  }
+
   async runAdminCommand(...args: string[]): Promise<void> {
     await promisify(execFile)(BINARY, ["admin", "--config", this.description.config, ...args], {
       timeout: WAIT_TIMEOUT_MS,
@@ -120,6 +129,12 @@ export class Federation {
 
   async waitUntilReady(): Promise<void> {
     await Promise.all(this.nodes.map((node) => node.waitUntilReady()));
+  }
+
+  describeNodes(): string {
+    const exitedNames = this.nodes.filter((node) => !node.isRunning()).map((node) => node.name);
+    const summary = `Nodes that had exited when the run ended: ${exitedNames.join(", ") || "none"}\n`;
+    return [...this.nodes.map((node) => node.describeState()), summary].join("\n");
   }
 
   async stopProcesses(): Promise<void> {

@@ -1,14 +1,13 @@
-//! Batched requests to the directory, and its change feed.
+//! Batched requests to the directory.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tokio::sync::mpsc::Receiver;
 use vireo_core::{Input, LookupResult, get_partition_index};
-use vireo_directory_client::{Change, ChangeFeed, MAX_OPERATION_COUNT};
+use vireo_directory_client::MAX_OPERATION_COUNT;
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
-use vireo_protocol::{AccountId, RegisterOperation, RelayId};
+use vireo_protocol::{AccountId, RegisterOperation};
 
 use crate::Term;
 use crate::partition::Attachment;
@@ -21,42 +20,6 @@ impl Term {
     pub(crate) async fn send_operations(self: Arc<Self>, receiver: Receiver<RegisterOperation>) {
         process_batches(receiver, MAX_OPERATION_COUNT, |operations| self.apply_batch(operations))
             .await;
-    }
-
-    /// Keeps cached routes and descriptors current. Safety does not depend on it.
-    pub(crate) async fn follow_changes(self: Arc<Self>) {
-        // The feed starts first, so that it reports every descriptor that the list lacks.
-        let mut feed = ChangeFeed::new(self.relay.directory.clone());
-        feed.wait_until_started().await;
-        while self.relay.descriptors.load_all().await.is_err() {
-            tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
-        }
-        if self.relay.config.peers.ignore_change_feed {
-            return;
-        }
-        loop {
-            for change in feed.next_changes().await {
-                match change {
-                    Change::Route { account, version }
-                        if self.relay.routes.invalidate_route(account, version) =>
-                    {
-                        self.look_up_route(0, account);
-                    }
-                    Change::Route { .. } => {}
-                    Change::Relay(id) => self.refresh_descriptor(id).await,
-                }
-            }
-        }
-    }
-
-    async fn refresh_descriptor(&self, id: RelayId) {
-        loop {
-            match self.relay.descriptors.refresh(id).await {
-                Ok(Some(_)) => return,
-                Ok(None) => return self.disconnect_peer(id),
-                Err(_) => tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await,
-            }
-        }
     }
 
     async fn look_up_batch(&self, mut lookups: Vec<(u64, AccountId)>) {
@@ -125,4 +88,3 @@ async fn process_batches<T, F: Future<Output = ()>>(
 
 /// Few, so that batches grow when the directory is slow. A request waits a quarter of a round trip.
 const MAX_CONCURRENT_BATCHES: usize = 4;
-const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_secs(5);

@@ -5,6 +5,7 @@
 
 mod admin;
 mod backend;
+mod change_feed;
 mod config;
 mod descriptor;
 mod directory;

@@ -71,6 +71,8 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
     }
     services.spawn(renew_lease(relay.clone()));
     services.spawn(monitor_disk(relay.clone()));
+    let relay = relay.clone();
+    services.spawn(async move { relay.follow_changes().await });
     Ok(services)
 }
 
@@ -95,7 +97,7 @@ async fn run_terms(relay: &Arc<Relay>) -> anyhow::Result<()> {
     }
 }
 
-/// Skips the tasks that finish normally, such as an ignored change feed.
+/// Skips the tasks that finish normally, such as a partition whose term is ending.
 async fn wait_for_task_failure(tasks: &mut JoinSet<()>) -> Option<JoinError> {
     loop {
         if let Err(error) = tasks.join_next().await? {

@@ -67,7 +67,6 @@ impl Term {
         }
         tasks.spawn(term.bind_task(term.clone().send_lookups(lookup_receiver)));
         tasks.spawn(term.bind_task(term.clone().send_operations(operation_receiver)));
-        tasks.spawn(term.bind_task(term.clone().follow_changes()));
         tasks.spawn(term.bind_task(term.clone().monitor_links()));
         tasks.spawn(term.bind_task(term.clone().sample_statistics()));
         tasks.spawn(term.bind_task(term.relay.clone().maintain_descriptor()));

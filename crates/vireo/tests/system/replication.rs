@@ -7,7 +7,9 @@ use toml::toml;
 use vireo_cluster::{Node, find_leader};
 use vireo_faults::{Fault, Target};
 
-use crate::support::{TIMEOUT, TestAccount, TestFederation, generate_texts, run_cli, wait_until};
+use crate::support::{
+    HttpClient, TIMEOUT, TestAccount, TestFederation, generate_texts, run_cli, wait_until,
+};
 
 #[tokio::test]
 async fn devices_and_peers_fail_over_during_each_fault_on_the_leader() {
@@ -59,6 +61,26 @@ async fn account_is_created_through_the_url_of_any_node() {
         let output = federation.run_user_command(&format!("profile-{index}"), &arguments).await;
         assert_eq!(output.expect_success()[0]["home"], relay.id.to_string());
     }
+}
+
+#[tokio::test]
+async fn every_node_serves_the_current_descriptor() {
+    let (federation, _) = start_replicated_relay().await;
+    let relay = federation.get_relay(0);
+    let wait_for_url_count = async |expected_count| {
+        for url in &relay.urls[..2] {
+            let client = HttpClient::new(relay).with_url(url);
+            wait_until(async || {
+                let (_, descriptor) = client.get(&format!("/v1/relays/{}", relay.id)).await;
+                descriptor["record"]["client_urls"].as_array().map(Vec::len) == Some(expected_count)
+            })
+            .await;
+        }
+    };
+    wait_for_url_count(3).await;
+    let address = &relay.nodes[2].replication_listener.advertised_address;
+    run_command(&relay.nodes[0], &["remove", address]).await.expect_success();
+    wait_for_url_count(2).await;
 }
 
 #[tokio::test]

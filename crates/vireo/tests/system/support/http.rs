@@ -33,6 +33,11 @@ impl HttpClient {
         }
     }
 
+    /// Sends later requests to the relay's node at `url`.
+    pub fn with_url(self, url: &str) -> Self {
+        Self { url: url.into(), ..self }
+    }
+
     /// Gets a token for the device of `account`.
     pub async fn log_in(self, federation: FederationId, account: &TestAccount) -> Self {
         let (status, body) =

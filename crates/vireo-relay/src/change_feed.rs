@@ -1,0 +1,50 @@
+//! Keeps cached routes and descriptors current. Safety does not depend on it.
+
+use std::time::Duration;
+
+use vireo_directory_client::{Change, ChangeFeed};
+use vireo_protocol::RelayId;
+
+use crate::Relay;
+
+impl Relay {
+    /// Never returns. Followers run it too, because they also give descriptors to devices.
+    pub(crate) async fn follow_changes(&self) -> ! {
+        // The feed starts first, so that it reports every descriptor that the list lacks.
+        let mut feed = ChangeFeed::new(self.directory.clone());
+        feed.wait_until_started().await;
+        while self.descriptors.load_all().await.is_err() {
+            tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
+        }
+        if self.config.peers.ignore_change_feed {
+            std::future::pending::<()>().await;
+        }
+        loop {
+            for change in feed.next_changes().await {
+                match change {
+                    Change::Route { account, version } => {
+                        if self.routes.invalidate_route(account, version)
+                            && let Ok(term) = self.get_term()
+                        {
+                            term.look_up_route(0, account);
+                        }
+                    }
+                    Change::Relay(id) => self.refresh_descriptor(id).await,
+                }
+            }
+        }
+    }
+
+    async fn refresh_descriptor(&self, id: RelayId) {
+        while self.descriptors.refresh(id).await.is_err() {
+            tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
+        }
+        if self.descriptors.get_cached(id).is_none()
+            && let Ok(term) = self.get_term()
+        {
+            term.disconnect_peer(id);
+        }
+    }
+}
+
+const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_secs(5);
