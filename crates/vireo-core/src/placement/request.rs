@@ -191,6 +191,14 @@ fn find_outcome(entry: &AccountEntry, route: &Route) -> Option<Result<PlacementS
 }
 
 pub(super) fn create_conflict_error(requested: &Route, current: CommittedRoute) -> ApiError {
+    // The route is the valid successor, so only the request can be at fault.
+    if *requested == current.recover_at(requested.home) {
+        let detail = format!(
+            "the route raises the incarnation from {} to {}, so it is a recovery and needs initial_state",
+            current.incarnation, requested.incarnation
+        );
+        return ApiError::new(ErrorCode::InvalidRequest, detail);
+    }
     let detail = format!(
         "route version {} cannot be committed: the account is at {} with version {} and incarnation {}",
         requested.version, current.home, current.version, current.incarnation

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use vireo_faults::{Fault, Target};
-use vireo_protocol::{Cursor, ErrorCode};
+use vireo_protocol::{Cursor, ErrorCode, Placement};
 
-use crate::support::{RawSocket, TIMEOUT, TestFederation, wait_until};
+use crate::support::{RawSocket, TIMEOUT, TestFederation, apply_timeout, wait_until};
 
 const LEASE_DURATION: Duration = Duration::from_secs(6);
 
@@ -68,6 +68,24 @@ async fn archive_read_continues_when_the_former_home_closes_the_sessions_during_
 }
 
 #[tokio::test]
+async fn recovery_without_initial_state_names_the_cause_and_succeeds_with_it() {
+    let federation = TestFederation::start(2).await;
+    let client = &federation.client;
+    for destination in federation.cluster().relays() {
+        let bob = federation.create_account(0).await;
+        let devices = bob.session.get_account().await.unwrap().devices.record;
+        let route = bob.route().recover_at(destination.id);
+        let claim = client.sign_initial_placement(&bob.account_key, route, devices, &[]);
+        let incomplete = Placement { initial_state: None, ..claim };
+        let error = apply_timeout(client.place_account(incomplete, None, drop)).await.unwrap_err();
+        assert!(error.is_refusal(ErrorCode::InvalidRequest), "{error}");
+        assert!(error.to_string().contains("needs initial_state"), "{error}");
+        let committed = apply_timeout(client.place_account(claim, None, drop)).await.unwrap();
+        assert_eq!(committed.route, route);
+    }
+}
+
+#[tokio::test]
 async fn home_without_the_directory_stops_serving_before_the_claim_commits_and_never_resumes() {
     let federation =
         TestFederation::start_with(2, |spec| spec.cluster.lease_period = LEASE_DURATION).await;
@@ -82,9 +100,7 @@ async fn home_without_the_directory_stops_serving_before_the_claim_commits_and_n
     );
 
     let fault = federation.inject_relay_fault(Fault::Partition, 0).await;
-    crate::support::apply_timeout(federation.client.place_account(claim, None, |_| {}))
-        .await
-        .unwrap();
+    apply_timeout(federation.client.place_account(claim, None, |_| {})).await.unwrap();
     assert_eq!(federation.list_serving_relays(&bob).await, [destination]);
     assert_eq!(
         RawSocket::log_in(home, &bystander).await.err().unwrap().code,
