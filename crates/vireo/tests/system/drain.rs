@@ -2,6 +2,7 @@
 
 use futures_util::future::join_all;
 use serde_json::Value;
+use vireo_cluster::find_leader;
 use vireo_faults::Fault;
 use vireo_protocol::{MessageKey, MessageStatus};
 
@@ -41,6 +42,27 @@ async fn drain_resumes_after_power_loss_of_the_source_and_of_a_destination() {
     }
     wait_until(async || get_state(&federation).await == "complete").await;
     federation.get_node(0).kill().await.unwrap();
+    assert_state_has_moved(&contact, &accounts).await;
+}
+
+#[tokio::test]
+async fn next_leader_completes_the_drain_of_a_replicated_relay() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.relays[0].replica_count = 3).await;
+    let (contact, accounts) = create_accounts(&federation, 20, &[1]).await;
+    let nodes = &federation.get_relay(0).nodes;
+    let leader = find_leader(nodes).await.unwrap();
+    leader.run_admin_command(&["drain", "--rate", "5"]).await.unwrap();
+    wait_until(async || count_accounts(&federation, 1).await > 2).await;
+    leader.kill().await.unwrap();
+
+    for (account, _) in &accounts {
+        let get_home = async || federation.look_up_route(account.id).await.unwrap().home;
+        wait_until(async || get_home().await == federation.get_relay(1).id).await;
+    }
+    for node in nodes {
+        node.kill().await.unwrap();
+    }
     assert_state_has_moved(&contact, &accounts).await;
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use vireo_cluster::{Node, PortReservation, Signal};
+use vireo_cluster::{Node, PortReservation, Signal, find_leader};
 use vireo_faults::Fault;
 use vireo_protocol::{Receipt, Request, SecretKey};
 
@@ -69,6 +69,59 @@ async fn erased_relay_is_refused_and_returns_to_service_through_reset_and_recove
     let account =
         bob.run_command(&["account", "recover", "--to", &federation.get_relay(1).url]).await;
     assert_eq!(account["home"], result["relay"]);
+    assert_conversation_resumes(&alice, &bob).await;
+}
+
+#[tokio::test]
+async fn restored_group_serves_nothing_and_returns_to_service_through_reset_and_recovery() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.relays[1].replica_count = 3).await;
+    let relay = federation.get_relay(1);
+    let account = federation.create_account(1).await;
+    let snapshots: Vec<_> = relay.nodes.iter().map(|node| take_snapshot(node)).collect();
+    let (alice, bob) = start_conversation(&federation).await;
+    // Its graceful stop gives the directory a receipt that no snapshot contains.
+    let leader = find_leader(&relay.nodes).await.unwrap();
+    leader.send_signal(Signal::TERM).unwrap();
+    leader.wait_for_exit(TIMEOUT).await.unwrap();
+    for (node, snapshot) in relay.nodes.iter().zip(snapshots) {
+        node.kill().await.unwrap();
+        fs::remove_dir_all(&node.data_directory).unwrap();
+        fs::rename(snapshot, &node.data_directory).unwrap();
+    }
+
+    relay.nodes.iter().for_each(|node| node.start().unwrap());
+    // The last node may never learn of the rollback, but it has no quorum.
+    let list_exited_nodes = || relay.nodes.iter().filter(|node| node.exit_status().is_some());
+    wait_until(async || {
+        assert_eq!(
+            federation.client.probe_relay(relay.id, account.id, &account.device_key).await.ok(),
+            None
+        );
+        list_exited_nodes().count() >= 2
+    })
+    .await;
+    for log in list_exited_nodes().map(|node| node.read_log_tail()) {
+        assert!(log.contains("rollback detected"), "{log}");
+    }
+
+    let (first, others) = relay.nodes.split_first().unwrap();
+    for node in &relay.nodes {
+        node.kill().await.unwrap();
+    }
+    let arguments = ["relay", "reset", "--yes", "--config", first.config_path.to_str().unwrap()];
+    let result = run_cli(&arguments, "").await.expect_success().remove(0);
+    first.start().unwrap();
+    for node in others {
+        fs::remove_dir_all(&node.data_directory).unwrap();
+        fs::copy(first.root_directory.join("node.key"), node.root_directory.join("node.key"))
+            .unwrap();
+        node.start().unwrap();
+        node.wait_until_ready(TIMEOUT).await.unwrap();
+    }
+    let recovered = bob.run_command(&["account", "recover", "--to", &relay.url]).await;
+    assert_eq!(recovered["home"], result["relay"]);
+    first.kill().await.unwrap();
     assert_conversation_resumes(&alice, &bob).await;
 }
 
