@@ -5,23 +5,22 @@
 
 mod reader;
 mod record;
+mod segment;
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::Path;
 
 use bytes::Bytes;
 pub use reader::LogReader;
 use reader::create_missing_record_error;
-use record::{encode_record, get_encoded_length};
+use record::get_encoded_length;
+use segment::SegmentFile;
 
 use crate::StoreError;
-use crate::files::{create_directory, list_numbered_entries, sync_parent};
+use crate::files::{create_directory, list_numbered_entries};
 
 const SEGMENT_PREFIX: &str = "segment-";
-/// A segment file grows in steps of this size.
-const ALLOCATION_BYTES: u64 = 256 << 10;
 /// Purged segments that are kept for reuse: slightly more than one checkpoint releases.
 const MAX_SPARE_SEGMENTS: usize = 10;
 
@@ -46,13 +45,6 @@ pub struct RecordLocation {
     /// The first index of the record's segment.
     segment: u64,
     offset: u64,
-}
-
-struct SegmentFile {
-    path: PathBuf,
-    file: File,
-    length: u64,
-    buffer: Vec<u8>,
 }
 
 impl Log {
@@ -95,8 +87,8 @@ impl Log {
         }
         // The last record may be in the page cache only, and after a failed fsync not even dirty.
         if let Some((location, payload)) = &last_record {
-            SegmentFile::open(reader.get_segment_path(location.segment))?
-                .write_record(*location, payload)?;
+            SegmentFile::open(reader.get_segment_path(location.segment), location.offset)?
+                .append_record(location.index, payload)?;
         }
         visit_needed(last_record)?;
         Ok(log)
@@ -113,9 +105,9 @@ impl Log {
         let location = self.next_location;
         let output = match self.output.take() {
             Some(output) => output,
-            None => self.open_segment(location.segment)?,
+            None => self.open_segment(location)?,
         };
-        self.output.insert(output).write_record(location, payload)?;
+        self.output.insert(output).append_record(location.index, payload)?;
         self.next_location = location.skip_record(payload.len());
         Ok(location)
     }
@@ -143,7 +135,8 @@ impl Log {
         self.reader.clone()
     }
 
-    fn open_segment(&mut self, segment: u64) -> Result<SegmentFile, StoreError> {
+    fn open_segment(&mut self, location: RecordLocation) -> Result<SegmentFile, StoreError> {
+        let RecordLocation { segment, offset, .. } = location;
         let path = self.reader.get_segment_path(segment);
         if self.segments.back() != Some(&segment) {
             if self.count_spare_segments() > 0 {
@@ -154,7 +147,7 @@ impl Log {
             }
             self.segments.push_back(segment);
         }
-        SegmentFile::open(path)
+        SegmentFile::open(path, offset)
     }
 
     /// Returns the number of leading segments that precede the one holding `first_index`.
@@ -174,31 +167,5 @@ impl RecordLocation {
             offset: self.offset + get_encoded_length(payload_length),
             ..self
         }
-    }
-}
-
-impl SegmentFile {
-    /// Opens or creates the file, and makes its name durable.
-    fn open(path: PathBuf) -> Result<Self, StoreError> {
-        let file = File::options().write(true).create(true).truncate(false).open(&path);
-        let file = file.map_err(StoreError::from_io("open", &path))?;
-        let length = file.metadata().map_err(StoreError::from_io("stat", &path))?.len();
-        sync_parent(&path)?;
-        Ok(Self { path, file, length, buffer: Vec::new() })
-    }
-
-    fn write_record(&mut self, location: RecordLocation, payload: &[u8]) -> Result<(), StoreError> {
-        self.buffer.clear();
-        encode_record(location.index, payload, &mut self.buffer);
-        let mut end_offset = location.offset + self.buffer.len() as u64;
-        if end_offset > self.length {
-            end_offset = end_offset.next_multiple_of(ALLOCATION_BYTES);
-            self.buffer.resize((end_offset - location.offset) as usize, 0);
-        }
-        let result = self.file.write_all_at(&self.buffer, location.offset);
-        result.map_err(StoreError::from_io("write", &self.path))?;
-        self.file.sync_data().map_err(StoreError::from_io("fsync", &self.path))?;
-        self.length = self.length.max(end_offset);
-        Ok(())
     }
 }

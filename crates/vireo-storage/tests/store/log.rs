@@ -83,6 +83,21 @@ fn zeroed_sector_before_a_later_record_is_reported() {
 }
 
 #[test]
+fn appends_after_reopening_at_any_sector_keep_the_earlier_records() {
+    let directory = TempDir::new().unwrap();
+    let mut expected = Vec::new();
+    for index in 1..=20 {
+        let (mut log, payloads) = open_log(directory.path(), 1).unwrap();
+        assert_eq!(payloads, expected);
+        for payload in [vec![index; 100], vec![index; 600]] {
+            let location = log.append(&payload).unwrap();
+            assert_eq!(log.reader().read_record(location).unwrap(), payload);
+            expected.push(Bytes::from(payload));
+        }
+    }
+}
+
+#[test]
 fn missing_segment_is_reported() {
     for segment_index in 0..2 {
         let (directory, segments) = create_log(15);
