@@ -6,11 +6,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use itertools::{EitherOrBoth, Itertools};
 use vireo_state::Keyspace;
 
 use crate::batch::{Operation, OperationKind};
-use crate::rows::{Change, get_key_prefix};
+use crate::rows::{Change, get_key_prefix, merge_changes};
 
 /// The capacity that a cleared generation keeps for its encoded writes.
 const MAX_RETAINED_BYTES: usize = 256 << 10;
@@ -75,9 +74,7 @@ impl Overlay {
             let indexes = generation.sorted_writes[keyspace as usize][position..].iter();
             indexes.map(|&index| generation.get_row(index)).take_while(move |(key, _)| *key < end)
         });
-        newer_rows
-            .merge_join_by(older_rows, |newer, older| newer.0.cmp(older.0))
-            .map(EitherOrBoth::into_left)
+        merge_changes(newer_rows, older_rows)
             .map(|(key, value)| (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice)))
     }
 

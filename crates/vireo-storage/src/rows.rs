@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
-use vireo_state::{ReadError, ScanLimit};
+use vireo_state::ReadError;
 
 use crate::StoreError;
 
@@ -43,37 +43,12 @@ pub(crate) fn get_key_prefix(key: &[u8]) -> u128 {
     }))
 }
 
-/// Applies sorted `changes` to sorted `rows`.
-pub(crate) fn merge_changes(
-    changes: impl Iterator<Item = Change>,
-    rows: impl Iterator<Item = RowResult>,
-) -> impl Iterator<Item = RowResult> {
-    changes
-        // An error sorts first, because the unreadable row may precede the next change.
-        .merge_join_by(rows, |change, row| Some(&change.0).cmp(&row.as_ref().ok().map(|r| &r.0)))
-        .filter_map(|pair| match pair {
-            EitherOrBoth::Left((key, value)) | EitherOrBoth::Both((key, value), _) => {
-                Some(Ok((key, value?)))
-            }
-            EitherOrBoth::Right(row) => Some(row),
-        })
-}
-
-pub(crate) fn collect_rows(
-    rows: impl Iterator<Item = RowResult>,
-    limit: ScanLimit,
-) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
-    let mut collected = Vec::new();
-    let mut byte_count = 0;
-    for row in rows {
-        let (key, value) = row?;
-        byte_count += key.len() + value.len();
-        collected.push((key, value));
-        if limit.is_reached(collected.len(), byte_count) {
-            break;
-        }
-    }
-    Ok(collected)
+/// Merges two layers' sorted changes, and keeps the `newer` change of a key that both have.
+pub(crate) fn merge_changes<K: Ord, V>(
+    newer: impl Iterator<Item = (K, V)>,
+    older: impl Iterator<Item = (K, V)>,
+) -> impl Iterator<Item = (K, V)> {
+    newer.merge_join_by(older, |newer, older| newer.0.cmp(&older.0)).map(EitherOrBoth::into_left)
 }
 
 impl From<StoreError> for ReadError {

@@ -14,8 +14,6 @@ use crate::reclamation::drop_after_readers;
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 /// At this many uncompacted runs in a keyspace, checkpoints and then commits wait for compaction.
 const MAX_UNCOMPACTED_RUNS: usize = 64;
-/// The bound when damage prevents compaction. The engine's format allows 255 runs.
-const MAX_UNCOMPACTED_RUNS_WHEN_DAMAGED: usize = 250;
 
 pub(super) fn run_checkpoints(shared: &Shared) -> Result<(), StoreError> {
     loop {
@@ -38,8 +36,8 @@ pub(super) fn write_checkpoint(shared: &Shared) -> Result<(), StoreError> {
     let _checkpoint_guard = shared.checkpoint_lock.lock();
     // A later checkpoint would omit the memtable that a failed one has left frozen.
     shared.check_failure()?;
-    let result = wait_for_compaction(shared).and_then(|()| flush_memtable(shared));
-    result.map_err(|error| shared.fail(error))
+    wait_for_compaction(shared);
+    flush_memtable(shared).map_err(|error| shared.fail(error))
 }
 
 fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
@@ -77,23 +75,16 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     Ok(())
 }
 
-fn wait_for_compaction(shared: &Shared) -> Result<(), StoreError> {
+fn wait_for_compaction(shared: &Shared) {
     let engine = shared.get_engine();
     for keyspace in Keyspace::ALL {
-        loop {
-            // The engine may block this call during an fsync, so `progress` is not held.
-            let run_count = engine.get_tree(keyspace).count_uncompacted_runs();
+        // The engine may block this call during an fsync, so `progress` is not held.
+        while engine.get_tree(keyspace).count_uncompacted_runs() >= MAX_UNCOMPACTED_RUNS {
             let mut progress = shared.progress.lock();
-            match &progress.compaction_errors[keyspace as usize] {
-                Some(error) if run_count >= MAX_UNCOMPACTED_RUNS_WHEN_DAMAGED => {
-                    return Err(error.clone());
-                }
-                None if run_count >= MAX_UNCOMPACTED_RUNS && !progress.is_stopping => {
-                    shared.progress_changed.wait_for(&mut progress, Duration::from_millis(10));
-                }
-                _ => break,
+            if progress.is_stopping {
+                return;
             }
+            shared.progress_changed.wait_for(&mut progress, Duration::from_millis(10));
         }
     }
-    Ok(())
 }

@@ -20,18 +20,28 @@ pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(),
     }
 }
 
-/// Damage suspends compaction without stopping the node, so that intact accounts can move away.
+/// Damage does not stop the node, so that it keeps serving its intact accounts.
 fn compact_once(shared: &Shared, keyspace: Keyspace) -> Result<bool, StoreError> {
     let _engine_guard = shared.engine_lock.read();
-    if shared.progress.lock().compaction_errors[keyspace as usize].is_some() {
-        return Ok(false);
-    }
     let engine = shared.get_engine();
-    match shared.retry_while_disk_full(|| engine.get_tree(keyspace).compact_tables()) {
-        Err(error @ StoreError::Damaged { .. }) => {
-            tracing::error!(%error, "compaction is suspended; drain this relay or replace this node");
-            shared.progress.lock().compaction_errors[keyspace as usize] = Some(error);
-            Ok(false)
+    let tree = engine.get_tree(keyspace);
+    match shared.retry_while_disk_full(|| tree.compact_tables()) {
+        Err(StoreError::Damaged { path, detail }) => {
+            if !shared.retry_while_disk_full(|| tree.quarantine_tables())? {
+                let detail = format!(
+                    "{detail}; its tables cannot be quarantined. Replace the disk. Then erase the \
+                     data directory of a replicated node, or restore a single node from its backup \
+                     as docs/recovery.md describes"
+                );
+                return Err(StoreError::Damaged { path, detail });
+            }
+            tracing::error!(
+                error = %StoreError::Damaged { path, detail },
+                "tables are quarantined: reads of damaged rows fail, other rows stay usable, and \
+                 their disk space is not reclaimed. Drain a single node, or erase the data \
+                 directory of a replicated node, and replace the disk"
+            );
+            Ok(true)
         }
         result => result,
     }

@@ -171,7 +171,9 @@ impl Database {
             disk_bytes: keyspace_disk_bytes.iter().sum(),
             keyspace_disk_bytes,
             available_bytes: if progress.is_disk_full() { 0 } else { available_bytes },
-            is_damaged: progress.compaction_errors.iter().any(Option::is_some),
+            is_damaged: Keyspace::ALL
+                .into_iter()
+                .any(|keyspace| engine.get_tree(keyspace).is_quarantined()),
             ..progress.statistics
         }
     }

@@ -8,7 +8,7 @@ use vireo_state::{Keyspace, ReadError, ScanLimit};
 
 use crate::engine::Engine;
 use crate::memtable::Memtable;
-use crate::rows::{Change, SortKey, collect_rows, merge_changes};
+use crate::rows::{Change, SortKey, merge_changes};
 
 /// Reads durable state: every commit whose ticket has resolved, and none that can still be lost.
 ///
@@ -66,10 +66,8 @@ impl Reader {
         let layers = self.layers.load();
         let frozen =
             layers.frozen.iter().flat_map(|table| table.iterate_range(keyspace, start, end));
-        layers.engine.get_tree(keyspace).scan_range(start, end, |rows| {
-            let rows = merge_changes(frozen, rows);
-            let rows = merge_changes(layers.active.iterate_range(keyspace, start, end), rows);
-            collect_rows(merge_changes(overlay, rows), limit)
-        })
+        let active = layers.active.iterate_range(keyspace, start, end);
+        let changes = merge_changes(overlay, merge_changes(active, frozen));
+        Ok(layers.engine.get_tree(keyspace).scan_with_changes(changes, start, end, limit)?)
     }
 }

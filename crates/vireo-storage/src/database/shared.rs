@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwap;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use tokio::sync::SetOnce;
-use vireo_state::Keyspace;
 
 use super::manifest::Manifest;
 use super::reader::Layers;
@@ -43,8 +42,6 @@ pub(super) struct Progress {
     pub applied: Position,
     /// Memory of the active memtable.
     pub active_bytes: u64,
-    /// The damage that has suspended the compaction of each keyspace.
-    pub compaction_errors: [Option<StoreError>; Keyspace::ALL.len()],
     pub statistics: Statistics,
     pub is_stopping: bool,
     /// When a write last failed for lack of disk space.

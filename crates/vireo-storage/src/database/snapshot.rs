@@ -123,7 +123,6 @@ impl Database {
         progress.applied = manifest.checkpoint.clone();
         progress.manifest = manifest.clone();
         progress.active_bytes = 0;
-        progress.compaction_errors = Default::default();
         shared.progress_changed.notify_all();
         drop(progress);
         manifest.remove_other_generations(&shared.directory)

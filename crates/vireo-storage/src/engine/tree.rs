@@ -5,16 +5,17 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use itertools::izip;
 use lsm_tree::{AbstractTree, AnyTree, Config, Guard, InternalValue, SeqNo, ValueType};
 use parking_lot::{Mutex, RwLock};
-use vireo_state::Keyspace;
+use vireo_state::{Keyspace, ScanLimit};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::quarantine;
 use super::tuning::{create_strategy, get_table_bytes, tune_tables};
 use super::view::View;
 use crate::StoreError;
@@ -32,6 +33,8 @@ pub(crate) struct Tree {
     view: ArcSwap<View>,
     /// A copy that can be read while `inner` is locked.
     disk_bytes: AtomicU64,
+    /// Set once a compaction has found damage, after which the last level is never rewritten.
+    is_quarantined: AtomicBool,
     /// Keeps an older `view` or `disk_bytes` from replacing a newer one.
     refresh_lock: Mutex<()>,
     /// Shared while new files are written; exclusive while incomplete ones are removed.
@@ -52,6 +55,7 @@ impl Tree {
         Ok(Self {
             view: ArcSwap::from_pointee(View::from_tree(&inner)),
             disk_bytes: inner.disk_space().into(),
+            is_quarantined: quarantine::is_quarantined(&inner).into(),
             inner,
             refresh_lock: Mutex::default(),
             files_lock: RwLock::default(),
@@ -80,16 +84,18 @@ impl Tree {
         self.view.load().get_value(key).map_err(convert_error(self.path()))
     }
 
-    /// Passes the rows with `start <= key < end` to `consume`.
-    pub fn scan_range<T>(
+    /// Returns the rows with `start <= key < end` after the newer `changes`, until `limit` is reached.
+    pub fn scan_with_changes(
         &self,
+        changes: impl Iterator<Item = Change>,
         start: &[u8],
         end: &[u8],
-        consume: impl FnOnce(&mut dyn Iterator<Item = RowResult>) -> T,
-    ) -> T {
-        let view = self.view.load();
-        let rows = view.iterate_range(start, end);
-        consume(&mut rows.map(|row| row.map_err(convert_error(self.path()))))
+        limit: ScanLimit,
+    ) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
+        self.view
+            .load()
+            .scan_with_changes(changes, start, end, limit)
+            .map_err(convert_error(self.path()))
     }
 
     /// Iterates over the present rows, whatever is written later.
@@ -117,7 +123,12 @@ impl Tree {
                 Ok(InternalValue::from_components(&key[..], value, sequence, kind))
             });
             let Some((tables, blob_files)) = tree.flush_to_tables(items)? else { return Ok(()) };
-            tree.register_tables(&tables, blob_files.as_deref(), None, &[], SeqNo::MAX)
+            tree.register_tables(&tables, blob_files.as_deref(), None, &[], SeqNo::MAX)?;
+            // A quarantine needs a table in the last level.
+            if tree.table_count() == tables.len() {
+                quarantine::move_to_last_level(tree, 0)?;
+            }
+            Ok(())
         })
     }
 
@@ -125,11 +136,25 @@ impl Tree {
     pub fn compact_tables(&self) -> Result<bool, StoreError> {
         let has_compacted = self.update_tables(|tree| {
             let version = tree.current_version().id();
-            let strategy = create_strategy(self.get_target_table_bytes(), self.keyspace);
-            tree.compact(Arc::new(strategy), SeqNo::MAX)?;
+            let table_bytes = self.get_target_table_bytes();
+            if self.is_quarantined() {
+                quarantine::compact_upper_levels(tree, table_bytes)?;
+            } else {
+                tree.compact(Arc::new(create_strategy(table_bytes, self.keyspace)), SeqNo::MAX)?;
+            }
             Ok(tree.current_version().id() != version)
         })?;
-        Ok(has_compacted || self.reclaim_space()?)
+        Ok(has_compacted || (!self.is_quarantined() && self.reclaim_space()?))
+    }
+
+    /// Excludes the present tables from later compactions. Returns false if that is impossible.
+    pub fn quarantine_tables(&self) -> Result<bool, StoreError> {
+        self.is_quarantined.store(true, Ordering::Relaxed);
+        self.update_tables(quarantine::quarantine_tables)
+    }
+
+    pub fn is_quarantined(&self) -> bool {
+        self.is_quarantined.load(Ordering::Relaxed)
     }
 
     /// Rewrites the tree if much of it is deleted, and returns whether it shrank.

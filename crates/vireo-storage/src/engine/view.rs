@@ -4,12 +4,15 @@
 //! its own reads take that lock. See `journal/storage-speed.md`.
 
 use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
 use lsm_tree::merge::Merger;
 use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::table::filter::standard_bloom::Builder;
 use lsm_tree::{AbstractTree, AnyTree, InternalValue, SeqNo, Table, UserKey, ValueType};
+use vireo_state::ScanLimit;
 
 use super::blobs::BlobReader;
+use crate::rows::Change;
 
 /// An immutable copy of a tree's table list. It keeps the listed files on disk.
 pub(super) struct View {
@@ -38,24 +41,52 @@ impl View {
         Ok(None)
     }
 
-    /// Iterates over the rows with `start <= key < end`.
-    pub fn iterate_range<'a>(
-        &'a self,
-        start: &'a [u8],
-        end: &'a [u8],
-    ) -> impl Iterator<Item = lsm_tree::Result<(Bytes, Bytes)>> {
+    /// Returns the rows with `start <= key < end` after the newer `changes`, until `limit` is reached.
+    ///
+    /// Only the bodies of the returned rows are read.
+    pub fn scan_with_changes(
+        &self,
+        changes: impl Iterator<Item = Change>,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> lsm_tree::Result<Vec<(Bytes, Bytes)>> {
+        // An error sorts first, because the unreadable entry may precede the next change.
+        let pairs = changes.merge_join_by(self.iterate_entries(start, end), |(key, _), entry| {
+            Some(&key[..]).cmp(&entry.as_ref().ok().map(|entry| &entry.key.user_key[..]))
+        });
+        let mut rows = Vec::new();
+        let mut byte_count = 0;
+        for pair in pairs {
+            let (key, value) = match pair {
+                EitherOrBoth::Left(change) | EitherOrBoth::Both(change, _) => change,
+                EitherOrBoth::Right(entry) => {
+                    let entry = entry?;
+                    (Bytes::copy_from_slice(&entry.key.user_key), self.read_value(&entry)?)
+                }
+            };
+            let Some(value) = value else { continue };
+            byte_count += key.len() + value.len();
+            rows.push((key, value));
+            if limit.is_reached(rows.len(), byte_count) {
+                break;
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Iterates over the newest entry of each key with `start <= key < end`.
+    fn iterate_entries(
+        &self,
+        start: &[u8],
+        end: &[u8],
+    ) -> impl Iterator<Item = lsm_tree::Result<InternalValue>> {
         let read_table = move |table: &Table| table.range(UserKey::from(start)..end.into());
         let runs = (self.runs.iter().filter(|_| start < end))
             .map(|run| select_tables(run, start, end))
             .filter(|tables| !tables.is_empty())
             .map(|tables| Box::new(tables.iter().flat_map(read_table)));
-        MvccStream::new(Merger::new(runs.collect())).filter_map(|entry| {
-            let read_row = |entry: InternalValue| {
-                let value = self.read_value(&entry)?;
-                Ok(value.map(|value| (Bytes::copy_from_slice(&entry.key.user_key), value)))
-            };
-            entry.and_then(read_row).transpose()
-        })
+        MvccStream::new(Merger::new(runs.collect()))
     }
 
     /// Returns `None` for a tombstone.

@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
-use vireo_state::Keyspace;
-use vireo_storage::{Database, Store};
+use vireo_state::{Keyspace, State};
+use vireo_storage::{Database, Store, Urgency};
 
 use crate::support::{
-    CONFIG, create_store, put_row, read_all_rows, read_files, wait_until, write_files,
+    CONFIG, NO_LIMIT, create_store, put_row, read_all_rows, read_files, wait_until,
 };
 
 #[test]
@@ -49,27 +49,71 @@ fn flipped_bit_in_any_checkpoint_file_returns_an_error_or_the_original_rows() {
 }
 
 #[test]
-fn damaged_table_suspends_compaction_and_leaves_other_rows_usable() {
+fn damaged_table_is_quarantined_and_other_rows_stay_usable() {
     let (directory, store) = create_store();
     put_row(&store, Keyspace::Records, b"a: damaged", &[1; 8192]);
-    put_row(&store, Keyspace::Records, b"b: intact", b"value");
+    for key in ["b: deleted", "b: intact", "b: replaced"] {
+        put_row(&store, Keyspace::Records, key.as_bytes(), b"old");
+    }
     drop(store);
-    let mut files = read_files(directory.path());
-    files.get_mut(Path::new("tables-0/records/tables/0")).unwrap().as_mut().unwrap()[1000] ^= 1;
+    damage_file(&directory.path().join("tables-0/records/tables/0"), 1000);
 
-    let directory = write_files(&files);
+    let mut checkpoint_count = 0_u32;
+    let mut write_checkpoint = |store: &Store| {
+        checkpoint_count += 1;
+        let value = checkpoint_count.to_string();
+        put_row(store, Keyspace::Records, b"b: replaced", value.as_bytes());
+        store.database().write_checkpoint().unwrap();
+        let reader = store.database().reader();
+        assert_eq!(reader.get(Keyspace::Records, b"b: replaced"), Ok(Some(value.into())));
+        assert!(reader.get(Keyspace::Records, b"a: damaged").is_err());
+        assert!(reader.scan(Keyspace::Records, b"a", b"c", NO_LIMIT).is_err());
+    };
     let store = Store::open(directory.path(), &CONFIG).unwrap();
     wait_until("a compaction reads the damaged block", || {
-        put_row(&store, Keyspace::Records, b"a: new", b"value");
-        store.database().write_checkpoint().unwrap();
+        write_checkpoint(&store);
         store.database().collect_statistics().is_damaged
     });
-    put_row(&store, Keyspace::Records, b"c: later", b"value");
+    delete_row(&store, Keyspace::Records, b"b: deleted");
+    drop(store);
+
+    let store = Store::open(directory.path(), &CONFIG).unwrap();
+    assert!(store.database().collect_statistics().is_damaged);
+    let count_tables =
+        || directory.path().join("tables-0/records/tables").read_dir().unwrap().count();
+    let initial_table_count = count_tables();
+    // These 12 MiB overflow level 1.
+    for index in 0..24 {
+        put_row(&store, Keyspace::Records, &[b'c', index], &vec![index; 512 << 10]);
+        write_checkpoint(&store);
+    }
+    wait_until("the new tables are merged", || count_tables() < initial_table_count + 10);
     let reader = store.database().reader();
-    assert!(reader.get(Keyspace::Records, b"a: damaged").is_err());
-    assert_eq!(reader.get(Keyspace::Records, b"b: intact"), Ok(Some("value".into())));
+    assert_eq!(
+        reader.scan(Keyspace::Records, b"b", b"c", NO_LIMIT).unwrap(),
+        [
+            ("b: intact".into(), "old".into()),
+            ("b: replaced".into(), checkpoint_count.to_string().into())
+        ]
+    );
+    assert_eq!(reader.scan(Keyspace::Records, b"c", b"d", NO_LIMIT).unwrap().len(), 24);
     assert!(store.database().write_backup(&directory.path().join("backup")).is_err());
     assert!(!directory.path().join("backup").exists());
+}
+
+#[test]
+fn scan_does_not_read_the_damaged_body_of_a_deleted_row() {
+    let (directory, store) = create_store();
+    put_row(&store, Keyspace::Queues, b"damaged", &[1; 300]);
+    put_row(&store, Keyspace::Queues, b"intact", &[2; 300]);
+    drop(store);
+    damage_file(&directory.path().join("tables-0/queues/blobs/0"), 100);
+
+    let store = Store::open(directory.path(), &CONFIG).unwrap();
+    let scan_rows = || store.database().reader().scan(Keyspace::Queues, b"a", b"z", NO_LIMIT);
+    assert!(scan_rows().is_err());
+    delete_row(&store, Keyspace::Queues, b"damaged");
+    assert_eq!(scan_rows().unwrap(), [("intact".into(), vec![2; 300].into())]);
 }
 
 #[test]
@@ -89,6 +133,16 @@ fn mutated_snapshot_chunk_is_refused_without_a_panic() {
         }
     }
     assert_eq!(database.reader().get(Keyspace::Records, b"k"), Ok(Some("value".into())));
+}
+
+fn delete_row(store: &Store, keyspace: Keyspace, key: &[u8]) {
+    let mut writer = store.commit_queue().create_writer();
+    writer.delete(keyspace, key);
+    writer.commit(Urgency::Immediate).wait().unwrap();
+}
+
+fn damage_file(path: &Path, offset: usize) {
+    flip_bit(path, &mut std::fs::read(path).unwrap(), offset);
 }
 
 fn flip_bit(path: &Path, content: &mut [u8], offset: usize) {
