@@ -82,4 +82,7 @@ pub struct Conditions {
     pub has_disk_space: bool,
     /// True while the operator drains the relay. Only then are standby routes honored.
     pub is_draining: bool,
+    /// True if verdicts or live deliveries wait for a later batch. Little backlog is sent then,
+    /// because its verdicts would lengthen that queue.
+    pub has_waiting_inputs: bool,
 }

@@ -68,6 +68,7 @@ impl Node {
             has_lease: true,
             has_disk_space: true,
             is_draining: false,
+            has_waiting_inputs: false,
         };
         let shared = SharedState {
             routes: BTreeMap::new(),

@@ -19,8 +19,10 @@ impl Step<'_> {
                 let _ = self.run_atomically(|step| step.discover_peers(slot));
             }
         }
+        let backlog_budget =
+            if self.conditions.has_waiting_inputs { MIN_BACKLOG_BUDGET } else { BACKLOG_BUDGET };
         for (class, budget) in
-            [(TrafficClass::Live, LIVE_BUDGET), (TrafficClass::Backlog, BACKLOG_BUDGET)]
+            [(TrafficClass::Live, LIVE_BUDGET), (TrafficClass::Backlog, backlog_budget)]
         {
             let mut work_count = 0;
             while work_count < budget
@@ -45,7 +47,9 @@ impl Step<'_> {
         if link_state == LinkState::Connecting {
             return 0;
         }
-        for flow_count in 0..FLOWS_PER_TURN {
+        let max_output_count = self.outputs.len() + OUTPUTS_PER_TURN;
+        let mut flow_count = 0;
+        while flow_count < FLOWS_PER_TURN && self.outputs.len() < max_output_count {
             let has_flows = self.memory.scheduler.has_ready_flows(peer, class)
                 || (class == TrafficClass::Backlog && self.load_backlog(peer, link_state));
             if !has_flows || (link_state == LinkState::Up && !self.host.has_credit(peer, class)) {
@@ -56,9 +60,10 @@ impl Step<'_> {
             {
                 self.memory.scheduler.evict_flow(id);
             }
+            flow_count += 1;
         }
         self.memory.scheduler.mark_runnable(peer, class);
-        FLOWS_PER_TURN
+        flow_count
     }
 
     fn serve_flow(&mut self, id: OutboxId, peer: RelayId, link_state: LinkState) -> Result {
@@ -233,6 +238,8 @@ pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The flows or outputs per poll. Backlog work delays the inputs that wait, so it gets fewer.
 const LIVE_BUDGET: usize = 4096;
 const BACKLOG_BUDGET: usize = 256;
+const MIN_BACKLOG_BUDGET: usize = 8;
 const FLOWS_PER_TURN: usize = 32;
+const OUTPUTS_PER_TURN: usize = 64;
 /// What one flow may send before the next flow of its peer is served.
 const TURN_LIMIT: ScanLimit = ScanLimit { row_count: 64, byte_count: 128 * 1024 };

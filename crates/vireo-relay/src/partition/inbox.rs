@@ -89,6 +89,11 @@ impl Inbox {
         batch
     }
 
+    /// Returns whether inputs other than requests and backlog deliveries are queued.
+    pub(super) fn has_waiting_inputs(&self) -> bool {
+        !self.queues.lock().other_inputs.is_empty()
+    }
+
     /// Drops the waiting and all later inputs, which answers their requests with `unavailable`.
     pub fn close(&self) {
         let queues = std::mem::replace(

@@ -44,7 +44,7 @@ pub(crate) async fn run_partition(
     };
     loop {
         let (inputs, attachments) = inbox.take_batch();
-        let delay = runner.process_batch(inputs, attachments);
+        let delay = runner.process_batch(inputs, attachments, inbox.has_waiting_inputs());
         let is_congested = runner.writer.is_congested() || runner.held_outputs.is_full();
         if is_congested && runner.writer.commit(Urgency::Immediate).await.is_err() {
             return;
@@ -71,7 +71,12 @@ struct Runner {
 
 impl Runner {
     /// Returns the delay after which the partition has work even without input.
-    fn process_batch(&mut self, inputs: Vec<Input>, attachments: Vec<Attachment>) -> Duration {
+    fn process_batch(
+        &mut self,
+        inputs: Vec<Input>,
+        attachments: Vec<Attachment>,
+        has_waiting_inputs: bool,
+    ) -> Duration {
         let mut batch = Batch::default();
         for (input, attachment) in inputs.iter().zip(attachments) {
             match attachment {
@@ -100,6 +105,7 @@ impl Runner {
             has_lease: relay.lease.is_valid(),
             has_disk_space: relay.has_disk_space.load(Relaxed),
             is_draining: relay.is_draining.load(Relaxed),
+            has_waiting_inputs,
         };
         batch.had_lease = conditions.has_lease;
         let mut context = Context {
