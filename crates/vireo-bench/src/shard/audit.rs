@@ -133,7 +133,7 @@ impl Audit<'_> {
                 let generation =
                     self.driver.devices.lock().get(&device).map_or(0, |state| state.generation);
                 let device_key = identities.derive_device_key(device, generation);
-                let account_id = identities.derive_account_key(account).to_id();
+                let account_id = identities.get_account_id(account);
                 if let Ok((reader, route, page)) =
                     reader.read_timeline(account_id, &device_key, self.create_read(device)).await
                 {
@@ -228,7 +228,7 @@ impl Audit<'_> {
                 schedule.population.get_initial_home(account) == 0 && is_selected(account)
             })
             .filter_map(|account| {
-                Some((account, history.choose_key(identities.derive_account_key(account).to_id())?))
+                Some((account, history.choose_key(identities.get_account_id(account))?))
             });
         let query_key = async |account, key| {
             let connection =

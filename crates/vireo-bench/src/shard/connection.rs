@@ -60,10 +60,8 @@ impl Driver {
             if let Some(connection) = state.connection.upgrade() {
                 return connection;
             }
-            let account_id = self
-                .identities
-                .derive_account_key(self.schedule.population.get_account(device))
-                .to_id();
+            let account_id =
+                self.identities.get_account_id(self.schedule.population.get_account(device));
             let device_key = self.identities.derive_device_key(device, state.generation);
             let device_id = device_key.to_id();
             let config = DeviceConfig {

@@ -52,7 +52,7 @@ pub struct Driver {
 
 impl Driver {
     /// Creates the driver. `clock` is the coordinator's.
-    pub fn new(schedule: Schedule, layout: Layout, clock: Clock) -> Self {
+    pub fn new(schedule: Schedule, layout: Layout, identities: Identities, clock: Clock) -> Self {
         let client = &schedule.workload.client;
         let [initial_backoff, max_backoff] =
             client.retry_backoff_ms.map(|delay_ms| Duration::from_millis(delay_ms.into()));
@@ -66,7 +66,7 @@ impl Driver {
         };
         Self {
             aged_history: AgedHistory::new(&schedule.workload, layout.setup_time),
-            identities: Identities::new(&layout, &schedule),
+            identities,
             federation: Federation::new(layout.federation, options),
             client_generator: Generator::for_table(schedule.workload.seed, "client", 0),
             records: Mutex::new(Records {

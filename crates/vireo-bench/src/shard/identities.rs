@@ -1,17 +1,19 @@
 //! The keys and ids behind the schedule's account, device and relay indices.
 
-use rustc_hash::FxHashMap;
+use anyhow::Result;
+use rustc_hash::{FxHashMap, FxHashSet};
 use vireo_protocol::{AccountId, Device, EncryptionKey, RelayId, SecretKey};
 
+use crate::exchange::Exchange;
 use crate::phases::Layout;
 use crate::schedule::{AccountIndex, DeviceIndex, Schedule};
 
-/// Derives keys on demand, so that an idle account costs no memory.
+/// Derives keys on demand, so that an idle account costs only its id.
 pub struct Identities {
     /// The relays by index.
     pub relays: Vec<RelayId>,
-    /// The id of each recipient of this shard's messages.
-    pub recipients: FxHashMap<AccountIndex, AccountId>,
+    /// The ids of this shard's accounts and of their recipients.
+    account_ids: FxHashMap<AccountIndex, AccountId>,
     seed: [u8; 16],
 }
 
@@ -19,20 +21,38 @@ pub struct Identities {
 const ACCOUNT_GENERATION: u32 = u32::MAX;
 
 impl Identities {
-    /// Derives the recipients' ids in advance, which keeps that work out of the load phase.
-    pub fn new(layout: &Layout, schedule: &Schedule) -> Self {
-        let identities = Self {
+    /// Derives the ids of this shard's accounts, and gets those of its recipients from their shards.
+    pub async fn exchange_ids(
+        layout: &Layout,
+        schedule: &Schedule,
+        exchange: &mut Exchange,
+    ) -> Result<Self> {
+        let mut identities = Self {
             relays: layout.relays.clone(),
-            recipients: FxHashMap::default(),
+            account_ids: FxHashMap::default(),
             seed: layout.identity_seed,
         };
-        let mut recipients = FxHashMap::default();
-        for message in &schedule.outgoing {
-            recipients
-                .entry(message.recipient)
-                .or_insert_with(|| identities.derive_account_key(message.recipient).to_id());
+        let derive_id = |account| (account, identities.derive_account_key(account).to_id());
+        identities.account_ids = schedule.get_own_accounts().map(derive_id).collect();
+
+        let recipients =
+            FxHashSet::from_iter(schedule.outgoing.iter().map(|message| message.recipient));
+        let mut by_owner = vec![Vec::new(); schedule.shard.count];
+        for recipient in recipients {
+            by_owner[schedule.shard.get_owner(recipient)].push(recipient);
         }
-        Self { recipients, ..identities }
+        let get_ids = |accounts: Vec<AccountIndex>| {
+            Vec::from_iter(accounts.into_iter().map(|account| identities.get_account_id(account)))
+        };
+        let requests = exchange.exchange_values(by_owner.clone()).await?;
+        let ids = exchange.exchange_values(requests.into_iter().map(get_ids).collect()).await?;
+        identities.account_ids.extend(by_owner.concat().into_iter().zip(ids.concat()));
+        Ok(identities)
+    }
+
+    /// Returns the id of `account`, which this shard drives or sends to.
+    pub fn get_account_id(&self, account: AccountIndex) -> AccountId {
+        self.account_ids[&account]
     }
 
     /// Returns the key of `account`.

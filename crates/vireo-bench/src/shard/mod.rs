@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use driver::Driver;
+use identities::Identities;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::check::Findings;
@@ -32,7 +33,8 @@ pub async fn run_shard(arguments: &ShardArguments) -> Result<()> {
     let mut exchange = Exchange::connect(&arguments.coordinator, shard.index, shard.count).await?;
     let schedule = Schedule::generate(workload, shard)?;
     let layout = exchange.call_coordinator(&schedule.hash).await?;
-    let driver = Arc::new(Driver::new(schedule, layout, exchange.clock));
+    let identities = Identities::exchange_ids(&layout, &schedule, &mut exchange).await?;
+    let driver = Arc::new(Driver::new(schedule, layout, identities, exchange.clock));
 
     setup::register_accounts(&driver).await?;
     exchange.call_coordinator::<()>(&()).await?;

@@ -73,7 +73,7 @@ async fn probe_after_drain(
         Home { relay: driver.schedule.population.get_initial_home(account), route_version: 1 };
     for time in lookup_times {
         driver.get_clock().sleep_until(time).await;
-        let account_id = driver.identities.derive_account_key(account).to_id();
+        let account_id = driver.identities.get_account_id(account);
         let route = Box::pin(driver.federation.look_up_route(account_id)).await;
         if matches!(route, Ok(Some(route)) if route.version > home.route_version) {
             return probe_former_home(driver, account, home).await;
@@ -179,7 +179,7 @@ async fn probe_former_home(
         let device_key = driver
             .identities
             .derive_device_key(device, driver.access_device(device, |state| state.generation));
-        let account_id = driver.identities.derive_account_key(account).to_id();
+        let account_id = driver.identities.get_account_id(account);
         let called_at = clock.now();
         let refusal = match Box::pin(driver.federation.probe_relay(
             driver.identities.relays[relay],

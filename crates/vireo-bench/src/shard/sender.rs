@@ -23,7 +23,7 @@ pub fn send_messages(
     let now = driver.get_clock().now();
     connection.session.submit_batch(send_indices.map(|index| {
         let message = &driver.schedule.outgoing[index];
-        let recipient = driver.identities.recipients[&message.recipient];
+        let recipient = driver.identities.get_account_id(message.recipient);
         let ciphertext = generate_payload(&driver.client_generator, message);
         let flow =
             FlowId { sender: connection.account_id, device: connection.device_id, recipient };
@@ -122,7 +122,7 @@ async fn resubmit_message(
     let message =
         Message { id: if is_conflicting { !original.id } else { original.id }, ..original };
     let submission = Submission::Unsigned {
-        recipient: driver.identities.recipients[&message.recipient],
+        recipient: driver.identities.get_account_id(message.recipient),
         ciphertext: generate_payload(&driver.client_generator, &message),
         key: Some(key),
     };
