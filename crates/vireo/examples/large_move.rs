@@ -29,6 +29,9 @@ struct Arguments {
     flow_count: usize,
     #[arg(long, default_value_t = 1024)]
     mail_mib: usize,
+    /// Number of further accounts on the source, each with one message of 10 KiB
+    #[arg(long, default_value_t = 0)]
+    bystander_count: usize,
     #[arg(long, default_value_t = 100.0)]
     bandwidth_mbit_s: f64,
     /// Rate of messages to the account during the move
@@ -38,8 +41,14 @@ struct Arguments {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { binary, flow_count, mail_mib, bandwidth_mbit_s, messages_per_second } =
-        Arguments::parse();
+    let Arguments {
+        binary,
+        flow_count,
+        mail_mib,
+        bystander_count,
+        bandwidth_mbit_s,
+        messages_per_second,
+    } = Arguments::parse();
     let directory = tempfile::tempdir()?;
     let cluster = ClusterSpec::new(binary.canonicalize()?, directory.path(), 3);
     let network = Some(NetworkSpec::default());
@@ -58,6 +67,11 @@ async fn main() -> Result<()> {
     };
     let mut expected: Vec<Digest> =
         stream::iter(0..flow_count).map(send_mail).buffer_unordered(256).try_collect().await?;
+    let create_bystander = async |_| {
+        let (key, session) = create_account(federation, source.id).await?;
+        deliver_message(session, key.to_id(), BYSTANDER_MAIL_BYTES).await.map(drop)
+    };
+    stream::iter(0..bystander_count).map(Ok).try_for_each_concurrent(256, create_bystander).await?;
 
     let _limit = testbed
         .inject_fault(Fault::BandwidthLimit { bandwidth_mbit_s }, &[Target::Relay(0)])
@@ -68,7 +82,7 @@ async fn main() -> Result<()> {
     let start_time = Instant::now();
     let move_account = async { Ok(federation.place_account(placement, None, |_| {}).await?) };
     let (_, fence_time) = tokio::try_join!(move_account, wait_for_fence(&source.nodes[0]))?;
-    println!("move: {:.1?}, fenced: at most {:.0?}", start_time.elapsed(), fence_time.elapsed());
+    println!("move: {:.2?}, fenced: at most {:.0?}", start_time.elapsed(), fence_time.elapsed());
     tokio::time::sleep(Duration::from_secs(3)).await;
     stop.cancel();
 
@@ -176,4 +190,5 @@ async fn read_sorted_digests(session: &DeviceSession) -> Result<Vec<Digest>> {
     }
 }
 
+const BYSTANDER_MAIL_BYTES: usize = 10 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
