@@ -150,7 +150,7 @@ impl Step<'_> {
             // The destination starts again, so it will not use the release.
             self.abort_move(&hosting.route, fence_epoch);
         } else if !transfers.cooldowns.contains_key(&pull.route.account)
-            && (current_destination.is_some() || transfers.exports.len() < MAX_EXPORTS)
+            && (current_destination.is_some() || self.has_export_capacity())
         {
             self.memory
                 .transfers
@@ -159,6 +159,14 @@ impl Step<'_> {
             self.send_chunk(hosting)?;
         }
         Ok(())
+    }
+
+    fn has_export_capacity(&self) -> bool {
+        let (exports, chunk_bytes) =
+            (&self.memory.transfers.exports, self.config.chunk_bytes as u64);
+        let chunks = exports.values().filter_map(|export| export.chunk.as_ref());
+        let held_bytes: u64 = chunks.map(|chunk| chunk.estimated_bytes.min(chunk_bytes)).sum();
+        exports.len() < MAX_EXPORTS && held_bytes / MAX_FULL_CHUNKS < chunk_bytes
     }
 
     /// Answers the export's newest request. A read error ends the export.
@@ -278,8 +286,10 @@ impl Step<'_> {
     }
 }
 
-/// Bounds the accounts that a partition fences at once, and the chunks that it keeps in memory.
-const MAX_EXPORTS: usize = 64;
+/// Bounds the accounts that a partition fences at once.
+const MAX_EXPORTS: usize = 256;
+/// Bounds the memory of a partition's exports, each of which keeps its last chunk.
+const MAX_FULL_CHUNKS: u64 = 64;
 const MAX_DIRTY_KEYS: usize = 200_000;
 /// Ends the pre-copy of an account that changes as fast as it is copied.
 const MAX_CATCH_UP_CHUNKS: u32 = 64;

@@ -71,21 +71,38 @@ pub(crate) struct PartitionScheduler {
     pub last_scan: Option<ScanResult>,
     current_scan: ScanResult,
     next_scan_time: Instant,
-    /// The untried standby routes of at most two pages of accounts and one window of retries.
-    queue: VecDeque<Vec<Signed<Route>>>,
+    /// At most two pages of accounts and one window of retries.
+    queue: VecDeque<Candidate>,
     offers: BTreeMap<AccountId, Offer>,
+    /// The sum of `transit_bytes` over `offers`.
+    transit_bytes: u64,
+}
+
+/// An account that can move.
+struct Candidate {
+    untried_routes: Vec<Signed<Route>>,
+    /// What its move takes of [`MAX_TRANSIT_BYTES`].
+    transit_bytes: u64,
 }
 
 struct Offer {
     destination: RelayId,
     deadline: Instant,
-    untried_routes: Vec<Signed<Route>>,
+    candidate: Candidate,
 }
 
 impl PartitionScheduler {
     pub fn new(now: Instant) -> Self {
         let (cursor, last_scan, current_scan, queue, offers) = Default::default();
-        Self { cursor, last_scan, current_scan, next_scan_time: now, queue, offers }
+        Self {
+            cursor,
+            last_scan,
+            current_scan,
+            next_scan_time: now,
+            queue,
+            offers,
+            transit_bytes: 0,
+        }
     }
 
     /// A long queue allows large batches. A scan starts on an empty one, so no account is in it twice.
@@ -112,7 +129,10 @@ impl PartitionScheduler {
                     self.current_scan.movable_count += 1;
                     if state == AccountState::Active && !self.offers.contains_key(&summary.account)
                     {
-                        self.queue.push_back(summary.standby_routes);
+                        self.queue.push_back(Candidate {
+                            untried_routes: summary.standby_routes,
+                            transit_bytes: summary.timeline_bytes.min(MAX_TRANSIT_BYTES_PER_MOVE),
+                        });
                     }
                 }
             }
@@ -140,12 +160,13 @@ impl PartitionScheduler {
         {
             let destination = destinations.0.entry(offer.destination).or_default();
             destination.pending_count -= 1;
+            self.transit_bytes -= offer.candidate.transit_bytes;
             if has_left {
                 destination.moved_count += 1;
                 destination.refusal_count = 0;
             } else {
                 destination.refusal_count = destination.refusal_count.saturating_add(1);
-                self.queue.push_front(offer.untried_routes);
+                self.queue.push_front(offer.candidate);
             }
         }
         is_leaving || has_left
@@ -157,8 +178,8 @@ impl PartitionScheduler {
         destinations: &mut Destinations,
         now: Instant,
     ) -> Option<Signed<Route>> {
-        while self.offers.len() < MAX_MOVES_PER_PARTITION {
-            let routes = self.queue.front()?;
+        while self.has_capacity() {
+            let routes = &self.queue.front()?.untried_routes;
             let candidates = routes.iter().map(|route| destinations.get(route.home)).enumerate();
             let best = candidates.min_by_key(|(_, destination)| {
                 (destination.is_refusing(), !destination.has_capacity(), destination.get_load())
@@ -185,7 +206,7 @@ impl PartitionScheduler {
         now: Instant,
     ) -> Option<Signed<Route>> {
         let destination = destinations.get(home);
-        if self.offers.len() >= MAX_MOVES_PER_PARTITION || !destination.has_capacity() {
+        if !self.has_capacity() || !destination.has_capacity() {
             return None;
         }
         let is_preferable = |route: &Signed<Route>| {
@@ -193,11 +214,16 @@ impl PartitionScheduler {
             !other.is_refusing() && other.get_load() + MAX_IMBALANCE <= destination.get_load()
         };
         let (queue_index, route_index) =
-            self.queue.iter().enumerate().find_map(|(queue_index, routes)| {
+            self.queue.iter().enumerate().find_map(|(queue_index, candidate)| {
+                let routes = &candidate.untried_routes;
                 let route_index = routes.iter().position(|route| route.home == home)?;
                 (!routes.iter().any(is_preferable)).then_some((queue_index, route_index))
             })?;
         self.start_offer(queue_index, route_index, destinations, now)
+    }
+
+    fn has_capacity(&self) -> bool {
+        self.offers.len() < MAX_MOVES_PER_PARTITION && self.transit_bytes < MAX_TRANSIT_BYTES
     }
 
     fn start_offer(
@@ -207,20 +233,25 @@ impl PartitionScheduler {
         destinations: &mut Destinations,
         now: Instant,
     ) -> Option<Signed<Route>> {
-        let mut untried_routes = self.queue.remove(queue_index)?;
-        let route = untried_routes.swap_remove(route_index);
+        let mut candidate = self.queue.remove(queue_index)?;
+        self.transit_bytes += candidate.transit_bytes;
+        let route = candidate.untried_routes.swap_remove(route_index);
         let destination = destinations.0.entry(route.home).or_default();
         destination.pending_count += 1;
         destination.last_offer_time = Some(now);
-        let offer =
-            Offer { destination: route.home, deadline: now + OFFER_TIMEOUT, untried_routes };
+        let offer = Offer { destination: route.home, deadline: now + OFFER_TIMEOUT, candidate };
         self.offers.insert(route.account, offer);
         Some(route)
     }
 }
 
-/// The number of exports that a partition runs at once.
-const MAX_MOVES_PER_PARTITION: usize = 64;
+/// The number of exports that a partition runs at once. A move waits for about 15 fsyncs in turn,
+/// so this sets the rate on slow disks and long links.
+const MAX_MOVES_PER_PARTITION: usize = 256;
+/// Keeps a partition's exports below the memory at which it stops answering new ones.
+const MAX_TRANSIT_BYTES: u64 = 16 << 20;
+/// A large account is copied in chunks, so 64 of any size move at once.
+const MAX_TRANSIT_BYTES_PER_MOVE: u64 = MAX_TRANSIT_BYTES / 64;
 /// The number of imports that a destination with one partition runs at once.
 const MAX_MOVES_PER_DESTINATION: usize = 32;
 /// An account joins a batch unless another of its destinations has received this many fewer accounts.

@@ -4,7 +4,8 @@ use super::*;
 
 #[test]
 fn accounts_spread_evenly_within_the_window_limits() {
-    let (mut scheduler, mut destinations, now) = create_scheduler(200, &[1, 2, 3, 4]);
+    let (mut scheduler, mut destinations, now) =
+        create_scheduler_with_mail(200, &[1, 2, 3, 4], 1 << 30);
     assert_eq!(count_by_destination(&poll_offers(&mut scheduler, &mut destinations, now)), [16; 4]);
 
     let (mut scheduler, mut destinations, now) = create_scheduler(200, &[1]);
@@ -16,6 +17,27 @@ fn accounts_spread_evenly_within_the_window_limits() {
         !scheduler.needs_page(now + SCAN_INTERVAL),
         "accounts that wait for capacity stay queued"
     );
+}
+
+#[test]
+fn window_holds_more_small_accounts_than_large_ones_and_reopens_as_they_leave() {
+    let homes = Vec::from_iter(1..=16);
+    for (timeline_bytes, expected_count) in [(4 << 10, 256), (128 << 10, 128), (1 << 30, 64)] {
+        let (mut scheduler, mut destinations, now) =
+            create_scheduler_with_mail(600, &homes, timeline_bytes);
+        for _ in 0..2 {
+            let offers = poll_offers(&mut scheduler, &mut destinations, now);
+            assert_eq!(offers.len(), expected_count, "{timeline_bytes} bytes");
+            for route in offers {
+                scheduler.handle_state(
+                    route.account,
+                    AccountState::Departed,
+                    &mut destinations,
+                    now,
+                );
+            }
+        }
+    }
 }
 
 #[test]
@@ -65,11 +87,20 @@ fn export_outlasts_the_offer_timeout_and_an_aborted_one_tries_the_next_route() {
 }
 
 fn create_scheduler(
-    account_count: u8,
+    account_count: u16,
     homes: &[u8],
 ) -> (PartitionScheduler, Destinations, Instant) {
-    let create_summary = |index| {
-        let route = Route::new(AccountId([index; 32]), RelayId([0; 32]));
+    create_scheduler_with_mail(account_count, homes, 0)
+}
+
+fn create_scheduler_with_mail(
+    account_count: u16,
+    homes: &[u8],
+    timeline_bytes: u64,
+) -> (PartitionScheduler, Destinations, Instant) {
+    let create_summary = |index: u16| {
+        let account = AccountId(std::array::from_fn(|offset| index.to_be_bytes()[offset % 2]));
+        let route = Route::new(account, RelayId([0; 32]));
         let create_standby_route = |&home| Signed {
             record: Route { standby: true, ..route.move_to(RelayId([home; 32])) },
             signature: Signature([0; 64]),
@@ -80,7 +111,7 @@ fn create_scheduler(
             damage: None,
             route: Some(route),
             progress: None,
-            timeline_bytes: 0,
+            timeline_bytes,
             pending_message_count: 0,
             flow_record_count: 0,
             standby_routes: homes.iter().map(create_standby_route).collect(),
