@@ -6,6 +6,7 @@
 
 mod batch;
 mod commit;
+mod commit_delay;
 mod config;
 mod database;
 mod engine;
