@@ -15,8 +15,6 @@ use crate::{CommitError, Database, Reader, Writer};
 
 /// The longest time that a lazy commit waits for an immediate one to share an fsync with.
 const MAX_LAZY_DELAY: Duration = Duration::from_millis(50);
-/// Immediate commits are not delayed once this much is pending.
-const MAX_DELAYED_BYTES: usize = 64 << 10;
 /// A group ends with the commit that reaches this length.
 const MAX_GROUP_BYTES: usize = 2 << 20;
 /// Writers report congestion while their unconfirmed commits exceed this size.
@@ -70,8 +68,6 @@ struct QueueState {
     commits: VecDeque<Commit>,
     /// When the consumer must take the next group; `None` if `commits` is empty.
     deadline: Option<Instant>,
-    /// How long an immediate commit waits for others while little is pending.
-    immediate_delay: Duration,
     close_error: Option<CommitError>,
 }
 
@@ -146,32 +142,22 @@ impl CommitQueue {
     }
 
     pub(crate) fn push_commit(&self, commit: Commit, urgency: Urgency) {
+        let deadline = match urgency {
+            Urgency::Lazy if !self.is_congested() => Instant::now() + MAX_LAZY_DELAY,
+            _ => Instant::now(),
+        };
         let mut state = self.0.state.lock();
         if let Some(error) = state.close_error.clone() {
             drop(state);
             return (commit.callback)(Err(error));
         }
-        let size = commit.get_size();
-        let pending_bytes = self.0.pending_bytes.fetch_add(size, Ordering::Relaxed) + size;
-        let needs_sync = !(commit.batch.is_empty() && state.commits.is_empty());
-        let delay = match urgency {
-            Urgency::Lazy if pending_bytes <= MAX_PENDING_BYTES => {
-                MAX_LAZY_DELAY + state.immediate_delay * 6
-            }
-            _ if needs_sync && pending_bytes <= MAX_DELAYED_BYTES => state.immediate_delay,
-            _ => Duration::ZERO,
-        };
-        let deadline = Instant::now() + delay;
+        self.0.pending_bytes.fetch_add(commit.get_size(), Ordering::Relaxed);
         state.commits.push_back(commit);
         if state.deadline.is_none_or(|current| deadline < current) {
             state.deadline = Some(deadline);
             drop(state);
             self.0.state_changed.notify_one();
         }
-    }
-
-    pub(crate) fn set_immediate_delay(&self, delay: Duration) {
-        self.0.state.lock().immediate_delay = delay;
     }
 
     pub(crate) fn is_congested(&self) -> bool {

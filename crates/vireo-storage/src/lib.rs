@@ -6,7 +6,6 @@
 
 mod batch;
 mod commit;
-mod commit_delay;
 mod config;
 mod database;
 mod engine;

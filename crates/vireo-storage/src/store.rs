@@ -2,11 +2,9 @@
 
 use std::path::Path;
 use std::thread::JoinHandle;
-use std::time::Instant;
 
 use bytes::Bytes;
 
-use crate::commit_delay::CommitDelay;
 use crate::{CommitError, CommitQueue, Database, Log, StoreConfig, StoreError, Urgency};
 
 /// Dropping the store makes the queued commits durable and writes a checkpoint.
@@ -71,13 +69,8 @@ impl Drop for Store {
 }
 
 fn run_log(mut log: Log, database: &Database, queue: &CommitQueue) -> Result<(), StoreError> {
-    let mut commit_delay = CommitDelay::new();
     while let Some(group) = queue.take_group() {
-        let start_time = Instant::now();
         let result = commit_payload(&mut log, database, group.payload());
-        if !group.payload().is_empty() {
-            queue.set_immediate_delay(commit_delay.record_sync(start_time.elapsed()));
-        }
         group.complete(result.clone().map_err(|error| CommitError::Failed(error.to_string())));
         result?;
     }
