@@ -80,7 +80,7 @@ pub(crate) struct Connection {
     /// Whether the relay with the lower id dialed it. It wins when both sides dial at once.
     pub is_preferred: bool,
     pub closing: CancellationToken,
-    /// The size of the peer's recent deliveries, which decays exponentially.
+    /// The weighted size of the peer's recent deliveries, which decays exponentially.
     pub recent_bytes: AtomicU64,
     /// The peer's share of the receive budget.
     pub window_bytes: AtomicU64,
@@ -234,8 +234,10 @@ impl Connection {
                 if !term.relay.admits_offer_from(peer.id) => {}
             LinkFrame::Message(message) => {
                 drop(state);
-                let permit =
-                    self.acquire_permit(message.get_credit_bytes(), get_chunk_bytes(&message));
+                let credit_bytes = message.get_credit_bytes();
+                let weight = if message.is_backlog() { 1 } else { LIVE_DEMAND_WEIGHT };
+                self.recent_bytes.fetch_add(weight * credit_bytes as u64, Relaxed);
+                let permit = self.acquire_permit(credit_bytes, get_chunk_bytes(&message));
                 term.send_input(Input::Peer { peer: peer.id, message }, Attachment::Permit(permit));
             }
             LinkFrame::KeyRequest(request_id, query) => {
@@ -262,7 +264,7 @@ impl Connection {
     fn acquire_permit(self: &Arc<Self>, credit_bytes: usize, other_bytes: usize) -> Permit {
         let memory_bytes = (credit_bytes + other_bytes).max(size_of::<Input>()) as u64;
         self.read_limits.reserve_memory(memory_bytes);
-        self.recent_bytes.fetch_add(credit_bytes as u64, Relaxed);
+
         Permit { connection: self.clone(), credit_bytes: credit_bytes as u64, memory_bytes }
     }
 }
@@ -282,6 +284,9 @@ pub(super) fn get_chunk_bytes(message: &PeerMessage) -> usize {
 
 /// The window of an idle peer.
 pub(super) const MIN_WINDOW_BYTES: u64 = 48 << 10;
+/// Backlog fills any window, so without a weight a peer with much live traffic would get the same
+/// window as every other peer with a backlog.
+const LIVE_DEMAND_WEIGHT: u64 = 64;
 /// Leaves room for replies, which need no credit.
 const READ_AHEAD_BYTES: u64 = 256 << 10;
 const IDLE_READ_BUFFER_BYTES: usize = 4 << 10;
