@@ -6,19 +6,24 @@ use std::fmt::Debug;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio_util::codec::Decoder;
 use vireo_protocol::*;
-use vireo_transport::FrameCodec;
+use vireo_relay::{LinkFrame, create_link_codec};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check_round_trip::<RelayFrame>(bytes);
     check_round_trip::<vireo_directory_client::Request>(bytes);
     check_round_trip::<vireo_directory_client::Response>(bytes);
-    check_round_trip::<PeerMessage>(bytes).map(verify_value);
+    match check_round_trip::<LinkFrame>(bytes) {
+        Some(LinkFrame::Message(message)) => drop(verify_value(message)),
+        Some(LinkFrame::Receipt(receipt)) => drop(verify_value(receipt)),
+        Some(LinkFrame::KeyResponse(_, Ok(bundle))) => drop(verify_value(bundle.prekeys)),
+        _ => {}
+    }
     match check_round_trip::<ClientFrame>(bytes).map(|frame| frame.request) {
         Some(Request::Account(request)) => drop(verify_value(request)),
         Some(Request::Place { placement, .. }) => drop(verify_value(placement)),
         _ => {}
     }
-    let mut codec = FrameCodec::<PeerMessage, ()>::new(limits::MAX_FRAME_BYTES);
+    let mut codec = create_link_codec();
     let mut buffer = bytes.into();
     while let Ok(Some(_)) = codec.decode(&mut buffer) {}
     assert!(buffer.capacity() <= 2 * limits::MAX_FRAME_BYTES);

@@ -41,6 +41,8 @@ mod timeline;
 
 pub use account::ProgressCallback;
 pub use client::Client;
+#[cfg(feature = "test-device")]
+pub use crypto::test_device::TestDevice;
 pub use entry::{Entry, EntryKind};
 pub use error::{Error, Result};
 pub use link::{LinkCode, LinkRequest};

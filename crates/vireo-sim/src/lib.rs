@@ -10,10 +10,13 @@ mod damage;
 mod directory;
 mod fixtures;
 mod model;
+mod modified_export;
 mod node;
+mod relay_pair;
 mod simulation;
 
 pub use campaign::{Report, find_violation, run_campaign};
 pub use checker::{Property, Violation};
 pub use model::{Bounds, ModelResult, check_model};
+pub use modified_export::import_modified_export;
 pub use simulation::{Options, Outcome, run_seed};

@@ -7,5 +7,7 @@ pub(crate) mod payload;
 pub(crate) mod prekeys;
 pub(crate) mod ratchets;
 pub(crate) mod sealer;
+#[cfg(any(test, feature = "test-device"))]
+pub(crate) mod test_device;
 #[cfg(test)]
 mod tests;

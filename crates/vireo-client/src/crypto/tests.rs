@@ -2,102 +2,21 @@
 
 use std::time::Duration;
 
-use rusqlite::Connection;
 use vireo_protocol::limits::{MAX_ACTIVE_DEVICES, MAX_CIPHERTEXT_BYTES};
-use vireo_protocol::{
-    AccountId, Cursor, Device, DeviceList, FederationId, Message, MessageKey, Prekey, SecretKey,
-    Timestamp, decode, encode,
-};
+use vireo_protocol::{AccountId, Cursor, Message, Prekey, SecretKey, Timestamp, decode, encode};
 
 use super::fallback::{HomeState, record_publication, rotate_fallback_key};
-use super::opener::{OpenError, Opener, Recipient};
-use super::payload::{Payload, Purpose};
-use super::prekeys::{create_identity, create_prekey_upload};
+use super::payload::Payload;
+use super::prekeys::create_prekey_upload;
 use super::ratchets::delete_obsolete_keys;
-use super::sealer::{Sealer, Sender};
+use super::sealer::Sealer;
+use super::test_device::{FEDERATION, TestDevice};
 use crate::devices::MAX_REVOKED_DEVICES;
 use crate::link::{open_inherited_state, seal_inherited_state};
-use crate::profile::MIGRATIONS;
-use crate::profile::device_lists::{load_own_device_list, store_device_list};
-use crate::profile::outbox::{insert_draft, load_sealed_row};
-use crate::profile::properties::Identity;
-use crate::{Draft, EntryKind, LinkCode, MAX_CONTENT_BYTES};
-
-const FEDERATION: FederationId = FederationId([1; 32]);
-
-struct TestDevice {
-    database: Connection,
-    identity: Identity,
-    account_key: SecretKey,
-}
+use crate::profile::device_lists::load_own_device_list;
+use crate::{LinkCode, MAX_CONTENT_BYTES};
 
 impl TestDevice {
-    fn new() -> Self {
-        let device = Self::new_unlisted(SecretKey::generate());
-        device.set_devices(1, vec![device.identity.to_device()]);
-        device
-    }
-
-    fn new_unlisted(account_key: SecretKey) -> Self {
-        let database = Connection::open_in_memory().unwrap();
-        database.execute_batch(&MIGRATIONS.concat()).unwrap();
-        let identity = create_identity(&database, account_key.to_id(), None).unwrap();
-        Self { database, identity, account_key }
-    }
-
-    fn set_devices(&self, version: u64, devices: Vec<Device>) {
-        let list = DeviceList { account: self.identity.account, version, devices };
-        store_device_list(&self.database, &self.account_key.sign(FEDERATION, list)).unwrap();
-    }
-
-    fn to_sender(&self) -> Sender {
-        let (account, device_key) = (self.identity.account, self.identity.to_device_key());
-        Sender {
-            federation: FEDERATION,
-            account,
-            device_key,
-            incarnation: 1,
-            now: Timestamp::now(),
-        }
-    }
-
-    fn to_recipient(&self) -> Recipient {
-        let device = self.identity.to_device().id;
-        Recipient { federation: FEDERATION, account: self.identity.account, device }
-    }
-
-    fn seal_messages(&self, recipients: &[&Self], text: &str, count: usize) -> Vec<Message> {
-        let mut prekeys = Vec::new();
-        for Self { database, identity, .. } in recipients {
-            let upload = create_prekey_upload(database, FEDERATION, &identity.to_device_key(), 1);
-            prekeys.extend(upload.unwrap().prekeys.iter().map(|prekey| prekey.record));
-        }
-        self.seal_with_prekeys(recipients, prekeys, text, count)
-    }
-
-    fn seal_with_prekeys(
-        &self,
-        recipients: &[&Self],
-        mut prekeys: Vec<Prekey>,
-        text: &str,
-        count: usize,
-    ) -> Vec<Message> {
-        let (sender, account) = (self.to_sender(), recipients[0].identity.account);
-        let devices: Vec<_> = recipients.iter().map(|device| device.identity.to_device()).collect();
-        let mut sealer = Sealer::new(&self.database, &sender).unwrap();
-        for _ in 0..count {
-            for device in sealer.select_sessions(account, &devices).unwrap() {
-                sealer.start_session(account, device, &prekeys).unwrap();
-            }
-            // Later sessions start from the stored fallback key.
-            prekeys.clear();
-            let id = insert_draft(&self.database, &Draft::new(account, "")).unwrap().unwrap();
-            sealer.encrypt_row(id, account, &devices, Purpose::Message, text.as_bytes());
-        }
-        sealer.store_changes().unwrap();
-        self.take_sealed_messages()
-    }
-
     /// Runs the prekey maintenance of `day` without one-time keys, and returns the fallback key.
     fn publish_fallback_key(&self, day: u64, unread_count: u64) -> Prekey {
         let home = HomeState {
@@ -110,37 +29,6 @@ impl TestDevice {
         let upload = create_prekey_upload(&self.database, FEDERATION, &device_key, 0).unwrap();
         record_publication(&self.database, &upload, home.now).unwrap();
         upload.prekeys[0].record
-    }
-
-    fn seal_message(&self, recipient: &Self, text: &str) -> Message {
-        self.seal_messages(&[recipient], text, 1).remove(0)
-    }
-
-    fn take_sealed_messages(&self) -> Vec<Message> {
-        let mut after = MessageKey::MIN;
-        let load_next = || {
-            let message = load_sealed_row(&self.database, after).unwrap()?.1.0.message;
-            after = message.key;
-            Some(message)
-        };
-        let messages = std::iter::from_fn(load_next).collect();
-        self.database.execute_batch("DELETE FROM outbox_sealed").unwrap();
-        messages
-    }
-
-    /// Returns the text, or why the message is unreadable.
-    fn open_message(&self, message: &Message) -> Result<String, String> {
-        let mut opener = Opener::new(&self.database, self.to_recipient()).unwrap();
-        let result = opener.open_message(message);
-        opener.store_changes().unwrap();
-        match result {
-            Ok(EntryKind::Message { content, .. }) => {
-                Ok(String::from_utf8(content.into()).unwrap())
-            }
-            Ok(kind) => panic!("expected a message, got {kind:?}"),
-            Err(OpenError::Unreadable(reason)) => Err(reason),
-            Err(OpenError::Profile(error)) => panic!("{error}"),
-        }
     }
 
     fn link_device(&self) -> Self {
@@ -176,13 +64,13 @@ fn change_payload(mut message: Message, change: impl FnOnce(&mut Payload)) -> Me
 
 #[test]
 fn ciphertext_does_not_contain_the_plaintext() {
-    let message = TestDevice::new().seal_message(&TestDevice::new(), "a secret text");
+    let message = TestDevice::generate().seal_message(&TestDevice::generate(), "a secret text");
     assert!(!message.ciphertext.windows(6).any(|window| window == b"secret"));
 }
 
 #[test]
 fn simultaneous_first_messages_start_a_working_conversation() {
-    let (alice, bob) = (TestDevice::new(), TestDevice::new());
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
     for _ in 0..3 {
         let (to_bob, to_alice) = (alice.seal_message(&bob, "a"), bob.seal_message(&alice, "b"));
         assert_eq!(bob.open_message(&to_bob).unwrap(), "a");
@@ -194,7 +82,7 @@ fn simultaneous_first_messages_start_a_working_conversation() {
 
 #[test]
 fn conversation_continues_after_any_number_of_lost_messages() {
-    let (alice, bob) = (TestDevice::new(), TestDevice::new());
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
     for count in [5000, 1991, 1992, 2002] {
         let messages = alice.seal_messages(&[&bob], "last", count);
         assert_eq!(bob.open_message(&messages[count - 1]).unwrap(), "last");
@@ -204,13 +92,14 @@ fn conversation_continues_after_any_number_of_lost_messages() {
 
 #[test]
 fn device_reads_its_messages_to_its_own_account() {
-    let alice = TestDevice::new();
+    let alice = TestDevice::generate();
     (0..3).for_each(|_| assert_exchange(&alice, &alice));
 }
 
 #[test]
 fn linked_devices_read_messages_to_a_stale_device_list_until_inherited_keys_expire() {
-    let (alice, carol, first) = (TestDevice::new(), TestDevice::new(), TestDevice::new());
+    let (alice, carol, first) =
+        (TestDevice::generate(), TestDevice::generate(), TestDevice::generate());
     assert_exchange(&alice, &first);
     let reply_in_transit = first.seal_message(&alice, "reply");
     let first_contact_in_transit = carol.seal_message(&first, "stale");
@@ -233,9 +122,9 @@ fn linked_devices_read_messages_to_a_stale_device_list_until_inherited_keys_expi
 
 #[test]
 fn repeated_reordered_and_misaddressed_messages_are_unreadable() {
-    let (alice, bob) = (TestDevice::new(), TestDevice::new());
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
     let messages = alice.seal_messages(&[&bob], "text", 2);
-    assert_unreadable(&TestDevice::new(), &messages[0], "addressed to");
+    assert_unreadable(&TestDevice::generate(), &messages[0], "addressed to");
     bob.open_message(&messages[1]).unwrap();
     assert_unreadable(&bob, &messages[1], "repeated or out of order");
     assert_unreadable(&bob, &messages[0], "repeated or out of order");
@@ -244,7 +133,8 @@ fn repeated_reordered_and_misaddressed_messages_are_unreadable() {
 
 #[test]
 fn sender_must_be_listed_in_a_device_list_that_its_account_signed() {
-    let (alice, bob, other) = (TestDevice::new(), TestDevice::new(), TestDevice::new());
+    let (alice, bob, other) =
+        (TestDevice::generate(), TestDevice::generate(), TestDevice::generate());
     let mut message = other.seal_message(&bob, "text");
     message.flow.sender = alice.identity.account;
     assert_unreadable(&bob, &message, "does not list");
@@ -257,7 +147,7 @@ fn sender_must_be_listed_in_a_device_list_that_its_account_signed() {
 
 #[test]
 fn damaged_payload_is_unreadable_and_leaves_the_session_usable() {
-    let (alice, bob) = (TestDevice::new(), TestDevice::new());
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
     assert_exchange(&alice, &bob);
     assert_exchange(&bob, &alice);
     let length = alice.seal_message(&bob, "text").ciphertext.len();
@@ -273,7 +163,7 @@ fn damaged_payload_is_unreadable_and_leaves_the_session_usable() {
 
 #[test]
 fn largest_message_to_the_most_devices_fits_an_envelope() {
-    let (alice, account_key) = (TestDevice::new(), SecretKey::generate());
+    let (alice, account_key) = (TestDevice::generate(), SecretKey::generate());
     let devices: Vec<_> =
         (0..MAX_ACTIVE_DEVICES).map(|_| TestDevice::new_unlisted(account_key.clone())).collect();
     alice.set_devices(
@@ -288,7 +178,7 @@ fn largest_message_to_the_most_devices_fits_an_envelope() {
 
 #[test]
 fn link_code_detects_a_typo_another_account_and_expiry() {
-    let TestDevice { database, identity, .. } = TestDevice::new();
+    let TestDevice { database, identity, .. } = TestDevice::generate();
     let text = LinkCode::create(&database, &identity).unwrap().to_string();
     assert!(text[..text.len() - 1].parse::<LinkCode>().is_err());
     let (code, now): (LinkCode, _) = (text.parse().unwrap(), Timestamp::now());
@@ -299,10 +189,10 @@ fn link_code_detects_a_typo_another_account_and_expiry() {
 
 #[test]
 fn fallback_key_is_deleted_once_no_unread_or_future_message_can_need_it() {
-    let bob = TestDevice::new();
+    let bob = TestDevice::generate();
     let first_key = bob.publish_fallback_key(0, 0);
     let seal_message =
-        || TestDevice::new().seal_with_prekeys(&[&bob], vec![first_key], "text", 1).remove(0);
+        || TestDevice::generate().seal_with_prekeys(&[&bob], vec![first_key], "text", 1).remove(0);
     assert_eq!(bob.publish_fallback_key(37, 0), first_key);
     let second_key = bob.publish_fallback_key(38, 0);
     assert_ne!(second_key, first_key);
@@ -316,7 +206,7 @@ fn fallback_key_is_deleted_once_no_unread_or_future_message_can_need_it() {
 #[test]
 fn expired_fallback_key_starts_no_session_and_ends_only_an_unanswered_one() {
     for is_answered in [false, true] {
-        let (alice, bob) = (TestDevice::new(), TestDevice::new());
+        let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
         let messages =
             alice.seal_with_prekeys(&[&bob], vec![bob.publish_fallback_key(0, 0)], "text", 1);
         if is_answered {
@@ -337,7 +227,7 @@ fn expired_fallback_key_starts_no_session_and_ends_only_an_unanswered_one() {
 
 #[test]
 fn imported_device_names_the_stale_device_list_and_reads_later_messages() {
-    let (alice, first) = (TestDevice::new(), TestDevice::new());
+    let (alice, first) = (TestDevice::generate(), TestDevice::generate());
     let imported = TestDevice::new_unlisted(first.account_key.clone());
     assert_unreadable(&imported, &alice.seal_message(&first, "stale"), "copy of the device list");
     assert_exchange(&alice, &imported);

@@ -52,6 +52,11 @@ fn format_relay_rows() -> Vec<String> {
             build_counters_key(2),
             SlotCounters { next_storage_sequence: 1, account_count: 2, pending_message_count: 3 },
         ),
+        format_row(
+            "counter_deltas",
+            build_counter_deltas_key(2),
+            SlotCounters { account_count: u64::MAX, ..Default::default() },
+        ),
         format_row("queue", OutboxId { storage, flow: FLOW }.queue_key(RELAY), ACCOUNT),
         format_row(
             "timer",

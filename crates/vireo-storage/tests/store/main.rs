@@ -2,6 +2,7 @@
 
 mod commits;
 mod damage;
+mod golden;
 mod log;
 mod model;
 mod recovery;

@@ -1,0 +1,131 @@
+//! A device on an in-memory profile without a relay, for tests and the ciphertext fuzzer.
+
+use rusqlite::Connection;
+use vireo_protocol::{
+    Device, DeviceList, FederationId, Message, MessageKey, Prekey, SecretKey, Timestamp,
+};
+
+use super::opener::{OpenError, Opener, Recipient};
+use super::payload::Purpose;
+use super::prekeys::{create_identity, create_prekey_upload};
+use super::sealer::{Sealer, Sender};
+use crate::profile::MIGRATIONS;
+use crate::profile::device_lists::store_device_list;
+use crate::profile::outbox::{insert_draft, load_sealed_row};
+use crate::profile::properties::Identity;
+use crate::{Draft, EntryKind};
+
+pub(super) const FEDERATION: FederationId = FederationId([1; 32]);
+
+/// A device of its own account.
+pub struct TestDevice {
+    pub(super) database: Connection,
+    pub(super) identity: Identity,
+    pub(super) account_key: SecretKey,
+}
+
+impl TestDevice {
+    /// Creates a device with random keys.
+    pub fn generate() -> Self {
+        let device = Self::new_unlisted(SecretKey::generate());
+        device.set_devices(1, vec![device.identity.to_device()]);
+        device
+    }
+
+    pub(super) fn new_unlisted(account_key: SecretKey) -> Self {
+        let database = Connection::open_in_memory().unwrap();
+        database.execute_batch(&MIGRATIONS.concat()).unwrap();
+        let identity = create_identity(&database, account_key.to_id(), None).unwrap();
+        Self { database, identity, account_key }
+    }
+
+    pub(super) fn set_devices(&self, version: u64, devices: Vec<Device>) {
+        let list = DeviceList { account: self.identity.account, version, devices };
+        store_device_list(&self.database, &self.account_key.sign(FEDERATION, list)).unwrap();
+    }
+
+    pub(super) fn to_sender(&self) -> Sender {
+        let (account, device_key) = (self.identity.account, self.identity.to_device_key());
+        Sender {
+            federation: FEDERATION,
+            account,
+            device_key,
+            incarnation: 1,
+            now: Timestamp::now(),
+        }
+    }
+
+    pub(super) fn to_recipient(&self) -> Recipient {
+        let device = self.identity.to_device().id;
+        Recipient { federation: FEDERATION, account: self.identity.account, device }
+    }
+
+    pub(super) fn seal_messages(
+        &self,
+        recipients: &[&Self],
+        text: &str,
+        count: usize,
+    ) -> Vec<Message> {
+        let mut prekeys = Vec::new();
+        for Self { database, identity, .. } in recipients {
+            let upload = create_prekey_upload(database, FEDERATION, &identity.to_device_key(), 1);
+            prekeys.extend(upload.unwrap().prekeys.iter().map(|prekey| prekey.record));
+        }
+        self.seal_with_prekeys(recipients, prekeys, text, count)
+    }
+
+    pub(super) fn seal_with_prekeys(
+        &self,
+        recipients: &[&Self],
+        mut prekeys: Vec<Prekey>,
+        text: &str,
+        count: usize,
+    ) -> Vec<Message> {
+        let (sender, account) = (self.to_sender(), recipients[0].identity.account);
+        let devices: Vec<_> = recipients.iter().map(|device| device.identity.to_device()).collect();
+        let mut sealer = Sealer::new(&self.database, &sender).unwrap();
+        for _ in 0..count {
+            for device in sealer.select_sessions(account, &devices).unwrap() {
+                sealer.start_session(account, device, &prekeys).unwrap();
+            }
+            // Later sessions start from the stored fallback key.
+            prekeys.clear();
+            let id = insert_draft(&self.database, &Draft::new(account, "")).unwrap().unwrap();
+            sealer.encrypt_row(id, account, &devices, Purpose::Message, text.as_bytes());
+        }
+        sealer.store_changes().unwrap();
+        self.take_sealed_messages()
+    }
+
+    /// Encrypts `text` for `recipient`.
+    pub fn seal_message(&self, recipient: &Self, text: &str) -> Message {
+        self.seal_messages(&[recipient], text, 1).remove(0)
+    }
+
+    pub(super) fn take_sealed_messages(&self) -> Vec<Message> {
+        let mut after = MessageKey::MIN;
+        let load_next = || {
+            let message = load_sealed_row(&self.database, after).unwrap()?.1.0.message;
+            after = message.key;
+            Some(message)
+        };
+        let messages = std::iter::from_fn(load_next).collect();
+        self.database.execute_batch("DELETE FROM outbox_sealed").unwrap();
+        messages
+    }
+
+    /// Returns the text, or why the message is unreadable.
+    pub fn open_message(&self, message: &Message) -> Result<String, String> {
+        let mut opener = Opener::new(&self.database, self.to_recipient()).unwrap();
+        let result = opener.open_message(message);
+        opener.store_changes().unwrap();
+        match result {
+            Ok(EntryKind::Message { content, .. }) => {
+                Ok(String::from_utf8(content.into()).unwrap())
+            }
+            Ok(kind) => panic!("expected a message, got {kind:?}"),
+            Err(OpenError::Unreadable(reason)) => Err(reason),
+            Err(OpenError::Profile(error)) => panic!("{error}"),
+        }
+    }
+}

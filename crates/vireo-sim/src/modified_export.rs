@@ -1,0 +1,67 @@
+//! A move whose source sends arbitrary rows under a valid release.
+
+use std::time::Duration;
+
+use vireo_core::{Input, LinkState};
+use vireo_protocol::{
+    AccountRequest, AccountResponse, Cursor, Digest, MessageStatus, PeerMessage, PullReply,
+    PullResult, ReadTimeline, Row, encode,
+};
+
+use crate::fixtures::create_relay_id;
+use crate::relay_pair::{ACCOUNTS, DELIVERY_WINDOW, RelayPair};
+
+/// Moves an account whose rows `modify` changes in transit, and returns whether they were accepted.
+///
+/// Panics if the destination then panics, stays busy or stops serving another account.
+pub fn import_modified_export(modify: impl FnOnce(&mut Vec<Row>)) -> bool {
+    let [account, contact, neighbor] = ACCOUNTS;
+    let mut pair = RelayPair::new();
+    assert!(pair.move_account(neighbor, |_| {}));
+    let exchange_messages = |pair: &mut RelayPair| {
+        pair.run_for(Duration::from_secs(1));
+        pair.send_message(contact, account);
+        pair.send_message(account, contact);
+    };
+    exchange_messages(&mut pair);
+    exchange_messages(&mut pair);
+    let cursor = Cursor { incarnation: 1, position: 1 };
+    pair.send_request(account, AccountRequest::Acknowledge(cursor));
+    pair.nodes[0].shared.link_states.insert(create_relay_id(0), LinkState::Connecting);
+    exchange_messages(&mut pair);
+    exchange_messages(&mut pair);
+
+    let (mut modify, mut digest) = (Some(modify), Digest([0; 32]));
+    let is_accepted = pair.move_account(account, |input| {
+        let Input::Peer { message: PeerMessage::PullReply(reply), .. } = input else { return };
+        let PullReply { result: PullResult::Chunk(chunk), .. } = reply else { return };
+        if let Some(modify) = modify.take() {
+            modify(&mut chunk.rows);
+        }
+        digest = Digest::compute(&[&digest.0, &encode(&chunk.rows)]);
+        chunk.release.iter_mut().for_each(|release| release.record.digest = digest);
+    });
+    if !is_accepted {
+        return false;
+    }
+
+    pair.nodes[0].shared.link_states.clear();
+    for _ in 0..2 {
+        exchange_messages(&mut pair);
+        let read = ReadTimeline { after: cursor, limit: 10, archived: false };
+        pair.send_request(account, AccountRequest::ReadTimeline(read));
+        if let Ok(AccountResponse::Account(info)) =
+            pair.nodes[1].read_account(account, AccountRequest::GetAccount)
+        {
+            pair.send_request(
+                account,
+                AccountRequest::Acknowledge(Cursor { position: info.last_position, ..cursor }),
+            );
+        }
+        pair.run_for(DELIVERY_WINDOW);
+    }
+    let key = pair.send_message(neighbor, contact);
+    let status = pair.nodes[1].read_account(neighbor, AccountRequest::GetStatus(key));
+    assert_eq!(status, Ok(AccountResponse::Status(MessageStatus::Delivered)));
+    true
+}

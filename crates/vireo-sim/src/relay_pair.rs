@@ -1,0 +1,117 @@
+//! Two relays and the registers on a network that delivers everything at once, for scripted runs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use vireo_core::{Config, Input, Output};
+use vireo_protocol::{AccountId, AccountRequest, FlowId, MessageKey, Route, Submit};
+
+use crate::directory::Registers;
+use crate::fixtures::*;
+use crate::node::{Batch, Node};
+
+/// Accounts of slot 0, in key order, which relay 0 hosts at first.
+pub const ACCOUNTS: [AccountId; 3] = [AccountId([1; 32]), AccountId([2; 32]), AccountId([3; 32])];
+pub const DELIVERY_WINDOW: Duration = Duration::from_secs(40);
+
+pub struct RelayPair {
+    pub nodes: [Node; 2],
+    /// The number of `Damage` outputs.
+    pub report_count: usize,
+    registers: Registers,
+}
+
+impl RelayPair {
+    pub fn new() -> Self {
+        let nodes = [0, 1].map(|index| {
+            let defaults = Config::new(create_relay_id(index), DELIVERY_WINDOW);
+            Node::new(Config { timeline_retention: DELIVERY_WINDOW / 4, ..defaults }, 1, None)
+        });
+        let mut pair = Self { nodes, registers: Registers::default(), report_count: 0 };
+        for account in ACCOUNTS {
+            let placement = create_initial_placement(Route::new(account, create_relay_id(0)));
+            pair.deliver_input(0, Some(Input::Place { request_id: 0, placement }), |_| {});
+        }
+        pair
+    }
+
+    /// Submits a message at the sender's home, with a key of the current time.
+    pub fn send_message(&mut self, sender: AccountId, recipient: AccountId) -> MessageKey {
+        let key = MessageKey::new(self.nodes[0].conditions.now, [recipient.0[0]; 10]);
+        let envelope =
+            create_envelope(FlowId { sender, device: create_device_id(0), recipient }, key, 0);
+        self.send_request(
+            sender,
+            AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1 }),
+        );
+        key
+    }
+
+    pub fn send_request(&mut self, account: AccountId, request: AccountRequest) {
+        let home = self.registers.get_route(account).expect("the account is registered").home;
+        let input = Input::Request { request_id: 0, account, device: create_device_id(0), request };
+        self.deliver_input(get_relay_index(home), Some(input), |_| {});
+    }
+
+    /// Returns whether `account` has moved to relay 1. `modify` sees each input in transit.
+    pub fn move_account(&mut self, account: AccountId, modify: impl FnMut(&mut Input)) -> bool {
+        let route = Route::new(account, create_relay_id(0)).move_to(create_relay_id(1));
+        self.deliver_input(
+            1,
+            Some(Input::Place { request_id: 0, placement: create_move(route) }),
+            modify,
+        );
+        self.nodes[1].get_served_route(account) == Some(route)
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        for index in (0..duration.as_secs()).flat_map(|_| [0, 1]) {
+            let conditions = &mut self.nodes[index].conditions;
+            conditions.uptime += Duration::from_secs(1);
+            conditions.now = START_TIME + conditions.uptime;
+            self.deliver_input(index, None, |_| {});
+        }
+    }
+
+    /// Handles `input`, polls, and delivers everything that results. Panics on a busy loop.
+    fn deliver_input(
+        &mut self,
+        index: usize,
+        input: Option<Input>,
+        mut modify: impl FnMut(&mut Input),
+    ) {
+        let mut queue = VecDeque::from([(create_relay_id(index), input)]);
+        for _ in 0..MAX_STEPS_PER_INSTANT {
+            let Some((relay, input)) = queue.pop_front() else { return };
+            let Some(node) = self.nodes.iter_mut().find(|node| node.config.relay == relay) else {
+                continue;
+            };
+            let mut batch = Batch::default();
+            if let Some(mut input) = input {
+                modify(&mut input);
+                node.handle_input(&input, &mut batch);
+            }
+            if node.poll_partitions(&mut batch).is_zero() {
+                queue.push_back((relay, None));
+            }
+            for effect in batch.effects {
+                self.report_count += usize::from(matches!(effect.output, Output::Damage(_)));
+                let (target, input) = match effect.output {
+                    Output::Send { peer, message } => (peer, Input::Peer { peer: relay, message }),
+                    Output::Directory(operation) => {
+                        (relay, self.registers.execute_operation(relay, &operation, false))
+                    }
+                    Output::LookUp { lookup_id, account } => {
+                        let result = self.registers.look_up_route(account);
+                        (relay, Input::LookedUp { lookup_id, account, result })
+                    }
+                    _ => continue,
+                };
+                queue.push_back((target, Some(input)));
+            }
+        }
+        panic!("the relays are still busy after {MAX_STEPS_PER_INSTANT} steps");
+    }
+}
+
+const MAX_STEPS_PER_INSTANT: usize = 1000;

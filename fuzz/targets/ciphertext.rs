@@ -1,0 +1,23 @@
+//! Message ciphertexts: a changed one never panics or yields other content, and later ones decrypt.
+#![no_main]
+
+mod edit;
+
+use edit::{Edit, apply_edit};
+use vireo_client::TestDevice;
+
+libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Edit>)| {
+    let (has_session, edits) = input;
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    if has_session {
+        alice.open_message(&bob.seal_message(&alice, "first")).unwrap();
+    }
+    let mut message = alice.seal_message(&bob, "changed");
+    for edit in &edits {
+        message.ciphertext = apply_edit(&message.ciphertext, edit).into();
+    }
+    if let Ok(text) = bob.open_message(&message) {
+        assert_eq!(text, "changed");
+    }
+    assert_eq!(bob.open_message(&alice.seal_message(&bob, "next")).unwrap(), "next");
+});
