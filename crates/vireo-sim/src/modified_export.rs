@@ -31,6 +31,8 @@ pub fn import_modified_export(modify: impl FnOnce(&mut Vec<Row>)) -> bool {
     exchange_messages(&mut pair);
     exchange_messages(&mut pair);
 
+    // Rows that contradict the header are overwritten, which affects only their own account.
+    pair.nodes[1].checks_inserts = false;
     let (mut modify, mut digest) = (Some(modify), Digest([0; 32]));
     let is_accepted = pair.move_account(account, |input| {
         let Input::Peer { message: PeerMessage::PullReply(reply), .. } = input else { return };
@@ -64,4 +66,25 @@ pub fn import_modified_export(modify: impl FnOnce(&mut Vec<Row>)) -> bool {
     let status = pair.nodes[1].read_account(neighbor, AccountRequest::GetStatus(key));
     assert_eq!(status, Ok(AccountResponse::Status(MessageStatus::Delivered)));
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn malformed_row_is_refused() {
+        assert!(import_modified_export(|_| {}));
+        assert!(!import_modified_export(|rows| rows[0].value = Some(vec![0xff].into())));
+    }
+
+    #[test]
+    fn header_that_claims_absent_entries_causes_no_busy_loop() {
+        // The header is the first row. It starts with `last_position`, which becomes 2^35.
+        assert!(import_modified_export(|rows| {
+            let header = rows[0].value.take().unwrap();
+            rows[0].value =
+                Some([&[0x80, 0x80, 0x80, 0x80, 0x80, 1], &header[1..]].concat().into());
+        }));
+    }
 }

@@ -24,6 +24,7 @@ pub struct Node {
     pub conditions: Conditions,
     pub disk: MemoryState,
     pub unreadable_range: Option<KeyRange>,
+    pub checks_inserts: bool,
     pub shared: SharedState,
     partitions: Vec<Partition>,
 }
@@ -82,6 +83,7 @@ impl Node {
             conditions,
             disk: MemoryState::default(),
             unreadable_range: None,
+            checks_inserts: true,
             shared,
             partitions: Vec::new(),
         };
@@ -185,6 +187,7 @@ impl Node {
             state: &mut DamagedState {
                 state: &mut self.disk,
                 range: self.unreadable_range.as_ref(),
+                checks_inserts: self.checks_inserts,
             },
             host: &mut host,
             conditions: self.conditions,

@@ -32,6 +32,8 @@ impl KeyRange {
 pub struct DamagedState<'a> {
     pub state: &'a mut MemoryState,
     pub range: Option<&'a KeyRange>,
+    /// Whether an `insert` of a present key panics.
+    pub checks_inserts: bool,
 }
 
 /// Returns whether `output` reports a failed read. Devices treat such a reply as lost, and retry.
@@ -85,7 +87,11 @@ impl State for DamagedState<'_> {
     }
 
     fn insert(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes) {
-        self.state.insert(keyspace, key, value);
+        if self.checks_inserts {
+            self.state.insert(keyspace, key, value);
+        } else {
+            self.state.put(keyspace, key, value);
+        }
     }
 
     fn delete(&mut self, keyspace: Keyspace, key: &[u8]) {
