@@ -37,3 +37,11 @@ because routes were signed only when there were none. Each login now tops them u
 Wrong guess: we expected the change of the TLS key exchange from P-384 to X25519 to fix mass connection. 10,000 devices
 connected at 1,709, 1,900 and 1,721 a second before it, and at 1,692, 1,921 and 2,350 after. The bottleneck is
 elsewhere, and may be the benchmark's four client threads.
+
+## A closed connection in `fetch_archive`
+
+A read of an archive sometimes failed with "Connection closed normally". The relay registers a session before it checks
+the login, and the commit that creates the archive closes all of the account's sessions. The client took that `Closing`
+frame for the expected refusal of its login, and sent the read on the closed connection. A disk with 300 ms fsyncs
+reproduces it. The client now logs in again. Slightly earlier, a home that knew the claim but not its outcome answered
+`not_found`, and `fetch_archive` returned 0; the first run of the tests on two cores hit that. The answer is now `moving`.

@@ -21,7 +21,9 @@ returns the rest. A device made from an exported key has nothing to inherit, and
 
 `vodozemac` refuses a gap of more than 2,000 messages in a chain. Starting a new session needs a prekey, and messages
 expire exactly when the recipient's home, which holds the prekeys, is down. A claim therefore also returns the fallback key,
-which the sender stores. The price is that the fallback key cannot be rotated freely.
+which the sender stores. The price is that the fallback key cannot be rotated freely. Deleting a key that a sender
+still holds would make its messages unreadable, so senders expire a stored key after 30 days, and the device waits for that
+and one delivery window. An unanswered session from that key expires too, since its first message may have been lost.
 
 ## First contact while the recipient's home is down
 

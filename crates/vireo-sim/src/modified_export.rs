@@ -8,7 +8,7 @@ use vireo_protocol::{
     PullResult, ReadTimeline, Row, encode,
 };
 
-use crate::fixtures::create_relay_id;
+use crate::fixtures::{DEVICES_PER_ACCOUNT, create_relay_id};
 use crate::relay_pair::{ACCOUNTS, DELIVERY_WINDOW, RelayPair};
 
 /// Moves an account whose rows `modify` changes in transit, and returns whether they were accepted.
@@ -25,8 +25,13 @@ pub fn import_modified_export(modify: impl FnOnce(&mut Vec<Row>)) -> bool {
     };
     exchange_messages(&mut pair);
     exchange_messages(&mut pair);
-    let cursor = Cursor { incarnation: 1, position: 1 };
-    pair.send_request(account, AccountRequest::Acknowledge(cursor));
+    let acknowledge_position = |pair: &mut RelayPair, position| {
+        for device_index in 0..DEVICES_PER_ACCOUNT {
+            let request = AccountRequest::Acknowledge(Cursor { incarnation: 1, position });
+            pair.send_request(account, device_index, request);
+        }
+    };
+    acknowledge_position(&mut pair, 1);
     pair.nodes[0].shared.link_states.insert(create_relay_id(0), LinkState::Connecting);
     exchange_messages(&mut pair);
     exchange_messages(&mut pair);
@@ -50,15 +55,13 @@ pub fn import_modified_export(modify: impl FnOnce(&mut Vec<Row>)) -> bool {
     pair.nodes[0].shared.link_states.clear();
     for _ in 0..2 {
         exchange_messages(&mut pair);
-        let read = ReadTimeline { after: cursor, limit: 10, archived: false };
-        pair.send_request(account, AccountRequest::ReadTimeline(read));
+        let after = Cursor { incarnation: 1, position: 0 };
+        let read = ReadTimeline { after, limit: 10, archived: false };
+        pair.send_request(account, 0, AccountRequest::ReadTimeline(read));
         if let Ok(AccountResponse::Account(info)) =
             pair.nodes[1].read_account(account, AccountRequest::GetAccount)
         {
-            pair.send_request(
-                account,
-                AccountRequest::Acknowledge(Cursor { position: info.last_position, ..cursor }),
-            );
+            acknowledge_position(&mut pair, info.last_position);
         }
         pair.run_for(DELIVERY_WINDOW);
     }

@@ -42,14 +42,25 @@ impl RelayPair {
             create_envelope(FlowId { sender, device: create_device_id(0), recipient }, key, 0);
         self.send_request(
             sender,
+            0,
             AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1 }),
         );
         key
     }
 
-    pub fn send_request(&mut self, account: AccountId, request: AccountRequest) {
+    pub fn send_request(
+        &mut self,
+        account: AccountId,
+        device_index: usize,
+        request: AccountRequest,
+    ) {
         let home = self.registers.get_route(account).expect("the account is registered").home;
-        let input = Input::Request { request_id: 0, account, device: create_device_id(0), request };
+        let input = Input::Request {
+            request_id: 0,
+            account,
+            device: create_device_id(device_index),
+            request,
+        };
         self.deliver_input(get_relay_index(home), Some(input), |_| {});
     }
 

@@ -237,8 +237,13 @@ impl Step<'_> {
             WORK_LIMIT,
         ) {
             Ok(entries) => entries.iter().map(|entry| get_event_bytes(&entry.event)).collect(),
-            // No device needs the entry. Its size counts against the quota until the timeline is empty.
             Err(error) => {
+                // An imported header can claim any number of absent entries, so those are not skipped.
+                let key = account.storage.timeline_key(account.header.trimmed_position + 1);
+                if self.state.get(key.keyspace, &key) == Ok(None) {
+                    return Err(error);
+                }
+                // No device needs the entry. It counts against the quota until the timeline is empty.
                 self.report_damage(error);
                 vec![0]
             }

@@ -260,11 +260,7 @@ impl Step<'_> {
                     continue;
                 }
                 let limit = ScanLimit { row_count: usize::MAX, byte_count: free_bytes };
-                // A scan reads a deleted row, which may be damaged, until the next checkpoint.
-                let trimmed_key = storage.timeline_key(account.header.trimmed_position);
-                let after =
-                    if table == Table::Timeline { (&after[..]).max(&trimmed_key) } else { &after };
-                let page = self.scan_prefix(&storage.table_prefix::<()>(table), after, limit)?;
+                let page = self.scan_prefix(&storage.table_prefix::<()>(table), &after, limit)?;
                 page.rows
                     .into_iter()
                     .for_each(|(key, value)| add_row(&mut free_bytes, key, Some(value)));

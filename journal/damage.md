@@ -1,0 +1,37 @@
+# Damage in the core
+
+## Problem
+
+A handler that read damaged data had no effect, which is safe, but many accounts share some reads. One unreadable row
+ended a slot's timer queue, its queue scan and the account list that a drain follows. An unreadable counters row refused
+every submit of its slot and, while a claim was pending, every lease renewal. A timer whose handler failed was deleted for
+good, although `EIO` or `EMFILE` looks the same as damage and may be transient.
+
+## Options
+
+Only the chosen options were built; the others were rejected on these arguments.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| A scan fails at a block whose keys are unknown | Extending `State` with block boundaries ties the core to one engine. | Bisection on each key byte for the last start key that fails: at most about 1,000 reads, and only after a failure. With two damaged ranges in one scan it can also skip the rows between them. |
+| A timer's handler fails | Writing it again with a later time needs the account's header, which may be the damaged row. | The row stays. Reads start above it until a retry after 5 s. |
+| The counters row is unreadable | A recount misses the entries in the same block, so a drain would report `complete` too early. Skipped updates, or deltas in memory, drift after a transient error. | A second row takes the deltas. Statistics say that a slot is missing. |
+| A damaged timeline entry blocks a move | A placeholder entry needs a new protocol version, and after a transient error it loses a message. | An acknowledged entry is trimmed early. Otherwise the account stays, and the drain names it and the position. |
+
+## Findings
+
+- A claim that arrived while the account's entry was unreadable was dropped, and the lease was still renewed. After a
+  transient error the relay would have served the claimed account. The claim is now kept in memory.
+- The first version of the early trim did not unblock the move: the store's scan read the body of a deleted row before it
+  applied the deletion. That was fixed in the store.
+- The same trim skipped absent entries too, so an imported header that claimed 2^35 of them kept a partition busy.
+- Read errors in the simulator failed 195 of 3,000 seeds, all in the order check, which expects full pages. A page
+  deliberately ends before an unreadable entry. During that fault only, such a page now counts as a lost reply.
+
+## Fuzzing
+
+- The ciphertext fuzzer broke a session after 2,246 inputs. The defect was in the build: under `cfg(fuzzing)`,
+  `vodozemac` accepts every MAC.
+- An import validates each row but not their agreement, so a source can send timeline rows above the header's last
+  position, which later appends overwrite. Checking that needs a scan of the whole account while it is fenced, and a former
+  home can alter that account's data anyway. The fuzzer therefore checks only that the relay and its other accounts are unaffected.
