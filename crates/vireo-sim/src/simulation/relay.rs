@@ -170,6 +170,7 @@ impl Simulation {
             has_lease: self.time < self.relays[index].lease_until,
             has_disk_space: !self.has_fault(FaultKind::FullDisk, index),
             is_draining: self.has_fault(FaultKind::Drain, index),
+            has_waiting_inputs: self.has_fault(FaultKind::SlowDisk, index),
         }
     }
 }
