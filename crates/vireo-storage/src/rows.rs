@@ -1,7 +1,5 @@
 //! Ordering and merging of the rows of several layers.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
 use vireo_state::ReadError;
@@ -11,28 +9,6 @@ use crate::StoreError;
 /// A key with its value, or with `None` if this layer deletes it.
 pub(crate) type Change = (Bytes, Option<Bytes>);
 pub(crate) type RowResult = Result<(Bytes, Bytes), StoreError>;
-
-/// A key that orders as its bytes do, and usually compares without dereferencing them.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SortKey {
-    prefix: u128,
-    pub bytes: Bytes,
-}
-
-impl SortKey {
-    pub fn new(bytes: Bytes) -> Self {
-        Self { prefix: get_key_prefix(&bytes), bytes }
-    }
-
-    pub fn from_slice(key: &[u8]) -> Self {
-        Self::new(Bytes::copy_from_slice(key))
-    }
-
-    /// Returns `start..end`, or an empty range if `end` is below `start`.
-    pub fn create_range(start: &[u8], end: &[u8]) -> Range<Self> {
-        Self::from_slice(start)..Self::from_slice(end.max(start))
-    }
-}
 
 /// Returns the first 16 bytes of `key`, padded with zeros. Unequal prefixes order as their keys do.
 pub(crate) fn get_key_prefix(key: &[u8]) -> u128 {

@@ -8,7 +8,7 @@ use vireo_state::{Keyspace, ReadError, ScanLimit};
 
 use crate::engine::Engine;
 use crate::memtable::Memtable;
-use crate::rows::{Change, SortKey, merge_changes};
+use crate::rows::{Change, merge_changes};
 
 /// Reads durable state: every commit whose ticket has resolved, and none that can still be lost.
 ///
@@ -36,9 +36,9 @@ impl Layers {
 impl Reader {
     /// Returns the value of `key`.
     pub fn get(&self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let (layers, sort_key) = (self.layers.load(), SortKey::from_slice(key));
+        let layers = self.layers.load();
         let mut memtables = std::iter::once(&layers.active).chain(&layers.frozen);
-        match memtables.find_map(|memtable| memtable.get_change(keyspace, &sort_key)) {
+        match memtables.find_map(|memtable| memtable.get_change(keyspace, key)) {
             Some(value) => Ok(value),
             None => Ok(layers.engine.get_tree(keyspace).get(key)?),
         }

@@ -10,8 +10,8 @@ use lsm_tree::{BlobFile, Checksum, Error};
 use quick_cache::sync::Cache;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::MAX_OPEN_FILES;
-
+/// Blob files that stay open, in each of the two keyspaces that have any.
+const MAX_OPEN_FILES: usize = 128;
 /// A blob is a header, the key and the value. The header's checksum covers the key and the value.
 const HEADER_BYTES: usize = 38;
 const CHECKSUM_OFFSET: usize = 4;

@@ -18,8 +18,8 @@ use vireo_state::Keyspace;
 use crate::StoreError;
 use crate::config::MemoryBudget;
 
-/// Table files that stay open in each keyspace, and likewise blob files.
-const MAX_OPEN_FILES: usize = 128;
+/// Table files that stay open, in all keyspaces together.
+const MAX_OPEN_TABLES: usize = 512;
 
 pub(crate) struct Engine {
     trees: Vec<Tree>,
@@ -29,6 +29,7 @@ impl Engine {
     /// Opens the trees in `directory`, creating those that are missing.
     pub fn open(directory: &Path, budget: MemoryBudget) -> Result<Self, StoreError> {
         let cache = Arc::new(Cache::with_capacity_bytes(budget.block_cache_bytes));
+        let open_tables = Arc::new(DescriptorTable::new(MAX_OPEN_TABLES));
         let open_tree = |keyspace| {
             let config = Config::new(
                 get_tree_path(directory, keyspace),
@@ -36,7 +37,7 @@ impl Engine {
                 Default::default(),
             )
             .use_cache(cache.clone())
-            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))));
+            .use_descriptor_table(Some(open_tables.clone()));
             Tree::open(config, keyspace, budget)
         };
         Ok(Self { trees: Keyspace::ALL.into_iter().map(open_tree).collect::<Result<_, _>>()? })
