@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
+use crate::row_cache::RowCacheBudget;
 use crate::{CommitError, Database, Reader, Writer};
 
 /// The longest time that a lazy commit waits for an immediate one to share an fsync with.
@@ -55,8 +56,7 @@ pub struct CommitQueue(pub(crate) Arc<Queue>);
 
 pub(crate) struct Queue {
     pub reader: Reader,
-    pub row_cache_bytes: u64,
-    pub writer_count: AtomicU64,
+    pub row_cache_budget: Arc<RowCacheBudget>,
     /// Total size of the commits that are queued or in an incomplete group.
     pending_bytes: AtomicUsize,
     state: Mutex<QueueState>,
@@ -89,8 +89,7 @@ impl CommitQueue {
     pub fn new(database: &Database) -> Self {
         Self(Arc::new(Queue {
             reader: database.reader(),
-            row_cache_bytes: database.shared.budget.row_cache_bytes,
-            writer_count: AtomicU64::new(0),
+            row_cache_budget: Arc::new(RowCacheBudget::new(database.shared.budget.row_cache_bytes)),
             pending_bytes: AtomicUsize::new(0),
             state: Mutex::default(),
             state_changed: Condvar::new(),

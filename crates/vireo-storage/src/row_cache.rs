@@ -1,6 +1,8 @@
 //! A writer's cache of recently read rows, and of keys known to be absent.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use quick_cache::unsync::Cache;
@@ -8,11 +10,21 @@ use quick_cache::{DefaultHashBuilder, Weighter};
 
 /// Memory of an entry besides its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
+/// The capacity of a cache that has no share of the budget. It takes one when it is half full.
+const INITIAL_CAPACITY_BYTES: u64 = 32 << 10;
+
+/// Divides memory equally among the caches that need it. Writers of a few rows take no share.
+pub(crate) struct RowCacheBudget {
+    total_bytes: u64,
+    share_count: AtomicU64,
+}
 
 /// Entries are indexed by hash and take one allocation, so that a hit touches few cache lines.
 pub(crate) struct RowCache {
     rows: Cache<u64, CachedRow, RowWeighter>,
     hasher: DefaultHashBuilder,
+    budget: Arc<RowCacheBudget>,
+    has_share: bool,
 }
 
 struct CachedRow {
@@ -24,9 +36,16 @@ struct CachedRow {
 #[derive(Clone)]
 struct RowWeighter;
 
+impl RowCacheBudget {
+    pub fn new(total_bytes: u64) -> Self {
+        Self { total_bytes, share_count: AtomicU64::new(0) }
+    }
+}
+
 impl RowCache {
-    pub fn new(capacity_bytes: u64) -> Self {
-        Self { rows: Cache::with_weighter(capacity_bytes, RowWeighter), hasher: Default::default() }
+    pub fn new(budget: Arc<RowCacheBudget>) -> Self {
+        let rows = Cache::with_weighter(INITIAL_CAPACITY_BYTES, RowWeighter);
+        Self { rows, hasher: Default::default(), budget, has_share: false }
     }
 
     /// Returns `None` if `key` is not cached, and `Some(None)` if it is known to be absent.
@@ -51,10 +70,26 @@ impl RowCache {
         self.rows.remove(&self.hasher.hash_one(key));
     }
 
-    pub fn set_capacity(&mut self, capacity_bytes: u64) {
+    /// Resizes the cache to its current share of the budget.
+    pub fn update_capacity(&mut self) {
+        if !self.has_share {
+            if self.rows.weight() < INITIAL_CAPACITY_BYTES / 2 {
+                return;
+            }
+            self.has_share = true;
+            self.budget.share_count.fetch_add(1, Ordering::Relaxed);
+        }
+        let capacity_bytes =
+            self.budget.total_bytes / self.budget.share_count.load(Ordering::Relaxed);
         if capacity_bytes != self.rows.capacity() {
             self.rows.set_capacity(capacity_bytes);
         }
+    }
+}
+
+impl Drop for RowCache {
+    fn drop(&mut self) {
+        self.budget.share_count.fetch_sub(self.has_share.into(), Ordering::Relaxed);
     }
 }
 
@@ -83,5 +118,33 @@ impl CachedRow {
 impl Weighter<u64, CachedRow> for RowWeighter {
     fn weight(&self, _: &u64, row: &CachedRow) -> u64 {
         (ENTRY_OVERHEAD_BYTES + row.key_and_value.len()) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads 1,000 rows of about 1 KiB, and returns how many of them remain cached.
+    fn fill_cache(cache: &mut RowCache) -> usize {
+        let keys = (0..1000_u32).map(u32::to_be_bytes);
+        for key in keys.clone() {
+            cache.insert_row(&key, Some(&[0; 900]));
+            cache.update_capacity();
+        }
+        keys.filter(|key| cache.get_row(key).is_some()).count()
+    }
+
+    #[test]
+    fn budget_is_divided_among_the_caches_that_need_it() {
+        let budget = Arc::new(RowCacheBudget::new(1_000_000));
+        let [mut first, mut second, mut idle] = [(); 3].map(|()| RowCache::new(budget.clone()));
+        idle.insert_row(b"key", None);
+        idle.update_capacity();
+        assert_eq!(fill_cache(&mut first), 1000);
+        assert_eq!(fill_cache(&mut second), 500);
+        assert_eq!(fill_cache(&mut first), 500);
+        drop(second);
+        assert_eq!(fill_cache(&mut first), 1000);
     }
 }

@@ -27,10 +27,9 @@ pub struct Writer {
 
 impl Writer {
     pub(crate) fn new(queue: CommitQueue) -> Self {
-        queue.0.writer_count.fetch_add(1, Ordering::Relaxed);
         Self {
             overlay: Overlay::default(),
-            row_cache: RowCache::new(get_row_cache_share(&queue)),
+            row_cache: RowCache::new(queue.0.row_cache_budget.clone()),
             commit_count: 0,
             applied_count: Arc::default(),
             queue,
@@ -67,7 +66,7 @@ impl Writer {
         let batch = self.overlay.get_uncommitted_batch().to_vec();
         self.queue.push_commit(Commit { batch, callback }, urgency);
         self.overlay.finish_commit(commit_number, self.applied_count.load(Ordering::Acquire));
-        self.row_cache.set_capacity(get_row_cache_share(&self.queue));
+        self.row_cache.update_capacity();
     }
 
     /// Returns whether the log is behind. The caller should take no new input until one of this
@@ -139,14 +138,4 @@ impl State for Writer {
             }
         });
     }
-}
-
-impl Drop for Writer {
-    fn drop(&mut self) {
-        self.queue.0.writer_count.fetch_sub(1, Ordering::Relaxed);
-    }
-}
-
-fn get_row_cache_share(queue: &CommitQueue) -> u64 {
-    queue.0.row_cache_bytes / queue.0.writer_count.load(Ordering::Relaxed)
 }
