@@ -141,7 +141,7 @@ async fn create_group(node: &Node, previous_state: Option<NodeState>) -> io::Res
         let first_index = state_machine.get_applied().last_log_id.next_index();
         for index in first_index..log.get_last_log_id().next_index() {
             for entry in log.try_get_log_entries(index..=index).await? {
-                state_machine.apply_entry(entry).await?;
+                state_machine.apply_entries(vec![entry]).await?;
             }
         }
     }
@@ -156,7 +156,7 @@ async fn create_group(node: &Node, previous_state: Option<NodeState>) -> io::Res
     let term = last_log_id.map_or(0, |log_id| log_id.leader_id.term) + 1;
     let index = last_log_id.next_index().max(node.database.last_checkpoint().index + 1);
     let log_id = LogId::new(Vote::new(term, key.node_id).leader_id, index);
-    state_machine.apply_entry(Entry { log_id, payload }).await?;
+    state_machine.apply_entries(vec![Entry { log_id, payload }]).await?;
     node.database.write_checkpoint().map_err(io::Error::other)?;
     tracing::info!(key.group_id, "created a replication group");
     Ok(key)

@@ -60,7 +60,14 @@ impl StateMachine {
         self.applied.lock().clone()
     }
 
-    pub async fn apply_entry(&self, entry: Entry) -> io::Result<()> {
+    pub async fn apply_entries(&self, entries: Vec<Entry>) -> io::Result<()> {
+        let this = self.clone();
+        spawn_blocking(move || entries.into_iter().try_for_each(|entry| this.apply_entry(entry)))
+            .await?
+    }
+
+    /// Blocks while the write buffer is full.
+    fn apply_entry(&self, entry: Entry) -> io::Result<()> {
         let mut applied = self.get_applied();
         applied.last_log_id = Some(entry.log_id);
         let payload = match entry.payload {
@@ -73,9 +80,7 @@ impl StateMachine {
         };
         let metadata = CheckpointMetadata { group_id: self.group_id, applied };
         let encoded = postcard::to_stdvec(&metadata).map_err(io::Error::other)?;
-        let (database, index) = (self.database.clone(), entry.log_id.index);
-        let result =
-            spawn_blocking(move || database.apply(index, &payload, encoded.into())).await?;
+        let result = self.database.apply(entry.log_id.index, &payload, encoded.into());
         result.map_err(io::Error::other)?;
         *self.applied.lock() = metadata.applied;
         Ok(())
@@ -91,15 +96,15 @@ impl RaftStateMachine<Types> for StateMachine {
         Ok((applied.last_log_id, applied.last_membership))
     }
 
-    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        while let Some((entry, responder)) = entries.try_next().await? {
-            self.apply_entry(entry).await?;
-            if let Some(responder) = responder {
-                responder.send(());
-            }
+        let mut chunks = entries.try_ready_chunks(MAX_APPLY_ENTRY_COUNT);
+        while let Some(chunk) = chunks.try_next().await.map_err(|error| error.1)? {
+            let (entries, responders): (_, Vec<_>) = chunk.into_iter().unzip();
+            self.apply_entries(entries).await?;
+            responders.into_iter().flatten().for_each(|responder| responder.send(()));
         }
         Ok(())
     }
@@ -133,3 +138,6 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
         Ok(Snapshot { meta, snapshot: None })
     }
 }
+
+/// Entries that share one switch to a blocking thread, and are in memory together.
+const MAX_APPLY_ENTRY_COUNT: usize = 64;

@@ -142,6 +142,15 @@ impl RaftLog {
 
     async fn read_entries(&self, indexes: Range<u64>, max_bytes: u64) -> io::Result<Vec<Entry>> {
         let sources = self.index.lock().list_sources(indexes, max_bytes);
+        if sources.iter().all(|source| matches!(source, EntrySource::Cached(_))) {
+            return self.load_entries(sources);
+        }
+        let log = self.clone();
+        tokio::task::spawn_blocking(move || log.load_entries(sources)).await?
+    }
+
+    /// Blocks on the disk unless all `sources` are cached.
+    fn load_entries(&self, sources: Vec<EntrySource>) -> io::Result<Vec<Entry>> {
         let mut entries = Vec::with_capacity(sources.len());
         let mut record_entries = Vec::new().into_iter();
         for source in sources {
@@ -150,10 +159,7 @@ impl RaftLog {
                 EntrySource::Stored(log_id, location) => {
                     let has_log_id = |entry: &Entry| entry.log_id == log_id;
                     if !record_entries.as_slice().first().is_some_and(has_log_id) {
-                        let reader = self.reader.clone();
-                        let read =
-                            tokio::task::spawn_blocking(move || reader.read_record(location));
-                        let result = read.await?;
+                        let result = self.reader.read_record(location);
                         if Some(log_id) <= self.index.lock().last_purged {
                             // The record was purged during the read, and may be overwritten.
                             entries.clear();
