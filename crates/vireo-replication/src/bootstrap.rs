@@ -140,9 +140,7 @@ async fn create_group(node: &Node, previous_state: Option<NodeState>) -> io::Res
         let mut log = RaftLog::open(&node.data_directory, state).map_err(io::Error::other)?;
         let first_index = state_machine.get_applied().last_log_id.next_index();
         for index in first_index..log.get_last_log_id().next_index() {
-            for entry in log.try_get_log_entries(index..=index).await? {
-                state_machine.apply_entries(vec![entry]).await?;
-            }
+            state_machine.apply_entries(log.try_get_log_entries(index..=index).await?).await?;
         }
     }
     let addresses = Addresses {

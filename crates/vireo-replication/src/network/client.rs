@@ -1,9 +1,12 @@
 //! The requesting end of a replication connection.
 
+use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use futures_util::{SinkExt, TryStreamExt};
+use futures_util::stream::{self, Fuse};
+use futures_util::{SinkExt, Stream, StreamExt, TryStreamExt};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::codec::Framed;
 use vireo_transport::{ClientStream, DialPolicy, Dialer, FrameCodec, Identity, PublicKey};
 
@@ -32,7 +35,7 @@ impl Connector {
     }
 
     pub async fn fetch_report(&self, address: &str) -> io::Result<Option<Report>> {
-        match self.create_client(address).send_request(Request::GetReport, self.timeout).await? {
+        match self.create_client(address).send_request((Request::GetReport, self.timeout)).await? {
             Response::Report(report) => Ok(report),
             response => Err(response.into_error()),
         }
@@ -45,31 +48,77 @@ impl Connector {
         request: LeaderRequest,
     ) -> io::Result<Progress> {
         let request = Request::Leader(group_id, request);
-        match self.create_client(address).send_request(request, self.timeout * 2).await? {
+        match self.create_client(address).send_request((request, self.timeout * 2)).await? {
             Response::Committed(progress) => Ok(progress),
             response => Err(response.into_error()),
         }
     }
 
     pub(super) fn create_client(&self, address: &str) -> Client {
-        Client { connector: self.clone(), address: address.to_owned(), connection: None }
+        Client {
+            connector: self.clone(),
+            address: address.to_owned(),
+            connection: None,
+            timeouts: VecDeque::new(),
+            wait_start_time: Instant::now(),
+        }
     }
 }
 
-/// Connects on demand, and reuses the connection after a complete exchange.
+/// Connects on demand, and reuses the connection while every request on it has been answered.
 pub(super) struct Client {
     pub connector: Connector,
     pub address: String,
     connection: Option<Framed<ClientStream, FrameCodec<Response, Request>>>,
+    /// The timeout of each unanswered request, oldest first.
+    timeouts: VecDeque<Duration>,
+    /// When the oldest unanswered request became the oldest.
+    wait_start_time: Instant,
 }
 
+/// A request, and the time that the other node may take to receive or to answer it.
+pub(super) type TimedRequest = (Request, Duration);
+
 impl Client {
-    pub async fn send_request(
+    pub async fn send_request(&mut self, request: TimedRequest) -> io::Result<Response> {
+        let responses = self.send_requests(stream::iter([request]));
+        std::pin::pin!(responses).next().await.expect("each request has one result")
+    }
+
+    /// Pipelines `requests` and returns their responses in order. The stream ends after an error.
+    pub fn send_requests(
         &mut self,
-        request: Request,
-        timeout: Duration,
-    ) -> io::Result<Response> {
-        // An error or a cancellation drops the connection, so a late response is never misread.
+        requests: impl Stream<Item = TimedRequest> + Unpin,
+    ) -> impl Stream<Item = io::Result<Response>> {
+        // After an error or a cancellation, a late response must not be misread.
+        if !std::mem::take(&mut self.timeouts).is_empty() {
+            self.connection = None;
+        }
+        stream::try_unfold((self, requests.fuse()), |(client, mut requests)| async move {
+            let response = client.get_next_response(&mut requests).await?;
+            Ok(response.map(|response| (response, (client, requests))))
+        })
+    }
+
+    /// Writes requests until a response arrives. Returns `None` once all are answered.
+    async fn get_next_response(
+        &mut self,
+        requests: &mut Fuse<impl Stream<Item = TimedRequest> + Unpin>,
+    ) -> io::Result<Option<Response>> {
+        loop {
+            let unanswered_count = self.timeouts.len();
+            tokio::select! {
+                biased;
+                response = self.read_response(), if unanswered_count > 0 => return response.map(Some),
+                Some(request) = requests.next(), if unanswered_count < MAX_UNANSWERED_COUNT => {
+                    self.write_request(request).await?;
+                }
+                else => return Ok(None),
+            }
+        }
+    }
+
+    async fn write_request(&mut self, (request, limit): TimedRequest) -> io::Result<()> {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => {
@@ -78,13 +127,23 @@ impl Client {
                 Framed::new(stream.map_err(io::Error::other)?, FrameCodec::new(MAX_FRAME_BYTES))
             }
         };
-        let exchange = async {
-            connection.send(request).await?;
-            connection.try_next().await
-        };
-        let response = tokio::time::timeout(timeout, exchange).await??;
-        let response = response.ok_or(io::ErrorKind::UnexpectedEof)?;
+        timeout(limit, connection.send(request)).await??;
         self.connection = Some(connection);
+        if self.timeouts.is_empty() {
+            self.wait_start_time = Instant::now();
+        }
+        self.timeouts.push_back(limit);
+        Ok(())
+    }
+
+    /// Cancel safe.
+    async fn read_response(&mut self) -> io::Result<Response> {
+        let connection = self.connection.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        let deadline = self.wait_start_time + self.timeouts[0];
+        let response = timeout_at(deadline, connection.try_next()).await??;
+        let response = response.ok_or(io::ErrorKind::UnexpectedEof)?;
+        self.timeouts.pop_front();
+        self.wait_start_time = Instant::now();
         Ok(response)
     }
 }
@@ -98,3 +157,7 @@ impl Response {
         }
     }
 }
+
+/// Overlaps transfer with the follower's fsync. A full window makes later requests larger, so a slow
+/// follower syncs less often.
+const MAX_UNANSWERED_COUNT: usize = 4;

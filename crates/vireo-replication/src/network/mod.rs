@@ -1,4 +1,4 @@
-//! Requests between the nodes of a group. A connection carries one request at a time.
+//! Requests between the nodes of a group. Each connection answers its requests in order.
 
 mod client;
 mod message;

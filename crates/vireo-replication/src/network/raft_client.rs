@@ -4,6 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
+use futures_util::stream::BoxStream;
+use futures_util::{Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -14,7 +17,7 @@ use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use tokio::task::spawn_blocking;
 use vireo_storage::Database;
 
-use super::client::{Client, Connector};
+use super::client::{Client, Connector, TimedRequest};
 use super::message::{RaftRequest, Request, Response};
 use crate::log::RaftLog;
 use crate::retention::SnapshotActivity;
@@ -45,14 +48,41 @@ pub(crate) struct RaftClient {
     factory: RaftClientFactory,
 }
 
+impl RaftClientFactory {
+    /// Addresses `request`, with a timeout that allows the target to process `byte_count` bytes.
+    fn build_request(
+        &self,
+        node_id: NodeId,
+        request: RaftRequest,
+        byte_count: usize,
+    ) -> TimedRequest {
+        let target = NodeKey { group_id: self.group_id, node_id };
+        let transfer_time = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
+        (Request::Raft(target, request), self.connector.timeout + transfer_time)
+    }
+
+    fn build_append_request(
+        &self,
+        node_id: NodeId,
+        request: AppendEntriesRequest<Types>,
+    ) -> TimedRequest {
+        let lengths = request.entries.iter().map(|entry| match &entry.payload {
+            EntryPayload::Normal(payload) => payload.0.len(),
+            _ => 0,
+        });
+        let byte_count = lengths.sum();
+        self.build_request(
+            node_id,
+            RaftRequest::Append(request, self.log.get_first_index()),
+            byte_count,
+        )
+    }
+}
+
 impl RaftClient {
-    /// Sends `request`, with a timeout that allows the target to process `byte_count` bytes.
     async fn send_request(&mut self, request: RaftRequest, byte_count: usize) -> Response {
-        let target = NodeKey { group_id: self.factory.group_id, node_id: self.node_id };
-        let timeout = self.client.connector.timeout
-            + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
-        let result = self.client.send_request(Request::Raft(target, request), timeout).await;
-        result.unwrap_or_else(|error| Response::Refused(error.to_string()))
+        let request = self.factory.build_request(self.node_id, request, byte_count);
+        self.client.send_request(request).await.into()
     }
 
     async fn request_vote(&mut self, request: RaftRequest) -> RpcResult<VoteResponse<Types>> {
@@ -103,16 +133,22 @@ impl RaftNetworkV2<Types> for RaftClient {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<AppendResult<Types>> {
-        let lengths = request.entries.iter().map(|entry| match &entry.payload {
-            EntryPayload::Normal(payload) => payload.0.len(),
-            _ => 0,
-        });
-        let byte_count = lengths.sum();
-        let request = RaftRequest::Append(request, self.factory.log.get_first_index());
-        match self.send_request(request, byte_count).await {
-            Response::Append(result) => Ok(result.map_err(Into::into)),
-            response => Err(response.into()),
-        }
+        let request = self.factory.build_append_request(self.node_id, request);
+        convert_append_response(self.client.send_request(request).await)
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let requests =
+            input.map(|request| self.factory.build_append_request(self.node_id, request));
+        let responses = self.client.send_requests(requests).map(convert_append_response);
+        Box::pin(std::future::ready(Ok(responses.boxed())))
     }
 
     async fn vote(
@@ -157,6 +193,19 @@ impl RaftNetworkV2<Types> for RaftClient {
 }
 
 type RpcResult<T> = Result<T, RPCError<Types>>;
+
+fn convert_append_response(result: io::Result<Response>) -> RpcResult<AppendResult<Types>> {
+    match result.into() {
+        Response::Append(result) => Ok(result.map_err(Into::into)),
+        response => Err(response.into()),
+    }
+}
+
+impl From<io::Result<Response>> for Response {
+    fn from(result: io::Result<Response>) -> Self {
+        result.unwrap_or_else(|error| Self::Refused(error.to_string()))
+    }
+}
 
 /// Every failure is `Unreachable`, so that openraft backs off before it retries.
 impl From<Response> for RPCError<Types> {
