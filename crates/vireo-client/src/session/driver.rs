@@ -171,10 +171,15 @@ impl Driver {
             let is_reading =
                 !self.subscription.as_ref().is_some_and(Subscription::is_blocking_reads);
             let requested_at = self.get_oldest_request_time();
+            let ping_at = match requested_at.filter(|_| is_replicated) {
+                Some(time) => {
+                    (time.max(received_at) + REQUEST_PING_DELAY).min(received_at + ping_interval)
+                }
+                None => received_at + ping_interval,
+            };
 
             let (deadline, timeout) = [
-                (is_reading && pinged_at.is_none())
-                    .then_some((received_at + ping_interval, Timeout::Idle)),
+                (is_reading && pinged_at.is_none()).then_some((ping_at, Timeout::Idle)),
                 pinged_at
                     .filter(|_| is_replicated && failover.is_none())
                     .map(|time| (time + FAILOVER_DELAY, Timeout::Failover)),
@@ -379,6 +384,8 @@ enum Timeout {
 
 const MAX_UNANSWERED_CALLS: usize = 256;
 const MAX_READ_STALL: Duration = Duration::from_millis(500);
+/// With `FAILOVER_DELAY`, less than an election, so that handshakes overlap with it.
+const REQUEST_PING_DELAY: Duration = Duration::from_millis(150);
 const FAILOVER_DELAY: Duration = Duration::from_millis(400);
 /// A connection that lasted this long resets the reconnection backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);

@@ -1,9 +1,11 @@
 //! A relay of three nodes keeps every saved message while nodes and disks fail.
 
 use std::fs;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use toml::toml;
+use vireo_client::session::{Federation, SessionOptions};
 use vireo_cluster::{Node, find_leader};
 use vireo_faults::{Fault, Target};
 
@@ -31,6 +33,23 @@ async fn devices_and_peers_fail_over_during_each_fault_on_the_leader() {
         }
     })
     .await;
+}
+
+#[tokio::test]
+async fn unanswered_request_starts_a_failover_before_the_ping_interval() {
+    let (federation, [_, recipient]) = start_replicated_relay().await;
+    let options = SessionOptions {
+        failover_ping_interval: Duration::from_hours(1),
+        request_timeout: Duration::from_hours(1),
+        ..SessionOptions::default()
+    };
+    let client = Federation::new(federation.client.info().clone(), options);
+    let sender = TestAccount::register(&client, federation.get_relay(0).id, &[]).await;
+    sender.send_text(recipient.id, "before").await;
+    let _pause =
+        federation.inject_fault(Fault::ProcessPause, &[Target::RelayLeader(0)]).await.unwrap();
+    sender.deliver_text(recipient.id, "after").await;
+    assert_eq!(recipient.read_texts().await, ["before", "after"]);
 }
 
 #[tokio::test]
@@ -173,7 +192,7 @@ async fn verify_traffic_during(federation: &TestFederation, scenario: impl Futur
     let send_messages = async {
         while scenario.peek().is_none() {
             let texts = generate_texts(&expected.len().to_string(), 5);
-            let pacing = tokio::time::sleep(std::time::Duration::from_millis(10));
+            let pacing = tokio::time::sleep(Duration::from_millis(10));
             tokio::join!(
                 first.send_texts(second.id, &texts),
                 second.send_texts(first.id, &texts),
