@@ -31,7 +31,8 @@ Only the chosen options were built; the others were rejected on these arguments.
 ## Fuzzing
 
 - The ciphertext fuzzer broke a session after 2,246 inputs. The defect was in the build: under `cfg(fuzzing)`,
-  `vodozemac` accepts every MAC.
+  `vodozemac` accepts every MAC. With MACs checked, it found in 221 inputs that a first message with a wrong session tag
+  consumed its prekey, which made the rest of that session unreadable. Only the signing device can cause that. The tag is now checked.
 - An import validates each row but not their agreement, so a source can send timeline rows above the header's last
   position, which later appends overwrite. Checking that needs a scan of the whole account while it is fenced, and a former
   home can alter that account's data anyway. The fuzzer therefore checks only that the relay and its other accounts are unaffected.

@@ -126,6 +126,9 @@ impl<'a> Ratchets<'a> {
         let OlmMessage::PreKey(message) = message else {
             return Ok(Err("this device does not have the message's session".to_owned()));
         };
+        if !message.base_key().as_bytes().starts_with(&wrapped.session_tag) {
+            return Ok(Err("the session tag does not match the session's base key".to_owned()));
+        }
         let account = self.load_account(wrapped.device)?;
         let result =
             account.create_inbound_session(SESSION_CONFIG, identity_key.0.into(), &message);

@@ -232,3 +232,13 @@ fn imported_device_names_the_stale_device_list_and_reads_later_messages() {
     assert_unreadable(&imported, &alice.seal_message(&first, "stale"), "copy of the device list");
     assert_exchange(&alice, &imported);
 }
+
+#[test]
+fn first_message_with_a_wrong_session_tag_consumes_no_prekey() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    let message = change_payload(alice.seal_message(&bob, "text"), |payload| {
+        payload.wrapped_keys[0].session_tag[0] ^= 1
+    });
+    assert_unreadable(&bob, &message, "session tag");
+    assert_exchange(&alice, &bob);
+}
