@@ -17,7 +17,25 @@ queued messages; "medium" has 400 and 1.2 million; "full" is `restart.toml`.
 | Live credit counts from the backlog's peak; 512 backlog inputs a batch, not 256 | full | 14.5 s | A quieter machine, so not this change's gain alone. Drained in 69 s; 0.77% retransmitted. |
 | The same, on an idle machine | full | 17.5 s | Drained in 77 s; 0.53% retransmitted. |
 
-What remains is the time that backlog waits in the receiver's memory. 399 minimum windows are 19 MiB,
-and all outstanding credit collects at the slowest partition. Past 10 s a flow times out and returns
-to the queue on disk, where a new message of that flow waits for a whole scan. Not yet tried: windows
-that follow the queueing delay, and a separate credit count for each class.
+The next guess was wrong: that received backlog waits for seconds at the slowest partition, until flows
+time out. The counters showed only 683 timeouts among 5 million messages.
+
+## Verdicts filled the link
+
+Separate live streams from five groups of peers showed that the delay grew with a peer's live rate, while that
+peer used a tenth of its core. The runs below fill the same queues at 35,000 messages/s each way, on an idle
+machine, with the driver [off the relay's cores](large-relay.md).
+
+| Change | New conversations, p99 | From the largest peer in seconds 3 to 15, p50 / p99 | Drained in |
+|---|---|---|---|
+| None | 20.6 s | 24.2 / 25.2 s | 58 s |
+| Little backlog is sent while verdicts wait; a turn ends after 64 outputs | **0.32 s** | 86 / 836 ms | 50 s |
+| A live byte counts as 64 of backlog in a peer's window | 0.28 s | 76 / 526 ms | 45 s |
+
+Credits bound what the *receiver* has not processed, and 399 idle peers process at once. Nothing bounded the
+verdicts that came back. A poll's budget was 256 messages, but one turn could send 2,048, and a batch took only 384
+verdicts. The excess waited in the sockets, ahead of each live delivery on that link. The quarter window of live
+credit then carried a few messages a second, and the rest queued at the peer.
+
+The second change is within the noise of one run overall. It stays because it lowered the early p99 of all five groups,
+by 30 to 54%.
