@@ -41,3 +41,5 @@ In `workloads/faults.toml` at 10,000 messages/s, three proxy processes used 0.8 
   directory that the library watches. They are now replaced atomically.
 - The first full-disk test expected the node to exit, as after a failed fsync. The store waits for space instead, which is
   safe because nothing was acknowledged. The test now requires that the node stays up and acknowledges nothing.
+- **A released data directory stayed locked** in one of ten runs of the replication tests. A parallel test was starting `cp`,
+  and a child shares every descriptor, and so its `flock`, until `exec`. The lock is now released explicitly.

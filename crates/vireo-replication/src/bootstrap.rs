@@ -9,7 +9,7 @@ use std::path::Path;
 use futures_util::future::join_all;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use serde::{Deserialize, Serialize};
-use vireo_storage::{StoreError, read_checked_file, write_checked_file};
+use vireo_storage::{DirectoryLock, StoreError, read_checked_file, write_checked_file};
 
 use crate::log::{NodeState, RaftLog};
 use crate::network::Connector;
@@ -37,9 +37,7 @@ pub fn request_bootstrap(
 ) -> Result<(), ReplicationError> {
     let result = fs::DirBuilder::new().recursive(true).mode(0o700).create(data_directory);
     result.map_err(StoreError::from_io("create", data_directory))?;
-    let lock =
-        fs::File::open(data_directory).map_err(StoreError::from_io("open", data_directory))?;
-    lock.try_lock().map_err(|_| StoreError::Locked(data_directory.to_owned()))?;
+    let _lock = DirectoryLock::acquire(data_directory)?;
     if bootstrap == Bootstrap::NewGroup && NodeState::read_from(data_directory)?.is_some() {
         return Err(create_directory_error(
             data_directory,

@@ -7,7 +7,6 @@ mod reader;
 mod shared;
 mod snapshot;
 
-use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -23,7 +22,7 @@ use vireo_state::Keyspace;
 
 use crate::engine::Engine;
 use crate::files::{create_directory, get_available_bytes};
-use crate::{StoreConfig, StoreError};
+use crate::{DirectoryLock, StoreConfig, StoreError};
 
 /// The state that results from the commits of a log.
 ///
@@ -60,14 +59,14 @@ pub struct Statistics {
 struct Workers {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
-    _directory_lock: File,
+    _directory_lock: DirectoryLock,
 }
 
 impl Database {
     /// Opens or creates the database in `directory`, and locks the directory.
     pub fn open(directory: &Path, config: &StoreConfig) -> Result<Self, StoreError> {
         create_directory(directory)?;
-        let directory_lock = lock_directory(directory)?;
+        let directory_lock = DirectoryLock::acquire(directory)?;
         let stored_manifest = Manifest::read_from(directory)?;
         let is_new = stored_manifest.is_none();
         let manifest = stored_manifest.unwrap_or_default();
@@ -185,14 +184,5 @@ impl Drop for Workers {
         for thread in self.threads.drain(..) {
             thread.join().expect("spawn_thread catches panics");
         }
-    }
-}
-
-fn lock_directory(directory: &Path) -> Result<File, StoreError> {
-    let file = File::open(directory).map_err(StoreError::from_io("open", directory))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => Err(StoreError::Locked(directory.to_owned())),
-        Err(TryLockError::Error(error)) => Err(StoreError::from_io("lock", directory)(error)),
     }
 }

@@ -104,3 +104,18 @@ fn open_modified_store(modify_manifest: impl FnOnce(&Path)) -> StoreError {
     assert!(read_files(directory.path()) == expected_files);
     error
 }
+
+#[test]
+fn directory_is_released_while_another_thread_starts_child_processes() {
+    let (directory, store) = create_store();
+    drop(store);
+    let spawner = std::thread::spawn(|| {
+        for _ in 0..300 {
+            std::process::Command::new("true").status().unwrap();
+        }
+    });
+    while !spawner.is_finished() {
+        vireo_storage::Database::open(directory.path(), &CONFIG).unwrap();
+    }
+    spawner.join().unwrap();
+}
