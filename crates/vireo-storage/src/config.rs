@@ -15,7 +15,7 @@ const MAX_DEFAULT_MEMORY_MIB: u64 = 1024;
 pub struct StoreConfig {
     /// Memory for write buffers and caches, in MiB, allocated as needed.
     ///
-    /// The default is 32 on one core, 128 on two, 512 on four and 1,024 on six or more.
+    /// The default is 16 on one core, 128 on two, 512 on four and 1,024 on six or more.
     #[serde(deserialize_with = "deserialize_nonzero", skip_serializing_if = "Option::is_none")]
     pub memory_mib: Option<u64>,
 }
@@ -32,10 +32,13 @@ pub(crate) struct MemoryBudget {
 
 impl StoreConfig {
     pub(crate) fn compute_budget(&self) -> MemoryBudget {
-        let memory_mib = self.memory_mib.unwrap_or_else(|| {
-            let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-            (32 * (core_count as u64).pow(2)).min(MAX_DEFAULT_MEMORY_MIB)
-        });
+        let memory_mib =
+            self.memory_mib.unwrap_or_else(|| {
+                match std::thread::available_parallelism().map_or(1, NonZeroUsize::get) {
+                    1 => 16,
+                    core_count => (32 * (core_count as u64).pow(2)).min(MAX_DEFAULT_MEMORY_MIB),
+                }
+            });
         let total_bytes = memory_mib.max(1).saturating_mul(MIB);
         let write_buffer_bytes = (total_bytes / 4).min(MAX_WRITE_BUFFER_BYTES);
         let cache_bytes = total_bytes - 2 * write_buffer_bytes;

@@ -110,13 +110,13 @@ impl Drop for Permit {
 }
 
 impl Connection {
-    pub fn new(is_preferred: bool, read_limits: Arc<ReadLimits>) -> Self {
+    pub fn new(is_preferred: bool, read_limits: Arc<ReadLimits>, window_bytes: u64) -> Self {
         Self {
             opened_at: Instant::now(),
             is_preferred,
             closing: CancellationToken::new(),
             recent_bytes: AtomicU64::new(0),
-            window_bytes: AtomicU64::new(MIN_WINDOW_BYTES),
+            window_bytes: AtomicU64::new(window_bytes),
             is_credit_requested: AtomicBool::new(true),
             completed_bytes: AtomicU64::new(0),
             granted_bytes: AtomicU64::new(0),
@@ -282,8 +282,6 @@ pub(super) fn get_chunk_bytes(message: &PeerMessage) -> usize {
     data_bytes + size_of_val(&chunk.rows[..])
 }
 
-/// The window of an idle peer.
-pub(super) const MIN_WINDOW_BYTES: u64 = 48 << 10;
 /// Backlog fills any window, so without a weight a peer with much live traffic would get the same
 /// window as every other peer with a backlog.
 const LIVE_DEMAND_WEIGHT: u64 = 64;

@@ -11,6 +11,7 @@ use vireo_core::Input;
 use vireo_protocol::{RelayDescriptor, RelayId, Signed};
 use vireo_transport::Listener;
 
+use super::budget::get_min_window_bytes;
 use super::connection::{Channel, Connection};
 use super::frame::{LinkFrame, PEER_PROTOCOL};
 use super::peer::{Peer, PeerState, SendCredit};
@@ -148,7 +149,9 @@ impl Term {
 
     /// Makes `channel` the link's connection, unless it has lost against a simultaneous dial.
     fn install_connection(self: &Arc<Self>, peer: Arc<Peer>, channel: Channel, is_preferred: bool) {
-        let connection = Arc::new(Connection::new(is_preferred, peer.read_limits.clone()));
+        let window_bytes = get_min_window_bytes(self.inboxes.len());
+        let connection =
+            Arc::new(Connection::new(is_preferred, peer.read_limits.clone(), window_bytes));
         {
             let mut state = peer.state.lock();
             if let Some(current) = &state.connection {

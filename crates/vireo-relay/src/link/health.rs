@@ -69,7 +69,7 @@ impl Term {
             self.links.remove_unused_peers();
             let peers = self.links.list_peers();
             let connections = peers.iter().filter_map(|peer| self.check_link(peer));
-            update_windows(&connections.collect::<Vec<_>>());
+            update_windows(&connections.collect::<Vec<_>>(), self.inboxes.len());
             sleep(CHECK_INTERVAL).await;
         }
     }
