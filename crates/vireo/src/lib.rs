@@ -121,7 +121,12 @@ fn start_runtime(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Command::Relay(RelayCommand::Run(_)) | Command::Directory(DirectoryCommand::Run(_))
     );
     logging::init_logging(arguments.log_format, if is_node { node::LOG_FILTER } else { "error" })?;
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    // Work stealing costs a one-core node 7% of its CPU time; see journal/relay-runtime.md.
+    let mut builder = if is_node && std::thread::available_parallelism()?.get() == 1 {
+        tokio::runtime::Builder::new_current_thread()
+    } else {
+        tokio::runtime::Builder::new_multi_thread()
+    };
     if !is_node {
         builder.worker_threads(COMMAND_THREAD_COUNT);
     }
