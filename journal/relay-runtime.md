@@ -50,4 +50,15 @@ which kept the capacity of the largest burst.
 | Checkpoints; commit log | 5.1%; 3.6% |
 
 No single cost dominates. On an idle machine the cost per message falls by half from multiplier 0.5 to 1.5, which points
-to small batches and thread wake-ups. A minimum interval between a partition's batches has not been tried here.
+to small batches and thread wake-ups. See [batch-interval.md](batch-interval.md) and [large-relay.md](large-relay.md).
+
+## A quiet one-core relay
+
+The runtime's scheduler and `epoll` were 23% of such a relay's CPU time. 24 relays at 100 messages/s each way, three
+alternating runs:
+
+| Design | Messages per CPU-second |
+|---|---|
+| One worker of the multi-threaded runtime | 1,481, 1,586, 1,639 |
+| A partition yields only if it has input, and keeps one timer (no gain, not kept) | 1,379, 1,607, 1,579 |
+| That, on the single-threaded runtime (only the runtime is kept) | 1,618, 1,709, 1,706 |

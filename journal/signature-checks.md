@@ -19,3 +19,13 @@ measurement: such a binary does not run on older processors. A `RUSTFLAGS` varia
 
 The wrong guess was that this would show end to end. Signature checks were 13.5% of a later profile, and
 [messages per CPU-second](../docs/performance/capacity.md#against-baseline) at a fixed rate did not improve.
+
+## One signature for a burst
+
+The same program, on a busier machine: minimum microseconds per envelope in a batch of 64.
+
+| Envelopes under one Merkle root | Three runs |
+|---|---|
+| 1 | 20.3, 22.4, 19.5 |
+| 4 | 5.8, 5.7, 6.0 |
+| 64 | 2.2, 2.2, 2.4 |
