@@ -30,6 +30,8 @@ pub struct CapacityReport {
 #[derive(Serialize)]
 pub struct Capacity {
     rate_multiplier: f64,
+    /// Whether the run that bounds the result from above was invalid, and so says nothing of the relays.
+    is_limited_by_driver: bool,
     messages_per_second: Spread,
     messages_per_cpu_second: Spread,
     delivery_delay_p50_ms: Spread,
@@ -84,6 +86,7 @@ fn has_defect(report: &Report) -> bool {
         !report.is_drained && matches!(invariant, Invariant::Completion | Invariant::Resolution)
     };
     report.violations.0.keys().any(|&invariant| !is_unfinished(invariant))
+        || report.node_error.is_some()
         || report.faults.iter().any(|fault| fault.error.is_some())
 }
 
@@ -129,8 +132,12 @@ fn summarize_runs(runs: &[Report], rate_multiplier: f64) -> Capacity {
         values.sort_by(f64::total_cmp);
         Spread { median: values[values.len() / 2], min: values[0], max: values[values.len() - 1] }
     };
+    let failures = runs.iter().filter(|run| run.verdict != Verdict::Pass);
+    let lowest_failure =
+        failures.min_by(|first, second| first.rate_multiplier.total_cmp(&second.rate_multiplier));
     Capacity {
         rate_multiplier,
+        is_limited_by_driver: lowest_failure.is_some_and(|run| run.verdict == Verdict::Invalid),
         messages_per_second: compute_spread(|run| run.messages_per_second),
         messages_per_cpu_second: compute_spread(|run| run.messages_per_cpu_second),
         delivery_delay_p50_ms: compute_spread(|run| run.get_metric(Metric::DeliveryDelayMs).p50),
@@ -152,6 +159,12 @@ impl Display for CapacityReport {
         let Some(capacity) = &self.capacity else {
             return writeln!(formatter, "no capacity found: see the last run");
         };
+        if capacity.is_limited_by_driver {
+            writeln!(
+                formatter,
+                "lower bound only: at the next multiplier the driver's scheduling lag made the run invalid"
+            )?;
+        }
         writeln!(
             formatter,
             "peak resident memory: largest relay {:.0} MiB",
@@ -182,7 +195,42 @@ impl Display for Spread {
 
 #[cfg(test)]
 mod tests {
+    use clap::Parser;
+
     use super::*;
+    use crate::cli::Command;
+    use crate::report::RunResults;
+    use crate::workload::Workload;
+    use crate::workload::tests::SMOKE_WORKLOAD;
+
+    fn create_report(rate_multiplier: f64, verdict: Verdict) -> Report {
+        let Command::Run { arguments, .. } = Command::parse_from(["vireo-bench", "run", "smoke"])
+        else {
+            panic!("expected the run command")
+        };
+        let workload = Workload::parse(SMOKE_WORKLOAD, 1.0).unwrap();
+        Report {
+            rate_multiplier,
+            verdict,
+            ..Report::new(&workload, &arguments, RunResults::default())
+        }
+    }
+
+    #[test]
+    fn node_failure_ends_the_search_and_a_failed_criterion_does_not() {
+        let report = create_report(1.0, Verdict::Fail);
+        assert!(!has_defect(&report));
+        assert!(has_defect(&Report { node_error: Some("relay-0-0 exited".into()), ..report }));
+    }
+
+    #[test]
+    fn result_below_an_invalid_run_is_limited_by_the_driver() {
+        for (verdict, expected) in [(Verdict::Invalid, true), (Verdict::Fail, false)] {
+            let runs = [(1.0, Verdict::Pass), (1.45, Verdict::Invalid), (1.04, verdict)]
+                .map(|(rate_multiplier, verdict)| create_report(rate_multiplier, verdict));
+            assert_eq!(summarize_runs(&runs, 1.0).is_limited_by_driver, expected);
+        }
+    }
 
     fn run_search(capacity: f64) -> (Step, Vec<(f64, bool)>) {
         let (mut step, mut outcomes) = (Step::Run(1.0), Vec::new());

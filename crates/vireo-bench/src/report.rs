@@ -19,6 +19,7 @@ use crate::workload::{FaultKind, Metric, Workload};
 const MIB: f64 = 1024.0 * 1024.0;
 
 /// What the coordinator has collected at the end of a run. [`Report`] describes the fields.
+#[derive(Default)]
 pub struct RunResults {
     pub schedule_hash: String,
     pub start_unix_time_ms: u64,
