@@ -26,7 +26,8 @@ Only the chosen options were built; the others were rejected on these arguments.
   applied the deletion. That was fixed in the store.
 - The same trim skipped absent entries too, so an imported header that claimed 2^35 of them kept a partition busy.
 - Read errors in the simulator failed 195 of 3,000 seeds, all in the order check, which expects full pages. A page
-  deliberately ends before an unreadable entry. During that fault only, such a page now counts as a lost reply.
+  deliberately ends before an unreadable entry. Discarding such pages left their entry unchecked, so the
+  check now expects exactly the first entry if the disk failed a read for that request.
 
 ## Fuzzing
 

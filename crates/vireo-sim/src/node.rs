@@ -46,6 +46,8 @@ pub struct SharedState {
 pub struct Effect {
     pub output: Output,
     pub request: Option<(AccountId, AccountRequest)>,
+    /// Whether the disk failed a read in the call that produced the output.
+    pub has_failed_read: bool,
 }
 
 /// Collects the results of calls to a node.
@@ -183,20 +185,24 @@ impl Node {
     ) -> T {
         let mut outputs = Vec::new();
         let mut host = NodeHost { shared: &mut self.shared, rule_counts: &mut batch.rule_counts };
+        let mut state = DamagedState {
+            state: &mut self.disk,
+            range: self.unreadable_range.as_ref(),
+            checks_inserts: self.checks_inserts,
+            has_failed_read: false,
+        };
         let mut context = Context {
-            state: &mut DamagedState {
-                state: &mut self.disk,
-                range: self.unreadable_range.as_ref(),
-                checks_inserts: self.checks_inserts,
-            },
+            state: &mut state,
             host: &mut host,
             conditions: self.conditions,
             outputs: &mut outputs,
         };
         let result = call(&mut self.partitions[index], &mut context);
-        batch
-            .effects
-            .extend(outputs.into_iter().map(|output| Effect { output, request: request.clone() }));
+        batch.effects.extend(outputs.into_iter().map(|output| Effect {
+            output,
+            request: request.clone(),
+            has_failed_read: state.has_failed_read,
+        }));
         result
     }
 }

@@ -7,6 +7,7 @@ mod outcome;
 use std::fmt;
 
 use vireo_core::Output;
+use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
     AccountRequest, AccountResponse, Cursor, ErrorCode, Event, ReadTimeline, Route,
 };
@@ -101,7 +102,11 @@ impl Checkers {
             (
                 Output::Reply { result: Ok(AccountResponse::Timeline(page)), .. },
                 Some((account, _)),
-            ) => self.timelines.check_page(*account, 0, page),
+            ) => {
+                // After a failed scan, a page holds only its first entry.
+                let limit = if effect.has_failed_read { 1 } else { MAX_PAGE_ENTRIES };
+                self.timelines.check_page(*account, 0, limit, page)
+            }
             (
                 Output::Reply { result: Ok(_), .. },
                 Some((account, AccountRequest::Acknowledge(cursor))),
@@ -131,7 +136,7 @@ impl Checkers {
             };
             match node.read_account(account, AccountRequest::ReadTimeline(read)) {
                 Ok(AccountResponse::Timeline(page)) => {
-                    self.timelines.check_page(account, position, &page)?;
+                    self.timelines.check_page(account, position, MAX_PAGE_ENTRIES, &page)?;
                     after = page
                         .entries
                         .last()

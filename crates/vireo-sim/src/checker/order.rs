@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{AccountId, Cursor, Event, FlowId, MessageKey, TimelineEntry, TimelinePage};
 
 use super::{CheckResult, ensure};
@@ -46,8 +45,14 @@ impl OrderChecker {
         timeline.acknowledged_position = timeline.acknowledged_position.max(cursor.position);
     }
 
-    /// Checks a page that was requested after position `after` with the highest limit.
-    pub fn check_page(&self, account: AccountId, after: u64, page: &TimelinePage) -> CheckResult {
+    /// Checks a page of the `limit` entries after position `after`.
+    pub fn check_page(
+        &self,
+        account: AccountId,
+        after: u64,
+        limit: u32,
+        page: &TimelinePage,
+    ) -> CheckResult {
         let timeline = self.0.get(&(account, page.incarnation));
         let (events, acknowledged_position) = timeline
             .map_or((&[][..], 0), |timeline| (&timeline.events, timeline.acknowledged_position));
@@ -57,10 +62,8 @@ impl OrderChecker {
             ExactlyOnce,
             "unread position {trimmed_position} was dropped"
         );
-        let expected = (1..)
-            .zip(events)
-            .skip(trimmed_position.max(after) as usize)
-            .take(MAX_PAGE_ENTRIES as usize);
+        let expected =
+            (1..).zip(events).skip(trimmed_position.max(after) as usize).take(limit as usize);
         let is_equal = page.entries.iter().map(|entry| (entry.position, &entry.event)).eq(expected);
         ensure!(
             is_equal && page.last_position == events.len() as u64,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use vireo_core::Output;
-use vireo_protocol::{AccountResponse, ErrorCode};
+use vireo_protocol::ErrorCode;
 use vireo_state::{Keyspace, MemoryState, ReadError, ScanLimit, State};
 
 /// The keys from `first` through `last`.
@@ -34,6 +34,7 @@ pub struct DamagedState<'a> {
     pub range: Option<&'a KeyRange>,
     /// Whether an `insert` of a present key panics.
     pub checks_inserts: bool,
+    pub has_failed_read: bool,
 }
 
 /// Returns whether `output` reports a failed read. Devices treat such a reply as lost, and retry.
@@ -41,20 +42,22 @@ pub fn is_damage_report(output: &Output) -> bool {
     match output {
         Output::Damage(_) => true,
         Output::Reply { result: Err(error), .. } => error.code == ErrorCode::DataDamaged,
-        // A page ends early before an unreadable entry.
-        Output::Reply { result: Ok(AccountResponse::Timeline(page)), .. } => {
-            matches!(&page.entries[..], [entry] if entry.position < page.last_position)
-        }
         _ => false,
     }
 }
 
 impl DamagedState<'_> {
-    fn check_keys(&self, keyspace: Keyspace, first: &[u8], last: &[u8]) -> Result<(), ReadError> {
+    fn check_keys(
+        &mut self,
+        keyspace: Keyspace,
+        first: &[u8],
+        last: &[u8],
+    ) -> Result<(), ReadError> {
         match self.range {
             Some(range)
                 if range.keyspace == keyspace && range.first <= last && range.last >= first =>
             {
+                self.has_failed_read = true;
                 Err(ReadError("simulated checksum mismatch".to_owned()))
             }
             _ => Ok(()),

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use vireo_core::{AccountState, AdminQuery, AdminResponse, Input, LinkState};
-use vireo_protocol::{AccountId, AccountRequest, Cursor, MessageKey, ReadTimeline, Route};
+use vireo_protocol::{
+    AccountId, AccountRequest, AccountResponse, Cursor, MessageKey, ReadTimeline, Route,
+};
 
 use super::*;
 use crate::fixtures::{create_relay_id, sign_record};
