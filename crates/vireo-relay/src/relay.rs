@@ -13,7 +13,7 @@ use vireo_directory_client::{ClientOptions, DescriptorCache, DirectoryClient};
 use vireo_drain::Drain;
 use vireo_lease::Lease;
 use vireo_protocol::{
-    ApiError, ErrorCode, FederationId, RelayDescriptor, RelayId, SecretKey, Signed,
+    ApiError, ErrorCode, FederationId, RelayDescriptor, RelayId, Route, SecretKey, Signed,
 };
 use vireo_replication::{Replica, ReplicaOptions};
 use vireo_transport::{Dialer, Identity};
@@ -34,6 +34,9 @@ pub struct Relay {
     pub(crate) directory: DirectoryClient,
     pub(crate) descriptors: DescriptorCache,
     pub(crate) lease: Lease,
+    /// The claims that the lease was last extended with. A partition holds a claim only in memory
+    /// while its account's entry is unreadable, so each term must start with them.
+    pub(crate) last_claims: RwLock<Vec<Signed<Route>>>,
     pub(crate) drain: Drain,
     pub(crate) dialer: Dialer,
     pub(crate) routes: RouteCache,
@@ -76,6 +79,7 @@ impl Relay {
             federation: federation.id,
             descriptors: DescriptorCache::new(directory.clone()),
             lease: Lease::new(key.clone(), directory.clone(), replica.clone()),
+            last_claims: RwLock::default(),
             drain: Drain::default(),
             dialer: Dialer::new(Identity::from_seed(&key.to_seed()), config.peers.to_dial_policy()),
             routes: RouteCache::new(partition_count),

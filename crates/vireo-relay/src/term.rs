@@ -53,6 +53,7 @@ impl Term {
             tracker: TaskTracker::new(),
         });
         term.load_paused_peers();
+        term.send_claims();
         let mut tasks = JoinSet::new();
         for index in 0..term.inboxes.len() {
             // The congestion limit of the writer bounds this channel.
@@ -157,8 +158,15 @@ impl Term {
 
     /// Returns true once `claims` are durable.
     pub(crate) async fn record_claims(&self, claims: Vec<Signed<Route>>) -> bool {
-        claims.into_iter().for_each(|claim| self.send_input(Input::Claim(claim), Attachment::None));
+        *self.relay.last_claims.write() = claims;
+        self.send_claims();
         self.collect_statistics().await.is_ok()
+    }
+
+    fn send_claims(&self) {
+        for &claim in self.relay.last_claims.read().iter() {
+            self.send_input(Input::Claim(claim), Attachment::None);
+        }
     }
 
     fn bind_task<T: Future<Output = ()>>(&self, task: T) -> impl Future<Output = ()> + use<T> {

@@ -1,12 +1,17 @@
-//! A drain of a relay with a damaged disk moves what it can, and names what it cannot.
+//! Drains and recoveries from a relay with unreadable data.
 
-use vireo_cluster::Signal;
-use vireo_faults::flip_bit_in_pattern;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use vireo_faults::{Fault, Target, flip_bit_in_pattern};
 use vireo_protocol::{AccountRequest, Cursor};
 
 use crate::disk_faults::generate_large_texts;
 use crate::drain::run_drain;
-use crate::support::{TIMEOUT, TestAccount, TestFederation};
+use crate::replication::configure_replication;
+use crate::support::{
+    RawSocket, TIMEOUT, TestAccount, TestFederation, apply_timeout, stop_node, wait_until,
+};
 
 #[tokio::test]
 async fn only_an_unacknowledged_damaged_entry_blocks_a_move_and_the_drain_names_it() {
@@ -25,8 +30,7 @@ async fn only_an_unacknowledged_damaged_entry_blocks_a_move_and_the_drain_names_
     let request = AccountRequest::Acknowledge(Cursor { incarnation: 1, position: 2 });
     acknowledged.session.update_account(request).await.unwrap();
     let node = federation.get_node(0);
-    node.send_signal(Signal::TERM).unwrap();
-    assert!(node.wait_for_exit(TIMEOUT).await.unwrap().success());
+    stop_node(node).await;
     for text in &texts[..2] {
         assert!(flip_bit_in_pattern(&node.data_directory, &text.as_bytes()[..1000]).unwrap() > 0);
     }
@@ -42,4 +46,37 @@ async fn only_an_unacknowledged_damaged_entry_blocks_a_move_and_the_drain_names_
     let page = acknowledged.read_page(0).await.unwrap();
     assert_eq!((page.first_retained_position, page.entries.len()), (3, 1));
     unacknowledged.deliver_text(intact.id, "still served").await;
+}
+
+#[tokio::test]
+async fn claim_of_an_unreadable_account_holds_in_a_later_term() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_secs(5))
+            .await;
+    // The entry with the lowest id shares no block with the rows that a node needs to start.
+    let accounts = join_all((0..32).map(|_| federation.create_account(0))).await;
+    let bob = accounts.into_iter().min_by_key(|account| account.id).unwrap();
+    let (node, info) = (federation.get_node(0), bob.session.get_account().await.unwrap());
+    let mut pattern = info.route.directory_signature.0;
+    let mut toggle_damage = || {
+        assert!(flip_bit_in_pattern(&node.data_directory.join("tables-0"), &pattern).unwrap() > 0);
+        pattern[pattern.len() / 2] ^= 1;
+    };
+    stop_node(node).await;
+    toggle_damage();
+    node.start().unwrap();
+    node.wait_until_ready(TIMEOUT).await.unwrap();
+
+    let (client, route) = (&federation.client, bob.route().recover_at(federation.get_relay(1).id));
+    let claim = client.sign_initial_placement(&bob.account_key, route, info.devices.record, &[]);
+    apply_timeout(client.place_account(claim, None, drop)).await.unwrap();
+    // No lease renewal repeats the claim.
+    let _outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    toggle_damage();
+
+    // Enabling replication starts a new term in the same process.
+    configure_replication(node, &[node]);
+    node.run_admin_command(&["replication", "enable"]).await.unwrap();
+    wait_until(async || node.run_admin_command(&["accounts"]).await.is_ok()).await;
+    assert!(RawSocket::log_in(federation.get_relay(0), &bob).await.is_err());
 }

@@ -8,11 +8,10 @@ use rand::{
     distr::{Alphanumeric, SampleString},
     rngs::StdRng,
 };
-use vireo_cluster::Signal;
 use vireo_faults::{Fault, Target, flip_bit_in_pattern};
 use vireo_protocol::{ErrorCode, MessageStatus};
 
-use crate::support::{TIMEOUT, TestAccount, TestFederation, wait_until};
+use crate::support::{TIMEOUT, TestAccount, TestFederation, stop_node, wait_until};
 
 async fn fail_disks_of_both_homes(fault: Fault, expected_log_text: &str) {
     let federation = TestFederation::start(2).await;
@@ -110,8 +109,7 @@ async fn flipped_bit_in_a_stored_message_is_reported_and_does_not_affect_the_oth
     }
     let timeline = bob.read_timeline().await;
     let node = federation.get_node(1);
-    node.send_signal(Signal::TERM).unwrap();
-    assert!(node.wait_for_exit(TIMEOUT).await.unwrap().success());
+    stop_node(node).await;
     assert!(
         flip_bit_in_pattern(&node.data_directory, &texts[3].as_bytes()[50_000..51_000]).unwrap()
             > 0
@@ -190,8 +188,7 @@ async fn random_bit_flip_in_a_relay_or_directory_node_never_returns_incorrect_da
         let timeline = account.read_timeline().await;
         if relay_index % 2 == 0 {
             // A graceful stop moves the data from the log to the tables.
-            node.send_signal(Signal::TERM).unwrap();
-            node.wait_for_exit(TIMEOUT).await.unwrap();
+            stop_node(node).await;
             node.start().unwrap();
         }
         let flip = federation

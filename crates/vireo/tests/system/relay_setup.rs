@@ -5,12 +5,12 @@ use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
 use toml::toml;
-use vireo_cluster::{Node, PortReservation, Signal};
+use vireo_cluster::{Node, PortReservation};
 use vireo_faults::Fault;
 use vireo_protocol::KeyQuery;
 use vireo_relay::RelayConfig;
 
-use crate::support::{TIMEOUT, TestFederation, run_cli, wait_until};
+use crate::support::{TIMEOUT, TestFederation, run_cli, stop_node, wait_until};
 
 /// Returns the names of the checks that end in an error.
 async fn list_failed_checks(node: &Node) -> Vec<Value> {
@@ -23,8 +23,7 @@ async fn list_failed_checks(node: &Node) -> Vec<Value> {
 }
 
 async fn stop_gracefully(node: &Node) {
-    node.send_signal(Signal::TERM).unwrap();
-    assert!(node.wait_for_exit(TIMEOUT).await.unwrap().success());
+    stop_node(node).await;
 }
 
 #[tokio::test]

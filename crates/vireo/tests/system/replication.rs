@@ -111,15 +111,7 @@ async fn operator_grows_a_running_relay_and_removes_its_first_node() {
     let addresses = nodes.map(|node| node.replication_listener.advertised_address.as_str());
     assert!(run_command(first, &["enable"]).await.expect_error("usage").contains("[replication]"));
     for node in nodes {
-        let section = toml! {
-            key_file = (first.root_directory.join("node.key").display().to_string())
-
-            [replication]
-            listen = (node.replication_listener.listen_address.to_string())
-            address = (node.replication_listener.advertised_address.clone())
-            peers = (addresses.to_vec())
-        };
-        node.update_config(section).unwrap();
+        configure_replication(node, &nodes);
     }
 
     verify_traffic_during(&federation, async {
@@ -206,6 +198,23 @@ async fn verify_traffic_during(federation: &TestFederation, scenario: impl Futur
     expected.push("last".to_owned());
     assert_eq!(first.read_texts().await, expected);
     assert_eq!(second.read_texts().await, expected);
+}
+
+/// Configures `node` as one of `members`, with the key of the first.
+pub(crate) fn configure_replication(node: &Node, members: &[&Node]) {
+    let addresses: Vec<_> = members
+        .iter()
+        .map(|member| member.replication_listener.advertised_address.as_str())
+        .collect();
+    let section = toml! {
+        key_file = (members[0].root_directory.join("node.key").display().to_string())
+
+        [replication]
+        listen = (node.replication_listener.listen_address.to_string())
+        address = (node.replication_listener.advertised_address.clone())
+        peers = addresses
+    };
+    node.update_config(section).unwrap();
 }
 
 async fn restart_with_empty_disks(nodes: impl IntoIterator<Item = &Node>) {

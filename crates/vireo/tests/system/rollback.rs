@@ -10,7 +10,7 @@ use vireo_faults::Fault;
 use vireo_protocol::{Receipt, Request, SecretKey};
 
 use crate::recovery::{assert_conversation_resumes, start_conversation};
-use crate::support::{RawSocket, TIMEOUT, TestFederation, run_cli, wait_until};
+use crate::support::{RawSocket, TIMEOUT, TestFederation, run_cli, stop_node, wait_until};
 
 #[tokio::test]
 async fn older_copy_is_refused_and_the_newest_data_directory_still_serves() {
@@ -40,8 +40,7 @@ async fn graceful_stop_covers_the_last_commit() {
     let (node, alice) = (federation.get_node(0), federation.create_account(0).await);
     let snapshot = take_snapshot(node);
     alice.send_text(alice.id, "after the snapshot").await;
-    node.send_signal(Signal::TERM).unwrap();
-    assert!(node.wait_for_exit(TIMEOUT).await.unwrap().success());
+    stop_node(node).await;
 
     fs::remove_dir_all(&node.data_directory).unwrap();
     fs::rename(snapshot, &node.data_directory).unwrap();
@@ -82,8 +81,7 @@ async fn restored_group_serves_nothing_and_returns_to_service_through_reset_and_
     let (alice, bob) = start_conversation(&federation).await;
     // Its graceful stop gives the directory a receipt that no snapshot contains.
     let leader = find_leader(&relay.nodes).await.unwrap();
-    leader.send_signal(Signal::TERM).unwrap();
-    leader.wait_for_exit(TIMEOUT).await.unwrap();
+    stop_node(leader).await;
     for (node, snapshot) in relay.nodes.iter().zip(snapshots) {
         node.kill().await.unwrap();
         fs::remove_dir_all(&node.data_directory).unwrap();

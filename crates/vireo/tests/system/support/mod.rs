@@ -15,6 +15,7 @@ pub use federation::TestFederation;
 pub use http::HttpClient;
 pub use peer::RawPeer;
 pub use socket::RawSocket;
+use vireo_cluster::{Node, Signal};
 
 /// Limit on any single wait. It only ends a failing test, so it allows for a busy machine.
 pub const TIMEOUT: Duration = Duration::from_secs(90);
@@ -45,4 +46,10 @@ pub fn wait_until(mut condition: impl AsyncFnMut() -> bool) -> impl Future<Outpu
 /// Returns the texts `"{prefix} 0"` to `"{prefix} {count - 1}"`.
 pub fn generate_texts(prefix: &str, count: usize) -> Vec<String> {
     (0..count).map(|index| format!("{prefix} {index}")).collect()
+}
+
+/// Stops `node` gracefully, which moves its data from the log to the tables.
+pub async fn stop_node(node: &Node) {
+    node.send_signal(Signal::TERM).unwrap();
+    assert!(node.wait_for_exit(TIMEOUT).await.unwrap().success());
 }
