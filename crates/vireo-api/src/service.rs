@@ -98,7 +98,7 @@ impl Service {
     }
 
     pub(crate) fn sample_relays(&self) -> Vec<Signed<RelayDescriptor>> {
-        self.descriptors.sample(SAMPLED_RELAY_COUNT, self.relay)
+        self.descriptors.sample_descriptors(SAMPLED_RELAY_COUNT, self.relay)
     }
 
     pub(crate) fn check_receipt(&self, receipt: Signed<Receipt>) -> Result<(), ApiError> {

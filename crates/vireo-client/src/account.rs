@@ -88,7 +88,7 @@ impl Client {
         self.context.fetch_account().await
     }
 
-    /// Moves the account, with its mail, to the relay at `relay_url`. Once that relay has the
+    /// Moves the account, with its messages, to the relay at `relay_url`. Once that relay has the
     /// request, the move goes on without this device.
     pub async fn move_to(
         &self,
@@ -116,7 +116,7 @@ impl Client {
 
     /// Claims the account for the relay at `relay_url` without the cooperation of its home.
     ///
-    /// Mail that only the old home has is lost. If that home does not answer, the claim takes
+    /// Messages that only the old home has are lost. If that home does not answer, the claim takes
     /// effect when its lease ends.
     pub async fn recover_at(
         &self,

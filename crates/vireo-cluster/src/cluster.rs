@@ -9,7 +9,7 @@ use vireo_protocol::{Digest, FederationInfo, RelayId, SecretKey};
 
 use crate::{ClusterSpec, Node, Signal, address::AddressAllocator, config};
 
-/// Generous because hundreds of processes may start at once on a busy machine.
+/// Long, because hundreds of processes may start at once on a busy machine.
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(50);

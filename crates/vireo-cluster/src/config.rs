@@ -22,13 +22,13 @@ impl Node {
     }
 }
 
-/// Writes the files of a local node. `is_founder` makes a new node bootstrap its Raft group.
+/// Writes the files of a local node. `is_bootstrap_node` makes a new node bootstrap its Raft group.
 pub(crate) fn write_node_files(
     node: &Node,
     config: &Table,
     key: &SecretKey,
     federation: &FederationInfo,
-    is_founder: bool,
+    is_bootstrap_node: bool,
 ) -> Result<()> {
     if !node.is_local {
         return Ok(());
@@ -40,7 +40,7 @@ pub(crate) fn write_node_files(
             &node.root_directory.join(FEDERATION_FILE_NAME),
             federation,
         )?;
-        if is_founder {
+        if is_bootstrap_node {
             request_bootstrap(&node.data_directory, Bootstrap::NewGroup)?;
         }
     }

@@ -99,7 +99,7 @@ impl DirectoryClient {
 
     /// Returns the status of a ready node.
     pub async fn get_status(&self) -> Result<NodeStatus, DirectoryError> {
-        match self.call(Request::GetStatus).await? {
+        match self.execute_request(Request::GetStatus).await? {
             Response::Status(status) => Ok(status),
             _ => Err(DirectoryError::UnexpectedResponse),
         }
@@ -170,7 +170,7 @@ impl DirectoryClient {
         for chunk in operations.chunks(MAX_OPERATION_COUNT) {
             let request = Request::Relay(RelayRequest::ApplyOperations(chunk.to_vec()));
             calls.push(async move {
-                match self.call(request).await? {
+                match self.execute_request(request).await? {
                     Response::Registers(results) if results.len() == chunk.len() => Ok(results),
                     _ => Err(DirectoryError::UnexpectedResponse),
                 }
@@ -192,7 +192,7 @@ impl DirectoryClient {
         &self,
         update: Option<ReceiptUpdate>,
     ) -> Result<Renewal, DirectoryError> {
-        match self.call(Request::Relay(RelayRequest::RenewLease(update))).await? {
+        match self.execute_request(Request::Relay(RelayRequest::RenewLease(update))).await? {
             Response::Renewal(renewal) => Ok(renewal),
             _ => Err(DirectoryError::UnexpectedResponse),
         }
@@ -200,7 +200,7 @@ impl DirectoryClient {
 
     /// Returns whether the directory can reach each address that this relay has published.
     pub async fn probe_relay(&self) -> Result<Vec<ProbeResult>, DirectoryError> {
-        match self.call(Request::Relay(RelayRequest::ProbeAddresses)).await? {
+        match self.execute_request(Request::Relay(RelayRequest::ProbeAddresses)).await? {
             Response::Probes(results) => Ok(results),
             _ => Err(DirectoryError::UnexpectedResponse),
         }
@@ -233,7 +233,10 @@ impl DirectoryClient {
         &self,
         after: Option<u64>,
     ) -> Result<ChangePage, DirectoryError> {
-        match self.call(Request::Read(Query::Changes { after }, Consistency::Stale)).await? {
+        match self
+            .execute_request(Request::Read(Query::Changes { after }, Consistency::Stale))
+            .await?
+        {
             Response::Changes(page) => Ok(page),
             _ => Err(DirectoryError::UnexpectedResponse),
         }
@@ -248,7 +251,10 @@ impl DirectoryClient {
     ) -> Result<Vec<Option<CommittedRoute>>, DirectoryError> {
         let mut routes = Vec::with_capacity(accounts.len());
         for chunk in accounts.chunks(MAX_LOOKUP_ACCOUNTS) {
-            match self.call(Request::Read(Query::Routes(chunk.to_vec()), consistency)).await? {
+            match self
+                .execute_request(Request::Read(Query::Routes(chunk.to_vec()), consistency))
+                .await?
+            {
                 Response::Routes(page) if page.len() == chunk.len() => routes.extend(page),
                 _ => return Err(DirectoryError::UnexpectedResponse),
             }
@@ -265,7 +271,9 @@ impl DirectoryClient {
         query: Query,
         consistency: Consistency,
     ) -> Result<Vec<RelayRecord>, DirectoryError> {
-        let Response::Relays(records) = self.call(Request::Read(query, consistency)).await? else {
+        let Response::Relays(records) =
+            self.execute_request(Request::Read(query, consistency)).await?
+        else {
             return Err(DirectoryError::UnexpectedResponse);
         };
         let descriptors: Vec<_> = records.iter().map(|record| &record.descriptor).collect();
@@ -274,14 +282,16 @@ impl DirectoryClient {
     }
 
     async fn write(&self, request: Request) -> Result<(), DirectoryError> {
-        match self.call(request).await? {
+        match self.execute_request(request).await? {
             Response::Done => Ok(()),
             _ => Err(DirectoryError::UnexpectedResponse),
         }
     }
 
-    async fn call(&self, request: Request) -> Result<Response, DirectoryError> {
-        let Ok(result) = tokio::time::timeout(self.timeout, self.pool.call(request)).await else {
+    async fn execute_request(&self, request: Request) -> Result<Response, DirectoryError> {
+        let Ok(result) =
+            tokio::time::timeout(self.timeout, self.pool.execute_request(request)).await
+        else {
             let cause = self.pool.get_last_error().unwrap_or_else(|| "no response".to_owned());
             return Err(DirectoryError::Unavailable { timeout: self.timeout, cause });
         };

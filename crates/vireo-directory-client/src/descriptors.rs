@@ -56,7 +56,11 @@ impl DescriptorCache {
     }
 
     /// Returns up to `count` cached descriptors, drawn at random, of relays other than `excluded`.
-    pub fn sample(&self, count: usize, excluded: RelayId) -> Vec<Signed<RelayDescriptor>> {
+    pub fn sample_descriptors(
+        &self,
+        count: usize,
+        excluded: RelayId,
+    ) -> Vec<Signed<RelayDescriptor>> {
         let descriptors = self.descriptors.read();
         let candidates = descriptors.values().filter(|descriptor| descriptor.relay != excluded);
         let mut sample = candidates.choose_multiple(&mut rand::rng(), count);

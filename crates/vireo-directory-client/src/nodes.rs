@@ -76,7 +76,10 @@ impl NodePool {
     }
 
     /// Repeats `request` until a node answers it with anything but `unavailable`.
-    pub(crate) async fn call(self: &Arc<Self>, request: Request) -> Result<Response, ApiError> {
+    pub(crate) async fn execute_request(
+        self: &Arc<Self>,
+        request: Request,
+    ) -> Result<Response, ApiError> {
         let needs_leader =
             !matches!(request, Request::GetStatus | Request::Read(_, Consistency::Stale));
         let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, PROBE_INTERVAL);

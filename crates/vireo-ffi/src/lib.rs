@@ -137,13 +137,13 @@ impl Client {
         Ok(self.0.get_account().await?.route.into())
     }
 
-    /// Moves the account, with its mail, to the relay at `relay_url`.
+    /// Moves the account, with its messages, to the relay at `relay_url`.
     #[uniffi::method(default(invite = None))]
     async fn move_to(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
         Ok(self.0.move_to(&relay_url, invite, &drop).await?.into())
     }
 
-    /// Claims the account for `relay_url` without its home. Mail that only that home has is lost.
+    /// Claims the account for `relay_url` without its home. Messages that only that home has are lost.
     #[uniffi::method(default(invite = None))]
     async fn recover_at(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
         Ok(self.0.recover_at(&relay_url, invite, &drop).await?.into())

@@ -72,7 +72,7 @@ impl History {
 
     /// Records `evidence` and fails, unless the history contains it.
     ///
-    /// The record makes every later start fail too. Its commit fails on a deposed leader, whose
+    /// The record makes every later start fail too. Its commit fails on a former leader, whose
     /// history lacks the receipts of its successor without having been rolled back.
     pub async fn confirm_rollback(&mut self, evidence: Receipt) -> Result<(), LeaseError> {
         if contains_receipt(&self.database.reader(), &evidence)? {

@@ -29,7 +29,7 @@ impl Report {
         self.iter_rule_counts().filter(|(_, count)| *count == 0).map(|(rule, _)| rule).collect()
     }
 
-    fn merge(mut self, other: Self) -> Self {
+    fn merge_reports(mut self, other: Self) -> Self {
         self.failures.extend(other.failures);
         self.event_count += other.event_count;
         self.rule_counts
@@ -49,7 +49,7 @@ pub fn run_campaign(seeds: Range<u64>, options: Options) -> Report {
     };
     let create_empty_report =
         || Report { failures: Vec::new(), event_count: 0, rule_counts: [0; Rule::ALL.len()] };
-    seeds.into_par_iter().map(create_report).reduce(create_empty_report, Report::merge)
+    seeds.into_par_iter().map(create_report).reduce(create_empty_report, Report::merge_reports)
 }
 
 /// Returns the lowest seed of `seeds` whose first violation concerns one of `properties`.

@@ -61,12 +61,12 @@ async fn main() -> Result<()> {
 
     let (key, recipient) = create_account(federation, source.id).await?;
     let account = key.to_id();
-    let send_mail = async |_| {
+    let send_messages = async |_| {
         let (_, sender) = create_account(federation, other.id).await?;
         anyhow::Ok(deliver_message(sender, account, (mail_mib << 20) / flow_count).await?.0)
     };
     let mut expected: Vec<Digest> =
-        stream::iter(0..flow_count).map(send_mail).buffer_unordered(256).try_collect().await?;
+        stream::iter(0..flow_count).map(send_messages).buffer_unordered(256).try_collect().await?;
     let create_bystander = async |_| {
         let (key, session) = create_account(federation, source.id).await?;
         deliver_message(session, key.to_id(), BYSTANDER_MAIL_BYTES).await.map(drop)

@@ -40,7 +40,7 @@ pub(crate) fn record_refresh_failure(database: &Connection, account: AccountId) 
     Ok(())
 }
 
-/// Returns whether any process has just waited in vain for the home of `account`.
+/// Returns whether any process has recently timed out on the home of `account`.
 pub(crate) fn has_recent_refresh_failure(
     database: &Connection,
     account: AccountId,

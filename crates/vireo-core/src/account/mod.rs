@@ -3,6 +3,7 @@
 mod collect;
 mod devices;
 mod prekeys;
+mod retention;
 mod settings;
 mod timeline;
 

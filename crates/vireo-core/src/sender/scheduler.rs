@@ -134,7 +134,7 @@ impl Scheduler {
         }
     }
 
-    /// Forgets a flow that needs no further attempt from this partition's memory.
+    /// Removes a flow that needs no further attempt from this partition's memory.
     pub(super) fn unload_flow(&mut self, id: OutboxId) -> Option<LoadedFlow> {
         let flow = self.flows.remove(&id)?;
         self.get_class_queue(flow.peer, flow.class).loaded_count -= 1;
@@ -191,7 +191,7 @@ impl Scheduler {
         }
     }
 
-    /// Forgets the peers without work, and schedules the others.
+    /// Removes the peers without work, and schedules the others.
     pub(super) fn schedule_all_peers(&mut self, uptime: Duration) {
         self.peers.retain(|_, queue| {
             let has_backlog = queue.backlog.reset_if_idle(uptime);

@@ -124,7 +124,7 @@ impl Leader {
     fn grant_lease(&mut self, relay: RelayId) -> Result<u64, ApiError> {
         let lease_ms = self.config.lease_duration.as_millis() as u64;
         let now_ms = self.leases.read_clock_ms();
-        // The next leader must outwait this lease even if its own `lease_duration` is shorter.
+        // The next leader must wait for this lease to end, even if its `lease_duration` is shorter.
         let longest_ms = LONGEST_LEASE.get(&mut self.writer, &[])?.unwrap_or(0);
         if lease_ms > longest_ms || (lease_ms < longest_ms && now_ms > self.leases.inherited_end_ms)
         {

@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn accounts_spread_evenly_within_the_window_limits() {
     let (mut scheduler, mut destinations, now) =
-        create_scheduler_with_mail(200, &[1, 2, 3, 4], 1 << 30);
+        create_scheduler_with_timelines(200, &[1, 2, 3, 4], 1 << 30);
     assert_eq!(count_by_destination(&poll_offers(&mut scheduler, &mut destinations, now)), [16; 4]);
 
     let (mut scheduler, mut destinations, now) = create_scheduler(200, &[1]);
@@ -24,7 +24,7 @@ fn window_holds_more_small_accounts_than_large_ones_and_reopens_as_they_leave() 
     let homes = Vec::from_iter(1..=16);
     for (timeline_bytes, expected_count) in [(4 << 10, 256), (128 << 10, 128), (1 << 30, 64)] {
         let (mut scheduler, mut destinations, now) =
-            create_scheduler_with_mail(600, &homes, timeline_bytes);
+            create_scheduler_with_timelines(600, &homes, timeline_bytes);
         for _ in 0..2 {
             let offers = poll_offers(&mut scheduler, &mut destinations, now);
             assert_eq!(offers.len(), expected_count, "{timeline_bytes} bytes");
@@ -90,10 +90,10 @@ fn create_scheduler(
     account_count: u16,
     homes: &[u8],
 ) -> (PartitionScheduler, Destinations, Instant) {
-    create_scheduler_with_mail(account_count, homes, 0)
+    create_scheduler_with_timelines(account_count, homes, 0)
 }
 
-fn create_scheduler_with_mail(
+fn create_scheduler_with_timelines(
     account_count: u16,
     homes: &[u8],
     timeline_bytes: u64,

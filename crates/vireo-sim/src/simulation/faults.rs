@@ -56,7 +56,7 @@ pub struct Fault {
     relay: usize,
     remote: Endpoint,
     clock_offset_ms: i64,
-    /// What the affected links report. With `Up`, their packets vanish unnoticed.
+    /// What the affected links report. With `Up`, their packets are dropped silently.
     link_state: LinkState,
 }
 

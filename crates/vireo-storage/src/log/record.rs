@@ -16,7 +16,7 @@ pub(super) const SECTOR_BYTES: usize = 512;
 const CHECKSUM_BYTES: usize = 8;
 const BODY_BYTES: usize = SECTOR_BYTES - 16;
 const RECORD_HEADER_BYTES: usize = 16;
-/// The most that a decoder allocates on the word of a length field.
+/// The maximum allocation for a length field whose payload is not yet read.
 const MAX_RESERVED_BYTES: usize = 4 << 20;
 
 /// Returns the length on disk of a record with `payload_length` bytes.

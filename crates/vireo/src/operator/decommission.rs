@@ -20,7 +20,7 @@ pub(crate) struct Options {
     /// Configuration file of the stopped node
     #[arg(long, env = "VIREO_CONFIG", value_name = "FILE")]
     config: PathBuf,
-    /// Confirm that the key can never serve again, and that its remaining accounts lose their mail
+    /// Confirm that the key can never serve again, and that its remaining accounts lose their messages
     #[arg(long, required = true)]
     yes: bool,
 }

@@ -22,9 +22,9 @@ pub(crate) enum Command {
     },
     /// Show the account's id and home
     Show,
-    /// Move the account and its mail to another relay
+    /// Move the account and its messages to another relay
     Move(Destination),
-    /// Leave a home that has vanished or refuses a move; mail that only it holds is lost
+    /// Leave a home that is unreachable or refuses a move; messages that only it holds are lost
     Recover {
         #[command(flatten)]
         destination: Destination,

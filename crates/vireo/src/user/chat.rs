@@ -42,7 +42,7 @@ pub(super) async fn run_chat(arguments: Arguments, invocation: &Invocation) -> R
             }
             entry = timeline.next_entry() => {
                 let entry = entry?;
-                if get_correspondent(&entry.kind).is_none_or(|account| account == peer) {
+                if get_peer_account(&entry.kind).is_none_or(|account| account == peer) {
                     output.print_result(&convert_to_json(&entry), describe_entry(&contacts, &entry.kind))?;
                 }
             }
@@ -86,7 +86,7 @@ async fn print_marks(
     print_mark(outcome.await?)
 }
 
-fn get_correspondent(kind: &EntryKind) -> Option<AccountId> {
+fn get_peer_account(kind: &EntryKind) -> Option<AccountId> {
     match *kind {
         EntryKind::Message { sender: account, .. }
         | EntryKind::Unreadable { claimed_sender: account, .. }

@@ -96,7 +96,7 @@ impl Invocation {
         self.progress.set_message(escape_text(&message));
     }
 
-    /// Closes the client, and gives a library error its code and a remedy.
+    /// Closes the client, and gives a library error its code and a hint.
     pub async fn finish(mut self, result: Result<()>) -> Result<()> {
         let closed = match self.client.take() {
             Some(client) => client.close().await,
@@ -134,7 +134,7 @@ impl Invocation {
 /// Gives an error of the client library its code and says what to do next.
 pub(super) fn convert_error(error: anyhow::Error) -> anyhow::Error {
     let Some(error) = error.downcast_ref::<Error>() else { return error };
-    let remedy = match error {
+    let hint = match error {
         Error::NoAccount(_) => {
             "; run `vireo account create --relay URL`, or pass another --profile"
         }
@@ -155,7 +155,7 @@ pub(super) fn convert_error(error: anyhow::Error) -> anyhow::Error {
         },
         _ => "",
     };
-    CodedError::new(error.to_code(), format!("{error}{remedy}")).into()
+    CodedError::new(error.to_code(), format!("{error}{hint}")).into()
 }
 
 fn get_default_profile() -> Option<PathBuf> {

@@ -87,7 +87,7 @@ pub(super) async fn show_status(arguments: StatusArguments, invocation: &Invocat
     let key = arguments.message_key;
     let status =
         invocation.wait_for("the home", invocation.open_client().await?.get_status(key)).await?;
-    StatusLine::new(key, None, status).print(invocation)
+    StatusLine::new(key, None, status).print_status(invocation)
 }
 
 /// Yields each line without its LF or CRLF.
@@ -160,7 +160,7 @@ async fn report_result(
         outcome = invocation.wait_for(goal, client.wait_for_outcome(saved.key)).await;
     }
     let status = *outcome.as_ref().unwrap_or(&saved.status);
-    StatusLine::new(saved.key, Some(recipient), status).print(invocation)?;
+    StatusLine::new(saved.key, Some(recipient), status).print_status(invocation)?;
     outcome.map(drop)
 }
 
@@ -190,7 +190,7 @@ impl StatusLine {
         Self { message_key, status, reason, recipient }
     }
 
-    fn print(&self, invocation: &Invocation) -> Result<()> {
+    fn print_status(&self, invocation: &Invocation) -> Result<()> {
         let cause =
             self.reason.map(|reason| format!(": {}", describe_expiry(reason))).unwrap_or_default();
         invocation

@@ -56,20 +56,8 @@ async fn acknowledged_messages_and_key_records_survive_power_loss() {
             alice.submit_text(bob.id, Some(key), text).await.unwrap().status,
             MessageStatus::Delivered
         );
-        assert!(
-            alice
-                .submit_text(bob.id, Some(key), "other")
-                .await
-                .unwrap_err()
-                .is_refusal(ErrorCode::KeyConflict)
-        );
-        assert!(
-            alice
-                .submit_text(alice.id, Some(key), text)
-                .await
-                .unwrap_err()
-                .is_refusal(ErrorCode::KeyConflict)
-        );
+        alice.assert_key_conflict(bob.id, key, "other").await;
+        alice.assert_key_conflict(alice.id, key, text).await;
     }
     assert_eq!(bob.read_texts().await, ["saved", "delivered"]);
 }

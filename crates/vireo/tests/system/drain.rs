@@ -1,4 +1,4 @@
-//! A drain moves offline accounts with their mail and dedup state, and reports those it cannot move.
+//! A drain moves offline accounts with their timelines and flow records, and reports those it cannot move.
 
 use futures_util::future::join_all;
 use serde_json::Value;

@@ -11,7 +11,7 @@ use vireo_protocol::{ErrorCode, MessageStatus, Request};
 use crate::support::{RawSocket, TIMEOUT, TestAccount, TestFederation, generate_texts, wait_until};
 
 const SOURCE: usize = 0;
-const CORRESPONDENT: usize = 1;
+const PEER: usize = 1;
 /// In site 3, which no directory node shares.
 const DESTINATION: usize = 3;
 
@@ -79,7 +79,7 @@ async fn advance_move(
 async fn crash_during_move(step: Step, party: Target, fault: Fault) {
     let federation = TestFederation::start(4).await;
     let (alice, bob) =
-        (federation.create_account(CORRESPONDENT).await, federation.create_account(SOURCE).await);
+        (federation.create_account(PEER).await, federation.create_account(SOURCE).await);
     let requester = bob.add_device().await;
     let texts = generate_texts("message", 41);
     let (_, keys) = tokio::join!(
@@ -118,7 +118,7 @@ macro_rules! define_tests {
             use super::*;
             define_tests!(source, $step, Target::Relay(SOURCE));
             define_tests!(destination, $step, Target::Relay(DESTINATION));
-            define_tests!(correspondent, $step, Target::Relay(CORRESPONDENT));
+            define_tests!(peer, $step, Target::Relay(PEER));
             define_tests!(directory, $step, Target::Directory);
         }
     )*};

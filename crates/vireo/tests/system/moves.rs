@@ -86,13 +86,7 @@ async fn move_after_lost_acknowledgements(is_sender_moving: bool) {
             alice.submit_text(bob.id, Some(key), text).await.unwrap().status,
             MessageStatus::Delivered
         );
-        assert!(
-            alice
-                .submit_text(bob.id, Some(key), "other")
-                .await
-                .unwrap_err()
-                .is_refusal(ErrorCode::KeyConflict)
-        );
+        alice.assert_key_conflict(bob.id, key, "other").await;
     }
     assert_eq!(bob.read_texts().await, texts);
 }

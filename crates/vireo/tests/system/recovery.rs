@@ -1,4 +1,4 @@
-//! Leases, and the recovery of an account from a home that has vanished or keeps running.
+//! Leases, and the recovery of an account from a home that is unreachable or keeps running.
 
 use std::time::{Duration, Instant};
 
@@ -90,7 +90,7 @@ async fn home_without_the_directory_stops_serving_before_the_claim_commits_and_n
     let federation =
         TestFederation::start_with(2, |spec| spec.cluster.lease_period = LEASE_DURATION).await;
     let (home, destination) = (federation.get_relay(0), federation.get_relay(1).id);
-    let (bob, bystander) = (federation.create_account(0).await, federation.create_account(0).await);
+    let (bob, unclaimed) = (federation.create_account(0).await, federation.create_account(0).await);
     let devices = bob.session.get_account().await.unwrap().devices.record;
     let claim = federation.client.sign_initial_placement(
         &bob.account_key,
@@ -103,13 +103,13 @@ async fn home_without_the_directory_stops_serving_before_the_claim_commits_and_n
     apply_timeout(federation.client.place_account(claim, None, |_| {})).await.unwrap();
     assert_eq!(federation.list_serving_relays(&bob).await, [destination]);
     assert_eq!(
-        RawSocket::log_in(home, &bystander).await.err().unwrap().code,
+        RawSocket::log_in(home, &unclaimed).await.err().unwrap().code,
         ErrorCode::Unavailable
     );
 
     federation.remove_fault(fault).await.unwrap();
     wait_until(async || {
-        let has_lease = RawSocket::log_in(home, &bystander).await.is_ok();
+        let has_lease = RawSocket::log_in(home, &unclaimed).await.is_ok();
         assert_eq!(federation.list_serving_relays(&bob).await, [destination]);
         has_lease
     })

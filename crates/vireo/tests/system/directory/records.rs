@@ -92,7 +92,7 @@ async fn descriptor_is_replaced_only_by_a_higher_version_of_its_own_relay() {
     );
 
     cache.load_all().await.unwrap();
-    assert_eq!(cache.sample(16, other.id), [expected]);
+    assert_eq!(cache.sample_descriptors(16, other.id), [expected]);
 }
 
 #[tokio::test]

@@ -5,8 +5,8 @@ use parking_lot::Mutex;
 use vireo_client::session::{DeviceConfig, DeviceSession, Federation, Saved, Submission};
 use vireo_protocol::{
     AccountId, AccountRequest, CommittedRoute, Cursor, Device, DeviceList, EncryptionKey, Envelope,
-    Event, FlowId, Message, MessageKey, MessageStatus, Placement, ReadTimeline, RelayId, Route,
-    SecretKey, TimelineEntry, TimelinePage,
+    ErrorCode, Event, FlowId, Message, MessageKey, MessageStatus, Placement, ReadTimeline, RelayId,
+    Route, SecretKey, TimelineEntry, TimelinePage,
 };
 
 use super::{apply_timeout, wait_until};
@@ -114,6 +114,12 @@ impl TestAccount {
             ciphertext: text.to_owned().into(),
             key,
         }))
+    }
+
+    /// Asserts that a submit of `text` under `key` is refused with `key_conflict`.
+    pub async fn assert_key_conflict(&self, recipient: AccountId, key: MessageKey, text: &str) {
+        let error = self.submit_text(recipient, Some(key), text).await.unwrap_err();
+        assert!(error.is_refusal(ErrorCode::KeyConflict), "{error}");
     }
 
     /// Sends `text` and waits until it is saved.

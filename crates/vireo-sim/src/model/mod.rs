@@ -4,8 +4,9 @@
 //! relay's clock advances by itself. A batch is durable at once: losing an unsynced batch with its
 //! outputs equals losing its input.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
-use std::ops::Deref;
+mod shared;
+
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use vireo_protocol::{
     AccountRequest, FlowId, MessageKey, MessageStatus, RegisterOperation, Route, Submit,
 };
 
+use self::shared::Shared;
 use crate::Violation;
 use crate::checker::{CheckResult, Checkers, check_single_home, ensure};
 use crate::directory::Registers;
@@ -362,42 +364,6 @@ impl State {
         self.get_route(0).version + self.get_route(1).version == 2 + u64::from(change_count)
             && (0..bounds.message_count)
                 .all(|index| get_status(index) == Some(MessageStatus::Delivered))
-    }
-}
-
-/// A value that many states share, with its hash computed once.
-#[derive(Clone, Debug)]
-struct Shared<T> {
-    value: Arc<T>,
-    hash: u64,
-}
-
-impl<T: Hash> Shared<T> {
-    fn new(value: T) -> Self {
-        Self {
-            hash: BuildHasherDefault::<DefaultHasher>::new().hash_one(&value),
-            value: Arc::new(value),
-        }
-    }
-}
-
-impl<T> Deref for Shared<T> {
-    type Target = T;
-
-    fn deref(&self) -> &T {
-        &self.value
-    }
-}
-
-impl<T> PartialEq for Shared<T> {
-    fn eq(&self, other: &Self) -> bool {
-        self.hash == other.hash
-    }
-}
-
-impl<T> Hash for Shared<T> {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        hasher.write_u64(self.hash);
     }
 }
 
