@@ -22,6 +22,8 @@ Only the chosen options were built; the others were rejected on these arguments.
 
 - A claim that arrived while the account's entry was unreadable was dropped, and the lease was still renewed. After a
   transient error the relay would have served the claimed account. The claim is now kept in memory.
+  Keeping it in the partition was not enough: a new term starts new partitions under the same lease, and the former home
+  then accepted a login after the recovery had committed. Each term now starts with the lease's last claims.
 - The first version of the early trim did not unblock the move: the store's scan read the body of a deleted row before it
   applied the deletion. That was fixed in the store.
 - The same trim skipped absent entries too, so an imported header that claimed 2^35 of them kept a partition busy.

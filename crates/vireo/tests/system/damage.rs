@@ -59,7 +59,8 @@ async fn claim_of_an_unreadable_account_holds_in_a_later_term() {
     let (node, info) = (federation.get_node(0), bob.session.get_account().await.unwrap());
     let mut pattern = info.route.directory_signature.0;
     let mut toggle_damage = || {
-        assert!(flip_bit_in_pattern(&node.data_directory.join("tables-0"), &pattern).unwrap() > 0);
+        let tables = node.data_directory.join("tables-0/records/tables");
+        assert!(flip_bit_in_pattern(&tables, &pattern).unwrap() > 0);
         pattern[pattern.len() / 2] ^= 1;
     };
     stop_node(node).await;
