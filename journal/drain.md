@@ -45,3 +45,45 @@ destroyed relay needs a failed connection before it looks the route up.
 At 5,000 messages/s, 400 relays overload 8 cores before the drain starts (p50 over 1 s). The unbatched drain then moved
 120 accounts a second, and the relay was destroyed with 178,000 accounts on it. The first such run also exposed the
 congestion collapse in `directory.md`.
+
+## The killed source was not the problem
+
+Two runs with the source killed looked like a defect in resuming: on 8 cores only 92,000 accounts had moved after 180 s, and
+on 32 cores the audit had not ended after two minutes. At a tenth of the size (20,000 accounts, 40 relays, 500 messages/s),
+the drain was back at its rate 2 s after the restart, so that guess was wrong. There were two other causes.
+
+**The audit.** A device whose home is destroyed waits 0.5 to 1 s before it asks the directory, and the audit ran 1,024
+sessions at once over all shards: 200,000 × 0.75 s / 1,024 = 146 s, with or without a kill. With 768 sessions a shard it takes
+24 to 29 s. Looking the routes up in bulk would be faster still, but would no longer test that each device finds its home.
+
+**The window.** With 50 ms added to every relay's fsync, the drain moved about 560 accounts a second while the source used half
+a core. A move then takes 0.9 s, and 8 partitions allowed 512 at once. That is the rate of the failed run (511 a second),
+whose machine was saturated: median delivery 80 ms, bystander p99 3.5 s. That run was not repeated, so this is an inference.
+
+A partition now moves up to 256 accounts at once. Each export keeps a chunk of up to 512 KiB, so the window is also bounded
+in bytes, which leaves large accounts at 64. A tenth of the size, no kill, on an otherwise idle machine:
+
+| | Window | Drain time | Moving p99 | Bystander p99 |
+|---|---|---|---|---|
+| 50 ms per fsync | 64 | 34 s | 242 ms | 205 ms |
+| | 256 | 20 s | 268 ms | 207 ms |
+| Everything on 2 cores | 64 | 27 s | 109 ms | 37 ms |
+| | 256 | 22 s | 275 ms | 147 ms |
+
+The gain is less than fourfold; 39 destinations take at most 1,248 moves at once. On a saturated machine the larger window
+costs latency (the last row includes a driver lag of 28 ms). It was kept because an account that misses the shutdown loses
+its mail, while `--rate` can trade time for latency. On 32 cores both windows pass both kill variants.
+
+## Counting redirects per message
+
+A check inside the sender's routing state would repeat the comparison that it is meant to test. The relay therefore counts
+followed redirects by message and route version in a cache of its own, and exports the maximum. To see it fail, a build was
+changed to not cache a redirect's route and to store the new destination only half of the time. On `small/shutdown.toml`
+without the change feed it violated no invariant, and only this criterion failed, with 7 redirects of one message.
+
+## Drains started by hand
+
+To accept a drain that an operator starts during a run, the checker had accepted any move of an account with standby routes,
+to any relay of its cohort's range. The workload now declares that drain as a `manual` decommission. The account must then
+be at one of the three routes that it signed, and must not move otherwise. Former homes are probed during the drain: about
+3,900 probes in each full run.

@@ -50,3 +50,23 @@ query looks lost, which would make every overloaded run of a capacity search loo
 
 The first rule was that every online device has as many messages as were scheduled for it. A workload in which messages
 expire then always waited for its timeout. Such a device now asks its home for the last position.
+
+## The driver's own CPU
+
+At 90,000 messages/s (`large_relay_short.toml` at multiplier 2) the shards use 7.0 to 7.3 cores, about 80 µs a message. A
+profile of one shard at a quarter of that rate, on a busy machine, is flat: system calls 28%, signing about 13%, and no other
+function of the program above 3%. Another 16% was disk interrupts, because the kernel ran the shard on the core that takes
+them; confining the shards removes that. Fewer acknowledgements would save system calls, but the real client acknowledges
+each batch too, so that would have made the workload easier.
+
+Set-up and audit repeated key derivations: each shard derived the id of each of its recipients, and the audit derived each
+account's id again. Now only the owning shard derives it, and the shards exchange ids. On `shutdown.toml`, two runs each,
+registration and preload fell from 24.1 and 21.3 s to 20.5 and 17.7 s. The audit did not change (26 and 24 s, then 29 and
+25 s), because there it waits for route lookups.
+
+## The first capacity search
+
+Three one-core relays with 10,000 accounts took ten runs: the search passed at 3.05, failed at 4.42, and bisected to three
+passes at 4.22 (8,416 messages/s). Nothing went wrong in it. Reading the code beside it found two gaps: a node that crashed
+counted as overload, so the search went on and could succeed, and a result bounded by the driver's lag was reported as the
+relays' capacity.
