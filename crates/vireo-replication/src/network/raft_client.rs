@@ -1,12 +1,13 @@
 //! openraft's network traits over a [`Client`].
 
+use std::future::ready;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use futures_util::stream::BoxStream;
-use futures_util::{Stream, StreamExt};
+use futures_util::stream::{self, BoxStream};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -14,6 +15,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
+use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use vireo_storage::Database;
 
@@ -94,34 +96,49 @@ impl RaftClient {
 
     /// Streams the last checkpoint, which may be newer than the one that openraft selected.
     async fn send_snapshot(&mut self, vote: Vote) -> io::Result<SnapshotResponse<Types>> {
-        self.send_snapshot_part(RaftRequest::StartSnapshot, 0).await?;
+        expect_ready_for_chunk(self.send_request(RaftRequest::StartSnapshot, 0).await)?;
         let _activity = self.factory.snapshot_activity.start_transfer();
         let database = self.factory.database.clone();
-        let mut chunks = spawn_blocking(move || database.open_snapshot()).await?;
+        let chunks = spawn_blocking(move || database.open_snapshot()).await?;
         let meta = decode_snapshot_meta(&chunks.position())?;
         if meta.last_log_id.is_some_and(|log_id| log_id.leader_id > vote.leader_id) {
             return Err(io::Error::other("the checkpoint has entries of a later leader"));
         }
         tracing::info!(address = self.client.address, "sending a snapshot");
-        let mut byte_count = 0;
-        while let (Some(chunk), rest) = spawn_blocking(move || (chunks.next(), chunks)).await? {
-            chunks = rest;
-            let chunk = chunk.map_err(io::Error::other)?;
-            let length = chunk.len();
-            self.send_snapshot_part(RaftRequest::SnapshotChunk(chunk), length).await?;
-            byte_count += length;
-        }
+        let byte_count = self.send_chunks(chunks).await?;
+        tracing::info!(address = self.client.address, byte_count, "sent a snapshot");
         match self.send_request(RaftRequest::InstallSnapshot(vote, meta), byte_count).await {
             Response::Snapshot(response) => Ok(response),
             response => Err(response.into_error()),
         }
     }
 
-    async fn send_snapshot_part(&mut self, request: RaftRequest, length: usize) -> io::Result<()> {
-        match self.send_request(request, length).await {
-            Response::ReadyForChunk => Ok(()),
-            response => Err(response.into_error()),
-        }
+    /// Reads `chunks` on another thread while earlier ones are sent. Returns their total length.
+    async fn send_chunks(&mut self, chunks: vireo_storage::Snapshot) -> io::Result<usize> {
+        let (sender, mut receiver) = mpsc::channel(MAX_READ_AHEAD_CHUNKS);
+        let reader = spawn_blocking(move || {
+            let mut byte_count = 0;
+            for chunk in chunks {
+                let chunk = chunk.map_err(io::Error::other)?;
+                byte_count += chunk.len();
+                sender.blocking_send(chunk).map_err(|_| io::ErrorKind::BrokenPipe)?;
+            }
+            Ok(byte_count)
+        });
+        let requests = stream::poll_fn(|context| receiver.poll_recv(context)).map(|chunk| {
+            let length = chunk.len();
+            self.factory.build_request(self.node_id, RaftRequest::SnapshotChunk(chunk), length)
+        });
+        let responses = self.client.send_requests(requests);
+        responses.try_for_each(|response| ready(expect_ready_for_chunk(response))).await?;
+        reader.await?
+    }
+}
+
+fn expect_ready_for_chunk(response: Response) -> io::Result<()> {
+    match response {
+        Response::ReadyForChunk => Ok(()),
+        response => Err(response.into_error()),
     }
 }
 
@@ -148,7 +165,7 @@ impl RaftNetworkV2<Types> for RaftClient {
         let requests =
             input.map(|request| self.factory.build_append_request(self.node_id, request));
         let responses = self.client.send_requests(requests).map(convert_append_response);
-        Box::pin(std::future::ready(Ok(responses.boxed())))
+        Box::pin(ready(Ok(responses.boxed())))
     }
 
     async fn vote(
@@ -216,3 +233,4 @@ impl From<Response> for RPCError<Types> {
 
 /// The slowest link or disk with which replication makes progress.
 const MIN_BYTES_PER_SECOND: f64 = 500_000.0;
+const MAX_READ_AHEAD_CHUNKS: usize = 4;
