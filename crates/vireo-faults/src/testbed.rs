@@ -160,6 +160,9 @@ impl Testbed {
     }
 }
 
+/// A follower's CPU time relative to its leader's.
+const FOLLOWER_LOAD_FRACTION: f64 = 0.15;
+
 fn create_controls(
     cluster: &Cluster,
     spec: &TestbedSpec,
@@ -167,15 +170,24 @@ fn create_controls(
 ) -> Result<Vec<NodeControl>> {
     let library =
         spec.preload.then(|| install_library(&spec.cluster.root_directory)).transpose()?;
-    let directory_nodes = cluster.directory_nodes().iter().map(|node| (node, None));
+    let directory_nodes = cluster.directory_nodes().iter().map(|node| (node, None, false));
     let relays = cluster.relays().iter().enumerate();
     let relay_nodes = relays.flat_map(|(index, relay)| {
-        relay.nodes.iter().map(move |node| (node, spec.limits.get(index)))
+        let nodes = relay.nodes.iter().enumerate();
+        nodes.map(move |(node_index, node)| (node, spec.limits.get(index), node_index > 0))
     });
-    let mut nodes = Vec::new();
-    for (node, limits) in directory_nodes.chain(relay_nodes) {
+    let (mut nodes, mut follower_indices) = (Vec::new(), Vec::new());
+    for (node, limits, is_follower) in directory_nodes.chain(relay_nodes) {
         let limits = limits.filter(|_| node.is_local).copied().unwrap_or_default();
-        nodes.push((node, limits, core_allocator.allocate_cores(&limits)?));
+        follower_indices.extend(is_follower.then_some(nodes.len()));
+        let cpu_list = if is_follower { None } else { core_allocator.allocate_cores(&limits)? };
+        nodes.push((node, limits, cpu_list));
+    }
+    // Followers come last, so that replication does not change the cores of any other node.
+    for index in follower_indices {
+        let (_, limits, cpu_list) = &mut nodes[index];
+        let load_weight = limits.load_weight * FOLLOWER_LOAD_FRACTION;
+        *cpu_list = core_allocator.allocate_cores(&ResourceLimits { load_weight, ..*limits })?;
     }
     let mut controls = Vec::new();
     for (node, limits, cpu_list) in nodes {
