@@ -4,7 +4,6 @@
 //! a single node and by quorum fsync in a group. See `docs/replication.md`.
 
 mod bootstrap;
-mod commit;
 mod config;
 mod error;
 mod leadership;
