@@ -26,6 +26,8 @@ pub struct ResourceLimits {
     pub memory_mib: Option<u64>,
     /// The relay's expected share of the load, in any unit, used to balance the cores.
     pub load_weight: f64,
+    /// Whether the first node always leads, so that the others need no cores of their own.
+    pub has_fixed_leader: bool,
 }
 
 /// Returns the CPU that has handled most disk completions, as with a single-queue virtual disk.
@@ -133,7 +135,8 @@ mod tests {
         core_count: usize,
         load_weight: f64,
     ) -> String {
-        let limits = ResourceLimits { core_count: Some(core_count), memory_mib: None, load_weight };
+        let limits =
+            ResourceLimits { core_count: Some(core_count), load_weight, ..Default::default() };
         allocator.allocate_cores(&limits).unwrap().unwrap()
     }
 

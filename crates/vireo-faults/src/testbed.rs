@@ -179,6 +179,7 @@ fn create_controls(
     let (mut nodes, mut follower_indices) = (Vec::new(), Vec::new());
     for (node, limits, is_follower) in directory_nodes.chain(relay_nodes) {
         let limits = limits.filter(|_| node.is_local).copied().unwrap_or_default();
+        let is_follower = is_follower && limits.has_fixed_leader;
         follower_indices.extend(is_follower.then_some(nodes.len()));
         let cpu_list = if is_follower { None } else { core_allocator.allocate_cores(&limits)? };
         nodes.push((node, limits, cpu_list));

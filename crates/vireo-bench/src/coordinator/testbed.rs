@@ -45,6 +45,7 @@ pub async fn start_testbed(
             core_count: get_relay_value(&workload.relays.core_limits, index),
             memory_mib: get_relay_value(&workload.relays.memory_limits_mib, index),
             load_weight,
+            has_fixed_leader: workload.faults.is_empty(),
         }
     });
     let mut spec = TestbedSpec { cluster, limits: limits.collect(), network: None, preload: false };
