@@ -254,5 +254,6 @@ fn decode_record(directory: &Path, bytes: &[u8]) -> Result<Record, StoreError> {
 const STATE_FILE_NAME: &str = "raft-state";
 const LOG_DIRECTORY_NAME: &str = "raft";
 const SEGMENT_BYTES: u64 = 16 << 20;
-/// One replication request ends with the entry that reaches this size.
-const MAX_READ_BYTES: u64 = 4 << 20;
+/// One replication request ends with the entry that reaches this size. Encoding a larger one for a
+/// lagging follower would delay commits, which use the same thread.
+const MAX_READ_BYTES: u64 = 1 << 20;
