@@ -3,18 +3,16 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use bytes::Bytes;
-use openraft::impls::ProgressResponder;
-use openraft::{Instant, ReadPolicy};
-use tokio::task::spawn_blocking;
+use openraft::Instant;
 use tokio_util::sync::CancellationToken;
 use vireo_storage::{CommitError, CommitQueue};
 
 use crate::ReplicationError;
+use crate::commit::{RETRY_DELAY, commit_groups};
 use crate::membership::{commit_barrier, leave_joint_consensus};
 use crate::node::Node;
 use crate::running::RunningNode;
-use crate::types::{Metrics, Payload, Vote};
+use crate::types::{Metrics, Vote};
 
 /// A period in which only this node writes. It starts with every earlier commit applied.
 ///
@@ -88,36 +86,7 @@ async fn serve_term(
     let queue = QueueGuard(CommitQueue::new(&node.database));
     tracing::info!(term = vote.leader_id.term, "this node is the leader");
     node.signals.start_term(Term::new(queue.0.clone()));
-    loop {
-        let queue = queue.0.clone();
-        let take_group = move || {
-            queue.take_group().map(|group| (group.payload().clone(), GroupGuard(Some(group))))
-        };
-        let taken = spawn_blocking(take_group).await.map_err(ReplicationError::from_failure)?;
-        let Some((payload, mut group)) = taken else { return Ok(()) };
-        while !commit_payload(running, vote, &payload).await? {
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
-        group.complete_with(Ok(()));
-    }
-}
-
-/// Returns `false` if the leader of `vote` cannot commit now. While it remains the leader, that
-/// means that the payload was not appended.
-async fn commit_payload(
-    running: &RunningNode,
-    vote: Vote,
-    payload: &Bytes,
-) -> Result<bool, ReplicationError> {
-    if payload.is_empty() {
-        let result = running.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
-        return Ok(result.is_ok_and(|read| *read.committed_leader_id() == vote.leader_id));
-    }
-    let (responder, completion) = ProgressResponder::complete_only();
-    let write = running.raft.write(Payload(payload.clone()));
-    let result = write.with_leader(vote.leader_id).responder(responder).await;
-    result.map_err(ReplicationError::from_failure)?;
-    Ok(matches!(completion.await, Ok(Ok(_))))
+    commit_groups(running, vote, &queue.0).await
 }
 
 async fn complete_membership_changes(running: &RunningNode) -> Infallible {
@@ -138,22 +107,3 @@ impl Drop for QueueGuard {
         self.0.close(CommitError::NotLeader);
     }
 }
-
-/// Fails the group in flight when the term's future is dropped.
-struct GroupGuard(Option<vireo_storage::Group>);
-
-impl GroupGuard {
-    fn complete_with(&mut self, result: Result<(), CommitError>) {
-        if let Some(group) = self.0.take() {
-            group.complete(result);
-        }
-    }
-}
-
-impl Drop for GroupGuard {
-    fn drop(&mut self) {
-        self.complete_with(Err(CommitError::NotLeader));
-    }
-}
-
-const RETRY_DELAY: Duration = Duration::from_millis(5);

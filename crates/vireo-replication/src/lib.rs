@@ -4,6 +4,7 @@
 //! a single node and by quorum fsync in a group. See `docs/replication.md`.
 
 mod bootstrap;
+mod commit;
 mod config;
 mod error;
 mod leadership;

@@ -12,10 +12,10 @@ use std::sync::Arc;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
-use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use vireo_storage::{Log, LogReader, StoreError, read_checked_file, write_checked_file};
 
 use self::index::{EntrySource, LogIndex};
@@ -62,6 +62,7 @@ pub(crate) struct RaftLog {
     directory: PathBuf,
     reader: LogReader,
     commands: mpsc::Sender<Command>,
+    payload_appends: watch::Sender<()>,
 }
 
 impl RaftLog {
@@ -92,7 +93,12 @@ impl RaftLog {
         let writer = LogWriter { log, index: index.clone(), state, state_path, buffer: Vec::new() };
         let (commands, receiver) = mpsc::channel(MAX_MERGED_COMMANDS);
         tokio::task::spawn_blocking(move || writer.run_commands(receiver));
-        Ok(Self { index, vote, directory, reader, commands })
+        Ok(Self { index, vote, directory, reader, commands, payload_appends: Default::default() })
+    }
+
+    /// Returns a receiver that is notified of each later append of a payload, before it is durable.
+    pub fn subscribe_payload_appends(&self) -> watch::Receiver<()> {
+        self.payload_appends.subscribe()
     }
 
     /// Returns the last vote, including one that is not yet durable.
@@ -231,6 +237,9 @@ impl RaftLogStorage<Types> for RaftLog {
     {
         let entries = Vec::from_iter(entries);
         entries.iter().for_each(|entry| self.index.lock().push_entry(entry.clone()));
+        if entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Normal(_))) {
+            self.payload_appends.send_replace(());
+        }
         self.submit_operation(Operation::Append(entries), callback).await
     }
 
