@@ -10,8 +10,8 @@ the last step of [storage-speed.md](storage-speed.md), which removed most of the
 
 A replicated node already has a log, so fjall's journal would write everything a second time, and its memtable would take
 an insert and a tombstone for every outbox entry. We use fjall's `lsm-tree` crate directly and write sorted checkpoints
-into it. This was decided from the source, not measured. It costs us the compaction threads and one undocumented call
-(`engine/lookup.rs`), so the dependency is pinned to a minor version. Reading the source also showed that:
+into it. This was decided from the source, not measured. It costs us the compaction threads and undocumented calls
+(`engine/view.rs`, `engine/quarantine.rs`), so the dependency is pinned to a minor version. Reading the source also showed that:
 
 - it stores a checksum of its table list but does not verify it, and deletes unlisted tables on open. One flipped bit could
   have deleted a table. We verify the checksum first; a test flips a bit in every byte of a checkpoint.

@@ -36,7 +36,36 @@ In the last design the log thread only splits a group by shard and queues the pi
 writer that made them, so insertion is parallel and uncontended. It also removed the second thread, and replicated nodes get
 it unchanged. We did not diagnose the one run with a p99 of 340 ms.
 
+## The profile of a real relay
+
+We had concluded that further gains needed fewer rows per message. That was wrong. With call stacks, storage was 36% of an
+overloaded 8-core relay on `large_relay_short.toml`, since most of its cost appears as `memcmp`, `memmove` and the allocator:
+point reads 12% (4% of it memtable insertion and lookup), the writer's overlay 7%, compaction 5%, checkpoints 4%, scans 4% and
+the log 3%.
+
+The machine had a load average of 50 to 100, so the two builds of each row ran at the same time and saw the same noise:
+`message_path --rate 10000 --writer-count 2 --memory-mib 256 --account-count 50000 --duration-s 20`, two pairs.
+
+| Change | CPU µs per exchange |
+|---|---|
+| The overlay indexes the encoded batch, in two generations, in place of a B-tree, an undo log and pruning | 101 → 85; 100 → 88 |
+| Scans and body reads without the engine's lock | 81 → 82; 74 → 74 |
+| [Direct I/O for the log](storage-commit-cost.md) | 82 → 83; 74 → 71 |
+| Transparent huge pages | 83 → 81; 71 → 70. Four other pairs: -5, +2, -6, -7 |
+| A hash index in the memtable, sorted only for scans and checkpoints, in place of B-trees | 88 → 83; 90 → 84 |
+
+- The lock-free scans remove a wait, not CPU time: a restart storm had shown scans blocked for up to 58 ms. The disk was too
+  noisy to show the gain in the tail. They cost us a reader for `lsm-tree`'s blob format, whose own is private.
+- A reader could be the last owner of a checkpointed memtable and free all of it. The checkpoint thread now waits for the
+  readers. This was found by reading, not measured.
+- Huge pages did more in a 4-core relay than in the benchmark: its CPU time, relative to that of its signature checks, fell
+  from 4.95 to 4.39 (one overloaded run each), and its peak memory rose from 507 to 536 MiB. They added up to 54 MiB to the
+  benchmark, so nodes with fewer than four cores do without them.
+- The row cache was divided among all writers, including three that read a handful of rows, so a one-core relay used a
+  quarter of it. The four keyspaces now also share their 512 open tables. Neither gain was measured by itself.
+
 ## What is left
 
-The profile is flat and dominated by cache misses: the row cache, Bloom filters, index blocks and the memtable. Each
-exchange logs 3,170 bytes, of which 1,800 are envelopes. Further gains need fewer rows per message, not a faster engine.
+In a 4-core relay at 7,000 messages/s each way, storage is 25%: the log thread 9% (mostly the kernel; it falls as groups
+grow), memtable insertion 4%, row cache hits 3% and checkpoints 2%. That run was too short for compaction. The memtable and the
+row cache are bound by cache misses. Each exchange logs 3,190 bytes, of which 1,800 are envelopes.

@@ -1,0 +1,21 @@
+# Compaction after damage
+
+A compaction that read a damaged block was suspended. Each checkpoint then added a sorted run, the table list allows 255, and
+the node stopped after 250: two hours on a quiet relay, and minutes at full load, which may be too short for a drain.
+
+- **Drop the block.** Its rows would look absent, or their older versions would return, so a message could be delivered twice.
+- **Drop it and record its key range as lost.** This needs a new store format, and `lsm-tree` cannot replace a single table.
+- **Compact around the table.** A compaction strategy cannot be written outside `lsm-tree`.
+- **Exit at once.** The intact accounts could not move away.
+- **Move all tables, unread, to the last level, and merge later rows only in the levels above.** Chosen. It uses two
+  strategies that `lsm-tree` exports for its own tests, `MoveDown` and `PullDown`.
+
+The damaged block stays on disk, so each read of it keeps failing. No marker file is needed: only a quarantine gives the last
+level more than one run. If it leaves one run, a restart forgets it until a compaction meets the damage again.
+
+Two traps in the library. `MoveDown` into an *empty* level concatenates overlapping runs into one invalid run, so the first
+checkpoint of an empty tree now goes straight to the last level. And leveled compaction reads only the first run of a level,
+so a build from before this change must not open a quarantined store.
+
+The costs: quarantined rows and all tombstones keep their space, reads visit more runs, and whole levels are merged at a time.
+None was measured, since the state is meant to last until the drain ends.
