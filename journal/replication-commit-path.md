@@ -81,6 +81,9 @@ was less than the load. The waiting messages were not starved in an outbox, as f
 Now only groups of 1 MiB or more overlap (`063046f`). With 40 ms between the nodes and 45,000 submits/s offered, the federation
 saved 37,400/s instead of 31,600/s, and p50 fell from 2,425 to 445 ms, in one run each.
 
+No test covers a refused proposal followed by an accepted one. A test that restarted both followers passed even without the
+wait for the append, probably because the term ended first.
+
 ## Failover at full rate
 
 A device noticed a paused leader only after 1.4 s. It now pings 150 ms after an unanswered request, so its handshakes overlap

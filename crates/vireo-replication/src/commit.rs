@@ -18,7 +18,7 @@ use crate::types::{Payload, Vote};
 /// Resolves to `false` if the outcome of a group is unknown, which must end the term.
 type Confirmation<'a> = BoxFuture<'a, bool>;
 
-/// Commits groups in order, until `queue` is closed or the leader of `vote` is deposed.
+/// Commits groups in order, until `queue` is closed or the leader of `vote` loses leadership.
 pub(crate) async fn commit_groups(
     running: &RunningNode,
     vote: Vote,

@@ -1,7 +1,5 @@
 //! Leader changes and restarts.
 
-use std::time::Duration;
-
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -40,36 +38,27 @@ async fn leader_without_a_quorum_confirms_neither_writes_nor_barriers() {
 }
 
 #[tokio::test]
-async fn no_commit_overtakes_one_that_a_lapsed_leader_lease_has_delayed() {
-    let mut group = Group::new(3);
-    // The leader refuses proposals 1.5 s after it loses its quorum, and ends its term after 3 s.
-    (0..3)
-        .for_each(|index| group.get_config(index).election_timeout = Some(Duration::from_secs(1)));
-    group.request_bootstrap(0, vireo_replication::Bootstrap::NewGroup);
-    group.start_nodes(0..3).await;
-    group.verify_rows().await;
+async fn overlapping_groups_apply_in_order_and_none_is_confirmed_without_a_quorum() {
+    let mut group = Group::start_voters(3).await;
     let leader = group.find_leader().await;
     let term = group.replicas[&leader].wait_for_term().await.unwrap();
-    let followers = (0..3).filter(|&index| index != leader);
-    group.stop_nodes(followers.clone()).await;
-    tokio::time::sleep(Duration::from_millis(1600)).await;
-
-    let (mut writer, mut tickets) = (term.commit_queue().create_writer(), Vec::new());
-    for key in 0..100 {
-        writer.put(Keyspace::Queues, &[key], "value".into());
-        tickets.push(writer.commit(Urgency::Immediate));
-        tokio::time::sleep(Duration::from_millis(5)).await;
-        if key == 5 {
-            group.start_nodes(followers.clone()).await;
-        }
-    }
-    let confirmed_count = join_all(tickets).await.iter().flatten().count();
-    group.write_rows(1).await;
-    group.verify_rows().await;
+    let mut writer = term.commit_queue().create_writer();
+    // Only large groups overlap. Each commit overwrites the empty row of its predecessor.
+    let mut commit_row = |key: u8| {
+        writer.put(Keyspace::Queues, &[key], vec![key; 2 << 20].into());
+        writer.put(Keyspace::Queues, &[key + 1], "".into());
+        writer.commit(Urgency::Immediate)
+    };
+    // On a busy machine, an election may end the term early.
+    let results = join_all((0..6).map(&mut commit_row)).await;
+    assert!(results.is_sorted_by_key(Result::is_err), "{results:?}");
     let reader = group.replicas[&leader].database().reader();
-    let is_stored = |&key: &u8| reader.get(Keyspace::Queues, &[key]).unwrap().is_some();
-    let keys = Vec::from_iter((0..100).filter(is_stored));
-    assert_eq!(keys, Vec::from_iter(0..keys.len().max(confirmed_count) as u8));
+    for (key, _) in (0..).zip(results.iter().flatten()) {
+        assert_eq!(reader.get(Keyspace::Queues, &[key]).unwrap().unwrap().first(), Some(&key));
+    }
+
+    group.stop_nodes((0..3).filter(|&index| index != leader)).await;
+    assert_eq!(join_all((6..12).map(commit_row)).await, vec![Err(CommitError::NotLeader); 6]);
 }
 
 #[tokio::test]
