@@ -65,13 +65,18 @@ export class Device {
     private relay: Relay,
   ) {}
 
+  /** Makes the next request to `relay` log in again. */
+  deleteToken(relay: Relay): void {
+    this.tokens.delete(relay.id);
+  }
+
   /** Makes one attempt at `relay`, logging in first if necessary. */
   async requestRelay<T>(relay: Relay, request: Request): Promise<T> {
     const token = this.tokens.get(relay.id) ?? (await this.logIn(relay));
     try {
       return await this.transport.sendRequest<T>(relay, { ...request, account: this.account.id }, token);
     } catch (error) {
-      if (error instanceof RequestError && error.problem.code === "unauthorized") this.tokens.delete(relay.id);
+      if (error instanceof RequestError && error.problem.code === "unauthorized") this.deleteToken(relay);
       throw error;
     }
   }

@@ -35,6 +35,7 @@ async function readAllPages(readPage: (after: number) => Promise<TimelinePage | 
 /** Recovers the account from a running home, then reads the timeline that this home has kept. */
 async function recoverAccount(device: Device, home: Relay, destination: Relay): Promise<void> {
   await device.recoverAccount(destination, (await device.getAccount()).devices);
+  device.deleteToken(home);
   await readAllPages((after) =>
     ignoreRefusal(
       device.requestRelay(home, { method: "GET", path: `/v1/timeline?after=${after}&incarnation=1&archived=true` }),

@@ -54,8 +54,9 @@ impl Step<'_> {
             // The copy becomes the archive once this relay has read the register.
             return Err(create_moving_error().into());
         }
-        let Some(&(_, storage)) =
-            entry.archives.iter().rfind(|(archived, _)| *archived == incarnation)
+        // Incarnations start at 1, so 0 selects the newest archive.
+        let Some(&(incarnation, storage)) =
+            entry.archives.iter().rfind(|(archived, _)| [0, *archived].contains(&incarnation))
         else {
             let detail =
                 format!("this relay has no archive of incarnation {incarnation} of {account}");
@@ -65,7 +66,7 @@ impl Step<'_> {
             return Err(create_unauthorized_error(account, device).into());
         }
         let header = self.read_or_default(&storage.header_key())?;
-        self.read_page(storage, &header, read.after, read.limit)
+        self.read_page(storage, &header, Cursor { incarnation, ..read.after }, read.limit)
     }
 
     fn read_page(
