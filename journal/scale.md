@@ -34,6 +34,11 @@ fast. Relay 5 alone gave 1.6 million of the 2.4 million `overloaded` answers. Th
 the run, probably as route caches filled. There was no time for a second full run on more machines. The longest save took
 143 s; I did not find out why one device waited that long.
 
+A second run had 32 machines of 8 cores, the faster relay of [large-relay.md](large-relay.md), and a tenth of the accounts,
+which was all that the remaining machine time allowed. Its p99 was 79 ms, nothing was refused, and the longest save took
+5.6 s. That fits the 143 s being one device's series of `overloaded` refusals, but does not prove it. The three changes were
+not measured apart. CPU per message rose to 587 µs, probably because unsaturated relays have smaller batches.
+
 Generating the schedule took each shard 140 to over 350 s at this size, because each generates all 56 million messages.
 That is the price of the design in [load-driver.md](load-driver.md); it was not profiled.
 
