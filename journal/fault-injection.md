@@ -43,3 +43,6 @@ In `workloads/faults.toml` at 10,000 messages/s, three proxy processes used 0.8 
   safe because nothing was acknowledged. The test now requires that the node stays up and acknowledges nothing.
 - **A released data directory stayed locked** in one of ten runs of the replication tests. A parallel test was starting `cp`,
   and a child shares every descriptor, and so its `flock`, until `exec`. The lock is now released explicitly.
+- **A short clock step had lasting effects.** A device that logged in during it derived its message keys from the wrong time, so
+  a message expired at once or its flow was blocked. Reporting the directory's time instead would spread a step of that clock
+  to every device. The relay now extrapolates from the last time at which both agreed.

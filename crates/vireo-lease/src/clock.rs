@@ -12,12 +12,18 @@ pub(crate) struct LeaseClock {
     lease_end_ms: AtomicU64,
     /// The directory's wall clock minus the uptime, modulo 2^64.
     directory_offset_ms: AtomicU64,
+    /// The last `directory_offset_ms` that the wall clock agreed with, or else the first.
+    agreed_offset_ms: AtomicU64,
 }
 
 impl LeaseClock {
     pub fn new() -> Self {
         let offset_ms = Timestamp::now().0.wrapping_sub(read_uptime_ms());
-        Self { lease_end_ms: AtomicU64::new(0), directory_offset_ms: offset_ms.into() }
+        Self {
+            lease_end_ms: AtomicU64::new(0),
+            directory_offset_ms: offset_ms.into(),
+            agreed_offset_ms: offset_ms.into(),
+        }
     }
 
     pub fn get_remaining_lease(&self) -> Duration {
@@ -41,15 +47,31 @@ impl LeaseClock {
     /// Ignores an answer that was delayed, for example by a pause of this process.
     pub fn set_directory_time(&self, request_uptime_ms: u64, time: Timestamp) {
         if read_uptime_ms() - request_uptime_ms <= MAX_ROUND_TRIP_MS {
-            self.directory_offset_ms
-                .store(time.0.wrapping_sub(request_uptime_ms), Ordering::Relaxed);
+            let offset_ms = time.0.wrapping_sub(request_uptime_ms);
+            self.directory_offset_ms.store(offset_ms, Ordering::Relaxed);
+            if self.is_synchronized() || !self.has_held_lease() {
+                self.agreed_offset_ms.store(offset_ms, Ordering::Relaxed);
+            }
         }
     }
 
+    /// Either of two clocks that disagree may have stepped, so neither is used then.
+    pub fn estimate_time(&self) -> Timestamp {
+        let now = Timestamp::now();
+        if self.is_near_directory_time(now) {
+            return now;
+        }
+        Timestamp(self.agreed_offset_ms.load(Ordering::Relaxed).wrapping_add(read_uptime_ms()))
+    }
+
     pub fn is_synchronized(&self) -> bool {
+        self.is_near_directory_time(Timestamp::now())
+    }
+
+    fn is_near_directory_time(&self, time: Timestamp) -> bool {
         let directory_ms =
             self.directory_offset_ms.load(Ordering::Relaxed).wrapping_add(read_uptime_ms());
-        Duration::from_millis(Timestamp::now().0.abs_diff(directory_ms)) <= MAX_CLOCK_SKEW
+        Duration::from_millis(time.0.abs_diff(directory_ms)) <= MAX_CLOCK_SKEW
     }
 }
 
@@ -77,6 +99,15 @@ mod tests {
         assert!(clock.get_remaining_lease().is_zero());
         clock.extend_lease(read_uptime_ms(), 3_600_000);
         assert!(!clock.get_remaining_lease().is_zero());
+    }
+
+    #[test]
+    fn step_of_the_directory_clock_does_not_change_the_estimated_time() {
+        let (clock, now) = (LeaseClock::new(), Timestamp::now());
+        clock.set_directory_time(read_uptime_ms(), now);
+        clock.extend_lease(read_uptime_ms(), 1000);
+        clock.set_directory_time(read_uptime_ms(), now + Duration::from_hours(24));
+        assert!(clock.estimate_time() < now + MAX_CLOCK_SKEW);
     }
 
     #[test]

@@ -116,6 +116,12 @@ impl Lease {
         self.0.clock.is_synchronized()
     }
 
+    /// Returns the wall clock while it is synchronized. Otherwise extrapolates from the last time
+    /// that it was, so that devices derive no message key from a stepped clock.
+    pub fn estimate_time(&self) -> vireo_protocol::Timestamp {
+        self.0.clock.estimate_time()
+    }
+
     /// Returns the newest receipt, for peers and devices to keep.
     pub fn get_receipt(&self) -> Option<Signed<Receipt>> {
         self.0.receipt.borrow().filter(|_| self.is_valid())

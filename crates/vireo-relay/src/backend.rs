@@ -10,7 +10,7 @@ use vireo_api::{Backend, Invites, Reply, Sessions};
 use vireo_core::{Input, RequestId};
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, KeyBundle, KeyQuery, Placement,
-    Receipt, RelayInfo, Signed, Timestamp,
+    Receipt, RelayInfo, Signed,
 };
 
 use crate::Relay;
@@ -28,7 +28,7 @@ impl Backend for Relay {
         Ok(RelayInfo {
             descriptor,
             federation: self.directory.get_federation(),
-            time: Timestamp::now(),
+            time: self.lease.estimate_time(),
         })
     }
 

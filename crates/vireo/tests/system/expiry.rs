@@ -125,3 +125,16 @@ async fn clock_step_past_the_deadline_expires_nothing() {
     alice.deliver_text(bob.id, "next").await;
     assert_eq!(bob.read_texts().await, ["pending", "suspended", "next"]);
 }
+
+#[tokio::test]
+async fn device_that_logs_in_during_a_clock_step_creates_valid_keys() {
+    let federation = TestFederation::start(1).await;
+    let alice = federation.create_account(0).await;
+    for offset_days in [8, -8] {
+        let fault = Fault::ClockOffset { offset_ms: offset_days * 24 * 3_600_000 };
+        let clock_step = federation.inject_relay_fault(fault, 0).await;
+        let device = alice.add_device().await;
+        federation.remove_fault(clock_step).await.unwrap();
+        device.deliver_text(alice.id, "text").await;
+    }
+}
