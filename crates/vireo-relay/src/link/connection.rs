@@ -270,7 +270,7 @@ impl Connection {
 }
 
 /// Returns the memory that the rows of a move chunk occupy; 0 for any other message.
-pub(super) fn get_chunk_bytes(message: &PeerMessage) -> usize {
+pub(crate) fn get_chunk_bytes(message: &PeerMessage) -> usize {
     let PeerMessage::PullReply(PullReply { result: PullResult::Chunk(chunk), .. }) = message else {
         return 0;
     };

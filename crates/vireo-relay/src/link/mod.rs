@@ -16,8 +16,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use vireo_protocol::{FlowOperation, PeerMessage, RelayId};
 
-pub(crate) use self::connection::Permit;
-use self::connection::get_chunk_bytes;
+pub(crate) use self::connection::{Permit, get_chunk_bytes};
 pub(crate) use self::establish::accept_links;
 pub use self::frame::{LinkFrame, PEER_PROTOCOL, create_link_codec};
 pub use self::health::PeerStatus;

@@ -7,7 +7,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use vireo_core::Output;
-use vireo_protocol::{AccountResponse, Event, PeerMessage, PullReply, PullResult, TimelineEntry};
+use vireo_protocol::{AccountResponse, Event, TimelineEntry};
+
+use crate::link::get_chunk_bytes;
 
 /// The approximate size of a partition's unreleased outputs.
 #[derive(Default)]
@@ -51,10 +53,7 @@ fn get_read_bytes(output: &Output) -> usize {
             AccountResponse::Keys(bundle) => size_of_val(&bundle.devices.devices[..]),
             _ => 0,
         },
-        Output::Send {
-            message: PeerMessage::PullReply(PullReply { result: PullResult::Chunk(chunk), .. }),
-            ..
-        } => size_of_val(&chunk.rows[..]),
+        Output::Send { message, .. } => get_chunk_bytes(message),
         _ => 0,
     }
 }
