@@ -12,7 +12,7 @@ pub(crate) struct LeaseClock {
     lease_end_ms: AtomicU64,
     /// The directory's wall clock minus the uptime, modulo 2^64.
     directory_offset_ms: AtomicU64,
-    /// The last `directory_offset_ms` that the wall clock agreed with, or else the first.
+    /// The last `directory_offset_ms` that the wall clock agreed with; 0 if there is none.
     agreed_offset_ms: AtomicU64,
 }
 
@@ -22,7 +22,7 @@ impl LeaseClock {
         Self {
             lease_end_ms: AtomicU64::new(0),
             directory_offset_ms: offset_ms.into(),
-            agreed_offset_ms: offset_ms.into(),
+            agreed_offset_ms: AtomicU64::new(0),
         }
     }
 
@@ -49,19 +49,20 @@ impl LeaseClock {
         if read_uptime_ms() - request_uptime_ms <= MAX_ROUND_TRIP_MS {
             let offset_ms = time.0.wrapping_sub(request_uptime_ms);
             self.directory_offset_ms.store(offset_ms, Ordering::Relaxed);
-            if self.is_synchronized() || !self.has_held_lease() {
+            if self.is_synchronized() {
                 self.agreed_offset_ms.store(offset_ms, Ordering::Relaxed);
             }
         }
     }
 
     /// Either of two clocks that disagree may have stepped, so neither is used then.
-    pub fn estimate_time(&self) -> Timestamp {
+    pub fn estimate_time(&self) -> Option<Timestamp> {
         let now = Timestamp::now();
         if self.is_near_directory_time(now) {
-            return now;
+            return Some(now);
         }
-        Timestamp(self.agreed_offset_ms.load(Ordering::Relaxed).wrapping_add(read_uptime_ms()))
+        let offset_ms = self.agreed_offset_ms.load(Ordering::Relaxed);
+        (offset_ms != 0).then(|| Timestamp(offset_ms.wrapping_add(read_uptime_ms())))
     }
 
     pub fn is_synchronized(&self) -> bool {
@@ -104,10 +105,12 @@ mod tests {
     #[test]
     fn step_of_the_directory_clock_does_not_change_the_estimated_time() {
         let (clock, now) = (LeaseClock::new(), Timestamp::now());
+        clock.set_directory_time(read_uptime_ms(), now + Duration::from_hours(24));
+        assert_eq!(clock.estimate_time(), None);
         clock.set_directory_time(read_uptime_ms(), now);
         clock.extend_lease(read_uptime_ms(), 1000);
         clock.set_directory_time(read_uptime_ms(), now + Duration::from_hours(24));
-        assert!(clock.estimate_time() < now + MAX_CLOCK_SKEW);
+        assert!(clock.estimate_time().unwrap() < now + MAX_CLOCK_SKEW);
     }
 
     #[test]

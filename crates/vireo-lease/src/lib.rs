@@ -117,8 +117,8 @@ impl Lease {
     }
 
     /// Returns the wall clock while it is synchronized. Otherwise extrapolates from the last time
-    /// that it was, so that devices derive no message key from a stepped clock.
-    pub fn estimate_time(&self) -> vireo_protocol::Timestamp {
+    /// that it was, if any, so that devices derive no message key from a stepped clock.
+    pub fn estimate_time(&self) -> Option<vireo_protocol::Timestamp> {
         self.0.clock.estimate_time()
     }
 

@@ -28,7 +28,10 @@ impl Backend for Relay {
         Ok(RelayInfo {
             descriptor,
             federation: self.directory.get_federation(),
-            time: self.lease.estimate_time(),
+            time: self.lease.estimate_time().ok_or_else(|| {
+                let detail = "the relay's clock is over 5 minutes from the directory's";
+                ApiError::new(ErrorCode::Unavailable, detail)
+            })?,
         })
     }
 
