@@ -97,7 +97,10 @@ impl NodeControl {
                 state.stop_count -= 1
             }
             Fault::ProcessPause => state.pause_count -= 1,
-            Fault::DiskFull => state.disk_error_count -= 1,
+            Fault::DiskFull => {
+                state.disk_error_count -= 1;
+                self.finish_full_disk(&state).await;
+            }
             Fault::FsyncFailure => {
                 state.disk_error_count -= 1;
                 self.finish_sync_failure(&state).await?;
@@ -163,6 +166,15 @@ impl NodeControl {
             preload.truncate_partial_records()?;
         }
         self.node.start()
+    }
+
+    /// Lets a replicated node, which stops when a log write fails, exit before it is started again.
+    async fn finish_full_disk(&self, state: &FaultState) {
+        let is_replicated = self.node.data_directory.join("raft").exists();
+        if is_replicated && self.node.pid().is_some() && state.pause_count == 0 {
+            // A node that wrote nothing during the fault keeps running.
+            let _ = self.node.wait_for_exit(DISK_ERROR_EXIT_TIMEOUT).await;
+        }
     }
 
     /// Waits for the exit of a node that has seen a sync fail, and discards its unsynced writes.
