@@ -52,3 +52,13 @@ Keeping the relay's key would need an epoch in every route, because the register
 accounts that it no longer has, and old receipts held by devices would stop it again. `vireo relay reset` takes a new key
 instead and decommissions the old one, which also ends its lease. The protocol gained one directory request and no new state
 in the relay.
+
+## The time that devices are told
+
+Devices derive message keys from their home's time, and a relay used to report its wall clock even while it knew that
+clock was wrong. A step of 400 days for 1.3 s blocked a flow with a key in the future, and a step of 8 days back made a
+new message expire at once.
+
+Reporting the directory's time instead was rejected without being built: a step of that one clock would reach every
+device. While the two disagree, a relay reports the last time on which they agreed, advanced by its uptime. If they have
+not agreed since it started, it answers `unavailable`.
