@@ -51,12 +51,21 @@ impl Step<'_> {
         self.outputs.push(Output::LookUp { lookup_id: 0, account });
     }
 
+    /// Returns whether a lookup would probably time out.
+    pub fn is_directory_unreachable(&self) -> bool {
+        self.memory
+            .lookup_failed_at
+            .is_some_and(|failed_at| self.conditions.uptime < failed_at + FAILURE_LIFETIME)
+    }
+
     pub fn handle_lookup_result(
         &mut self,
         lookup_id: u64,
         account: AccountId,
         result: LookupResult,
     ) -> Result {
+        self.memory.lookup_failed_at =
+            matches!(result, LookupResult::Failed).then_some(self.conditions.uptime);
         if let LookupResult::Found(route) = result {
             if route.account != account {
                 return Ok(());
@@ -77,6 +86,7 @@ impl Step<'_> {
             .extract_if(.., |_, (_, timeout_at)| *timeout_at <= uptime)
             .collect();
         for ((account, _), (purpose, _)) in expired {
+            self.memory.lookup_failed_at = Some(uptime);
             let _ = self
                 .run_atomically(|step| step.finish_lookup(account, purpose, LookupResult::Failed));
         }
@@ -123,3 +133,5 @@ impl Step<'_> {
 
 const MAX_LOOKUPS: usize = 16_384;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
+/// Longer than a lookup takes to fail, so that the failures of an outage leave no gap.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(15);

@@ -112,6 +112,8 @@ pub(crate) struct Memory {
     pub slots: Range<u8>,
     pub scheduler: Scheduler,
     pub lookups: Lookups,
+    /// When a lookup last failed, unless one has been answered since.
+    pub lookup_failed_at: Option<Duration>,
     pub transfers: Transfers,
     pub timer_bounds: TimerBounds,
     pub damage: Damage,

@@ -37,7 +37,9 @@ pub struct Term {
 impl Term {
     /// Returns the term and its permanent tasks, whose failure must stop the node.
     pub(crate) fn start(relay: Arc<Relay>, commit_queue: &CommitQueue) -> (Arc<Self>, JoinSet<()>) {
-        let (lookups, lookup_receiver) = mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS);
+        // After a start, every flow that a partition has loaded waits for a lookup.
+        let (lookups, lookup_receiver) =
+            mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS * relay.partition_count);
         let (operations, operation_receiver) = mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS);
         let (own_id, descriptors) = (relay.id, relay.descriptors.clone());
         let term = Arc::new(Self {

@@ -8,7 +8,7 @@ use super::transmit::REPLY_TIMEOUT;
 use crate::lookup::Purpose;
 use crate::partition::Step;
 use crate::store::{Destination, OutboxId, OutgoingFlow};
-use crate::{LookupResult, Result, Rule};
+use crate::{LinkState, LookupResult, Result, Rule};
 
 impl Step<'_> {
     /// Updates the destination of a flow that has no unresolved message.
@@ -99,9 +99,18 @@ impl Step<'_> {
                 self.host.record_rule(Rule::ExpiredLocally);
                 self.memory.scheduler.restart_flow(id, None);
             }
+            // The stored destination is current, or the best that is known without the directory.
+            _ if self.is_destination_connected(&outbox.flow) => {
+                self.memory.scheduler.restart_flow(id, None)
+            }
             _ => self.memory.scheduler.evict_flow(id),
         }
         Ok(())
+    }
+
+    fn is_destination_connected(&mut self, flow: &OutgoingFlow) -> bool {
+        flow.destination
+            .is_some_and(|destination| self.host.get_link_state(destination.home) == LinkState::Up)
     }
 }
 

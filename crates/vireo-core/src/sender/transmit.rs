@@ -91,10 +91,15 @@ impl Step<'_> {
         else {
             return self.look_up_recipient(&outbox);
         };
-        // The stored destination is used at once, but only a cached route follows the change feed.
+        // Only a cached route follows the change feed. The stored destination may be an earlier
+        // incarnation, and a message transmitted to one becomes `unknown`.
         if cached_route.is_none()
             && !std::mem::replace(&mut self.get_loaded_flow(id).has_refreshed_route, true)
         {
+            if !self.is_directory_unreachable() {
+                return self.look_up_recipient(&outbox);
+            }
+
             self.refresh_route(id.flow.recipient);
         }
         self.transmit_messages(&mut outbox, destination)
@@ -171,7 +176,8 @@ impl Step<'_> {
         let limit = ScanLimit { row_count: allowed_count.min(TURN_LIMIT.row_count), ..TURN_LIMIT };
         // Point reads cost far less than a scan, and usually only the newest messages are unsent.
         let earlier_keys = std::mem::take(&mut self.get_loaded_flow(outbox.id).earlier_keys);
-        let Some(first_index) = earlier_keys.len().checked_sub(unsent_count - 1) else {
+        let first_index = earlier_keys.len().checked_sub(unsent_count - 1);
+        let Some(first_index) = first_index.filter(|_| unsent_count <= limit.row_count) else {
             return self.read_envelopes(outbox, after, limit);
         };
         let (mut envelopes, mut byte_count) = (Vec::with_capacity(unsent_count), 0);

@@ -31,16 +31,24 @@ pub(crate) struct Inbox {
 
 #[derive(Default)]
 struct Queues {
-    requests: VecDeque<(Instant, Input, Attachment)>,
+    requests: VecDeque<QueuedRequest>,
     request_bytes: usize,
     other_inputs: VecDeque<(Input, Attachment)>,
     backlog_inputs: VecDeque<(Input, Attachment)>,
     is_closed: bool,
 }
 
+struct QueuedRequest {
+    input: Input,
+    attachment: Attachment,
+    queued_at: Instant,
+    byte_count: usize,
+}
+
 impl Inbox {
     /// Returns false if the input was refused because of overload.
     pub fn push_input(&self, input: Input, attachment: Attachment) -> bool {
+        let byte_count = get_request_bytes(&input);
         let mut queues = self.queues.lock();
         match attachment {
             _ if queues.is_closed => {}
@@ -54,8 +62,14 @@ impl Inbox {
                 return false;
             }
             Attachment::Reply(..) => {
-                queues.request_bytes += get_request_bytes(&input);
-                queues.requests.push_back((Instant::now(), input, attachment));
+                queues.request_bytes += byte_count;
+                let queued_at = Instant::now();
+                queues.requests.push_back(QueuedRequest {
+                    input,
+                    attachment,
+                    queued_at,
+                    byte_count,
+                });
             }
             _ if matches!(&input, Input::Peer { message, .. } if message.is_backlog()) => {
                 queues.backlog_inputs.push_back((input, attachment))
@@ -73,9 +87,9 @@ impl Inbox {
         let other_count = queues.other_inputs.len().min(MAX_BATCH_OTHER_INPUTS);
         let backlog_count = queues.backlog_inputs.len().min(MAX_BATCH_BACKLOG_INPUTS);
         let request_count = queues.requests.len().min(MAX_BATCH_REQUESTS);
-        let requests = queues.requests.drain(..request_count).map(|(_, input, attachment)| {
-            queues.request_bytes -= get_request_bytes(&input);
-            (input, attachment)
+        let requests = queues.requests.drain(..request_count).map(|request| {
+            queues.request_bytes -= request.byte_count;
+            (request.input, request.attachment)
         });
         let backlog_inputs = queues.backlog_inputs.drain(..backlog_count);
         let batch =
@@ -110,7 +124,7 @@ impl Queues {
         let is_submit = matches!(input, Input::Request { request: AccountRequest::Submit(_), .. });
         let is_delayed = || {
             self.requests.len() > MAX_BATCH_REQUESTS
-                && self.requests[0].0.elapsed() > MAX_SUBMIT_DELAY
+                && self.requests[0].queued_at.elapsed() > MAX_SUBMIT_DELAY
         };
         self.request_bytes >= MAX_REQUEST_BYTES || (is_submit && is_delayed())
     }

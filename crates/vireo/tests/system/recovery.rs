@@ -45,13 +45,35 @@ async fn running_home_acknowledges_a_claim_without_waiting_for_its_lease() {
 }
 
 #[tokio::test]
+async fn restarted_sender_home_does_not_transmit_to_the_earlier_incarnation() {
+    let federation = TestFederation::start(3).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    alice.deliver_text(bob.id, "before").await;
+    let claim = bob.sign_claim(federation.get_relay(2).id).await;
+    apply_timeout(federation.client.place_account(claim, None, drop)).await.unwrap();
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    alice.deliver_text(bob.id, "after").await;
+}
+
+#[tokio::test]
+async fn flow_without_a_cached_route_uses_its_stored_destination_in_a_directory_outage() {
+    let federation = TestFederation::start(1).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(0).await);
+    alice.deliver_text(bob.id, "before").await;
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    alice.session.get_account().await.unwrap();
+    let _outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    alice.deliver_text(bob.id, "during").await;
+    assert_eq!(bob.read_texts().await, ["before", "during"]);
+}
+
+#[tokio::test]
 async fn archive_read_continues_when_the_former_home_closes_the_sessions_during_its_login() {
     let federation = TestFederation::start(2).await;
     let bob = federation.create_account(0).await;
     bob.deliver_text(bob.id, "unread").await;
-    let devices = bob.session.get_account().await.unwrap().devices.record;
     let route = bob.route().recover_at(federation.get_relay(1).id);
-    let claim = federation.client.sign_initial_placement(&bob.account_key, route, devices, &[]);
+    let claim = bob.sign_claim(route.home).await;
     let _fault = federation
         .inject_relay_fault(Fault::SlowDisk { sync_delay: Duration::from_millis(300) }, 0)
         .await;
@@ -73,9 +95,8 @@ async fn recovery_without_initial_state_names_the_cause_and_succeeds_with_it() {
     let client = &federation.client;
     for destination in federation.cluster().relays() {
         let bob = federation.create_account(0).await;
-        let devices = bob.session.get_account().await.unwrap().devices.record;
         let route = bob.route().recover_at(destination.id);
-        let claim = client.sign_initial_placement(&bob.account_key, route, devices, &[]);
+        let claim = bob.sign_claim(route.home).await;
         let incomplete = Placement { initial_state: None, ..claim };
         let error = apply_timeout(client.place_account(incomplete, None, drop)).await.unwrap_err();
         assert!(error.is_refusal(ErrorCode::InvalidRequest), "{error}");
@@ -91,13 +112,7 @@ async fn home_without_the_directory_stops_serving_before_the_claim_commits_and_n
         TestFederation::start_with(2, |spec| spec.cluster.lease_period = LEASE_DURATION).await;
     let (home, destination) = (federation.get_relay(0), federation.get_relay(1).id);
     let (bob, unclaimed) = (federation.create_account(0).await, federation.create_account(0).await);
-    let devices = bob.session.get_account().await.unwrap().devices.record;
-    let claim = federation.client.sign_initial_placement(
-        &bob.account_key,
-        bob.route().recover_at(destination),
-        devices,
-        &[],
-    );
+    let claim = bob.sign_claim(destination).await;
 
     let fault = federation.inject_relay_fault(Fault::Partition, 0).await;
     apply_timeout(federation.client.place_account(claim, None, |_| {})).await.unwrap();

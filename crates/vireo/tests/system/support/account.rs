@@ -83,6 +83,13 @@ impl TestAccount {
         self.federation.sign_move(&self.account_key, self.route().route, destination)
     }
 
+    /// Signs the recovery of the account at `destination`.
+    pub async fn sign_claim(&self, destination: RelayId) -> Placement {
+        let devices = self.session.get_account().await.unwrap().devices.record;
+        let route = self.route().recover_at(destination);
+        self.federation.sign_initial_placement(&self.account_key, route, devices, &[])
+    }
+
     /// Moves the account from [`Self::route`] to `destination`.
     pub async fn move_to(&self, destination: RelayId) -> vireo_client::Result<CommittedRoute> {
         let route =
