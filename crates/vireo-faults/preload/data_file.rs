@@ -10,7 +10,7 @@ use std::{
         unix::fs::{FileExt, MetadataExt},
     },
     path::PathBuf,
-    sync::{Mutex, MutexGuard, PoisonError, atomic::Ordering},
+    sync::{Mutex, MutexGuard, PoisonError},
     thread,
     time::Duration,
 };
@@ -51,7 +51,7 @@ impl DataFile {
         length: u64,
         original: impl Fn() -> io::Result<isize>,
     ) -> io::Result<isize> {
-        if self.control.get_setting(Setting::DiskFull) != 0 {
+        if self.control.record_error_if_active(Setting::DiskFull) {
             return Err(io::Error::from_raw_os_error(ENOSPC));
         }
         let _guard = self.lock_inode();
@@ -75,9 +75,7 @@ impl DataFile {
     /// Performs a sync and, if it succeeds, drops the undo log.
     pub(crate) fn sync(&self, original: impl Fn() -> io::Result<isize>) -> io::Result<isize> {
         thread::sleep(Duration::from_micros(self.control.get_setting(Setting::SyncDelayUs) as u64));
-        if self.control.get_setting(Setting::SyncFailure) != 0 {
-            self.control.settings[Setting::FailedProcessId as usize]
-                .store(std::process::id().into(), Ordering::SeqCst);
+        if self.control.record_error_if_active(Setting::SyncFailure) {
             return Err(io::Error::from_raw_os_error(EIO));
         }
         let _guard = self.lock_inode();

@@ -13,19 +13,22 @@ pub(crate) const DATA_DIRECTORY_VARIABLE: &str = "VIREO_FAULTS_DATA_DIRECTORY";
 pub(crate) const CONTROL_DIRECTORY_VARIABLE: &str = "VIREO_FAULTS_CONTROL_DIRECTORY";
 /// Name of the memory-mapped file that holds one `AtomicI64` per [`Setting`].
 pub(crate) const SETTINGS_FILE_NAME: &str = "settings";
-pub(crate) const SETTING_COUNT: usize = 5;
+pub(crate) const SETTING_COUNT: usize = 4;
+/// The bits of `DiskFull` and `SyncFailure` that count the active faults. The library sets the
+/// higher bits to the id of a process that gets the error. Both share an atomic, so that no error is
+/// recorded after the controller has ended the fault.
+pub(crate) const FAULT_COUNT_MASK: i64 = (1 << PROCESS_ID_SHIFT) - 1;
+pub(crate) const PROCESS_ID_SHIFT: u32 = 32;
 
 /// Index into the settings file. Overlapping faults add their values.
 #[derive(Clone, Copy)]
 pub(crate) enum Setting {
     ClockOffsetMs,
     SyncDelayUs,
-    /// Writes fail with `ENOSPC` while nonzero.
+    /// Writes fail with `ENOSPC` while the fault count is nonzero.
     DiskFull,
-    /// `fsync` and `fdatasync` fail with `EIO` while nonzero.
+    /// `fsync` and `fdatasync` fail with `EIO` while the fault count is nonzero.
     SyncFailure,
-    /// Written by the library: the id of the latest process whose sync failed.
-    FailedProcessId,
 }
 
 /// Returns the path of the undo log of the file with `metadata`, which a rename does not change.

@@ -23,7 +23,8 @@ use std::{
 
 use data_file::DataFile;
 use interface::{
-    CONTROL_DIRECTORY_VARIABLE, DATA_DIRECTORY_VARIABLE, SETTING_COUNT, SETTINGS_FILE_NAME, Setting,
+    CONTROL_DIRECTORY_VARIABLE, DATA_DIRECTORY_VARIABLE, FAULT_COUNT_MASK, PROCESS_ID_SHIFT,
+    SETTING_COUNT, SETTINGS_FILE_NAME, Setting,
 };
 
 /// Exports `$name`. In `$body`, `$original()` calls the interposed function with the same arguments.
@@ -106,6 +107,18 @@ struct Control {
 impl Control {
     fn get_setting(&self, setting: Setting) -> i64 {
         self.settings[setting as usize].load(Ordering::SeqCst)
+    }
+
+    /// Returns whether the disk fault `setting` is active, and if so records this process in it.
+    fn record_error_if_active(&self, setting: Setting) -> bool {
+        let add_process_id = |value: i64| {
+            let fault_count = value & FAULT_COUNT_MASK;
+            (fault_count != 0)
+                .then(|| i64::from(std::process::id()) << PROCESS_ID_SHIFT | fault_count)
+        };
+        self.settings[setting as usize]
+            .fetch_update(Ordering::SeqCst, Ordering::SeqCst, add_process_id)
+            .is_ok()
     }
 }
 

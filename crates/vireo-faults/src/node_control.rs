@@ -1,6 +1,7 @@
 //! The effects of overlapping faults on one node's process, disk and clock.
 
 use std::{
+    process::ExitStatus,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -19,10 +20,16 @@ use crate::{
 };
 
 /// Time for a node to exit after it has received a disk error.
-const DISK_ERROR_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+const DISK_ERROR_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Time for a single node to become ready, which shows that it has survived a full disk.
+const FULL_DISK_READY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The exit code of a node that has reported an error, unlike a panic or a signal.
+const ERROR_EXIT_CODE: i32 = 1;
 
 pub(crate) struct NodeControl {
     node: Arc<Node>,
+    /// Whether the node has a Raft log, and so exits when a write to it fails.
+    is_replicated: bool,
     preload: Option<PreloadControl>,
     memory_limit_mib: Option<u64>,
     /// The measurement that exceeded the memory limit.
@@ -36,16 +43,20 @@ struct FaultState {
     pause_count: usize,
     disk_error_count: usize,
     has_flipped_bit: bool,
+    /// Whether a fault has killed the latest process.
+    is_killed: bool,
 }
 
 impl NodeControl {
     pub(crate) fn new(
         node: Arc<Node>,
+        is_replicated: bool,
         preload: Option<PreloadControl>,
         memory_limit_mib: Option<u64>,
     ) -> Self {
         Self {
             node,
+            is_replicated,
             preload,
             memory_limit_mib,
             excess_memory_mib: OnceLock::new(),
@@ -97,21 +108,14 @@ impl NodeControl {
                 state.stop_count -= 1
             }
             Fault::ProcessPause => state.pause_count -= 1,
-            Fault::DiskFull => {
-                state.disk_error_count -= 1;
-                self.finish_full_disk(&state).await;
-            }
-            Fault::FsyncFailure => {
-                state.disk_error_count -= 1;
-                self.finish_sync_failure(&state).await?;
-            }
+            Fault::DiskFull | Fault::FsyncFailure => state.disk_error_count -= 1,
             Fault::Decommission => {
                 self.stop_node(&mut state).await?;
                 erase_directory(&self.node.data_directory)?;
             }
             _ => return Ok(()),
         }
-        self.resume_node(&state)
+        self.resume_node(&mut state).await
     }
 
     /// Fails if the node is down although no fault explains it.
@@ -140,10 +144,16 @@ impl NodeControl {
         }
         let may_be_down = state.stop_count + state.pause_count + state.disk_error_count > 0
             || state.has_flipped_bit;
+        self.check_exit_status(|_| may_be_down)
+    }
+
+    /// Fails if the node has exited with a status that `is_expected` rejects.
+    fn check_exit_status(&self, is_expected: impl FnOnce(ExitStatus) -> bool) -> Result<()> {
         if let Some(status) = self.node.exit_status() {
             ensure!(
-                may_be_down,
-                "{name} ended unexpectedly with {status}:\n{}",
+                is_expected(status),
+                "{} ended unexpectedly with {status}:\n{}",
+                self.node.name,
                 self.node.read_log_tail()
             );
         }
@@ -152,47 +162,59 @@ impl NodeControl {
 
     async fn stop_node(&self, state: &mut FaultState) -> Result<()> {
         state.stop_count += 1;
+        state.is_killed |= self.node.pid().is_some();
         self.node.kill().await
     }
 
-    fn resume_node(&self, state: &FaultState) -> Result<()> {
+    /// Continues or starts the node, unless a fault still stops it.
+    ///
+    /// A node that was paused after a disk error exits only now, so this handles those errors.
+    async fn resume_node(&self, state: &mut FaultState) -> Result<()> {
         if state.stop_count + state.pause_count > 0 || self.excess_memory_mib.get().is_some() {
             return Ok(());
         }
-        if self.node.pid().is_some() {
-            return self.node.send_signal(Signal::CONT);
+        let process_id = self.node.pid();
+        self.node.send_signal(Signal::CONT)?;
+        if process_id.is_some() && state.disk_error_count > 0 {
+            return Ok(());
         }
-        if let Some(preload) = &self.preload {
-            preload.truncate_partial_records()?;
+        let [failed_write, failed_sync] =
+            [Setting::DiskFull, Setting::SyncFailure].map(|setting| {
+                let failed_id = self.preload.as_ref()?.take_failed_process_id(setting)?;
+                process_id.is_none_or(|id| id == failed_id).then_some(setting)
+            });
+        let disk_error = failed_sync.or(failed_write);
+        if process_id.is_some() && !self.wait_for_exit_after(disk_error).await? {
+            return Ok(());
+        }
+        let may_have_any_status = std::mem::take(&mut state.is_killed) || state.has_flipped_bit;
+        self.check_exit_status(|status| {
+            may_have_any_status || (disk_error.is_some() && status.code() == Some(ERROR_EXIT_CODE))
+        })?;
+        match &self.preload {
+            Some(preload) if failed_sync.is_some() => preload.discard_unsynced_writes()?,
+            Some(preload) => preload.truncate_partial_records()?,
+            None => {}
         }
         self.node.start()
     }
 
-    /// Lets a replicated node, which stops when a log write fails, exit before it is started again.
-    async fn finish_full_disk(&self, state: &FaultState) {
-        let is_replicated = self.node.data_directory.join("raft").exists();
-        if is_replicated && self.node.pid().is_some() && state.pause_count == 0 {
-            // A node that wrote nothing during the fault keeps running.
-            let _ = self.node.wait_for_exit(DISK_ERROR_EXIT_TIMEOUT).await;
-        }
-    }
-
-    /// Waits for the exit of a node that has seen a sync fail, and discards its unsynced writes.
-    async fn finish_sync_failure(&self, state: &FaultState) -> Result<()> {
-        let preload = self.get_preload()?;
-        if self.node.pid().is_some_and(|pid| preload.has_failed_sync(pid)) {
-            if state.pause_count > 0 {
-                self.node.kill().await?;
+    /// Returns whether the running node has exited because of `disk_error`, whose fault has ended.
+    async fn wait_for_exit_after(&self, disk_error: Option<Setting>) -> Result<bool> {
+        let exit = self.node.wait_for_exit(DISK_ERROR_EXIT_TIMEOUT);
+        match disk_error {
+            None => Ok(false),
+            Some(Setting::SyncFailure) => {
+                exit.await.map(|_| true).context("a failed sync must stop the node")
             }
-            self.node
-                .wait_for_exit(DISK_ERROR_EXIT_TIMEOUT)
-                .await
-                .context("a failed sync must stop the node")?;
+            // It keeps running if only a checkpoint or a compaction has failed.
+            Some(_) if self.is_replicated => Ok(exit.await.is_ok()),
+            // A single node waits for free space, except during its start-up.
+            Some(_) => {
+                let readiness = self.node.wait_until_ready(FULL_DISK_READY_TIMEOUT).await;
+                Ok(readiness.is_err() && self.node.pid().is_none())
+            }
         }
-        if self.node.pid().is_none() {
-            preload.discard_unsynced_writes()?;
-        }
-        Ok(())
     }
 
     fn change_setting(&self, fault: Fault, sign: i64) -> Result<()> {

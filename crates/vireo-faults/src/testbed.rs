@@ -204,7 +204,15 @@ fn create_controls(
             options.environment = preload.insert(control).build_environment(library);
         }
         node.set_launch_options(options);
-        controls.push(NodeControl::new(node.clone(), preload, limits.memory_mib));
+        let is_replicated = !is_single_node_relay(cluster, node);
+        controls.push(NodeControl::new(node.clone(), is_replicated, preload, limits.memory_mib));
     }
     Ok(controls)
+}
+
+fn is_single_node_relay(cluster: &Cluster, node: &Arc<Node>) -> bool {
+    cluster
+        .relays()
+        .iter()
+        .any(|relay| matches!(&relay.nodes[..], [only] if Arc::ptr_eq(only, node)))
 }

@@ -13,8 +13,8 @@ use anyhow::{Result, ensure};
 use super::{
     files::list_files,
     interface::{
-        CONTROL_DIRECTORY_VARIABLE, DATA_DIRECTORY_VARIABLE, SETTING_COUNT, SETTINGS_FILE_NAME,
-        Setting, get_undo_log_path,
+        CONTROL_DIRECTORY_VARIABLE, DATA_DIRECTORY_VARIABLE, FAULT_COUNT_MASK, PROCESS_ID_SHIFT,
+        SETTING_COUNT, SETTINGS_FILE_NAME, Setting, get_undo_log_path,
     },
 };
 use crate::shared_counters::SharedCounters;
@@ -64,9 +64,10 @@ impl PreloadControl {
         self.settings[setting as usize].fetch_add(delta, Ordering::SeqCst);
     }
 
-    /// Returns whether the process `pid` has seen a sync fail.
-    pub(crate) fn has_failed_sync(&self, pid: u32) -> bool {
-        self.settings[Setting::FailedProcessId as usize].load(Ordering::SeqCst) == i64::from(pid)
+    /// Returns and clears the id of the latest process that got the error of `setting`.
+    pub(crate) fn take_failed_process_id(&self, setting: Setting) -> Option<u32> {
+        let value = self.settings[setting as usize].fetch_and(FAULT_COUNT_MASK, Ordering::SeqCst);
+        Some((value >> PROCESS_ID_SHIFT) as u32).filter(|process_id| *process_id != 0)
     }
 
     /// Restores each file to its content at its last sync. The process must have exited.
@@ -205,18 +206,20 @@ mod tests {
     }
 
     #[test]
-    fn disk_errors_last_while_their_setting_is_nonzero() {
+    fn disk_errors_last_while_their_setting_is_nonzero_and_record_the_process() {
         let fixture = Fixture::new();
-        let script = "printf a | dd of=data/file conv=fsync";
+        let script = "printf $$; exec dd if=/dev/zero count=1 of=data/file conv=fsync";
         for (setting, expected) in
             [(Setting::DiskFull, "No space left"), (Setting::SyncFailure, "Input/output error")]
         {
             fixture.control.add_to_setting(setting, 1);
-            assert!(
-                String::from_utf8(fixture.run_script(script).stderr).unwrap().contains(expected)
-            );
+            let output = fixture.run_script(script);
+            assert!(String::from_utf8(output.stderr).unwrap().contains(expected));
             fixture.control.add_to_setting(setting, -1);
             assert!(fixture.run_script(script).status.success());
+            let process_id = String::from_utf8(output.stdout).unwrap().parse().unwrap();
+            assert_eq!(fixture.control.take_failed_process_id(setting), Some(process_id));
+            assert_eq!(fixture.control.take_failed_process_id(setting), None);
         }
     }
 

@@ -57,6 +57,22 @@ async fn failed_fsync_acknowledges_nothing_and_the_retry_delivers_once() {
 }
 
 #[tokio::test]
+async fn crash_during_a_disk_fault_is_reported_instead_of_restarted() {
+    let federation = TestFederation::start(2).await;
+    for (relay_index, fault) in [Fault::DiskFull, Fault::FsyncFailure].into_iter().enumerate() {
+        // The pause keeps the node from exiting by itself.
+        let pause = federation.inject_relay_fault(Fault::ProcessPause, relay_index).await;
+        let active = federation.inject_relay_fault(fault, relay_index).await;
+        let node = federation.get_node(relay_index);
+        node.kill().await.unwrap();
+        federation.remove_fault(active).await.unwrap();
+        let error = federation.remove_fault(pause).await.unwrap_err().to_string();
+        assert!(error.contains("ended unexpectedly with signal: 9"), "{error}");
+        node.start().unwrap();
+    }
+}
+
+#[tokio::test]
 async fn relay_stops_taking_input_when_replies_accumulate_behind_a_stalled_write() {
     let federation = TestFederation::start(1).await;
     let alice = federation.create_account(0).await;
