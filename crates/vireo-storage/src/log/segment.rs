@@ -32,6 +32,14 @@ pub(super) struct SegmentFile {
 impl SegmentFile {
     /// Opens or creates the file for writes from `offset` on, and makes its name durable.
     pub fn open(path: PathBuf, offset: u64) -> Result<Self, StoreError> {
+        Self::open_with(path, offset, |file| fcntl_setfl(file, OFlags::DIRECT))
+    }
+
+    fn open_with(
+        path: PathBuf,
+        offset: u64,
+        enable_direct_io: impl FnOnce(&File) -> Result<(), Errno>,
+    ) -> Result<Self, StoreError> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let file = file.map_err(StoreError::from_io("open", &path))?;
         let length = file.metadata().map_err(StoreError::from_io("stat", &path))?.len();
@@ -39,7 +47,7 @@ impl SegmentFile {
         let mut block_prefix = vec![0; prefix_length as usize];
         let result = file.read_exact_at(&mut block_prefix, offset - prefix_length);
         result.map_err(StoreError::from_io("read", &path))?;
-        match fcntl_setfl(&file, OFlags::DIRECT) {
+        match enable_direct_io(&file) {
             // Without direct I/O, as on tmpfs before Linux 6.6, the same writes are only slower.
             Ok(()) | Err(Errno::INVAL) => {}
             Err(error) => return Err(StoreError::from_io("configure", &path)(error.into())),
@@ -74,5 +82,36 @@ impl SegmentFile {
         let prefix_length = (next_offset % BLOCK_BYTES as u64) as usize;
         buffer[record_end - prefix_length..record_end].clone_into(&mut self.block_prefix);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Log, LogReader};
+
+    #[test]
+    fn records_are_written_on_a_file_system_without_direct_io() {
+        let directory = tempfile::tempdir().unwrap();
+        let reader = LogReader { directory: directory.path().to_owned() };
+        let open_segment =
+            |error| SegmentFile::open_with(reader.get_segment_path(1), 0, |_| Err(error));
+        assert!(matches!(
+            open_segment(Errno::IO),
+            Err(StoreError::Io { operation: "configure", .. })
+        ));
+
+        let mut segment = open_segment(Errno::INVAL).unwrap();
+        let expected_payloads = [vec![1; 10], vec![2; 3 * BLOCK_BYTES], vec![3; 10]];
+        for (index, payload) in (1..).zip(&expected_payloads) {
+            segment.append_record(index, payload).unwrap();
+        }
+        let mut payloads = Vec::new();
+        Log::open(directory.path(), u64::MAX, 1, |_, payload| {
+            payloads.push(payload);
+            Ok(())
+        })
+        .unwrap();
+        assert_eq!(payloads, expected_payloads);
     }
 }
