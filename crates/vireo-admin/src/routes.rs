@@ -41,6 +41,7 @@ pub(crate) fn build_routes() -> Router<Arc<dyn Backend>> {
         .route("/moves", get(list_moves))
         .route("/accounts", get(list_accounts))
         .route("/accounts/{account}", get(get_account))
+        .route("/accounts/{account}/entries/{position}/discard", post(discard_entries))
         .route("/invites", get(list_invites).post(create_invite))
         .route("/invites/revoke", post(revoke_invite))
         .route("/backup", post(write_backup))
@@ -131,6 +132,23 @@ async fn get_account(
         let detail = format!("this relay has no record of {account}");
         ApiError::new(ErrorCode::AccountNotFound, detail).into()
     })
+}
+
+async fn discard_entries(
+    backend: BackendState,
+    Path((account, position)): Path<(AccountId, u64)>,
+) -> JsonResult<u64> {
+    let query = AdminQuery::DiscardEntries { account, position };
+    let AdminResponse::DiscardedEntryCount(entry_count @ 1..) =
+        backend.query_account(account, query).await?
+    else {
+        let detail = format!(
+            "nothing was discarded: {account} is not active at this relay, or its timeline has no \
+             unreadable entry at position {position}"
+        );
+        return Err(ApiError::new(ErrorCode::NotFound, detail).into());
+    };
+    Ok(Json(entry_count))
 }
 
 fn extract_accounts(response: AdminResponse) -> Vec<AccountSummary> {

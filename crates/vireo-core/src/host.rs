@@ -14,6 +14,9 @@ pub trait Host {
     /// Caches a verified, committed `route`, unless the same or a higher version is cached.
     fn update_route(&mut self, route: Route);
 
+    /// Returns whether `relay` is this relay, or one whose admission this relay has seen.
+    fn is_known_relay(&mut self, relay: RelayId) -> bool;
+
     /// Returns the state of the link to `peer`, which may be this relay.
     fn get_link_state(&mut self, peer: RelayId) -> LinkState;
 

@@ -27,6 +27,11 @@ impl DescriptorCache {
         self.descriptors.read().get(&relay).cloned()
     }
 
+    /// Returns whether the descriptor of `relay` is cached.
+    pub fn contains_relay(&self, relay: RelayId) -> bool {
+        self.descriptors.read().contains_key(&relay)
+    }
+
     /// Returns the descriptor of `relay`, from the directory if it is not cached.
     pub async fn get(
         &self,

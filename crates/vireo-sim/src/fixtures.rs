@@ -13,6 +13,11 @@ pub fn create_relay_id(index: usize) -> RelayId {
     RelayId([index as u8 + 1; 32])
 }
 
+/// Returns whether `create_relay_id` can return `relay`.
+pub fn is_relay_id(relay: RelayId) -> bool {
+    relay.0[0] > 0 && relay == create_relay_id(get_relay_index(relay))
+}
+
 pub fn get_relay_index(relay: RelayId) -> usize {
     usize::from(relay.0[0]) - 1
 }

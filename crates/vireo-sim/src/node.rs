@@ -13,7 +13,7 @@ use vireo_protocol::{
 use vireo_state::MemoryState;
 
 use crate::damage::{DamagedState, KeyRange};
-use crate::fixtures::{START_TIME, create_device_id, sign_record};
+use crate::fixtures::{START_TIME, create_device_id, is_relay_id, sign_record};
 
 /// How often each rule has fired, by discriminant.
 pub type RuleCounts = [u64; Rule::ALL.len()];
@@ -23,8 +23,7 @@ pub struct Node {
     pub config: Config,
     pub conditions: Conditions,
     pub disk: MemoryState,
-    pub unreadable_range: Option<KeyRange>,
-    pub checks_inserts: bool,
+    pub unreadable_ranges: Vec<KeyRange>,
     pub shared: SharedState,
     partitions: Vec<Partition>,
 }
@@ -84,8 +83,7 @@ impl Node {
             config,
             conditions,
             disk: MemoryState::default(),
-            unreadable_range: None,
-            checks_inserts: true,
+            unreadable_ranges: Vec::new(),
             shared,
             partitions: Vec::new(),
         };
@@ -187,8 +185,7 @@ impl Node {
         let mut host = NodeHost { shared: &mut self.shared, rule_counts: &mut batch.rule_counts };
         let mut state = DamagedState {
             state: &mut self.disk,
-            range: self.unreadable_range.as_ref(),
-            checks_inserts: self.checks_inserts,
+            ranges: &mut self.unreadable_ranges,
             has_failed_read: false,
         };
         let mut context = Context {
@@ -224,7 +221,12 @@ impl Host for NodeHost<'_> {
         }
     }
 
+    fn is_known_relay(&mut self, relay: RelayId) -> bool {
+        is_relay_id(relay)
+    }
+
     fn get_link_state(&mut self, peer: RelayId) -> LinkState {
+        assert!(is_relay_id(peer), "the scheduler serves {peer}, which is no relay");
         self.shared.link_states.get(&peer).copied().unwrap_or(LinkState::Up)
     }
 

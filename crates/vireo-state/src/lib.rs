@@ -12,6 +12,17 @@ pub trait State {
     /// Returns the value of `key`.
     fn get(&mut self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
 
+    /// Returns the value of a `key` that the caller knows to be present and never to change.
+    ///
+    /// Unlike `get`, this succeeds if only data that could hold a newer version is unreadable.
+    fn get_immutable(
+        &mut self,
+        keyspace: Keyspace,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, ReadError> {
+        self.get(keyspace, key)
+    }
+
     /// Returns the rows with `start <= key < end` in key order, until `limit` is reached.
     fn scan(
         &mut self,
@@ -20,6 +31,17 @@ pub trait State {
         end: &[u8],
         limit: ScanLimit,
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError>;
+
+    /// Like `scan`, but omits the rows that cannot be read, and never returns an outdated one.
+    ///
+    /// It is slower than `scan`. Call it after `scan` has failed, and report that error.
+    fn scan_readable(
+        &mut self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Vec<(Bytes, Bytes)>;
 
     /// Sets the value of `key`.
     fn put(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes);
@@ -75,6 +97,19 @@ impl ScanLimit {
     /// Returns whether a scan that has collected `row_count` rows of `byte_count` bytes must end.
     pub const fn is_reached(self, row_count: usize, byte_count: usize) -> bool {
         row_count >= self.row_count || byte_count >= self.byte_count
+    }
+
+    /// Collects `rows` until the limit is reached, without requesting a further row.
+    pub fn collect_rows(self, rows: impl Iterator<Item = (Bytes, Bytes)>) -> Vec<(Bytes, Bytes)> {
+        let (mut collected_rows, mut byte_count) = (Vec::new(), 0);
+        for (key, value) in rows {
+            byte_count += key.len() + value.len();
+            collected_rows.push((key, value));
+            if self.is_reached(collected_rows.len(), byte_count) {
+                break;
+            }
+        }
+        collected_rows
     }
 }
 

@@ -71,17 +71,19 @@ impl State for MemoryState {
         end: &[u8],
         limit: ScanLimit,
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
+        Ok(self.scan_readable(keyspace, start, end, limit))
+    }
+
+    fn scan_readable(
+        &mut self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Vec<(Bytes, Bytes)> {
         let bounds = (Bound::Included(start), Bound::Excluded(end.max(start)));
-        let mut rows = Vec::new();
-        let mut byte_count = 0;
-        for (key, value) in self.rows(keyspace).range::<[u8], _>(bounds) {
-            byte_count += key.len() + value.len();
-            rows.push((key.clone(), value.clone()));
-            if limit.is_reached(rows.len(), byte_count) {
-                break;
-            }
-        }
-        Ok(rows)
+        let rows = self.rows(keyspace).range::<[u8], _>(bounds);
+        limit.collect_rows(rows.map(|(key, value)| (key.clone(), value.clone())))
     }
 
     fn put(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes) {

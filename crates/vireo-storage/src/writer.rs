@@ -104,6 +104,16 @@ impl State for Writer {
         Ok(value)
     }
 
+    fn get_immutable(
+        &mut self,
+        keyspace: Keyspace,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, ReadError> {
+        self.get(keyspace, key).or_else(|error| {
+            self.queue.0.reader.find_readable_version(keyspace, key).map(Some).ok_or(error)
+        })
+    }
+
     fn scan(
         &mut self,
         keyspace: Keyspace,
@@ -113,6 +123,17 @@ impl State for Writer {
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
         let overlay = self.overlay.iterate_range(keyspace, start, end);
         self.queue.0.reader.scan_with_overlay(overlay, keyspace, start, end, limit)
+    }
+
+    fn scan_readable(
+        &mut self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Vec<(Bytes, Bytes)> {
+        let overlay = self.overlay.iterate_range(keyspace, start, end);
+        self.queue.0.reader.scan_readable(overlay, keyspace, start, end, limit)
     }
 
     fn put(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes) {

@@ -8,7 +8,7 @@ use vireo_protocol::{DeviceId, Timestamp};
 use super::Account;
 use super::timeline::get_event_bytes;
 use crate::partition::Step;
-use crate::store::{StorageId, Table, WORK_LIMIT};
+use crate::store::{StorageId, WORK_LIMIT, parse_position};
 use crate::timer::{TimerKind, TimerProgress};
 use crate::{Result, Rule};
 
@@ -57,37 +57,17 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Deletes the entries through `position` at the next poll, unless a device retains that one.
+    /// Deletes the entries through the unreadable `position` at the next poll, unless a device
+    /// retains that one. The unreadable entries that follow it are deleted too, if none retains them.
     pub fn trim_if_acknowledged(&mut self, account: &mut Account, position: u64) -> Result<bool> {
-        let is_acknowledged = self.conditions.is_clock_trusted
-            && position <= self.read_acknowledged_positions(account)?.1;
+        let (_, acknowledged_position) = self.read_acknowledged_positions(account)?;
+        let is_acknowledged = self.conditions.is_clock_trusted && position <= acknowledged_position;
         if is_acknowledged {
-            self.arm_trim_timer(account, self.conditions.now, position);
+            let through = self.find_unreadable_positions(account, position + 1).end - 1;
+            self.arm_trim_timer(account, self.conditions.now, through.min(acknowledged_position));
             self.save_header(account);
         }
         Ok(is_acknowledged)
-    }
-
-    /// Returns the first unreadable position among one chunk of entries above the row key `after`.
-    pub fn find_unreadable_position(&mut self, account: &Account, after: &[u8]) -> Option<u64> {
-        let prefix = account.storage.table_prefix::<()>(Table::Timeline);
-        let after = parse_position(after.strip_prefix(&*prefix).unwrap_or_default());
-        let mut free_bytes = self.config.chunk_bytes;
-        for position in
-            after.max(account.header.trimmed_position) + 1..=account.header.last_position
-        {
-            let Ok(value) =
-                self.state.get(prefix.keyspace, &account.storage.timeline_key(position))
-            else {
-                return Some(position);
-            };
-            // A scan also reads the row that follows its last one.
-            if free_bytes == 0 {
-                break;
-            }
-            free_bytes = free_bytes.saturating_sub(value?.len());
-        }
-        None
     }
 
     /// Returns the highest position that any device has acknowledged, and the highest that none retains.
@@ -119,11 +99,6 @@ impl Step<'_> {
         ) {
             Ok(entries) => entries.iter().map(|entry| get_event_bytes(&entry.event)).collect(),
             Err(error) => {
-                // An imported header can claim any number of absent entries, so those are not skipped.
-                let key = account.storage.timeline_key(account.header.trimmed_position + 1);
-                if self.state.get(key.keyspace, &key) == Ok(None) {
-                    return Err(error);
-                }
                 // No device needs the entry. It counts against the quota until the timeline is empty.
                 self.report_damage(error);
                 vec![0]
@@ -144,11 +119,6 @@ impl Step<'_> {
         }
         self.schedule_trim(account, self.config.timeline_retention)
     }
-}
-
-/// Returns 0 if `bytes` is empty.
-fn parse_position(bytes: &[u8]) -> u64 {
-    bytes.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes))
 }
 
 /// After this time without a login or an acknowledgement, a device stops retaining entries that

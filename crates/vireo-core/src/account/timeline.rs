@@ -104,10 +104,10 @@ impl Step<'_> {
         }
         let (start, end) = (storage.timeline_key(after + 1), storage.timeline_key(through + 1));
         // A damaged entry must not hide the intact entries before it.
-        let rows = self.state.scan(Keyspace::Timelines, &start, &end, limit).or_else(|error| {
-            let value = self.state.get(Keyspace::Timelines, &start)?.ok_or(error)?;
-            Ok(vec![(start.to_vec().into(), value)])
-        })?;
+        let rows = self
+            .state
+            .scan(Keyspace::Timelines, &start, &end, limit)
+            .or_else(|_| self.read_entry_row(storage, after + 1).map(|row| vec![row]))?;
         let entries: Vec<TimelineEntry> =
             rows.iter().map(|(_, value)| decode_value(value)).collect::<Result<_>>()?;
         if entries.last().is_none_or(|last| last.position != after + entries.len() as u64) {

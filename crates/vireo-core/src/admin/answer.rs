@@ -23,6 +23,11 @@ impl Step<'_> {
             AdminQuery::GetStatistics => return Ok(self.collect_statistics()),
             AdminQuery::ListQueue { peer, cursor } => return self.list_queue(peer, &cursor),
             AdminQuery::LocateMessage { sender, key } => return self.locate_message(sender, key),
+            AdminQuery::DiscardEntries { account, position } => {
+                return self
+                    .discard_entries(account, position)
+                    .map(AdminResponse::DiscardedEntryCount);
+            }
             AdminQuery::GetAccount(account) => BTreeSet::from([account]),
             AdminQuery::ListAccounts { after, limit } => {
                 self.list_accounts(after, limit.clamp(1, MAX_ADMIN_ROWS))?

@@ -10,7 +10,7 @@ use vireo_protocol::{
 /// The maximum number of rows that one query reads.
 pub const MAX_ADMIN_ROWS: usize = 512;
 
-/// A read-only query. Those that name no account concern the one partition that they are sent to.
+/// An operator's query. Those that name no account concern the one partition that they are sent to.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum AdminQuery {
     /// Answered with `Statistics`.
@@ -41,14 +41,22 @@ pub enum AdminQuery {
         /// The message's key.
         key: MessageKey,
     },
+    /// Replaces up to [`MAX_ADMIN_ROWS`] consecutive unreadable timeline entries of an active account
+    /// with `Reset` entries. No other query writes. Answered with `DiscardedEntryCount`.
+    DiscardEntries {
+        /// The account.
+        account: AccountId,
+        /// The position of the first unreadable entry.
+        position: u64,
+    },
 }
 
 impl AdminQuery {
     pub(crate) fn account(&self) -> Option<AccountId> {
         match self {
-            Self::GetAccount(account) | Self::LocateMessage { sender: account, .. } => {
-                Some(*account)
-            }
+            Self::GetAccount(account)
+            | Self::DiscardEntries { account, .. }
+            | Self::LocateMessage { sender: account, .. } => Some(*account),
             _ => None,
         }
     }
@@ -68,6 +76,8 @@ pub enum AdminResponse {
         /// The cursor of the next page, if there may be one.
         cursor: Option<Blob>,
     },
+    /// The number of replaced timeline entries.
+    DiscardedEntryCount(u64),
     /// Where a message is.
     Message {
         /// Its status, or none if this relay does not host the sender or has no record of the key.

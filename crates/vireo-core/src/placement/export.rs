@@ -15,8 +15,9 @@ use vireo_state::{ReadError, ScanLimit};
 
 use super::rows::{INITIAL_DIGEST, extend_digest};
 use crate::account::Account;
+use crate::damage::UnreadableRow;
 use crate::partition::Step;
-use crate::store::{AccountEntry, Hosting, Stage, StorageId, Table};
+use crate::store::{AccountEntry, Hosting, Page, Stage, StorageId, Table};
 use crate::{Mutant, Output, Result, Rule};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -60,6 +61,17 @@ impl Export {
         {
             self.dirty_keys.insert(Bytes::copy_from_slice(key));
         }
+    }
+
+    /// Accounts for a chunk of `rows`, and returns whether every row has now been sent.
+    fn record_chunk(&mut self, rows: &[Row]) -> bool {
+        self.digest = extend_digest(self.digest, rows);
+        let is_complete = self.cursor.is_none() && self.dirty_keys.is_empty();
+        if self.cursor.is_none() {
+            self.remaining_chunk_count =
+                if is_complete { 0 } else { self.remaining_chunk_count.saturating_sub(1) };
+        }
+        is_complete
     }
 
     /// A fenced export ends only through the register.
@@ -175,19 +187,13 @@ impl Step<'_> {
             return Ok(());
         };
         let mut account = self.load_account(hosting)?;
-        let cursor = export.cursor.clone().unwrap_or_default();
         let rows = match self.read_changed_rows(&account, &mut export) {
             Ok(rows) => rows,
-            Err(error) => return self.handle_export_error(&mut account, &cursor, error),
+            Err(row) => return self.handle_export_error(&mut account, row),
         };
         self.memory.damage.remove_failed_export(account.id());
         let header = account.header;
-        export.digest = extend_digest(export.digest, &rows);
-        let is_complete = export.cursor.is_none() && export.dirty_keys.is_empty();
-        if export.cursor.is_none() {
-            export.remaining_chunk_count =
-                if is_complete { 0 } else { export.remaining_chunk_count.saturating_sub(1) };
-        }
+        let is_complete = export.record_chunk(&rows);
         if hosting.fence_epoch.is_none() {
             self.host.record_rule(Rule::ChunkPreCopied);
         }
@@ -216,20 +222,21 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Fails unless the scan from `cursor` met a timeline entry that every device has acknowledged.
-    /// That entry is trimmed early, and the destination's next request starts the copy again.
-    fn handle_export_error(
-        &mut self,
-        account: &mut Account,
-        cursor: &[u8],
-        mut error: ReadError,
-    ) -> Result {
-        if let Some(position) = self.find_unreadable_position(account, cursor) {
+    /// Fails unless `row` is a timeline entry that every device has acknowledged. That entry is
+    /// trimmed early, and the destination's next request starts the copy again.
+    fn handle_export_error(&mut self, account: &mut Account, row: UnreadableRow) -> Result {
+        let UnreadableRow { mut error, position } = row;
+        if let Some(position) = position {
             if self.trim_if_acknowledged(account, position)? {
                 self.report_damage(error);
                 return Ok(());
             }
-            error = ReadError(format!("unacknowledged timeline position {position}: {}", error.0));
+            error = ReadError(format!(
+                "unacknowledged timeline position {position}: {}. If that is permanent, run `vireo \
+                 admin discard-entries {} {position}`",
+                error.0,
+                account.id()
+            ));
         }
         self.memory.damage.record_failed_export(
             account.id(),
@@ -239,8 +246,11 @@ impl Step<'_> {
         Err(ReadError(format!("{} cannot move: {}", account.id(), error.0)))
     }
 
-    fn read_changed_rows(&mut self, account: &Account, export: &mut Export) -> Result<Vec<Row>> {
-        let storage = account.storage;
+    fn read_changed_rows(
+        &mut self,
+        account: &Account,
+        export: &mut Export,
+    ) -> Result<Vec<Row>, UnreadableRow> {
         let mut rows = Vec::new();
         let mut free_bytes = self.config.chunk_bytes;
         let mut add_row = |free_bytes: &mut usize, key: Bytes, value: Option<Bytes>| {
@@ -255,12 +265,8 @@ impl Step<'_> {
         if let Some(after) = export.cursor.take_if(|_| export.dirty_keys.len() < MAX_DIRTY_KEYS / 4)
         {
             for &table in Table::VARIANTS {
-                // The key range of an empty outbox may lie in a damaged block of other accounts' rows.
-                if table == Table::Outbox && account.header.outbox_count == 0 {
-                    continue;
-                }
                 let limit = ScanLimit { row_count: usize::MAX, byte_count: free_bytes };
-                let page = self.scan_prefix(&storage.table_prefix::<()>(table), &after, limit)?;
+                let page = self.scan_table(account, table, &after, limit)?;
                 page.rows
                     .into_iter()
                     .for_each(|(key, value)| add_row(&mut free_bytes, key, Some(value)));
@@ -279,6 +285,21 @@ impl Step<'_> {
             add_row(&mut free_bytes, key, value);
         }
         Ok(rows)
+    }
+
+    fn scan_table(
+        &mut self,
+        account: &Account,
+        table: Table,
+        after: &[u8],
+        limit: ScanLimit,
+    ) -> Result<Page, UnreadableRow> {
+        let prefix = account.storage.table_prefix::<()>(table);
+        Ok(match (table, account.header.count_rows(table)) {
+            (Table::Timeline, _) => self.scan_timeline(account, after, limit)?,
+            (_, Some(row_count)) => self.scan_counted_rows(&prefix, row_count, after, limit)?,
+            (_, None) => self.scan_prefix(&prefix, after, limit)?,
+        })
     }
 }
 

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use vireo_protocol::{
     AccountId, ApiError, Chunk, Digest, ErrorCode, PeerMessage, PlacementStatus, Pull, PullReply,
-    PullResult, RelayId, Release,
+    PullResult, RelayId, Release, Signed,
 };
 
-use super::rows::{INITIAL_DIGEST, extend_digest, validate_row};
+use super::consistency::RowSummary;
+use super::rows::{INITIAL_DIGEST, extend_digest, parse_rows};
 use crate::account::create_disk_full_error;
 use crate::partition::{Step, compute_backoff};
 use crate::store::{PendingRoute, Stage, StorageId};
@@ -23,6 +24,15 @@ pub(super) struct Import {
     digest: Digest,
     copied_bytes: u64,
     estimated_bytes: u64,
+    summary: RowSummary,
+}
+
+impl Import {
+    fn refuse_export(&self, cause: &str) -> Result<(), ApiError> {
+        let (account, source) = (self.pull.route.account, self.source);
+        let detail = format!("the export of {account} from {source} is invalid: {cause}");
+        Err(ApiError::new(ErrorCode::DataDamaged, detail))
+    }
 }
 
 impl Step<'_> {
@@ -46,6 +56,7 @@ impl Step<'_> {
             digest: INITIAL_DIGEST,
             copied_bytes: 0,
             estimated_bytes: 0,
+            summary: RowSummary::new(self.host.generate_random()),
         };
         self.memory.transfers.imports.insert(account, import);
         self.repeat_pull(account);
@@ -137,12 +148,7 @@ impl Step<'_> {
         mut import: Import,
         chunk: Chunk,
     ) -> Result<Result<(), ApiError>> {
-        let (route, source) = (pending.route.record, import.source);
-        let refuse_export = |cause: &str| {
-            let detail =
-                format!("the export of {} from {source} is invalid: {cause}", route.account);
-            Ok(Err(ApiError::new(ErrorCode::DataDamaged, detail)))
-        };
+        let route = pending.route.record;
         if !self.conditions.has_disk_space {
             return Ok(Err(create_disk_full_error()));
         }
@@ -151,16 +157,16 @@ impl Step<'_> {
             None => *pending.storage.insert(self.allocate_storage(route.account)?),
         };
         import.digest = extend_digest(import.digest, &chunk.rows);
-        for row in chunk.rows {
-            let Some(table) = validate_row(&route, &row) else {
-                return refuse_export("a row is malformed or belongs to another account");
-            };
+        for row in &chunk.rows {
             import.copied_bytes +=
                 (row.key.len() + row.value.as_ref().map_or(0, |value| value.len())) as u64;
-            self.write_imported_row(storage, table, row);
         }
         if import.copied_bytes > MAX_IMPORT_BYTES {
-            return refuse_export("it exceeds 64 GiB");
+            return Ok(import.refuse_export(&format!("it exceeds {MAX_IMPORT_BYTES} bytes")));
+        }
+        match parse_rows(&route, storage, chunk.rows) {
+            Ok(rows) => self.import_rows(route.account, rows, &mut import.summary)?,
+            Err(cause) => return Ok(import.refuse_export(&cause)),
         }
         let Some(release) = chunk.release else {
             import.pull.chunk_index += 1;
@@ -170,6 +176,18 @@ impl Step<'_> {
             self.repeat_pull(route.account);
             return Ok(Ok(()));
         };
+        self.finish_import(pending, storage, &import, release)
+    }
+
+    /// Checks the complete copy in `storage` against `release`. The inner error refuses it.
+    fn finish_import(
+        &mut self,
+        pending: &mut PendingRoute,
+        storage: StorageId,
+        import: &Import,
+        release: Signed<Release>,
+    ) -> Result<Result<(), ApiError>> {
+        let (route, source) = (pending.route.record, import.source);
         let expected_release = Release {
             account: route.account,
             version: route.version - 1,
@@ -179,16 +197,19 @@ impl Step<'_> {
             digest: release.digest,
         };
         if *release != expected_release {
-            return refuse_export("the release belongs to another move");
+            return Ok(import.refuse_export("the release belongs to another move"));
         }
         if release.digest != import.digest {
             // The chunks come from two exports. The next read of the register starts the copy again.
             return Ok(Ok(()));
         }
-        if self.read_row(&storage.header_key())?.is_none()
-            || self.read_row(&storage.devices_key())?.is_none()
-        {
-            return refuse_export("the header or the device list is missing");
+        let (Some(header), Some(_)) =
+            (self.read_row(&storage.header_key())?, self.read_row(&storage.devices_key())?)
+        else {
+            return Ok(import.refuse_export("the header or the device list is missing"));
+        };
+        if let Some(cause) = import.summary.find_contradiction(&header) {
+            return Ok(import.refuse_export(&cause));
         }
         self.host.record_rule(Rule::Imported);
         pending.stage = Stage::Imported(release);

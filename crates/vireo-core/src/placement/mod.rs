@@ -1,5 +1,6 @@
 //! Registration, moves and recovery: everything that changes which relay is an account's home.
 
+mod consistency;
 mod copy;
 mod export;
 mod import;

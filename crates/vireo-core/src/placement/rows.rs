@@ -1,18 +1,21 @@
 //! The rows that a move transfers: their digest, validation and storage.
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use vireo_protocol::limits::MAX_ACTIVE_DEVICES;
 use vireo_protocol::{
-    DeviceId, DeviceList, Digest, Envelope, Event, MessageKey, PeerMessage, PullReply, PullResult,
-    PushSubscription, Route, Row, SignatureChecks, Signed, TimelineEntry, Verify, decode, encode,
+    AccountId, DeviceId, DeviceList, Digest, Envelope, Event, MessageKey, PeerMessage, PullReply,
+    PullResult, PushSubscription, Route, Row, SignatureChecks, Signed, TimelineEntry, Verify,
+    decode, encode,
 };
 
-use crate::Mutant;
 use crate::account::{validate_devices, validate_push_subscription};
 use crate::partition::Step;
 use crate::store::{
-    DeviceCursor, DevicePrekeys, FlowRecord, Header, KeyRecord, OutgoingFlow, StorageId, Table,
+    DeviceCursor, DevicePrekeys, FlowRecord, Header, Key, KeyRecord, OutgoingFlow, StorageId,
+    Table, decode_value,
 };
+use crate::{Mutant, Result};
 
 pub(super) const INITIAL_DIGEST: Digest = Digest([0; 32]);
 
@@ -25,7 +28,7 @@ pub(crate) fn add_row_checks(message: &PeerMessage, checks: &mut SignatureChecks
     let PeerMessage::PullReply(PullReply { result: PullResult::Chunk(chunk), .. }) = message else {
         return;
     };
-    for row in chunk.rows.iter().filter(|row| row.key[..] == [Table::Devices as u8]) {
+    for row in select_device_lists(&chunk.rows).take(MAX_DEVICE_LISTS_PER_CHUNK) {
         row.value
             .as_ref()
             .and_then(|value| decode::<Signed<DeviceList>>(value).ok())
@@ -33,8 +36,42 @@ pub(crate) fn add_row_checks(message: &PeerMessage, checks: &mut SignatureChecks
     }
 }
 
+fn select_device_lists(rows: &[Row]) -> impl Iterator<Item = &Row> {
+    rows.iter().filter(|row| row.key[..] == [Table::Devices as u8])
+}
+
+/// A validated row, with its key at the destination.
+pub(super) struct ImportedRow {
+    pub table: Table,
+    pub key: Key<()>,
+    /// `None` deletes the row.
+    pub value: Option<Bytes>,
+}
+
+/// Validates each of a chunk's `rows` on its own, and assigns it to `storage`.
+pub(super) fn parse_rows(
+    route: &Route,
+    storage: StorageId,
+    rows: Vec<Row>,
+) -> Result<Vec<ImportedRow>, String> {
+    let list_count = select_device_lists(&rows).count();
+    if list_count > MAX_DEVICE_LISTS_PER_CHUNK {
+        return Err(format!(
+            "a chunk has {list_count} device lists; the maximum is {MAX_DEVICE_LISTS_PER_CHUNK}"
+        ));
+    }
+    let parse_row = |(index, row): (usize, Row)| {
+        let table = validate_row(route, &row).ok_or_else(|| {
+            format!("row {index} of a chunk is malformed or belongs to another account")
+        })?;
+        let key = storage.table_prefix(table).join(&row.key[1..]);
+        Ok(ImportedRow { table, key, value: row.value.map(|value| value.0) })
+    };
+    rows.into_iter().enumerate().map(parse_row).collect()
+}
+
 /// Returns the row's table if the row is well-formed and can belong to the account of `route`.
-pub(super) fn validate_row(route: &Route, row: &Row) -> Option<Table> {
+fn validate_row(route: &Route, row: &Row) -> Option<Table> {
     let (&tag, key) = row.key.split_first()?;
     let table = Table::from_repr(tag)?;
     let account = route.account;
@@ -55,84 +92,82 @@ pub(super) fn validate_row(route: &Route, row: &Row) -> Option<Table> {
         Table::Prekeys => (32, is_decodable::<DevicePrekeys>(row)),
         Table::BlockedSenders => (32, is_decodable::<()>(row)),
         Table::KeyRecords => (16, is_decodable::<KeyRecord>(row)),
-        Table::OutgoingFlows => {
-            (64, check_value(row, |flow: OutgoingFlow| flow.pending_count <= MAX_COUNTER))
-        }
+        Table::OutgoingFlows => (64, check_value(row, is_valid_flow)),
         Table::FlowRecords => (64, is_decodable::<FlowRecord>(row)),
-        Table::Outbox => (
-            80,
-            check_value(row, |envelope: Envelope| {
-                let flow = envelope.message.flow;
-                let expected_key =
-                    [&flow.recipient.0[..], &flow.device.0, &envelope.message.key.0].concat();
-                flow.sender == account && key == expected_key && envelope.validate().is_ok()
-            }),
-        ),
-        Table::Timeline => (
-            8,
-            check_value(row, |entry: TimelineEntry| {
-                let is_own_event = match entry.event {
-                    Event::Message(envelope) => {
-                        envelope.message.flow.recipient == account && envelope.validate().is_ok()
-                    }
-                    Event::Expired { flow, .. } | Event::Unknown { flow, .. } => {
-                        flow.sender == account
-                    }
-                    Event::Reset => true,
-                };
-                is_own_event
-                    && key == entry.position.to_be_bytes()
-                    && entry.incarnation == route.incarnation
-            }),
-        ),
+        Table::Outbox => (80, check_value(row, |value| is_valid_outbox_row(account, key, value))),
+        Table::Timeline => (8, check_value(row, |value| is_valid_timeline_row(route, key, value))),
     };
     (key.len() == key_length && is_value_valid).then_some(table)
 }
 
 impl Step<'_> {
-    /// Stores a row that [`validate_row`] has assigned to `table`.
-    pub(super) fn write_imported_row(&mut self, storage: StorageId, table: Table, row: Row) {
-        let key = storage.table_prefix::<OutgoingFlow>(table).join(&row.key[1..]);
-        let Some(value) = row.value else { return self.state.delete(key.keyspace, &key) };
-        let write_mutated_flow = |step: &mut Self, mutate: fn(&mut OutgoingFlow)| {
-            let mut flow = decode(&value).unwrap_or_default();
-            mutate(&mut flow);
-            step.write_row(&key, &flow);
-        };
-        match table {
-            Table::FlowRecords if self.is_mutant(Mutant::MoveOmitsFlowRecords) => {}
-            Table::KeyRecords if self.is_mutant(Mutant::MoveOmitsKeyRecords) => {}
-            Table::OutgoingFlows if self.is_mutant(Mutant::MoveOmitsLastKey) => {
-                write_mutated_flow(self, |flow| flow.last_key = MessageKey::MIN);
+    pub(super) fn write_imported_row(&mut self, row: ImportedRow) -> Result {
+        let key = row.key;
+        match (row.table, row.value) {
+            (_, None) => self.state.delete(key.keyspace, &key),
+            (Table::KeyRecords, _) if self.is_mutant(Mutant::MoveOmitsKeyRecords) => {}
+            (Table::FlowRecords, _) if self.is_mutant(Mutant::MoveOmitsFlowRecords) => {
+                self.state.put(key.keyspace, &key, encode(&FlowRecord::default()).into());
             }
-            Table::OutgoingFlows if self.is_mutant(Mutant::MoveOmitsTransmitted) => {
-                write_mutated_flow(self, |flow| flow.transmitted_through = MessageKey::MIN);
+            (Table::OutgoingFlows, Some(value)) => {
+                let flow = self.adapt_imported_flow(decode_value(&value)?);
+                self.state.put(key.keyspace, &key, encode(&flow).into());
             }
-            _ => self.state.put(key.keyspace, &key, value.0),
+            (_, Some(value)) => self.state.put(key.keyspace, &key, value),
         }
+        Ok(())
+    }
+
+    /// A stored destination is unsigned, so a source could name any number of invented relays.
+    fn adapt_imported_flow(&mut self, mut flow: OutgoingFlow) -> OutgoingFlow {
+        if let Some(destination) = &mut flow.destination
+            && !self.host.is_known_relay(destination.home)
+        {
+            destination.home = OutgoingFlow::UNKNOWN_PEER;
+        }
+        if self.is_mutant(Mutant::MoveOmitsLastKey) && flow.pending_count == 0 {
+            (flow.last_key, flow.resolved_through, flow.transmitted_through) = Default::default();
+        }
+        if self.is_mutant(Mutant::MoveOmitsTransmitted) {
+            flow.transmitted_through = MessageKey::MIN;
+        }
+        flow
     }
 }
 
 fn is_valid_header(header: Header) -> bool {
-    let Header {
-        last_position,
-        timeline_bytes,
-        outbox_count,
-        outbox_bytes,
-        flow_record_count,
-        blocked_sender_count,
-        ..
-    } = header;
     let counters = [
-        last_position,
-        timeline_bytes,
-        outbox_count,
-        outbox_bytes,
-        flow_record_count,
-        blocked_sender_count,
+        header.last_position,
+        header.timeline_bytes,
+        header.outbox_count,
+        header.outbox_bytes,
+        header.flow_record_count,
+        header.blocked_sender_count,
     ];
-    header.trimmed_position <= last_position
+    header.trimmed_position <= header.last_position
         && counters.iter().all(|counter| *counter <= MAX_COUNTER)
+}
+
+fn is_valid_flow(flow: OutgoingFlow) -> bool {
+    flow.pending_count <= MAX_COUNTER
+        && flow.resolved_through.max(flow.transmitted_through) <= flow.last_key
+}
+
+fn is_valid_outbox_row(account: AccountId, key: &[u8], envelope: Envelope) -> bool {
+    let flow = envelope.message.flow;
+    let expected_key = [&flow.recipient.0[..], &flow.device.0, &envelope.message.key.0].concat();
+    flow.sender == account && key == expected_key && envelope.validate().is_ok()
+}
+
+fn is_valid_timeline_row(route: &Route, key: &[u8], entry: TimelineEntry) -> bool {
+    let is_own_event = match entry.event {
+        Event::Message(envelope) => {
+            envelope.message.flow.recipient == route.account && envelope.validate().is_ok()
+        }
+        Event::Expired { flow, .. } | Event::Unknown { flow, .. } => flow.sender == route.account,
+        Event::Reset => true,
+    };
+    is_own_event && key == entry.position.to_be_bytes() && entry.incarnation == route.incarnation
 }
 
 fn is_valid_subscription_list(subscriptions: Vec<(DeviceId, PushSubscription)>) -> bool {
@@ -152,6 +187,8 @@ fn check_value<T: DeserializeOwned>(row: &Row, is_valid: impl FnOnce(T) -> bool)
         .is_none_or(|value| value.len() <= MAX_VALUE_BYTES && decode(value).is_ok_and(is_valid))
 }
 
+/// A chunk has a row at most once from the scan and once as a changed row.
+const MAX_DEVICE_LISTS_PER_CHUNK: usize = 2;
 /// Keeps imported counters far from overflow.
 const MAX_COUNTER: u64 = 1 << 40;
 /// Above the largest timeline entry, and small enough that a chunk with it fits a frame.

@@ -154,10 +154,8 @@ impl Step<'_> {
     ) -> Result<Option<Bytes>> {
         let prefix = account.storage.table_prefix::<()>(Table::Outbox);
         for _ in 0..MAX_VISITS_PER_STEP {
-            if account.header.outbox_count == 0 {
-                return Ok(None);
-            }
-            let page = self.scan_prefix(&prefix, &cursor, ScanLimit::from_row_count(1))?;
+            let (row_count, limit) = (account.header.outbox_count, ScanLimit::from_row_count(1));
+            let page = self.scan_counted_rows(&prefix, row_count, &cursor, limit)?;
             let Some((key, _)) = page.rows.first() else { return Ok(None) };
             let id = OutboxId::parse_row_key(account.id(), key)?;
             let mut outbox = self.open_outbox(account, id.flow)?;

@@ -45,11 +45,13 @@ impl Step<'_> {
         after: MessageKey,
         limit: ScanLimit,
     ) -> Result<Vec<Envelope>> {
-        if outbox.flow.pending_count == 0 {
-            return Ok(Vec::new());
-        }
         let after = outbox.id.outbox_key(after.max(outbox.flow.resolved_through));
-        let page = self.scan_prefix(&outbox.id.outbox_prefix(), &after, limit)?;
+        let page = self.scan_counted_rows(
+            &outbox.id.outbox_prefix(),
+            outbox.flow.pending_count,
+            &after,
+            limit,
+        )?;
         page.rows.iter().map(|(_, value)| decode_value(value)).collect()
     }
 

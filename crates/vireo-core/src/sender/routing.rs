@@ -116,9 +116,9 @@ impl Step<'_> {
 
 fn find_newer_destination(flow: &OutgoingFlow, route: Route) -> Option<Destination> {
     let Route { version, incarnation, home, .. } = route;
-    flow.destination.is_none_or(|current| version > current.version).then_some(Destination {
-        version,
-        incarnation,
-        home,
-    })
+    let replaces = |current: Destination| {
+        version > current.version
+            || (version == current.version && current.home == OutgoingFlow::UNKNOWN_PEER)
+    };
+    flow.destination.is_none_or(replaces).then_some(Destination { version, incarnation, home })
 }

@@ -15,6 +15,8 @@ use vireo_protocol::{MessageKey, RelayId};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Scheduler {
     pub(super) flows: BTreeMap<OutboxId, LoadedFlow>,
+    /// Each key is the home of a committed route, a known relay that an import named,
+    /// `UNROUTED_PEER` or `UNKNOWN_PEER`. The directory's `MAX_RELAY_COUNT` therefore bounds them.
     pub(super) peers: BTreeMap<RelayId, PeerQueue>,
     /// For each traffic class, the peers that may have work, in round-robin order.
     runnable_peers: [VecDeque<RelayId>; 2],

@@ -273,7 +273,12 @@ pub(crate) fn parse_field<const N: usize>(bytes: &[u8], offset: usize) -> Result
     })
 }
 
+/// Parses a big-endian timeline position. Returns 0 if `bytes` is empty.
+pub(crate) fn parse_position(bytes: &[u8]) -> u64 {
+    bytes.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes))
+}
+
 /// The length of a storage id and a table tag.
 pub(crate) const TABLE_PREFIX_BYTES: usize = StorageId::BYTE_COUNT + 1;
 /// The length of a queue key, which is the longest.
-pub(crate) const MAX_KEY_BYTES: usize = 106;
+const MAX_KEY_BYTES: usize = 106;

@@ -53,20 +53,9 @@ impl Step<'_> {
         after: &[u8],
         limit: ScanLimit,
     ) -> Result<Page> {
-        let successor = [after, &[0]].concat();
-        let start = successor.as_slice().max(prefix);
-        let end = prefix.get_prefix_end();
-        let rows = if start < &end[..] {
-            self.state.scan(prefix.keyspace, start, &end, limit)?
-        } else {
-            Vec::new()
-        };
-        let byte_count = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-        let cursor = rows
-            .last()
-            .filter(|_| limit.is_reached(rows.len(), byte_count))
-            .map(|(key, _)| key.clone());
-        Ok(Page { rows, cursor })
+        Page::from_scan(prefix, after, limit, |start, end| {
+            self.state.scan(prefix.keyspace, start, end, limit)
+        })
     }
 }
 
@@ -75,6 +64,32 @@ pub(crate) struct Page {
     pub rows: Vec<(Bytes, Bytes)>,
     /// The key after which to continue, if the scan reached its limit.
     pub cursor: Option<Bytes>,
+}
+
+impl Page {
+    /// Calls `scan` with the start and end of the keys that have `prefix` and are above `after`.
+    pub fn from_scan<T, E>(
+        prefix: &Key<T>,
+        after: &[u8],
+        limit: ScanLimit,
+        scan: impl FnOnce(&[u8], &[u8]) -> Result<Vec<(Bytes, Bytes)>, E>,
+    ) -> Result<Self, E> {
+        let successor = [after, &[0]].concat();
+        let start = successor.as_slice().max(prefix);
+        let end = prefix.get_prefix_end();
+        let rows = if start < &end[..] { scan(start, &end)? } else { Vec::new() };
+        Ok(Self::new(rows, limit))
+    }
+
+    /// Wraps the `rows` that a scan with `limit` has returned.
+    pub fn new(rows: Vec<(Bytes, Bytes)>, limit: ScanLimit) -> Self {
+        let byte_count = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+        let cursor = rows
+            .last()
+            .filter(|_| limit.is_reached(rows.len(), byte_count))
+            .map(|(key, _)| key.clone());
+        Self { rows, cursor }
+    }
 }
 
 pub(crate) fn decode_value<T: DeserializeOwned>(value: &[u8]) -> Result<T> {

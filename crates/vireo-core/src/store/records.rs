@@ -8,6 +8,8 @@ use vireo_protocol::{
     Signed, Timestamp,
 };
 
+use super::Table;
+
 /// The totals of one slot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SlotCounters {
@@ -82,6 +84,19 @@ pub(crate) struct Header {
     pub timers: [Option<Timestamp>; 4],
 }
 
+impl Header {
+    /// Returns the number of the account's rows in `table`, if the header counts them.
+    pub fn count_rows(&self, table: Table) -> Option<u64> {
+        match table {
+            Table::BlockedSenders => Some(self.blocked_sender_count),
+            Table::FlowRecords => Some(self.flow_record_count),
+            Table::Outbox => Some(self.outbox_count),
+            Table::Timeline => Some(self.last_position - self.trimmed_position),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DeviceCursor {
     pub acknowledged_position: u64,
@@ -123,6 +138,14 @@ pub(crate) struct OutgoingFlow {
 impl OutgoingFlow {
     /// Stands for the peer of flows without a destination. No usable key pair has this public key.
     pub const UNROUTED_PEER: RelayId = RelayId([0; 32]);
+    /// Replaces an imported destination's home that is no known relay, until a lookup finds the
+    /// route. It is a separate queue, so that such flows do not delay the unrouted ones.
+    pub const UNKNOWN_PEER: RelayId = {
+        // The neutral point, which is no usable public key either.
+        let mut key = [0; 32];
+        key[0] = 1;
+        RelayId(key)
+    };
 
     pub fn peer(&self) -> RelayId {
         self.destination.map_or(Self::UNROUTED_PEER, |destination| destination.home)

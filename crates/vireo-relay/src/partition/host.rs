@@ -18,6 +18,10 @@ impl Host for TermHost {
         self.0.relay.routes.update_route(route);
     }
 
+    fn is_known_relay(&mut self, relay: RelayId) -> bool {
+        relay == self.0.relay.id || self.0.relay.descriptors.contains_relay(relay)
+    }
+
     fn get_link_state(&mut self, peer: RelayId) -> LinkState {
         self.0.links.get_peer(peer).state.lock().get_link_state()
     }

@@ -1,7 +1,9 @@
-//! A disk on which one range of keys is unreadable, like a block that fails its checksum.
+//! A disk on which ranges of keys are unreadable, like blocks that fail their checksums.
 
 #[cfg(test)]
 mod tests;
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rand::Rng;
@@ -16,24 +18,32 @@ pub struct KeyRange {
     keyspace: Keyspace,
     first: Bytes,
     last: Bytes,
+    /// The keys that were written after the damage. Scans still fail, but point reads succeed.
+    rewritten_keys: BTreeSet<Bytes>,
 }
 
 impl KeyRange {
+    fn new(keyspace: Keyspace, first: Bytes, last: Bytes) -> Self {
+        Self { keyspace, first, last, rewritten_keys: BTreeSet::new() }
+    }
+
+    fn overlaps_keys(&self, keyspace: Keyspace, first: &[u8], last: &[u8]) -> bool {
+        self.keyspace == keyspace && self.first <= last && self.last >= first
+    }
+
     /// Chooses up to three adjacent rows of a random keyspace, if it has that many.
     pub fn choose_rows(state: &MemoryState, random: &mut impl Rng) -> Option<Self> {
         let keyspace = *Keyspace::ALL.choose(random)?;
         let keys: Vec<_> = state.rows(keyspace).keys().collect();
         let windows: Vec<_> = keys.windows(random.random_range(1..=3)).collect();
         let window = windows.choose(random)?;
-        Some(Self { keyspace, first: window[0].clone(), last: window[window.len() - 1].clone() })
+        Some(Self::new(keyspace, window[0].clone(), window[window.len() - 1].clone()))
     }
 }
 
 pub struct DamagedState<'a> {
     pub state: &'a mut MemoryState,
-    pub range: Option<&'a KeyRange>,
-    /// Whether an `insert` of a present key panics.
-    pub checks_inserts: bool,
+    pub ranges: &'a mut [KeyRange],
     pub has_failed_read: bool,
 }
 
@@ -47,27 +57,30 @@ pub fn is_damage_report(output: &Output) -> bool {
 }
 
 impl DamagedState<'_> {
-    fn check_keys(
-        &mut self,
-        keyspace: Keyspace,
-        first: &[u8],
-        last: &[u8],
-    ) -> Result<(), ReadError> {
-        match self.range {
-            Some(range)
-                if range.keyspace == keyspace && range.first <= last && range.last >= first =>
-            {
-                self.has_failed_read = true;
-                Err(ReadError("simulated checksum mismatch".to_owned()))
-            }
-            _ => Ok(()),
+    fn is_unreadable(&self, keyspace: Keyspace, key: &[u8]) -> bool {
+        (self.ranges.iter()).any(|range| {
+            range.overlaps_keys(keyspace, key, key) && !range.rewritten_keys.contains(key)
+        })
+    }
+
+    fn fail_read<T>(&mut self) -> Result<T, ReadError> {
+        self.has_failed_read = true;
+        Err(ReadError("simulated checksum mismatch".to_owned()))
+    }
+
+    fn record_write(&mut self, keyspace: Keyspace, key: &[u8]) {
+        for range in self.ranges.iter_mut().filter(|range| range.overlaps_keys(keyspace, key, key))
+        {
+            range.rewritten_keys.insert(Bytes::copy_from_slice(key));
         }
     }
 }
 
 impl State for DamagedState<'_> {
     fn get(&mut self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        self.check_keys(keyspace, key, key)?;
+        if self.is_unreadable(keyspace, key) {
+            return self.fail_read();
+        }
         self.state.get(keyspace, key)
     }
 
@@ -81,23 +94,37 @@ impl State for DamagedState<'_> {
         let rows = self.state.scan(keyspace, start, end, limit)?;
         let byte_count = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         let last_row = rows.last().filter(|_| limit.is_reached(rows.len(), byte_count));
-        self.check_keys(keyspace, start, last_row.map_or(end, |(key, _)| key))?;
+        let last_key = last_row.map_or(end, |(key, _)| key);
+        if self.ranges.iter().any(|range| range.overlaps_keys(keyspace, start, last_key)) {
+            return self.fail_read();
+        }
         Ok(rows)
     }
 
+    fn scan_readable(
+        &mut self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Vec<(Bytes, Bytes)> {
+        let rows =
+            self.state.scan_readable(keyspace, start, end, ScanLimit::from_row_count(usize::MAX));
+        limit.collect_rows(rows.into_iter().filter(|(key, _)| !self.is_unreadable(keyspace, key)))
+    }
+
     fn put(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes) {
+        self.record_write(keyspace, key);
         self.state.put(keyspace, key, value);
     }
 
     fn insert(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes) {
-        if self.checks_inserts {
-            self.state.insert(keyspace, key, value);
-        } else {
-            self.state.put(keyspace, key, value);
-        }
+        self.record_write(keyspace, key);
+        self.state.insert(keyspace, key, value);
     }
 
     fn delete(&mut self, keyspace: Keyspace, key: &[u8]) {
+        self.record_write(keyspace, key);
         self.state.delete(keyspace, key);
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vireo_core::{AccountState, AdminQuery, AdminResponse, Input, LinkState};
 use vireo_protocol::{
-    AccountId, AccountRequest, AccountResponse, Cursor, MessageKey, ReadTimeline, Route,
+    AccountId, AccountRequest, AccountResponse, Cursor, Event, MessageKey, ReadTimeline, Route,
 };
 
 use super::*;
@@ -15,6 +15,7 @@ const COUNTERS_PREFIX: &[u8] = &[0, 0];
 const ENTRY_PREFIX: &[u8] = &[0, 1];
 const QUEUE_PREFIX: &[u8] = &[0, 2];
 const EXPIRY_TIMER_PREFIX: &[u8] = &[0, 3, 0];
+const FIRST_STORAGE_ID: &[u8] = &[0, 0x80, 0, 0, 0, 0, 0, 0];
 
 #[test]
 fn timer_that_cannot_be_read_or_run_is_repeated_and_delays_no_other() {
@@ -28,7 +29,7 @@ fn timer_that_cannot_be_read_or_run_is_repeated_and_delays_no_other() {
         assert_eq!(pair.list_resolved(keys), [true, false, true]);
         assert!((1..100).contains(&pair.report_count), "{} reports", pair.report_count);
 
-        pair.nodes[0].unreadable_range = None;
+        pair.nodes[0].unreadable_ranges.clear();
         pair.run_for(Duration::from_secs(6));
         assert_eq!(pair.list_resolved(keys), [true; 3]);
     }
@@ -45,9 +46,72 @@ fn unreadable_queue_row_delays_no_other_flow_after_a_restart() {
     pair.run_for(Duration::from_secs(2));
     assert_eq!(pair.list_resolved(keys), [false, true, true]);
 
-    pair.nodes[0].unreadable_range = None;
+    pair.nodes[0].unreadable_ranges.clear();
     pair.run_for(Duration::from_secs(20));
     assert_eq!(pair.list_resolved(keys), [true; 3]);
+}
+
+#[test]
+fn timer_between_two_unreadable_timers_fires() {
+    let mut pair = RelayPair::new();
+    let keys = pair.queue_messages();
+    pair.damage_row(Keyspace::Queues, EXPIRY_TIMER_PREFIX, 0);
+    pair.damage_row(Keyspace::Queues, EXPIRY_TIMER_PREFIX, 2);
+    pair.run_for(DELIVERY_WINDOW * 2);
+    assert_eq!(pair.list_resolved(keys), [false, true, false]);
+}
+
+#[test]
+fn messages_queued_in_the_key_range_of_a_damaged_block_expire_and_move() {
+    let mut pair = RelayPair::new();
+    for keyspace in [Keyspace::Queues, Keyspace::Timelines] {
+        let all_keys = KeyRange::new(keyspace, Bytes::new(), vec![0xff].into());
+        pair.nodes[0].unreadable_ranges.push(all_keys);
+    }
+    let keys = pair.queue_messages();
+    pair.run_for(DELIVERY_WINDOW * 2);
+    assert_eq!(pair.list_resolved(keys), [true; 3]);
+    assert!(pair.report_count > 0);
+
+    pair.queue_messages();
+    assert!(pair.move_account(ACCOUNTS[0], |_| {}));
+    pair.run_for(Duration::from_secs(1));
+    assert!(matches!(pair.read_moved_events()[..], [Event::Expired { .. }, Event::Message(_)]));
+}
+
+#[test]
+fn unreadable_outbox_row_is_not_skipped_by_its_flow_or_by_a_move() {
+    let mut pair = RelayPair::new();
+    pair.queue_messages();
+    pair.run_for(Duration::from_secs(1));
+    let later_keys = pair.queue_messages();
+    pair.damage_row(Keyspace::Queues, FIRST_STORAGE_ID, 0);
+    pair.nodes[0].shared.link_states.clear();
+    pair.run_for(Duration::from_secs(10));
+    assert_eq!(pair.list_resolved(later_keys), [false, true, true]);
+    assert!(!pair.move_account(ACCOUNTS[0], |_| {}));
+}
+
+#[test]
+fn account_moves_once_exactly_its_unreadable_entries_are_discarded() {
+    let (mut pair, account) = (RelayPair::new(), ACCOUNTS[0]);
+    for _ in 0..4 {
+        pair.send_message(account, account);
+        pair.run_for(Duration::from_secs(1));
+    }
+    pair.damage_row(Keyspace::Timelines, FIRST_STORAGE_ID, 1);
+    pair.damage_row(Keyspace::Timelines, FIRST_STORAGE_ID, 2);
+    for position in [0, 1, 4, 5, u64::MAX, 2] {
+        assert!(!pair.move_account(account, |_| {}));
+        let query = AdminQuery::DiscardEntries { account, position };
+        pair.nodes[0].run_query(&Input::Admin { request_id: 0, query });
+    }
+    assert!(pair.move_account(account, |_| {}));
+    let events = pair.read_moved_events();
+    assert!(matches!(
+        events[..],
+        [Event::Message(_), Event::Reset, Event::Reset, Event::Message(_)]
+    ));
 }
 
 #[test]
@@ -63,7 +127,7 @@ fn unreadable_counters_stop_no_message_move_or_query() {
             panic!("expected statistics")
         };
         assert_eq!((totals.account_count, totals.unreadable_slot_count), expected_counts);
-        pair.nodes[0].unreadable_range = None;
+        pair.nodes[0].unreadable_ranges.clear();
     }
 }
 
@@ -91,7 +155,7 @@ fn claim_holds_although_the_entry_was_unreadable_when_it_arrived() {
     let mut pair = RelayPair::new();
     pair.damage_row(Keyspace::Records, ENTRY_PREFIX, 0);
     pair.announce_claim(ACCOUNTS[0]);
-    pair.nodes[0].unreadable_range = None;
+    pair.nodes[0].unreadable_ranges.clear();
     assert_eq!(pair.nodes[0].get_served_route(ACCOUNTS[0]), None);
 }
 
@@ -109,7 +173,7 @@ impl RelayPair {
     fn damage_row(&mut self, keyspace: Keyspace, prefix: &[u8], row_index: usize) {
         let keys = self.nodes[0].disk.rows(keyspace).keys();
         let key = keys.filter(|key| key.starts_with(prefix)).nth(row_index).unwrap().clone();
-        self.nodes[0].unreadable_range = Some(KeyRange { keyspace, first: key.clone(), last: key });
+        self.nodes[0].unreadable_ranges.push(KeyRange::new(keyspace, key.clone(), key));
     }
 
     /// Leaves one untransmitted message in each account's outbox.
@@ -120,7 +184,7 @@ impl RelayPair {
 
     fn list_resolved(&self, keys: [MessageKey; 3]) -> [bool; 3] {
         let mut node = self.nodes[0].clone();
-        node.unreadable_range = None;
+        node.unreadable_ranges.clear();
         [0, 1, 2].map(|index| {
             let response =
                 node.read_account(ACCOUNTS[index], AccountRequest::GetStatus(keys[index]));
@@ -129,6 +193,18 @@ impl RelayPair {
                 response => response.unwrap_err().code == ErrorCode::KeyTooOld,
             }
         })
+    }
+
+    /// Reads the timeline of the first account at relay 1.
+    fn read_moved_events(&mut self) -> Vec<Event> {
+        let after = Cursor { incarnation: 1, position: 0 };
+        let request =
+            AccountRequest::ReadTimeline(ReadTimeline { after, limit: 10, archived: false });
+        let Ok(AccountResponse::Timeline(page)) = self.nodes[1].read_account(ACCOUNTS[0], request)
+        else {
+            panic!("expected a timeline page")
+        };
+        page.entries.into_iter().map(|entry| entry.event).collect()
     }
 
     /// Passes a claim to relay 0, whose request to the directory is lost.

@@ -70,11 +70,14 @@ impl Simulation {
         let relay = &mut self.relays[index];
         relay.node.conditions = conditions;
         if has_read_errors {
-            relay.node.unreadable_range = KeyRange::choose_rows(&relay.node.disk, &mut self.random);
+            relay
+                .node
+                .unreadable_ranges
+                .extend(KeyRange::choose_rows(&relay.node.disk, &mut self.random));
         }
         inputs.iter().for_each(|input| relay.node.handle_input(input, &mut relay.batch));
         let delay = relay.node.poll_partitions(&mut relay.batch).max(MIN_POLL_INTERVAL);
-        relay.node.unreadable_range = None;
+        relay.node.unreadable_ranges.clear();
         if has_read_errors {
             relay.batch.effects.retain(|effect| !is_damage_report(&effect.output));
         }

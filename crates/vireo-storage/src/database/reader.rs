@@ -31,6 +31,18 @@ impl Layers {
     pub fn new(frozen: Option<Arc<Memtable>>, engine: Arc<Engine>) -> Arc<Self> {
         Arc::new(Self { active: Arc::new(Memtable::new()), frozen, engine })
     }
+
+    /// Iterates over the changes of both memtables with `start <= key < end`.
+    fn iterate_changes(
+        &self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+    ) -> impl Iterator<Item = Change> {
+        let frozen =
+            self.frozen.iter().flat_map(move |table| table.iterate_range(keyspace, start, end));
+        merge_changes(self.active.iterate_range(keyspace, start, end), frozen)
+    }
 }
 
 impl Reader {
@@ -64,10 +76,24 @@ impl Reader {
         limit: ScanLimit,
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
         let layers = self.layers.load();
-        let frozen =
-            layers.frozen.iter().flat_map(|table| table.iterate_range(keyspace, start, end));
-        let active = layers.active.iterate_range(keyspace, start, end);
-        let changes = merge_changes(overlay, merge_changes(active, frozen));
+        let changes = merge_changes(overlay, layers.iterate_changes(keyspace, start, end));
         Ok(layers.engine.get_tree(keyspace).scan_with_changes(changes, start, end, limit)?)
+    }
+
+    pub(crate) fn scan_readable(
+        &self,
+        overlay: impl Iterator<Item = Change>,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Vec<(Bytes, Bytes)> {
+        let layers = self.layers.load();
+        let changes = merge_changes(overlay, layers.iterate_changes(keyspace, start, end));
+        layers.engine.get_tree(keyspace).get_view().scan_readable(changes, start, end, limit)
+    }
+
+    pub(crate) fn find_readable_version(&self, keyspace: Keyspace, key: &[u8]) -> Option<Bytes> {
+        self.layers.load().engine.get_tree(keyspace).get_view().find_readable_version(key)
     }
 }

@@ -80,6 +80,10 @@ impl Tree {
         Ok(())
     }
 
+    pub fn get_view(&self) -> Arc<View> {
+        self.view.load_full()
+    }
+
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         self.view.load().get_value(key).map_err(convert_error(self.path()))
     }

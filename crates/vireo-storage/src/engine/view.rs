@@ -12,10 +12,12 @@ use lsm_tree::{AbstractTree, AnyTree, InternalValue, SeqNo, Table, UserKey, Valu
 use vireo_state::ScanLimit;
 
 use super::blobs::BlobReader;
-use crate::rows::Change;
+use crate::rows::{Change, merge_changes};
+
+type EntryResult = lsm_tree::Result<InternalValue>;
 
 /// An immutable copy of a tree's table list. It keeps the listed files on disk.
-pub(super) struct View {
+pub(crate) struct View {
     /// Runs of tables with ascending, disjoint key ranges; the newest run is first.
     runs: Vec<Vec<Table>>,
     blobs: BlobReader,
@@ -32,13 +34,12 @@ impl View {
     }
 
     pub fn get_value(&self, key: &[u8]) -> lsm_tree::Result<Option<Bytes>> {
-        let key_hash = Builder::get_hash(key);
-        for table in self.runs.iter().flat_map(|run| select_tables(run, key, key)) {
-            if let Some(entry) = table.get(key, SeqNo::MAX, key_hash)? {
-                return self.read_value(&entry);
-            }
-        }
-        Ok(None)
+        self.iterate_versions(key).next().map_or(Ok(None), |entry| self.read_value(&entry?))
+    }
+
+    /// Returns the newest value of `key` outside the unreadable blocks, which may hold a newer one.
+    pub fn find_readable_version(&self, key: &[u8]) -> Option<Bytes> {
+        self.read_value(&self.iterate_versions(key).find_map(Result::ok)?).ok()?
     }
 
     /// Returns the rows with `start <= key < end` after the newer `changes`, until `limit` is reached.
@@ -51,42 +52,57 @@ impl View {
         end: &[u8],
         limit: ScanLimit,
     ) -> lsm_tree::Result<Vec<(Bytes, Bytes)>> {
+        let entries = MvccStream::new(Merger::new(self.iterate_runs(start, end).collect()));
         // An error sorts first, because the unreadable entry may precede the next change.
-        let pairs = changes.merge_join_by(self.iterate_entries(start, end), |(key, _), entry| {
+        let pairs = changes.merge_join_by(entries, |(key, _), entry| {
             Some(&key[..]).cmp(&entry.as_ref().ok().map(|entry| &entry.key.user_key[..]))
         });
-        let mut rows = Vec::new();
-        let mut byte_count = 0;
-        for pair in pairs {
-            let (key, value) = match pair {
-                EitherOrBoth::Left(change) | EitherOrBoth::Both(change, _) => change,
-                EitherOrBoth::Right(entry) => {
-                    let entry = entry?;
-                    (Bytes::copy_from_slice(&entry.key.user_key), self.read_value(&entry)?)
-                }
-            };
-            let Some(value) = value else { continue };
-            byte_count += key.len() + value.len();
-            rows.push((key, value));
-            if limit.is_reached(rows.len(), byte_count) {
-                break;
+        let results = pairs.map(|pair| match pair {
+            EitherOrBoth::Left(change) | EitherOrBoth::Both(change, _) => Ok(change),
+            EitherOrBoth::Right(entry) => {
+                let entry = entry?;
+                Ok((Bytes::copy_from_slice(&entry.key.user_key), self.read_value(&entry)?))
             }
-        }
-        Ok(rows)
+        });
+        results.process_results(|changes| collect_present_rows(changes, limit))
     }
 
-    /// Iterates over the newest entry of each key with `start <= key < end`.
-    fn iterate_entries(
+    /// Like `scan_with_changes`, but returns only the rows for which `get_value` succeeds.
+    ///
+    /// A table's iterator continues after an unreadable block. That block may replace or delete a
+    /// row of an older run, so each key is read again.
+    pub fn scan_readable(
+        &self,
+        changes: impl Iterator<Item = Change>,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Vec<(Bytes, Bytes)> {
+        let runs = self.iterate_runs(start, end);
+        let keys = runs.map(|run| run.filter_map(|entry| Some(entry.ok()?.key.user_key)));
+        let stored_rows = (keys.kmerge().dedup())
+            .filter_map(|key| Some((Bytes::copy_from_slice(&key), self.get_value(&key).ok()?)));
+        collect_present_rows(merge_changes(changes, stored_rows), limit)
+    }
+
+    /// Iterates over the entries of `key`, newest first.
+    fn iterate_versions(&self, key: &[u8]) -> impl Iterator<Item = EntryResult> {
+        let key_hash = Builder::get_hash(key);
+        let tables = self.runs.iter().flat_map(|run| select_tables(run, key, key));
+        tables.filter_map(move |table| table.get(key, SeqNo::MAX, key_hash).transpose())
+    }
+
+    /// Returns, for each run, an iterator over its entries with `start <= key < end`.
+    fn iterate_runs(
         &self,
         start: &[u8],
         end: &[u8],
-    ) -> impl Iterator<Item = lsm_tree::Result<InternalValue>> {
+    ) -> impl Iterator<Item = impl DoubleEndedIterator<Item = EntryResult>> {
         let read_table = move |table: &Table| table.range(UserKey::from(start)..end.into());
-        let runs = (self.runs.iter().filter(|_| start < end))
+        (self.runs.iter().filter(move |_| start < end))
             .map(|run| select_tables(run, start, end))
             .filter(|tables| !tables.is_empty())
-            .map(|tables| Box::new(tables.iter().flat_map(read_table)));
-        MvccStream::new(Merger::new(runs.collect()))
+            .map(move |tables| Box::new(tables.iter().flat_map(read_table)))
     }
 
     /// Returns `None` for a tombstone.
@@ -99,6 +115,13 @@ impl View {
             ValueType::Tombstone | ValueType::WeakTombstone => None,
         })
     }
+}
+
+fn collect_present_rows(
+    changes: impl Iterator<Item = Change>,
+    limit: ScanLimit,
+) -> Vec<(Bytes, Bytes)> {
+    limit.collect_rows(changes.filter_map(|(key, value)| Some((key, value?))))
 }
 
 /// Returns the tables of `run` that may hold a key in `first_key..=last_key`.

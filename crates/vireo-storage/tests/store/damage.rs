@@ -1,5 +1,6 @@
 //! A flipped bit in a checkpoint is reported, and never served as data.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use vireo_state::{Keyspace, State};
@@ -99,6 +100,81 @@ fn damaged_table_is_quarantined_and_other_rows_stay_usable() {
     assert_eq!(reader.scan(Keyspace::Records, b"c", b"d", NO_LIMIT).unwrap().len(), 24);
     assert!(store.database().write_backup(&directory.path().join("backup")).is_err());
     assert!(!directory.path().join("backup").exists());
+}
+
+#[test]
+fn store_fails_when_recurring_damage_exceeds_the_quarantine() {
+    let (directory, store) = create_store();
+    let (mut writer, mut damaged_paths) = (store.commit_queue().create_writer(), BTreeSet::new());
+    let error = loop {
+        writer.put(Keyspace::Records, b"key", vec![1; 2000].into());
+        let commit = writer.commit(Urgency::Immediate).wait();
+        if let Err(error) = store.database().write_checkpoint() {
+            break error.to_string();
+        }
+        commit.unwrap();
+        for entry in directory.path().join("tables-0/records/tables").read_dir().unwrap() {
+            let path = entry.unwrap().path();
+            // A failed compaction leaves an empty file.
+            if path.metadata().unwrap().len() > 0 && damaged_paths.insert(path.clone()) {
+                damage_file(&path, 1000);
+            }
+        }
+        assert!(damaged_paths.len() <= 255, "the table list cannot hold more runs");
+    };
+    assert!(error.contains("cannot be quarantined. Replace the disk"), "{error}");
+    writer.put(Keyspace::Records, b"key", "unconfirmed".into());
+    assert!(writer.commit(Urgency::Immediate).wait().is_err());
+}
+
+#[test]
+fn readable_scan_returns_the_rows_between_and_above_damaged_blocks_but_no_outdated_row() {
+    for (keyspace, name) in
+        [(Keyspace::Records, "records"), (Keyspace::MessageKeys, "message-keys")]
+    {
+        let (directory, store) = create_store();
+        // The first table has an old version of each row. In the second, each row fills a block.
+        for value in [&[0][..], &[1; 10_000]] {
+            (0..20).for_each(|key| put_row(&store, keyspace, &[key], value));
+            store.database().write_checkpoint().unwrap();
+        }
+        drop(store);
+        let path = directory.path().join(format!("tables-0/{name}/tables/1"));
+        (0..20).step_by(2).for_each(|key| damage_file(&path, key * 10_000 + 5000));
+
+        let store = Store::open(directory.path(), &CONFIG).unwrap();
+        put_row(&store, keyspace, &[2], &[2]);
+        delete_row(&store, keyspace, &[3]);
+        store.database().write_checkpoint().unwrap();
+        put_row(&store, keyspace, &[4], &[3]);
+        let mut writer = store.commit_queue().create_writer();
+        writer.put(keyspace, &[6], vec![4].into());
+        writer.delete(keyspace, &[7]);
+        assert!(writer.scan(keyspace, &[0], &[20], NO_LIMIT).is_err());
+        let rows = writer.scan_readable(keyspace, &[0], &[20], NO_LIMIT);
+        let rows: Vec<(u8, u8)> = rows.iter().map(|(key, value)| (key[0], value[0])).collect();
+        let mut expected_rows = vec![(1, 1), (2, 2), (4, 3), (5, 1), (6, 4)];
+        expected_rows.extend((9..20).step_by(2).map(|key| (key, 1)));
+        assert_eq!(rows, expected_rows, "{keyspace:?}");
+    }
+}
+
+#[test]
+fn immutable_row_is_readable_in_the_key_range_of_a_newer_damaged_block() {
+    let (directory, store) = create_store();
+    put_row(&store, Keyspace::Timelines, b"b", b"intact");
+    store.database().write_checkpoint().unwrap();
+    for key in [b"a", b"c"] {
+        put_row(&store, Keyspace::Timelines, key, &[1; 100]);
+    }
+    drop(store);
+    damage_file(&directory.path().join("tables-0/timelines/tables/1"), 100);
+
+    let store = Store::open(directory.path(), &CONFIG).unwrap();
+    let mut writer = store.commit_queue().create_writer();
+    assert!(writer.get(Keyspace::Timelines, b"b").is_err());
+    assert_eq!(writer.get_immutable(Keyspace::Timelines, b"b"), Ok(Some("intact".into())));
+    assert!(writer.get_immutable(Keyspace::Timelines, b"a").is_err());
 }
 
 #[test]

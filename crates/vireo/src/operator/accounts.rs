@@ -2,12 +2,14 @@
 
 use anyhow::Result;
 use indicatif::HumanBytes;
+use serde_json::json;
 use vireo_admin::AccountQuery;
 use vireo_core::{AccountState, AccountSummary};
 use vireo_protocol::{AccountId, PlacementStatus};
 
 use super::node::Node;
 use super::table::{format_optional, print_table};
+use crate::error::CodedError;
 
 /// Prints each page as it arrives, so that memory does not grow with the number of accounts.
 pub(super) async fn print_accounts(node: &Node, account: Option<AccountId>) -> Result<()> {
@@ -35,6 +37,19 @@ pub(super) async fn print_moves(node: &Node) -> Result<()> {
     print_table(node.output, &moves, "No move is in progress.", &header, |summary| {
         vec![summary.account.to_string(), format_state(summary), describe_move(summary)]
     })
+}
+
+pub(super) async fn discard_entries(node: &Node, account: AccountId, position: u64) -> Result<()> {
+    if node.config.replication.is_some() {
+        let detail = "the other nodes of a replicated relay have intact entries; erase this node's \
+                      data directory and restart it instead";
+        return Err(CodedError::new("usage", detail).into());
+    }
+    let path = format!("/accounts/{account}/entries/{position}/discard");
+    let entry_count: u64 = node.post(&path, &()).await?;
+    let text =
+        format!("Replaced {entry_count} entries from position {position} with `reset` entries.");
+    node.output.print_result(&json!({ "discarded_entry_count": entry_count }), text)
 }
 
 fn print_account_page(node: &Node, page: &[AccountSummary]) -> Result<()> {

@@ -78,6 +78,13 @@ pub(crate) enum AdminCommand {
         /// The account's id
         account: Option<AccountId>,
     },
+    /// Permanently replace unreadable timeline entries with `reset` entries, so that the account can move
+    DiscardEntries {
+        /// The account's id
+        account: AccountId,
+        /// The first unreadable position, which `accounts` and `drain` report after a failed move
+        position: u64,
+    },
     /// Create, list and revoke invite codes
     #[command(subcommand, alias = "invites")]
     Invite(invites::Command),
@@ -116,6 +123,9 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         }
         AdminCommand::Moves => accounts::print_moves(node).await,
         AdminCommand::Accounts { account } => accounts::print_accounts(node, account).await,
+        AdminCommand::DiscardEntries { account, position } => {
+            accounts::discard_entries(node, account, position).await
+        }
         AdminCommand::Invite(command) => invites::run_command(node, command).await,
         AdminCommand::Drain(options) => drain::run_command(node, options).await,
         AdminCommand::Replication(command) => replication::run_command(node, command).await,

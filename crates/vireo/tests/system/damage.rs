@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use vireo_faults::{Fault, Target, flip_bit_in_pattern};
-use vireo_protocol::{AccountRequest, Cursor};
+use vireo_protocol::{AccountRequest, Cursor, Event};
 
 use crate::disk_faults::generate_large_texts;
 use crate::drain::run_drain;
@@ -14,7 +14,7 @@ use crate::support::{
 };
 
 #[tokio::test]
-async fn only_an_unacknowledged_damaged_entry_blocks_a_move_and_the_drain_names_it() {
+async fn only_an_unacknowledged_damaged_entry_blocks_a_move_until_the_operator_discards_it() {
     let federation = TestFederation::start(2).await;
     let (source, destination) = (federation.get_relay(0).id, federation.get_relay(1).id);
     let texts = generate_large_texts(3);
@@ -46,6 +46,14 @@ async fn only_an_unacknowledged_damaged_entry_blocks_a_move_and_the_drain_names_
     let page = acknowledged.read_page(0).await.unwrap();
     assert_eq!((page.first_retained_position, page.entries.len()), (3, 1));
     unacknowledged.deliver_text(intact.id, "still served").await;
+
+    let account = unacknowledged.id.to_string();
+    assert!(node.run_admin_command(&["discard-entries", &account, "1"]).await.is_err());
+    node.run_admin_command(&["discard-entries", &account, "2"]).await.unwrap();
+    unacknowledged.move_to(destination).await.unwrap();
+    let entries = unacknowledged.read_page(0).await.unwrap().entries;
+    let events: Vec<Event> = entries.into_iter().map(|entry| entry.event).collect();
+    assert!(matches!(events[..], [Event::Message(_), Event::Reset, Event::Message(_)]));
 }
 
 #[tokio::test]
