@@ -42,3 +42,11 @@ subscriber. `drain.md` has what it saves.
 
 An admitted relay can create any number of accounts at 280 bytes each, so `open_admission` is off. It saves one command
 per relay in `vireo dev`, tests and private networks.
+
+## Whose member list a client uses
+
+A client took the members from any ready node whose term was not below the known leader's, and from any ready node at all
+after a call to the leader had failed. During an election, a removed node that still ran could thus replace every current
+address with obsolete ones, which the relay then stored. Remembering the highest term was rejected, because a forced
+bootstrap can lower the term. The list now comes from the last node that answered as the leader, which needs a quorum.
+This was found by review, not in a run.

@@ -184,7 +184,7 @@ impl DirectoryClient {
         &self,
         descriptor: Signed<RelayDescriptor>,
     ) -> Result<(), DirectoryError> {
-        self.write(Request::Relay(RelayRequest::PublishDescriptor(descriptor))).await
+        self.execute_write(Request::Relay(RelayRequest::PublishDescriptor(descriptor))).await
     }
 
     /// Renews this relay's lease. The caller verifies the signatures in the answer.
@@ -212,7 +212,7 @@ impl DirectoryClient {
         &self,
         successor: Option<RelayId>,
     ) -> Result<(), DirectoryError> {
-        self.write(Request::Relay(RelayRequest::Decommission { successor })).await
+        self.execute_write(Request::Relay(RelayRequest::Decommission { successor })).await
     }
 
     /// Admits `relay` or revokes its admission. Needs the federation's key.
@@ -221,12 +221,12 @@ impl DirectoryClient {
         relay: RelayId,
         is_admitted: bool,
     ) -> Result<(), DirectoryError> {
-        self.write(Request::SetAdmission { relay, is_admitted }).await
+        self.execute_write(Request::SetAdmission { relay, is_admitted }).await
     }
 
     /// Removes the node at `address`, if it is a member. Needs the federation's key.
     pub async fn remove_member(&self, address: String) -> Result<(), DirectoryError> {
-        self.write(Request::RemoveMember { address }).await
+        self.execute_write(Request::RemoveMember { address }).await
     }
 
     pub(crate) async fn read_changes(
@@ -281,7 +281,7 @@ impl DirectoryClient {
         Ok(records)
     }
 
-    async fn write(&self, request: Request) -> Result<(), DirectoryError> {
+    async fn execute_write(&self, request: Request) -> Result<(), DirectoryError> {
         match self.execute_request(request).await? {
             Response::Done => Ok(()),
             _ => Err(DirectoryError::UnexpectedResponse),

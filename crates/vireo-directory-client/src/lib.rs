@@ -8,6 +8,7 @@ mod descriptors;
 mod feed;
 mod messages;
 mod nodes;
+mod topology;
 
 pub use client::{ClientOptions, DirectoryClient, DirectoryError};
 pub use descriptors::DescriptorCache;

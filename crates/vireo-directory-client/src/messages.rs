@@ -82,7 +82,7 @@ pub enum Query {
     },
     /// Answered with `Changes`.
     Changes {
-        /// The `sequence` of the previous page. If absent, the page is empty and ends the feed.
+        /// The `sequence` of the previous page. If absent, the page is empty and has the newest one.
         after: Option<u64>,
     },
 }

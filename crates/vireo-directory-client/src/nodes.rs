@@ -1,9 +1,8 @@
-//! Node selection and failover.
+//! Connections to the nodes, retries and failover.
 //!
 //! A paused or partitioned leader closes no connection. So while a call is slow, the client asks
 //! every node for its status, and repeats the call as soon as one names a newer leader.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use vireo_protocol::{ApiError, ErrorCode, FederationId};
 use vireo_transport::{Backoff, Dialer};
 
 use crate::connection::{Call, MAX_PENDING_CALL_COUNT, run_connection};
+use crate::topology::{Node, Topology};
 use crate::{Consistency, NodeStatus, Request, Response};
 
 /// The known nodes of one directory, and the connections to them.
@@ -24,31 +24,6 @@ pub(crate) struct NodePool {
     topology_changed: Notify,
 }
 
-#[derive(Default)]
-struct Topology {
-    /// The seeds and the members.
-    nodes: BTreeMap<String, Node>,
-    members: Vec<String>,
-    /// The term and address of the newest known leader, unless a call to it has failed since.
-    leader: Option<(u64, String)>,
-    last_probe_time: Option<Instant>,
-    last_error: Option<String>,
-    /// The highest `change_sequence` before the last probe. A node below it is lagging.
-    expected_sequence: u64,
-}
-
-struct Node {
-    is_seed: bool,
-    connection: Option<mpsc::Sender<Call>>,
-    /// Present while the node is ready and responsive.
-    round_trip: Option<Duration>,
-    unanswered_probe_time: Option<Instant>,
-    change_sequence: u64,
-    is_lagging: bool,
-    /// Spreads clients over nodes at a similar distance.
-    tie_breaker: u32,
-}
-
 impl NodePool {
     pub(crate) fn new(federation: FederationId, dialer: Dialer) -> Arc<Self> {
         let (topology, topology_changed) = Default::default();
@@ -56,19 +31,11 @@ impl NodePool {
     }
 
     pub(crate) fn add_seeds(&self, addresses: &[String]) {
-        let mut topology = self.topology.lock();
-        for address in addresses.iter().take(MAX_ADDRESS_COUNT) {
-            topology.add_node(address).is_seed = true;
-        }
+        self.topology.lock().add_seeds(addresses);
     }
 
-    /// Returns the members' addresses, or the seeds before the first answer.
     pub(crate) fn get_addresses(&self) -> Vec<String> {
-        let topology = self.topology.lock();
-        match topology.members.is_empty() {
-            true => topology.nodes.keys().cloned().collect(),
-            false => topology.members.clone(),
-        }
+        self.topology.lock().get_addresses()
     }
 
     pub(crate) fn get_last_error(&self) -> Option<String> {
@@ -92,7 +59,11 @@ impl NodePool {
             };
             match result {
                 Some(Err(error)) if error.code == ErrorCode::Unavailable => {
-                    self.handle_failure(&address, format!("{address}: {error}"));
+                    self.topology.lock().handle_failure(&address, format!("{address}: {error}"));
+                }
+                Some(Ok(response)) if needs_leader => {
+                    self.confirm_leader(&address);
+                    return Ok(response);
                 }
                 Some(result) => return result,
                 None => {}
@@ -145,19 +116,29 @@ impl NodePool {
         if topology.last_probe_time.is_some_and(|time| time.elapsed() < interval) {
             return;
         }
-        topology.last_probe_time = Some(Instant::now());
-        let sequences = topology.nodes.values().map(|node| node.change_sequence);
-        topology.expected_sequence = sequences.max().unwrap_or(0);
+        topology.start_probe_round();
         for (address, node) in &mut topology.nodes {
             match node.unanswered_probe_time {
                 Some(time) if time.elapsed() > PROBE_TIMEOUT => node.round_trip = None,
                 Some(_) => {}
-                None => {
-                    let probe = (Request::GetStatus, oneshot::channel().0);
-                    let is_sent = self.get_connection(address, node).try_send(probe).is_ok();
-                    node.unanswered_probe_time = is_sent.then(Instant::now);
-                }
+                None => self.probe_node(address, node),
             }
+        }
+    }
+
+    fn probe_node(self: &Arc<Self>, address: &str, node: &mut Node) {
+        let probe = (Request::GetStatus, oneshot::channel().0);
+        let is_sent = self.get_connection(address, node).try_send(probe).is_ok();
+        node.unanswered_probe_time = is_sent.then(Instant::now);
+    }
+
+    /// Requests the member list of a leader that has answered for the first time.
+    fn confirm_leader(self: &Arc<Self>, address: &str) {
+        let mut topology = self.topology.lock();
+        if topology.confirm_leader(address)
+            && let Some(node) = topology.nodes.get_mut(address)
+        {
+            self.probe_node(address, node);
         }
     }
 
@@ -171,74 +152,6 @@ impl NodePool {
         };
         node.connection.get_or_insert_with(open_connection).clone()
     }
-
-    fn handle_status(&self, address: &str, status: &NodeStatus, round_trip: Option<Duration>) {
-        let mut topology = self.topology.lock();
-        let is_lagging = status.change_sequence < topology.expected_sequence;
-        if let Some(node) = topology.nodes.get_mut(address) {
-            (node.change_sequence, node.is_lagging) = (status.change_sequence, is_lagging);
-            node.round_trip = round_trip.or(node.round_trip).filter(|_| status.is_ready);
-            node.unanswered_probe_time = None;
-        }
-        let is_current = topology.leader.as_ref().is_none_or(|(term, _)| status.term >= *term);
-        match &status.leader {
-            Some(leader) if status.is_ready && is_current => {
-                topology.leader = Some((status.term, leader.clone()));
-                let members = status.members.iter().take(MAX_ADDRESS_COUNT);
-                topology.set_members(members.map(|member| member.address.clone()).collect());
-            }
-            Some(_) => {}
-            None => topology.last_error = Some(format!("{address} knows no leader")),
-        }
-        self.topology_changed.notify_waiters();
-    }
-
-    fn handle_failure(&self, address: &str, error: String) {
-        tracing::debug!(error, "a directory node is unavailable");
-        let mut topology = self.topology.lock();
-        topology.last_error = Some(error);
-        topology.leader.take_if(|(_, leader)| leader == address);
-        if let Some(node) = topology.nodes.get_mut(address) {
-            (node.round_trip, node.unanswered_probe_time) = (None, None);
-        }
-    }
-}
-
-impl Topology {
-    /// Returns the leader, or the nearest responsive node that is not lagging.
-    fn select_node(&self, needs_leader: bool) -> Option<&String> {
-        if needs_leader {
-            return self.leader.as_ref().map(|(_, address)| address);
-        }
-        let ranked_nodes = self.nodes.iter().filter_map(|(address, node)| {
-            let distance = node.round_trip?.as_millis() / ROUND_TRIP_RESOLUTION.as_millis();
-            Some((node.is_lagging, distance, node.tie_breaker, address))
-        });
-        ranked_nodes.min().map(|(.., address)| address)
-    }
-
-    fn set_members(&mut self, members: Vec<String>) {
-        self.nodes.retain(|address, node| node.is_seed || members.contains(address));
-        for address in &members {
-            self.add_node(address);
-        }
-        self.members = members;
-    }
-
-    fn add_node(&mut self, address: &str) -> &mut Node {
-        self.nodes.entry(address.to_owned()).or_insert_with(|| {
-            self.last_probe_time = None;
-            Node {
-                is_seed: false,
-                connection: None,
-                round_trip: None,
-                unanswered_probe_time: None,
-                change_sequence: 0,
-                is_lagging: false,
-                tie_breaker: rand::random(),
-            }
-        })
-    }
 }
 
 /// The task of one connection. It ends when the connection fails or the pool drops the node.
@@ -251,7 +164,8 @@ async fn serve_calls(
 ) {
     let handle_status = |status: &NodeStatus, round_trip| {
         if let Some(pool) = pool.upgrade() {
-            pool.handle_status(&address, status, round_trip);
+            pool.topology.lock().handle_status(&address, status, round_trip);
+            pool.topology_changed.notify_waiters();
         }
     };
     let result = match dialer.dial(&address, &federation.0, crate::DIRECTORY_PROTOCOL).await {
@@ -260,13 +174,13 @@ async fn serve_calls(
             .map_err(|error| format!("the connection to {address} failed: {error}")),
         Err(error) => Err(error.to_string()),
     };
+    // A probe that was queued after `handle_failure` would stay unanswered and block all later ones.
+    calls.close();
     if let (Err(error), Some(pool)) = (result, pool.upgrade()) {
-        pool.handle_failure(&address, error);
+        pool.topology.lock().handle_failure(&address, error);
     }
 }
 
-/// Bounds the addresses taken from one list of seeds or members.
-const MAX_ADDRESS_COUNT: usize = 64;
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Above the longest round trip between two sites, so that a healthy call causes no probe.
 const SLOW_CALL_DURATION: Duration = Duration::from_millis(500);
@@ -276,5 +190,30 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// A node that has not answered a probe for this long receives no stale reads.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
-/// Nodes whose round-trip times fall in one interval of this length count as equally near.
-const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(15);
+
+#[cfg(test)]
+mod tests {
+    use vireo_transport::{DialPolicy, Identity};
+
+    use super::*;
+
+    #[test]
+    fn failed_connection_refuses_calls_before_its_failure_is_recorded() {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let _context = runtime.enter();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let policy = DialPolicy { allow_private_addresses: true, ..DialPolicy::default() };
+        let dialer = Dialer::new(Identity::from_seed(&[1; 32]), policy);
+        let pool = NodePool::new(FederationId([2; 32]), dialer);
+
+        let _topology = pool.topology.lock();
+        let connection = pool.get_connection(&address, &mut Node::default());
+        drop(listener.accept().unwrap());
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while !connection.is_closed() {
+            assert!(Instant::now() < deadline, "the failed connection still accepts calls");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
