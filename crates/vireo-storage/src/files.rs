@@ -42,8 +42,17 @@ pub(crate) fn rename_durably(source: &Path, destination: &Path) -> Result<(), St
     sync_parent(destination)
 }
 
-/// Creates `path` and its missing ancestors, accessible to the current user only.
-pub(crate) fn create_directory(path: &Path) -> Result<(), StoreError> {
+/// Durably removes the file or directory at `path`, if it exists.
+pub fn remove_durably(path: &Path) -> Result<(), StoreError> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Ok(()) => sync_parent(path),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(StoreError::from_io("remove", path)(error)),
+    }
+}
+
+/// Durably creates `path` and its missing ancestors, accessible to the current user only.
+pub fn create_directory(path: &Path) -> Result<(), StoreError> {
     if path.is_dir() {
         return Ok(());
     }

@@ -26,7 +26,7 @@ pub use config::StoreConfig;
 pub use database::{Database, FORMAT_VERSION, Position, Reader, Snapshot, Statistics};
 pub use directory_lock::DirectoryLock;
 pub use error::{CommitError, StoreError};
-pub use files::{read_checked_file, write_checked_file};
+pub use files::{create_directory, read_checked_file, remove_durably, write_checked_file};
 pub use log::{Log, LogReader, RecordLocation};
 pub use store::Store;
 pub use writer::Writer;
