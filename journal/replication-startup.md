@@ -50,3 +50,20 @@ These came from reasoning about the rule, and each but the last has a test in `t
   with unreplicated data refuses to join.
 - A report includes entries that are not durable yet, because the leader may already have sent them. If the leader then
   loses them in a crash, no log reaches the floor. A node that has not caught up therefore collects its floor again.
+
+## Two gaps found by the independent review
+
+Each was found by reading, then reproduced by a test in `tests/group/disks.rs` before the fix.
+
+**A restored initial disk.** The bootstrap request was withdrawn only if a peer *answered* that it had a group. The output
+of `vireo directory init`, copied to a replacement machine that cannot reach its peers yet, therefore founded a second
+group and was its ready leader within 2.5 s. A relay's receipt would expose that, but an empty directory confirms "no such
+account". Waiting for every peer was rejected without being built, because a group could then not start until its last
+machine exists. A majority is enough: it includes a current disk. A single node with data still bootstraps at once, since
+its peers do not exist yet and its receipt covers it.
+
+**An entry that only a learner holds.** A leader sends an entry before its own fsync. After a power loss of all nodes, the
+only copy can be on a read replica or a joining node. If `peers` listed that node, its report raised every floor to a log
+id that no voter could reach, and no leader was elected in the test's 90 s. The model has only voters, so it could not
+show this. Ignoring learners' reports would also work, but would let a sole voter with an old disk overwrite what its read
+replicas have applied. A learner now reports its last applied entry, which is committed.

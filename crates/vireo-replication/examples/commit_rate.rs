@@ -47,9 +47,10 @@ async fn start_replicas(directory: &Path, node_count: usize) -> Result<Vec<Repli
     let mut replicas = Vec::new();
     request_bootstrap(&directory.join("0"), Bootstrap::NewGroup)?;
     for index in 0..node_count {
-        let replica = open_replica(directory, index, node_count).await?;
+        replicas.push(open_replica(directory, index, node_count).await?);
+    }
+    for replica in &replicas {
         replica.subscribe_status().wait_for(|status| status.is_ready).await?;
-        replicas.push(replica);
     }
     Ok(replicas)
 }

@@ -1,19 +1,21 @@
 //! Creates a group from one node's data, and decides which group a data directory belongs to.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
+use std::io;
 use std::path::Path;
 
 use futures_util::future::join_all;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use serde::{Deserialize, Serialize};
-use vireo_storage::{DirectoryLock, StoreError, read_checked_file, write_checked_file};
+use vireo_storage::{
+    DirectoryLock, StoreError, create_directory, read_checked_file, remove_durably,
+    write_checked_file,
+};
 
 use crate::log::{NodeState, RaftLog};
-use crate::network::Connector;
+use crate::network::{Connector, Report};
 use crate::node::Node;
+use crate::startup::retry_until_success;
 use crate::state_machine::{CheckpointMetadata, StateMachine};
 use crate::types::{Addresses, Entry, GroupId, LogId, Membership, NodeId, NodeKey, Vote};
 use crate::{ReplicaOptions, ReplicationConfig, ReplicationError};
@@ -22,6 +24,7 @@ use crate::{ReplicaOptions, ReplicationConfig, ReplicationError};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Bootstrap {
     /// From an empty or single-node data directory. It is skipped if a peer already has a group.
+    /// An empty node waits until a majority of `replication.peers`, itself included, is running.
     NewGroup,
     /// From a survivor or a backup of a group whose quorum is permanently lost. Commits that this
     /// node never received are lost, and every other node must be erased before it can join.
@@ -35,8 +38,7 @@ pub fn request_bootstrap(
     data_directory: &Path,
     bootstrap: Bootstrap,
 ) -> Result<(), ReplicationError> {
-    let result = fs::DirBuilder::new().recursive(true).mode(0o700).create(data_directory);
-    result.map_err(StoreError::from_io("create", data_directory))?;
+    create_directory(data_directory)?;
     let _lock = DirectoryLock::acquire(data_directory)?;
     if bootstrap == Bootstrap::NewGroup && NodeState::read_from(data_directory)?.is_some() {
         return Err(create_directory_error(
@@ -51,33 +53,64 @@ pub(crate) fn write_request(data_directory: &Path, bootstrap: Bootstrap) -> Resu
     write_checked_file(&data_directory.join(REQUEST_FILE_NAME), &bootstrap)
 }
 
-/// Returns whether this start converts a directory that has no Raft log. Withdraws a
-/// [`Bootstrap::NewGroup`] request if the group exists, as after a restore of the initial disk.
+/// Returns whether this start converts the data of a single node. Withdraws a
+/// [`Bootstrap::NewGroup`] request if the group exists.
 pub(crate) async fn confirm_conversion(
     options: &ReplicaOptions,
     config: &ReplicationConfig,
 ) -> Result<bool, ReplicationError> {
-    let request_path = options.data_directory.join(REQUEST_FILE_NAME);
-    let Some(request) = read_checked_file::<Bootstrap>(&request_path)? else { return Ok(false) };
-    let is_member = NodeState::read_from(&options.data_directory)?.is_some();
+    let directory = &options.data_directory;
+    let Some(request) = read_request(directory)? else { return Ok(false) };
+    let is_member = NodeState::read_from(directory)?.is_some();
+    let is_conversion = !is_member && has_single_node_log(directory);
     if request == Bootstrap::NewGroup
-        && (is_member || find_peer_with_group(options, config).await.is_some())
+        && (is_member || is_conversion && find_peer_with_group(options, config).await.is_some())
     {
-        remove_durably(&request_path)?;
+        remove_request(directory)?;
         return Ok(false);
     }
-    Ok(!is_member)
+    Ok(is_conversion)
 }
 
 pub(crate) async fn find_peer_with_group(
     options: &ReplicaOptions,
     config: &ReplicationConfig,
 ) -> Option<String> {
-    let connector = Connector::new(options, config);
-    let peers = config.peers.iter().filter(|&address| *address != config.address);
-    let reports = join_all(peers.clone().map(|address| connector.fetch_report(address))).await;
-    let (address, _) = peers.zip(reports).find(|(_, report)| matches!(report, Ok(Some(_))))?;
-    Some(address.clone())
+    let reports = fetch_peer_reports(&Connector::new(options, config), config).await;
+    reports.into_iter().find_map(|(address, report)| report.ok()?.map(|_| address.clone()))
+}
+
+/// Returns whether the data directory holds only a [`Bootstrap::NewGroup`] request. It may be a
+/// restored copy from before the group's first start.
+pub(crate) fn is_initial_disk(node: &Node) -> Result<bool, StoreError> {
+    Ok(read_request(&node.data_directory)? == Some(Bootstrap::NewGroup)
+        && !has_single_node_log(&node.data_directory)
+        && node.database.last_checkpoint().index == 0)
+}
+
+/// Waits until a majority of the voters has no group, or withdraws the request if one has. Any
+/// majority includes a node with a current disk.
+pub(crate) async fn confirm_initial_request(node: &Node) -> Result<(), StoreError> {
+    let detect_group = async || {
+        let reports = fetch_peer_reports(&node.connector, &node.config).await;
+        if reports.values().any(|report| matches!(report, Ok(Some(_)))) {
+            return Ok(true);
+        }
+        let errors: BTreeMap<_, _> = (reports.iter())
+            .filter_map(|(address, report)| Some((address, report.as_ref().err()?.to_string())))
+            .collect();
+        if 2 * errors.len() > reports.len() {
+            return Err(format!(
+                "a new group starts once a majority of replication.peers is running; errors: \
+                 {errors:?}"
+            ));
+        }
+        Ok(false)
+    };
+    if retry_until_success(detect_group).await {
+        remove_request(&node.data_directory)?;
+    }
+    Ok(())
 }
 
 /// Returns the id of the new group, or `None` if no bootstrap was requested.
@@ -85,8 +118,7 @@ pub(crate) async fn run_requested_bootstrap(
     node: &Node,
 ) -> Result<Option<GroupId>, ReplicationError> {
     let directory = &node.data_directory;
-    let request_path = directory.join(REQUEST_FILE_NAME);
-    if read_checked_file::<Bootstrap>(&request_path)?.is_none() {
+    if read_request(directory)?.is_none() {
         return Ok(None);
     }
     // `Replica` has replayed the single-node log into a checkpoint.
@@ -94,7 +126,7 @@ pub(crate) async fn run_requested_bootstrap(
     let previous_state = NodeState::read_from(directory)?;
     let key = create_group(node, previous_state).await.map_err(ReplicationError::from_failure)?;
     NodeState::create_in(directory, key, &node.config.address)?;
-    remove_durably(&request_path)?;
+    remove_request(directory)?;
     Ok(Some(key.group_id))
 }
 
@@ -113,7 +145,7 @@ pub(crate) fn load_node_state(node: &Node) -> Result<Option<NodeState>, Replicat
         return Ok(Some(state));
     }
     let checkpoint = node.database.last_checkpoint();
-    let has_single_node_log = directory.join(SINGLE_NODE_LOG_NAME).exists();
+    let has_single_node_log = has_single_node_log(directory);
     match CheckpointMetadata::from_position(&checkpoint).map_err(ReplicationError::from_failure)? {
         // A backup holds committed state, but is not the node that it was taken from.
         Some(CheckpointMetadata { group_id, .. }) if !has_single_node_log => {
@@ -163,14 +195,26 @@ pub(crate) fn generate_node_id() -> NodeId {
     rand::random_range(1..1 << 53)
 }
 
-/// Removes the file or directory at `path`, if it exists.
-pub(crate) fn remove_durably(path: &Path) -> Result<(), StoreError> {
-    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result
-            .and_then(|()| fs::File::open(path.with_file_name("."))?.sync_all())
-            .map_err(StoreError::from_io("remove", path)),
-    }
+/// Returns the answer of each configured peer other than this node, by address.
+async fn fetch_peer_reports<'a>(
+    connector: &Connector,
+    config: &'a ReplicationConfig,
+) -> BTreeMap<&'a String, io::Result<Option<Report>>> {
+    let peers = Vec::from_iter(config.peers.iter().filter(|&address| *address != config.address));
+    let reports = join_all(peers.iter().map(|address| connector.fetch_report(address))).await;
+    peers.into_iter().zip(reports).collect()
+}
+
+fn read_request(data_directory: &Path) -> Result<Option<Bootstrap>, StoreError> {
+    read_checked_file(&data_directory.join(REQUEST_FILE_NAME))
+}
+
+fn remove_request(data_directory: &Path) -> Result<(), StoreError> {
+    remove_durably(&data_directory.join(REQUEST_FILE_NAME))
+}
+
+fn has_single_node_log(data_directory: &Path) -> bool {
+    data_directory.join(SINGLE_NODE_LOG_NAME).exists()
 }
 
 pub(crate) fn create_directory_error(data_directory: &Path, problem: &str) -> ReplicationError {

@@ -12,7 +12,10 @@ use tokio_util::sync::CancellationToken;
 use vireo_storage::Database;
 use vireo_transport::{Listener, PublicKey};
 
-use crate::bootstrap::{generate_node_id, load_node_state, run_requested_bootstrap};
+use crate::bootstrap::{
+    confirm_initial_request, generate_node_id, is_initial_disk, load_node_state,
+    run_requested_bootstrap,
+};
 use crate::leadership::run_terms;
 use crate::log::{NodeState, RaftLog};
 use crate::membership::{join_group, resign_leadership};
@@ -71,9 +74,14 @@ impl Node {
         }
     }
 
+    /// Calls [`Self::open_group`], unless the node must first ask its peers whether a group exists.
+    pub async fn open_data_directory(&self) -> Result<Option<Floor>, ReplicationError> {
+        if is_initial_disk(self)? { Ok(None) } else { self.open_group().await }
+    }
+
     /// Carries out a requested bootstrap, and opens the log if the node belongs to a group.
     /// Returns the floor of a new group, whose only voter has nothing to catch up with.
-    pub async fn open_data_directory(&self) -> Result<Option<Floor>, ReplicationError> {
+    async fn open_group(&self) -> Result<Option<Floor>, ReplicationError> {
         let new_group_id = run_requested_bootstrap(self).await?;
         if let Some(state) = load_node_state(self)? {
             self.open_storage(state)?;
@@ -92,15 +100,18 @@ impl Node {
     pub fn create_report(&self) -> Option<Report> {
         let Storage { key, log, state_machine } = self.storage.get()?;
         let applied = state_machine.get_applied();
-        let last_log_id = log.get_last_log_id().max(applied.last_log_id);
+        let membership = log.find_membership(applied.last_log_id.next_index());
+        let membership = membership.unwrap_or_else(|| applied.last_membership.membership().clone());
+        // No candidate could reach a floor at an uncommitted entry that only a learner still holds.
+        let is_voter = membership.voter_ids().any(|node_id| node_id == key.node_id);
+        let last_log_id = log.get_last_log_id().filter(|_| is_voter).max(applied.last_log_id);
         // A checkpoint from a bootstrap or a backup has entries without a stored vote.
         let vote = last_log_id.map(|id| Vote::new(id.leader_id.term, id.leader_id.node_id));
         let stored = Progress { vote: log.get_vote(), last_log_id };
-        let membership = log.find_membership(applied.last_log_id.next_index());
         Some(Report {
             key: *key,
             progress: stored.merge_with(Progress { vote, last_log_id }),
-            membership: membership.unwrap_or_else(|| applied.last_membership.membership().clone()),
+            membership,
             is_leader: self.running.get().is_some_and(|running| running.raft.is_leader()),
         })
     }
@@ -116,7 +127,7 @@ impl Node {
     async fn run_raft(&self, floor: Option<Floor>) -> Result<Infallible, ReplicationError> {
         let floor = match floor {
             Some(floor) => floor,
-            None => retry_until_success(async || collect_floor(self).await).await,
+            None => self.obtain_floor().await?,
         };
         let snapshot_activity = Arc::<SnapshotActivity>::default();
         let running = self.start_raft(floor, snapshot_activity.clone()).await?;
@@ -133,6 +144,16 @@ impl Node {
             become_ready,
         )?;
         match never {}
+    }
+
+    async fn obtain_floor(&self) -> Result<Floor, ReplicationError> {
+        if is_initial_disk(self)? {
+            confirm_initial_request(self).await?;
+            if let Some(floor) = self.open_group().await? {
+                return Ok(floor);
+            }
+        }
+        Ok(retry_until_success(async || collect_floor(self).await).await)
     }
 
     async fn start_raft(

@@ -81,8 +81,9 @@ pub(crate) async fn collect_floor(node: &Node) -> Result<Floor, String> {
     errors.retain(|address, _| required.contains(address));
     if !errors.is_empty() {
         return Err(format!(
-            "the group has no leader, so every voter must answer; start the missing nodes, or force \
-             a bootstrap if they are permanently lost; errors: {errors:?}"
+            "the group has no leader, so every voter must answer; start the missing nodes, delete \
+             removed ones from replication.peers, or force a bootstrap if they are permanently \
+             lost; errors: {errors:?}"
         ));
     }
     let progress =
@@ -132,7 +133,7 @@ async fn query_node(
         if group_id.is_some_and(|group_id| group_id != key.group_id) {
             return Err(
                 "the node belongs to another group; erase the data directory of each node \
-                        that predates the last bootstrap"
+                 that predates the last bootstrap"
                     .to_owned(),
             );
         }

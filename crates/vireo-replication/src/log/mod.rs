@@ -16,7 +16,9 @@ use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
-use vireo_storage::{Log, LogReader, StoreError, read_checked_file, write_checked_file};
+use vireo_storage::{
+    Log, LogReader, StoreError, read_checked_file, remove_durably, write_checked_file,
+};
 
 use self::index::{EntrySource, LogIndex};
 use self::writer::{Command, LogWriter, MAX_MERGED_COMMANDS, Operation, Record};
@@ -45,8 +47,8 @@ impl NodeState {
         address: &str,
     ) -> Result<Self, StoreError> {
         let state_path = data_directory.join(STATE_FILE_NAME);
-        crate::bootstrap::remove_durably(&state_path)?;
-        crate::bootstrap::remove_durably(&data_directory.join(LOG_DIRECTORY_NAME))?;
+        remove_durably(&state_path)?;
+        remove_durably(&data_directory.join(LOG_DIRECTORY_NAME))?;
         let address = address.to_owned();
         let state = Self { key, address, vote: None, last_purged: None, first_record_index: 1 };
         write_checked_file(&state_path, &state)?;

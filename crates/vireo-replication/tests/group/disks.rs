@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 use vireo_replication::{Bootstrap, Role};
+use vireo_state::{Keyspace, State};
+use vireo_storage::Urgency;
 
 use crate::fixture::Group;
 
@@ -66,10 +68,12 @@ async fn old_disk_and_lagging_node_elect_no_leader() {
 #[tokio::test]
 async fn disk_from_before_the_group_grew_does_not_elect_itself() {
     let mut group = Group::new(3);
+    let peers = std::mem::take(&mut group.get_config(0).peers);
     group.request_bootstrap(0, Bootstrap::NewGroup);
     group.start_nodes([0]).await;
     group.write_rows(3).await;
     group.stop_nodes([0]).await;
+    group.get_config(0).peers = peers;
     group.copy_disk(0);
     group.start_nodes(0..3).await;
     group.verify_rows().await;
@@ -91,6 +95,42 @@ async fn restored_bootstrap_request_does_not_create_a_second_group() {
     group.request_bootstrap(0, Bootstrap::NewGroup);
     group.start_nodes([0]).await;
     group.verify_rows_when_ready(0).await;
+}
+
+#[tokio::test]
+async fn restored_bootstrap_request_waits_while_the_other_nodes_are_down() {
+    let mut group = Group::start_voters(3).await;
+    group.stop_nodes(0..3).await;
+    group.erase_disk(0);
+    group.request_bootstrap(0, Bootstrap::NewGroup);
+    group.start_nodes([0]).await;
+    group.assert_no_node_serves().await;
+    group.start_nodes([1, 2]).await;
+    group.verify_rows_when_ready(0).await;
+}
+
+#[tokio::test]
+async fn uncommitted_entry_of_a_read_replica_does_not_prevent_an_election() {
+    let mut group = Group::new(3);
+    group.get_config(2).role = Role::ReadReplica;
+    group.request_bootstrap(0, Bootstrap::NewGroup);
+    group.start_nodes(0..3).await;
+    group.write_rows(5).await;
+    group.verify_rows().await;
+    let leader = group.find_leader().await;
+    let term = group.replicas[&leader].wait_for_term().await.unwrap();
+
+    // The leader sends an entry before its own fsync, so a power loss can undo its copy.
+    group.copy_disk(leader);
+    group.stop_nodes([1 - leader]).await;
+    let mut writer = term.commit_queue().create_writer();
+    writer.put(Keyspace::Queues, b"key", "uncommitted".into());
+    writer.commit(Urgency::Immediate).await.unwrap_err();
+    group.stop_nodes([2, leader]).await;
+    group.restore_disk(leader);
+
+    group.start_nodes([2, 0, 1]).await;
+    group.verify_rows().await;
 }
 
 #[tokio::test]

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use vireo_replication::Role::{ReadReplica, Voter};
+use vireo_transport::{DialPolicy, Dialer, Identity};
 
 use crate::fixture::{Group, assert_error};
 
@@ -78,4 +80,21 @@ async fn node_with_another_key_cannot_join() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     assert_eq!(group.get_status(0).members, members);
     assert_eq!(group.get_status(2).members, []);
+}
+
+#[tokio::test]
+async fn node_answers_only_a_client_with_the_key_of_its_group() {
+    const GET_REPORT_FRAME: [u8; 5] = [0, 0, 0, 1, 0];
+    let mut group = Group::new(1);
+    group.start_nodes([0]).await;
+    let group_seed = group.options[0].seed;
+    let group_key = Identity::from_seed(&group_seed).public_key();
+    let policy = DialPolicy { allow_private_addresses: true, ..DialPolicy::default() };
+    for (seed, expected) in [(group_seed, true), ([8; 32], false)] {
+        let dialer = Dialer::new(Identity::from_seed(&seed), policy);
+        let mut stream =
+            dialer.dial(group.get_address(0), &group_key, b"vireo-raft/1").await.unwrap();
+        let result = stream.write_all(&GET_REPORT_FRAME).await.and(stream.read_u8().await);
+        assert_eq!(result.is_ok(), expected, "{result:?}");
+    }
 }
