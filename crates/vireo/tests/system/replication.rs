@@ -1,16 +1,18 @@
 //! A relay of three nodes keeps every saved message while nodes and disks fail.
 
 use std::fs;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use toml::toml;
 use vireo_client::session::{Federation, SessionOptions};
 use vireo_cluster::{Node, find_leader};
-use vireo_faults::{Fault, Target};
+use vireo_faults::{Fault, Target, copy_directory};
 
 use crate::support::{
-    HttpClient, TIMEOUT, TestAccount, TestFederation, generate_texts, run_cli, wait_until,
+    HttpClient, TIMEOUT, TestAccount, TestFederation, generate_texts, run_cli, stop_node,
+    wait_until,
 };
 
 #[tokio::test]
@@ -69,6 +71,42 @@ async fn saved_messages_survive_the_erasure_of_each_disk_and_a_total_power_loss(
         deliver_both_ways(&accounts).await;
     })
     .await;
+}
+
+#[tokio::test]
+async fn saved_message_survives_a_total_power_loss_that_destroys_the_disk_of_the_leader() {
+    let (federation, [account, _]) = start_replicated_relay().await;
+    let nodes = &federation.get_relay(0).nodes;
+    let leader = find_leader(nodes).await.unwrap();
+    let (leaders, followers): (Vec<_>, Vec<_>) =
+        (0..3).partition(|&index| nodes[index].name == leader.name);
+    let [leaders, followers] = [leaders, followers].map(|indexes| {
+        Vec::from_iter(indexes.into_iter().map(|index| Target::RelayNode(0, index)))
+    });
+    // The power loss would interrupt an fsync that the acknowledgement had not waited for.
+    let slow_disk = Fault::SlowDisk { sync_delay: Duration::from_millis(150) };
+    let slow_disk = federation.inject_fault(slow_disk, &followers).await.unwrap();
+    let key = account.send_text(account.id, "saved").await;
+
+    let power_loss = federation.inject_relay_fault(Fault::PowerLoss, 0).await;
+    let erasure = federation.inject_fault(Fault::DiskErase, &leaders).await.unwrap();
+    for fault in [slow_disk, erasure, power_loss] {
+        federation.remove_fault(fault).await.unwrap();
+    }
+    account.wait_for_resolution(key).await;
+    assert_eq!(account.read_texts().await, ["saved"]);
+}
+
+#[tokio::test]
+async fn old_disk_and_lagging_node_serve_nothing_until_the_current_node_returns() {
+    let (federation, [account, sender]) = start_replicated_relay().await;
+    let relay = federation.get_relay(0);
+    let deliver = async { _ = sender.deliver_text(account.id, "after the copy").await };
+    let is_served = async || {
+        federation.client.probe_relay(relay.id, account.id, &account.device_key).await.is_ok()
+    };
+    verify_old_disk_waits(&relay.nodes, deliver, is_served).await;
+    assert_eq!(account.read_texts().await, ["after the copy"]);
 }
 
 #[tokio::test]
@@ -198,6 +236,40 @@ async fn verify_traffic_during(federation: &TestFederation, scenario: impl Futur
     expected.push("last".to_owned());
     assert_eq!(first.read_texts().await, expected);
     assert_eq!(second.read_texts().await, expected);
+}
+
+/// Runs `write` on nodes 0 and 1, then starts node 0 with an older disk, and node 2. Asserts that
+/// they serve nothing without node 1, and returns once they have caught up and it is down again.
+pub(crate) async fn verify_old_disk_waits(
+    nodes: &[Arc<Node>],
+    write: impl Future<Output = ()>,
+    is_served: impl AsyncFn() -> bool,
+) {
+    /// More than twice the duration of an election.
+    const OBSERVATION_PERIOD: Duration = Duration::from_millis(2500);
+    let [restored, current, lagging] = nodes else { panic!("expected three nodes") };
+    let copy = restored.root_directory.join("copy");
+    restored.kill().await.unwrap();
+    copy_directory(&restored.data_directory, &copy).unwrap();
+    restored.start().unwrap();
+    wait_for_readiness([&**restored]).await;
+    lagging.kill().await.unwrap();
+    write.await;
+
+    current.kill().await.unwrap();
+    restored.kill().await.unwrap();
+    copy_directory(&copy, &restored.data_directory).unwrap();
+    restored.start().and(lagging.start()).unwrap();
+    let start_time = Instant::now();
+    wait_until(async || {
+        assert!(!restored.is_ready().await && !lagging.is_ready().await && !is_served().await);
+        start_time.elapsed() > OBSERVATION_PERIOD
+    })
+    .await;
+
+    current.start().unwrap();
+    wait_for_readiness(nodes.iter().map(|node| &**node)).await;
+    stop_node(current).await;
 }
 
 /// Configures `node` as one of `members`, with the key of the first.

@@ -1,8 +1,12 @@
 //! Faults on directory nodes cost time, never a committed route.
 
+use std::time::Duration;
+
+use vireo_directory_client::{ClientOptions, Consistency, DirectoryClient};
 use vireo_faults::{Fault, Target};
 
 use super::MockRelay;
+use crate::replication::verify_old_disk_waits;
 use crate::support::{TIMEOUT, TestFederation};
 
 #[tokio::test]
@@ -22,7 +26,7 @@ async fn writes_and_lookups_continue_during_each_fault_on_the_leader() {
         route = relay.renew_route(&key, route).await;
         let (_, new_route) = relay.register_account().await;
 
-        // The reader still takes the old leader for the leader, and a partitioned one is reachable.
+        // The reader's cached leader is the old one, which is reachable if it is partitioned.
         let current = reader.client.look_up_route(route.account).await.unwrap();
         assert_eq!(current.unwrap().route, route, "during {fault:?}");
         let found = reader.client.look_up_routes(&[new_route.account]).await.unwrap();
@@ -33,4 +37,19 @@ async fn writes_and_lookups_continue_during_each_fault_on_the_leader() {
             node.wait_until_ready(TIMEOUT).await.unwrap();
         }
     }
+}
+
+#[tokio::test]
+async fn old_disk_and_lagging_node_answer_no_lookup_until_the_current_node_returns() {
+    let federation = TestFederation::start(0).await;
+    let cluster = federation.cluster();
+    let relay = MockRelay::new(cluster.federation());
+    let (key, route) = relay.register_account().await;
+    let options = ClientOptions { timeout: Duration::from_millis(500), ..ClientOptions::default() };
+    let reader = DirectoryClient::new(cluster.federation().clone(), options);
+
+    let renew = async { _ = relay.renew_route(&key, route).await };
+    let is_served = async || reader.read_routes(&[route.account], Consistency::Stale).await.is_ok();
+    verify_old_disk_waits(cluster.directory_nodes(), renew, is_served).await;
+    assert_eq!(relay.client.look_up_route(route.account).await.unwrap().unwrap().version, 2);
 }

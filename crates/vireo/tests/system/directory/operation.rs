@@ -4,11 +4,13 @@ use std::path::Path;
 
 use tokio::process::{Child, Command};
 use vireo_cluster::PortReservation;
-use vireo_config::read_federation_file;
-use vireo_protocol::ErrorCode;
+use vireo_config::{read_federation_file, write_federation_file};
+use vireo_protocol::{ErrorCode, FederationInfo};
 
 use super::{MockRelay, get_refusal_code};
-use crate::support::{BINARY, CliOutput, run_cli, wait_until};
+use crate::support::{
+    BINARY, CliOutput, HttpClient, TIMEOUT, TestFederation, run_cli, stop_node, wait_until,
+};
 
 #[tokio::test]
 async fn operator_creates_a_federation_admits_a_relay_and_replaces_every_node() {
@@ -76,6 +78,39 @@ async fn operator_creates_a_federation_admits_a_relay_and_replaces_every_node() 
         run_command(root, &format!("relays {config}")).await.expect_success()[0]["admission"],
         "revoked"
     );
+}
+
+#[tokio::test]
+async fn running_relay_learns_the_membership_and_restarts_without_the_nodes_of_its_file() {
+    let federation = TestFederation::start(1).await;
+    let (cluster, relay_node) = (federation.cluster(), federation.get_node(0));
+    let (removed_node, addresses) =
+        (&cluster.directory_nodes()[2], &cluster.federation().directory_addresses);
+    let wait_for_address_count = async |expected_count| {
+        let client = HttpClient::new(federation.get_relay(0));
+        wait_until(async || {
+            let (_, info) = client.get("/v1/info").await;
+            info["federation"]["directory_addresses"].as_array().unwrap().len() == expected_count
+        })
+        .await;
+    };
+
+    let command = format!("remove-node {} --config ROOT", addresses[2]);
+    run_command(&cluster.directory_nodes()[0].config_path, &command).await.expect_success();
+    removed_node.kill().await.unwrap();
+    wait_for_address_count(2).await;
+
+    let path = relay_node.root_directory.join("federation.toml");
+    let directory_addresses = addresses[2..].to_vec();
+    std::fs::remove_file(&path).unwrap();
+    let outdated = FederationInfo { directory_addresses, ..cluster.federation().clone() };
+    write_federation_file(&path, &outdated).unwrap();
+    stop_node(relay_node).await;
+    relay_node.start().unwrap();
+    relay_node.wait_until_ready(TIMEOUT).await.unwrap();
+
+    removed_node.start().unwrap();
+    wait_for_address_count(3).await;
 }
 
 #[tokio::test]
