@@ -32,6 +32,7 @@ pub use aging::StoredAccount;
 pub use config::Config;
 pub use host::*;
 pub use input::*;
+pub use lookup::REFRESH_LOOKUP_ID;
 pub use mutant::Mutant;
 pub use output::Output;
 pub use partition::{Context, Partition, SLOT_COUNT, get_partition_index};

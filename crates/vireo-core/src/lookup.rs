@@ -11,6 +11,9 @@ use crate::recipient::ReplyAddress;
 use crate::store::OutboxId;
 use crate::{LookupResult, Output, RequestId, Result};
 
+/// The id of a lookup that only updates the route cache.
+pub const REFRESH_LOOKUP_ID: u64 = 0;
+
 /// The lookups in progress by account and random id, each with its timeout.
 pub(crate) type Lookups = BTreeMap<(AccountId, u64), (Purpose, Duration)>;
 
@@ -48,7 +51,7 @@ impl Step<'_> {
 
     /// Starts a lookup that only updates the route cache.
     pub fn refresh_route(&mut self, account: AccountId) {
-        self.outputs.push(Output::LookUp { lookup_id: 0, account });
+        self.outputs.push(Output::LookUp { lookup_id: REFRESH_LOOKUP_ID, account });
     }
 
     /// Returns whether a lookup would probably time out.

@@ -26,7 +26,7 @@ impl Relay {
                         if self.routes.invalidate_route(account, version)
                             && let Ok(term) = self.get_term()
                         {
-                            term.look_up_route(0, account);
+                            term.look_up_route(vireo_core::REFRESH_LOOKUP_ID, account);
                         }
                     }
                     Change::Relay(id) => self.refresh_descriptor(id).await,

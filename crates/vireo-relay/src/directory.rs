@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use tokio::sync::mpsc::Receiver;
-use vireo_core::{Input, LookupResult, get_partition_index};
+use vireo_core::{Input, LookupResult, REFRESH_LOOKUP_ID, get_partition_index};
 use vireo_directory_client::MAX_OPERATION_COUNT;
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
 use vireo_protocol::{AccountId, RegisterOperation};
@@ -39,7 +39,7 @@ impl Term {
         for (group, result) in groups.into_iter().zip(results) {
             for &(lookup_id, account) in group {
                 let input = Input::LookedUp { lookup_id, account, result };
-                if lookup_id == 0 {
+                if lookup_id == REFRESH_LOOKUP_ID {
                     // No partition waits for a refresh, so their verification is spread over all.
                     self.inboxes[get_partition_index(account, self.inboxes.len())]
                         .push_input(input, Attachment::None);

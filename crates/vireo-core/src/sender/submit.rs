@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
     AccountResponse, ApiError, DeviceId, ErrorCode, MessageKey, MessageStatus, Submit,
 };
@@ -103,7 +104,8 @@ impl Step<'_> {
         if self.is_in_future(key) {
             let lead_seconds = key.timestamp().duration_since(self.conditions.now).as_secs();
             let detail = format!(
-                "message key {key} is {lead_seconds} s ahead of the relay's clock; the maximum is 300 s"
+                "message key {key} is {lead_seconds} s ahead of the relay's clock; the maximum is {} s",
+                MAX_CLOCK_SKEW.as_secs()
             );
             return self.refuse_submit(
                 Rule::SubmitInFuture,

@@ -61,7 +61,7 @@ impl Step<'_> {
             _ if !is_current => {}
             (Verdict::Moving, _) => self.retry_flow(id, TRANSIENT_REFUSAL),
             (Verdict::OutOfOrder | Verdict::Expired(_), _) => self.retry_flow(id, BROKEN_PIPELINE),
-            _ => self.retry_flow(id, LASTING_REFUSAL),
+            _ => self.retry_flow(id, PERSISTENT_REFUSAL),
         }
         Ok(())
     }
@@ -167,7 +167,7 @@ const TRANSIENT_REFUSAL: RetryPolicy = RetryPolicy {
 };
 /// An earlier message of the attempt expired or was lost.
 const BROKEN_PIPELINE: RetryPolicy = RetryPolicy { immediate_retry_count: 1, ..TRANSIENT_REFUSAL };
-const LASTING_REFUSAL: RetryPolicy = RetryPolicy {
+const PERSISTENT_REFUSAL: RetryPolicy = RetryPolicy {
     immediate_retry_count: 0,
     initial_delay: Duration::from_millis(500),
     max_failure_count: 3,

@@ -42,7 +42,7 @@ impl Term {
                 .filter(|newer| newer.account == account && newer.version > route.version);
             let Some(Ok(newer_route)) = newer_route.map(|newer| newer.verify(relay.federation))
             else {
-                self.look_up_route(0, account);
+                self.look_up_route(vireo_core::REFRESH_LOOKUP_ID, account);
                 let detail = format!(
                     "{}, the home of {account}, did not provide its keys: {:?}",
                     route.home, error.code

@@ -23,6 +23,7 @@ pub(crate) use self::inbox::{Attachment, Inbox};
 pub(crate) use self::release::release_batches;
 use self::release::{Batch, release_batch};
 use crate::Term;
+use crate::link::Permit;
 
 /// Runs partition `index`. It does not wait for a commit before it starts the next batch.
 pub(crate) async fn run_partition(
@@ -77,23 +78,8 @@ impl Runner {
         attachments: Vec<Attachment>,
         has_waiting_inputs: bool,
     ) -> Duration {
-        let mut batch = Batch::default();
-        for (input, attachment) in inputs.iter().zip(attachments) {
-            match attachment {
-                Attachment::None => {}
-                Attachment::Reply(request_id, reply) => {
-                    let is_urgent = !matches!(
-                        input,
-                        Input::Request { request: AccountRequest::Acknowledge(_), .. }
-                    );
-                    self.replies.insert(request_id, (reply, is_urgent));
-                }
-                Attachment::AdminReply(request_id, reply) => {
-                    drop(self.admin_replies.insert(request_id, reply))
-                }
-                Attachment::Permit(permit) => batch.permits.push(permit),
-            }
-        }
+        let mut batch =
+            Batch { permits: self.store_attachments(&inputs, attachments), ..Batch::default() };
         let relay = &self.host.0.relay;
         let inputs = verify_batch(relay.federation, inputs, &|route| {
             relay.routes.get_route(route.account) == Some(*route)
@@ -133,6 +119,28 @@ impl Runner {
             self.commit_batch(batch);
         }
         delay
+    }
+
+    /// Keeps each reply channel until its request is answered. Returns the link permits.
+    fn store_attachments(&mut self, inputs: &[Input], attachments: Vec<Attachment>) -> Vec<Permit> {
+        let mut permits = Vec::new();
+        for (input, attachment) in inputs.iter().zip(attachments) {
+            match attachment {
+                Attachment::None => {}
+                Attachment::Reply(request_id, reply) => {
+                    let is_urgent = !matches!(
+                        input,
+                        Input::Request { request: AccountRequest::Acknowledge(_), .. }
+                    );
+                    self.replies.insert(request_id, (reply, is_urgent));
+                }
+                Attachment::AdminReply(request_id, reply) => {
+                    drop(self.admin_replies.insert(request_id, reply))
+                }
+                Attachment::Permit(permit) => permits.push(permit),
+            }
+        }
+        permits
     }
 
     /// A listing of the queue confirms nothing, and must work while a full disk blocks commits.

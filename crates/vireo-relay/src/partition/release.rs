@@ -48,7 +48,7 @@ pub(crate) async fn release_batches(
 }
 
 /// Returns the credit that the batch's deliveries reserved, and closes the sessions that would miss
-/// an entry or their closure. Dropping the batch answers its requests with `unavailable`.
+/// a push or their closure. Dropping the batch answers its requests with `unavailable`.
 fn discard_batch(term: &Term, batch: Batch) {
     let sessions = &term.relay.sessions;
     for output in batch.outputs {
@@ -59,6 +59,13 @@ fn discard_batch(term: &Term, batch: Batch) {
             }
             Output::Appended { account, .. } => {
                 sessions.close_sessions(account, None, &create_no_lease_error())
+            }
+            Output::Resolved { flow, .. } => {
+                sessions.close_sessions(flow.sender, Some(flow.device), &create_no_lease_error())
+            }
+            // A wake-up reveals no entry.
+            Output::Wake { account, subscriptions } => {
+                sessions.wake_devices(account, subscriptions)
             }
             Output::CloseSessions { account, device, error } => {
                 sessions.close_sessions(account, device, &error)

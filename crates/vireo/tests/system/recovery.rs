@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use vireo_faults::{Fault, Target};
-use vireo_protocol::{Cursor, ErrorCode, Placement};
+use vireo_protocol::{Cursor, ErrorCode, MessageKey, Placement, Timestamp};
 
 use crate::support::{RawSocket, TIMEOUT, TestFederation, apply_timeout, wait_until};
 
@@ -129,6 +129,30 @@ async fn home_without_the_directory_stops_serving_before_the_claim_commits_and_n
         has_lease
     })
     .await;
+}
+
+#[tokio::test]
+async fn session_closes_if_the_lease_ends_before_a_verdict_is_pushed() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.lease_period = LEASE_DURATION).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    let key = alice.deliver_text(bob.id, "opens the link").await;
+    let envelope =
+        alice.sign_envelope(bob.id, MessageKey::generate_after(key, Timestamp::now()), "second");
+    let mut socket = RawSocket::log_in(federation.get_relay(0), &alice).await.unwrap();
+    let pause = federation.inject_relay_fault(Fault::ProcessPause, 1).await;
+    socket.submit_envelope(&envelope).await.unwrap();
+
+    let _slow_disk =
+        federation.inject_relay_fault(Fault::SlowDisk { sync_delay: 2 * LEASE_DURATION }, 0).await;
+    federation.remove_fault(pause).await.unwrap();
+    // The counter rises before the commit.
+    wait_until(async || federation.get_rule_count(0, "resolved_delivered").await == 2).await;
+    let _outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    assert_eq!(
+        apply_timeout(socket.read_response()).await.unwrap_err().code,
+        ErrorCode::Unavailable
+    );
 }
 
 #[tokio::test]
