@@ -90,7 +90,7 @@ impl Client {
         self.context.profile.read(load_cursor).await
     }
 
-    /// Deletes the stored entries up to `through` for good, and returns their number.
+    /// Deletes the stored entries up to `through` permanently, and returns their number.
     pub async fn delete_history(&self, through: Cursor) -> Result<usize> {
         self.context.profile.write(move |database| delete_entries(database, through)).await
     }

@@ -145,6 +145,7 @@ mod tests {
     use super::*;
     use crate::EntryKind;
     use crate::crypto::opener::{Opener, Recipient};
+    use crate::entry::START_CURSOR;
     use crate::profile::properties::{Identity, Location, Property};
 
     /// Written by format version 1; every later release must open it. Its keys are for tests only.
@@ -168,8 +169,7 @@ mod tests {
             let federation = Location::load(database)?.unwrap().federation.id;
             let (_, envelope, _) = outbox::load_sealed_row(database, MessageKey::MIN)?.unwrap();
             let mut opener = Opener::new(database, Recipient { federation, account, device })?;
-            let stored =
-                history::load_entries(database, crate::entry::START_CURSOR)?.remove(0).kind;
+            let stored = history::load_entries(database, START_CURSOR)?.remove(0).kind;
             Ok([stored, opener.open_message(&envelope.0.message).ok().unwrap()])
         });
         for (kind, expected) in read.await.unwrap().iter().zip(["stored", "sealed"]) {
@@ -188,6 +188,24 @@ mod tests {
         let error = Profile::open(directory.path(), true).await.err().unwrap();
         assert!(error.to_string().contains("format version 99"), "{error}");
         assert!(std::fs::read(&path).unwrap() == bytes);
+    }
+
+    #[tokio::test]
+    async fn deleted_history_leaves_no_plaintext_in_the_file() {
+        let (directory, path) = copy_fixture();
+        let profile = Profile::open(directory.path(), false).await.unwrap();
+        let insert = profile.write(|database| {
+            let mut entry = history::load_entries(database, START_CURSOR)?.remove(0);
+            let EntryKind::Message { content, .. } = &mut entry.kind else { panic!("{entry:?}") };
+            *content = "plaintext".repeat(10_000).into();
+            entry.cursor.position += 1;
+            history::insert_entry(database, &entry).map(|()| entry.cursor)
+        });
+        let cursor = insert.await.unwrap();
+        let delete = profile.write(move |database| history::delete_entries(database, cursor));
+        assert_eq!(delete.await, Ok(2));
+        drop(profile);
+        assert!(!std::fs::read(path).unwrap().windows(9).any(|window| window == b"plaintext"));
     }
 
     #[tokio::test]
