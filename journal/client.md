@@ -45,3 +45,26 @@ the login, and the commit that creates the archive closes all of the account's s
 frame for the expected refusal of its login, and sent the read on the closed connection. A disk with 300 ms fsyncs
 reproduces it. The client now logs in again. Slightly earlier, a home that knew the claim but not its outcome answered
 `not_found`, and `fetch_archive` returned 0; the first run of the tests on two cores hit that. The answer is now `moving`.
+
+## Repeating an interrupted recovery
+
+A claim against a vanished home takes a lease, 24 h by default, and the command waits 10 minutes, so users repeat it.
+A review found three defects on that path, and a test reproduced each:
+
+- Once the first claim had committed, the repeat started another incarnation, which left the messages that had arrived
+  in between in an archive.
+- While it was pending, the home kept the first call's device list and `recover_from_key` stored the second, whose version
+  is a later timestamp. Correspondents learned that list from messages, and never encrypted for a device added afterwards.
+- `account create` on such a profile took the imported key for that of its own interrupted registration, and completed a
+  profile that could not log in.
+
+Storing the pending claim in the profile would fix the first two, but not a second device that also runs the command. The
+client instead asks the destination: if it already serves this device an incarnation that the device has not read, the
+recovery is complete.
+
+## Short commands and the outbox
+
+A queued message needs up to two key fetches and a submit. `close` waited only for account maintenance, so on loopback the third
+or fourth short command sent it by chance. With the recipient's relay 300 ms away, 90 s of repeated `account show` never did.
+`close` now waits for the outbox too. A recipient whose fetch has failed once is not waited for; otherwise one dead
+relay would add 2 s to every command.

@@ -1,15 +1,14 @@
-//! Creating, moving, recovering and configuring the account.
+//! Creating, moving and configuring the account.
 
 use std::path::Path;
 
 use tokio::time::sleep;
 use vireo_protocol::{
-    AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, Device, DeviceList,
-    ErrorCode, PlacementStatus, PushSubscription, RelayId, Route, SecretKey, Signed, Timestamp,
+    AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, DeviceList, ErrorCode,
+    PlacementStatus, PushSubscription, RelayId, Route, SecretKey,
 };
 
 use crate::client::IncompleteProfile;
-use crate::profile::device_lists::load_own_device_list;
 use crate::profile::properties::Location;
 use crate::session::{Federation, RelayUrl, SessionOptions};
 use crate::{Client, Error, Result};
@@ -114,32 +113,6 @@ impl Client {
         Ok(route)
     }
 
-    /// Claims the account for the relay at `relay_url` without the cooperation of its home.
-    ///
-    /// Messages that only the old home has are lost. If that home does not answer, the claim takes
-    /// effect when its lease ends.
-    pub async fn recover_at(
-        &self,
-        relay_url: &str,
-        invite: Option<String>,
-        on_progress: ProgressCallback<'_>,
-    ) -> Result<CommittedRoute> {
-        let context = &self.context;
-        let account = context.account;
-        let list =
-            context.profile.read(move |database| load_own_device_list(database, account)).await?;
-        let claim = Claim {
-            account_key: context.get_account_key()?,
-            devices: list.record.devices,
-            relay_url,
-            invite,
-        };
-        let (route, _) = claim.submit(&context.federation, on_progress).await?;
-        context.session.update_route(route);
-        context.maintain_account().await?;
-        Ok(route)
-    }
-
     /// Blocks or unblocks `sender`. Its messages expire with the reason `sender_blocked`.
     pub async fn set_blocked(&self, sender: AccountId, blocked: bool) -> Result<()> {
         self.context.session.update_account(AccountRequest::SetBlocked { sender, blocked }).await
@@ -156,37 +129,6 @@ impl Client {
     /// Closes the account permanently. Messages to it expire with the reason `account_closed`.
     pub async fn close_account(&self) -> Result<()> {
         self.context.session.update_account(AccountRequest::CloseAccount).await
-    }
-}
-
-/// A request to recover an account.
-pub(crate) struct Claim<'a> {
-    pub account_key: &'a SecretKey,
-    pub devices: Vec<Device>,
-    pub relay_url: &'a str,
-    pub invite: Option<String>,
-}
-
-impl Claim<'_> {
-    /// Waits until the new home serves the account, and returns its route and device list.
-    pub async fn submit(
-        self,
-        federation: &Federation,
-        on_progress: ProgressCallback<'_>,
-    ) -> Result<(CommittedRoute, Signed<DeviceList>)> {
-        let account = self.account_key.to_id();
-        let destination = discover_destination(federation, self.relay_url, on_progress).await?;
-        let current = retry_request(on_progress, || federation.look_up_route(account)).await?;
-        let current = current.ok_or_else(|| {
-            ApiError::new(ErrorCode::AccountNotFound, format!("{account} is not registered"))
-        })?;
-        // The lost home may have had a later list than this device has seen, which senders cache.
-        let devices = DeviceList { account, version: Timestamp::now().0, devices: self.devices };
-        let route = current.recover_at(destination);
-        let placement =
-            federation.sign_initial_placement(self.account_key, route, devices.clone(), &[]);
-        let route = federation.place_account(placement, self.invite, on_progress).await?;
-        Ok((route, self.account_key.sign(federation.id(), devices)))
     }
 }
 

@@ -2,8 +2,9 @@
 
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
 use vireo_protocol::{AccountId, DeviceId, DeviceList, MessageKey, SecretKey, Signed};
 
@@ -43,6 +44,8 @@ pub(crate) struct Context {
     pub device_key: SecretKey,
     /// Held during account maintenance; `true` once a pass has succeeded.
     pub is_maintained: Mutex<bool>,
+    /// Whether each message in the outbox is saved or waits for an unreachable recipient's keys.
+    pub is_outbox_idle: watch::Sender<bool>,
 }
 
 impl Client {
@@ -65,6 +68,29 @@ impl Client {
     /// Returns the last error that the client retried, to explain why a call has not returned.
     pub fn last_error(&self) -> Option<Error> {
         self.context.session.state().borrow().last_error.clone()
+    }
+
+    /// Stores the home's last receipt and, if connected, first waits up to 2 s to send the outbox
+    /// and refill prekeys. A short-lived program calls this before it exits; omitting it loses no
+    /// message.
+    pub async fn close(self) -> Result<()> {
+        let context = &self.context;
+        if context.session.state().borrow().login.is_some() {
+            let finish_work =
+                async { tokio::join!(context.maintain_account_once(), self.flush_outbox()) };
+            // The next process repeats the work that fails.
+            let _ = tokio::time::timeout(CLOSE_TIMEOUT, finish_work).await;
+        }
+        // An empty request stores the results that the outbox holds.
+        self.enqueue(Vec::new()).await?;
+        context.store_location().await
+    }
+
+    async fn flush_outbox(&self) -> Result<()> {
+        // An empty request makes the outbox load its rows.
+        self.enqueue(Vec::new()).await?;
+        let mut is_idle = self.context.is_outbox_idle.subscribe();
+        is_idle.wait_for(|is_idle| *is_idle).await.map(drop).map_err(|_| Error::Closed)
     }
 
     async fn start(profile: Profile) -> Result<Self> {
@@ -91,6 +117,7 @@ impl Client {
             account_key: identity.account_seed.map(SecretKey::from_seed),
             device_key,
             is_maintained: Mutex::new(false),
+            is_outbox_idle: watch::Sender::new(false),
         });
         let (outbox, requests) = mpsc::unbounded_channel();
         let outcomes = Arc::new(Outcomes::new());
@@ -133,6 +160,8 @@ pub(crate) struct IncompleteProfile {
 
 impl IncompleteProfile {
     /// Creates a device of `account`, or of a new account. An interrupted attempt keeps its keys.
+    ///
+    /// `account_seed` is stored only on completion, so a stored seed is that of a new account.
     pub async fn create(
         directory: &Path,
         account: Option<AccountId>,
@@ -149,7 +178,9 @@ impl IncompleteProfile {
                 (Some(stored), Some(account)) if stored.account == account => {
                     Ok(Identity { account_seed: account_seed.or(stored.account_seed), ..stored })
                 }
-                (_, Some(account)) => create_identity(database, account, account_seed),
+                (_, Some(account)) => {
+                    Ok(Identity { account_seed, ..create_identity(database, account, None)? })
+                }
                 (_, None) => {
                     let account_key = SecretKey::generate();
                     create_identity(database, account_key.to_id(), Some(account_key.to_seed()))
@@ -175,3 +206,4 @@ impl IncompleteProfile {
 }
 
 const MAX_QUEUED_RESOLUTIONS: usize = 16 * 1024;
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -7,7 +7,6 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{SecretKey, decode, encode};
 
-use crate::account::Claim;
 use crate::client::IncompleteProfile;
 use crate::crypto::payload::{decrypt_once, encrypt_once};
 use crate::devices::add_device;
@@ -15,7 +14,7 @@ use crate::profile::history::store_cursor;
 use crate::profile::properties::{Location, Property};
 use crate::profile::run_blocking;
 use crate::session::{DeviceConfig, DeviceSession};
-use crate::{Client, Cursor, Error, ProgressCallback, Result};
+use crate::{Client, Cursor, Error, Result};
 
 #[derive(Serialize, Deserialize)]
 struct KeyExport {
@@ -63,28 +62,9 @@ impl Client {
             add_device(&federation, &session, &account_key, profile.identity.to_device()).await?;
         profile.complete(Location::new(&federation, info.route.home, 0), devices).await
     }
-
-    /// Creates a profile in `directory` from an exported key and recovers the account at
-    /// `relay_url`, like [`Client::recover_at`]. The new device replaces all others.
-    pub async fn recover_from_key(
-        directory: impl AsRef<Path>,
-        export: &str,
-        passphrase: &str,
-        relay_url: &str,
-        invite: Option<String>,
-        on_progress: ProgressCallback<'_>,
-    ) -> Result<Self> {
-        let (profile, account_key, location) =
-            prepare_import(directory.as_ref(), export, passphrase).await?;
-        let federation = location.to_federation()?;
-        let devices = vec![profile.identity.to_device()];
-        let claim = Claim { account_key: &account_key, devices, relay_url, invite };
-        let (route, devices) = claim.submit(&federation, on_progress).await?;
-        profile.complete(Location::new(&federation, route.home, 0), devices).await
-    }
 }
 
-async fn prepare_import(
+pub(crate) async fn prepare_import(
     directory: &Path,
     export: &str,
     passphrase: &str,

@@ -35,6 +35,7 @@ mod maintenance;
 mod outbox;
 mod outcomes;
 mod profile;
+mod recovery;
 mod sending;
 pub mod session;
 mod timeline;

@@ -15,21 +15,7 @@ use crate::crypto::prekeys::create_prekey_upload;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::delete_finished_rows;
 use crate::profile::properties::{Location, Property};
-use crate::{Client, Error, Result};
-
-impl Client {
-    /// Finishes refilling prekeys and stores the home's last receipt. A short-lived program calls
-    /// this before it exits; omitting it loses no message.
-    pub async fn close(self) -> Result<()> {
-        if self.context.session.state().borrow().login.is_some() {
-            // The next process repeats a pass that fails.
-            let _ = timeout(CLOSE_TIMEOUT, self.context.maintain_account_once()).await;
-        }
-        // An empty request stores the results that the outbox holds.
-        self.enqueue(Vec::new()).await?;
-        self.context.store_location().await
-    }
-}
+use crate::{Error, Result};
 
 impl Context {
     /// Maintains the account after each login and periodically.
@@ -85,7 +71,7 @@ impl Context {
         Ok(*info)
     }
 
-    async fn store_location(&self) -> Result<()> {
+    pub async fn store_location(&self) -> Result<()> {
         let state = self.session.state().borrow().clone();
         let mut location = Location::new(&self.federation, state.home, state.route_version);
         location.receipt = state.receipt;
@@ -152,4 +138,3 @@ impl Context {
 const TARGET_PREKEY_COUNT: usize = 100;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(120);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -24,21 +24,31 @@ pub(super) struct FetchedKeys {
     pub prekeys: Vec<Prekey>,
 }
 
-/// Retries a required fetch until it succeeds.
-pub(super) async fn fetch_keys(context: &Context, fetch: KeyFetch) -> FetchedKeys {
+/// Retries a required fetch until it succeeds, and calls `on_failure` if the first attempt fails.
+pub(super) async fn fetch_keys(
+    context: &Context,
+    fetch: KeyFetch,
+    on_failure: impl Fn(),
+) -> FetchedKeys {
     let KeyFetch { query, is_optional } = fetch;
-    if is_optional {
-        return match timeout(OPTIONAL_FETCH_TIMEOUT, request_keys(context, &query)).await {
-            Ok(Ok(keys)) => keys,
-            _ => FetchedKeys { claimed_devices: query.claim_devices, ..FetchedKeys::default() },
-        };
+    let request = retry_request(context, &query, on_failure);
+    if !is_optional {
+        return request.await;
     }
+    let result = timeout(OPTIONAL_FETCH_TIMEOUT, request).await;
+    result.unwrap_or(FetchedKeys { claimed_devices: query.claim_devices, ..FetchedKeys::default() })
+}
+
+async fn retry_request(context: &Context, query: &KeyQuery, on_failure: impl Fn()) -> FetchedKeys {
     let mut failure_count = 0;
     loop {
-        match request_keys(context, &query).await {
+        match request_keys(context, query).await {
             Ok(keys) => return keys,
             Err(error) => {
-                tracing::warn!(account = %query.account, %error, "cannot get the recipient's keys");
+                if failure_count == 0 {
+                    tracing::warn!(account = %query.account, %error, "retrying a fetch of keys");
+                    on_failure();
+                }
                 sleep(context.federation.options().compute_retry_delay(failure_count, &error))
                     .await;
                 failure_count += 1;
@@ -48,7 +58,7 @@ pub(super) async fn fetch_keys(context: &Context, fetch: KeyFetch) -> FetchedKey
 }
 
 async fn request_keys(context: &Context, query: &KeyQuery) -> Result<FetchedKeys> {
-    let bundle = match context.session.get_keys(query.clone()).await {
+    let bundle = match context.session.get_keys_once(query.clone()).await {
         Err(error)
             if error.is_refusal(ErrorCode::AccountNotFound)
                 || error.is_refusal(ErrorCode::AccountClosed) =>

@@ -6,7 +6,7 @@
 mod key_fetch;
 mod transaction;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,8 +33,14 @@ pub(crate) struct EnqueueRequest {
 type Waiter = oneshot::Sender<Result<Saved>>;
 
 enum Completion {
-    Submit { id: RowId, cost: usize, result: Result<Saved> },
+    Submit {
+        id: RowId,
+        cost: usize,
+        result: Result<Saved>,
+    },
     Fetch(AccountId, FetchedKeys),
+    /// The first attempt of a required fetch, which continues.
+    FailedAttempt(AccountId),
 }
 
 struct Outbox {
@@ -42,6 +48,8 @@ struct Outbox {
     waiters: HashMap<RowId, Vec<Waiter>>,
     keys: Arc<Mutex<KeyState>>,
     fetches: JoinSet<()>,
+    /// The recipients of the running fetches, except required ones with a failed attempt.
+    expected_fetches: HashSet<AccountId>,
     /// Bounded by `MAX_SUBMITTED_BYTES` and `MAX_CONCURRENT_FETCHES`.
     completions: mpsc::UnboundedSender<Completion>,
     /// Answers that the profile does not have yet.
@@ -64,6 +72,7 @@ pub(crate) async fn run_outbox(
         waiters: HashMap::new(),
         keys: Arc::default(),
         fetches: JoinSet::new(),
+        expected_fetches: HashSet::new(),
         completions: completion_sender,
         results: Vec::new(),
         submitted_through: MessageKey::MIN,
@@ -73,16 +82,17 @@ pub(crate) async fn run_outbox(
     };
     let mut login_status = Ok(false);
     loop {
+        outbox.context.is_outbox_idle.send_replace(outbox.is_idle());
         let mut requests = Vec::new();
         tokio::select! {
             count = receiver.recv_many(&mut requests, MAX_BATCH_REQUESTS) => if count == 0 {
                 return;
             },
             Some(completion) = completions.recv() => {
-                let is_result = matches!(completion, Completion::Submit { .. });
+                let has_keys = matches!(completion, Completion::Fetch(..));
                 outbox.handle_completion(completion);
                 // A result shares the fsync of the next transaction.
-                if is_result && !outbox.has_backlog {
+                if !has_keys && !outbox.has_backlog {
                     continue;
                 }
             }
@@ -105,6 +115,10 @@ pub(crate) async fn run_outbox(
 }
 
 impl Outbox {
+    fn is_idle(&self) -> bool {
+        self.submitted_cost == 0 && !self.has_backlog && self.expected_fetches.is_empty()
+    }
+
     fn handle_completion(&mut self, completion: Completion) {
         match completion {
             Completion::Submit { id, cost, result } => {
@@ -121,7 +135,11 @@ impl Outbox {
                 // If the result is lost in a crash, the next submit returns it again.
                 self.notify_waiters(id, &result);
             }
+            Completion::FailedAttempt(account) => {
+                self.expected_fetches.remove(&account);
+            }
             Completion::Fetch(account, fetched) => {
+                self.expected_fetches.remove(&account);
                 let mut keys = self.keys.lock();
                 keys.fetching.remove(&account);
                 keys.fetched.insert(account, fetched);
@@ -130,6 +148,7 @@ impl Outbox {
     }
 
     async fn commit_batch(&mut self, mut requests: Vec<EnqueueRequest>) -> Result<()> {
+        self.context.is_outbox_idle.send_replace(false);
         let mut polled_rows = Vec::new();
         if self.poll_at <= Instant::now() {
             self.waiters.retain(|_, waiters| waiters.iter().any(|waiter| !waiter.is_closed()));
@@ -199,12 +218,18 @@ impl Outbox {
     fn start_fetch(&mut self, fetch: KeyFetch) {
         while self.fetches.try_join_next().is_some() {}
         if self.fetches.len() < MAX_CONCURRENT_FETCHES {
-            let account = fetch.query.account;
+            let (account, is_optional) = (fetch.query.account, fetch.is_optional);
             self.keys.lock().fetching.insert(account);
+            self.expected_fetches.insert(account);
             let (context, completions) = (self.context.clone(), self.completions.clone());
             self.fetches.spawn(async move {
-                let _ =
-                    completions.send(Completion::Fetch(account, fetch_keys(&context, fetch).await));
+                let report_failure = || {
+                    if !is_optional {
+                        let _ = completions.send(Completion::FailedAttempt(account));
+                    }
+                };
+                let keys = fetch_keys(&context, fetch, report_failure).await;
+                let _ = completions.send(Completion::Fetch(account, keys));
             });
         }
     }

@@ -232,10 +232,12 @@ impl DeviceSession {
 
     /// Gets any account's device list and prekeys, unverified.
     pub async fn get_keys(&self, query: KeyQuery) -> Result<KeyBundle> {
-        match self.send_request(Request::GetKeys(query)).await? {
-            AccountResponse::Keys(bundle) => Ok(bundle),
-            _ => Err(Error::new_unexpected_response("Keys")),
-        }
+        convert_to_keys(self.retry_request(Request::GetKeys(query)).await?)
+    }
+
+    /// Like [`Self::get_keys`], in one attempt.
+    pub(crate) async fn get_keys_once(&self, query: KeyQuery) -> Result<KeyBundle> {
+        convert_to_keys(self.attempt_request(Request::GetKeys(query)).await?)
     }
 
     /// Sends a request that is answered with `Done`, such as `SetDevices`.
@@ -266,9 +268,7 @@ impl DeviceSession {
     async fn retry_request(&self, request: Request) -> Result<Response> {
         let mut failure_count = 0;
         loop {
-            let (reply, response) = oneshot::channel();
-            self.send_command(Command::Call(Box::new(request.clone()), reply));
-            match response.await.map_err(|_| Error::Closed)? {
+            match self.attempt_request(request.clone()).await {
                 Err(error) if error.is_retryable() => {
                     let options = self.federation.options();
                     tokio::time::sleep(options.compute_retry_delay(failure_count, &error)).await;
@@ -279,8 +279,21 @@ impl DeviceSession {
         }
     }
 
+    async fn attempt_request(&self, request: Request) -> Result<Response> {
+        let (reply, response) = oneshot::channel();
+        self.send_command(Command::Call(Box::new(request), reply));
+        response.await.map_err(|_| Error::Closed)?
+    }
+
     fn send_command(&self, command: Command) {
         // The driver ends early only with its runtime, which the dropped reply reports.
         let _ = self.commands.send(command);
+    }
+}
+
+fn convert_to_keys(response: Response) -> Result<KeyBundle> {
+    match response {
+        Response::Account(AccountResponse::Keys(bundle)) => Ok(bundle),
+        _ => Err(Error::new_unexpected_response("Keys")),
     }
 }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod devices;
+mod interruptions;
 mod messaging;
 mod processes;
 
@@ -16,7 +17,7 @@ impl TestFederation {
         self.root_directory().join(name)
     }
 
-    async fn create_client(&self, name: &str, relay_index: usize) -> Client {
+    pub(crate) async fn create_client(&self, name: &str, relay_index: usize) -> Client {
         let url = &self.get_relay(relay_index).url;
         apply_timeout(Client::open_or_create(self.get_profile_path(name), url, None)).await.unwrap()
     }

@@ -1,0 +1,94 @@
+//! Calls that a timeout interrupts, and the calls that follow them on the same profile.
+
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use vireo_client::{Client, Draft, PlacementStatus, ProgressCallback};
+use vireo_faults::Fault;
+
+use super::{assert_conversation, read_texts, send_text};
+use crate::support::{TestFederation, apply_timeout, wait_until};
+
+/// Runs `recovery` until its claim is pending, and then concurrently with `action`. Returns `None`
+/// if `action` finishes first.
+async fn run_during_claim<T>(
+    recovery: impl AsyncFnOnce(ProgressCallback<'_>) -> T,
+    action: impl Future<Output = ()>,
+) -> Option<T> {
+    let claiming = Notify::new();
+    let on_progress = |progress| {
+        if let Ok(PlacementStatus::Claiming { .. }) = progress {
+            claiming.notify_one();
+        }
+    };
+    tokio::select! {
+        result = apply_timeout(recovery(&on_progress)) => Some(result),
+        () = async { claiming.notified().await; action.await } => None,
+    }
+}
+
+#[tokio::test]
+async fn repeated_recovery_keeps_the_unread_messages_of_the_first() {
+    let federation = TestFederation::start(2).await;
+    let alice = federation.create_client("alice", 0).await;
+    let bob = federation.create_client("bob", 1).await;
+    let url = &federation.get_relay(0).url;
+    let recover_account = async || apply_timeout(bob.recover_at(url, None, &drop)).await.unwrap();
+    let route = recover_account().await;
+    send_text(&alice, bob.account(), "unread").await;
+
+    assert_eq!(recover_account().await, route);
+    assert_eq!(read_texts(&bob).await, ["unread"]);
+    assert_eq!(recover_account().await.incarnation, 3);
+}
+
+#[tokio::test]
+async fn interrupted_recovery_from_a_key_is_resumed_or_replaced_by_a_new_account() {
+    let federation = TestFederation::start(2).await;
+    let export = federation.create_client("lost", 1).await.export_key("passphrase").await.unwrap();
+    let url = &federation.get_relay(0).url;
+    let recover_account = async |name, on_progress: ProgressCallback<'_>| {
+        let path = federation.get_profile_path(name);
+        Client::recover_from_key(path, &export, "passphrase", url, None, on_progress).await.unwrap()
+    };
+    let pause = federation.inject_relay_fault(Fault::ProcessPause, 1).await;
+    for name in ["phone", "alice"] {
+        let recovery = async |callback: ProgressCallback<'_>| recover_account(name, callback).await;
+        assert!(run_during_claim(recovery, async {}).await.is_none());
+    }
+    let resume_home = async {
+        federation.remove_fault(pause).await.unwrap();
+        std::future::pending().await
+    };
+    let recovery = async |callback: ProgressCallback<'_>| recover_account("phone", callback).await;
+    let phone = run_during_claim(recovery, resume_home).await.unwrap();
+    let alice = federation.create_client("alice", 0).await;
+    assert_ne!(alice.account(), phone.account());
+
+    // The list in the phone's messages must not supersede the home's next version.
+    let import = Client::import_key(federation.get_profile_path("laptop"), &export, "passphrase");
+    let laptop = apply_timeout(import).await.unwrap();
+    assert_conversation(&phone, &alice, "text").await;
+    assert_eq!(read_texts(&laptop).await, ["text"]);
+}
+
+#[tokio::test]
+async fn short_command_sends_the_message_that_an_earlier_process_left_in_the_outbox() {
+    // No directory node shares the site of this relay.
+    const RELAY_INDEX: usize = 3;
+    let federation = TestFederation::start(4).await;
+    let alice = federation.create_client("alice", 0).await;
+    let bob = federation.create_client("bob", RELAY_INDEX).await;
+    let mut round_trips = vec![vec![Duration::ZERO; 4]; 4];
+    round_trips.iter_mut().for_each(|row| row[RELAY_INDEX] = Duration::from_millis(300));
+    federation.set_round_trips(&round_trips, Duration::ZERO).unwrap();
+    alice.enqueue(vec![Draft::new(bob.account(), "queued")]).await.unwrap();
+    drop(alice);
+
+    // On a busy machine, one command may reach the timeout of `Client::close`.
+    wait_until(async || {
+        federation.run_user_command("alice", &["account", "show"]).await.expect_success();
+        read_texts(&bob).await == ["queued"]
+    })
+    .await;
+}
