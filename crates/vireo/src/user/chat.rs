@@ -8,7 +8,8 @@ use vireo_client::{AccountId, Client, Cursor, Draft, EntryKind, MessageStatus, O
 
 use super::Invocation;
 use super::contact::Contacts;
-use super::send::{StatusLine, describe_expiry, read_stdin_lines};
+use super::content::read_stdin_lines;
+use super::status::{StatusLine, describe_expiry};
 use super::timeline::{convert_to_json, describe_entry};
 
 #[derive(clap::Args)]

@@ -3,10 +3,12 @@
 mod account;
 mod chat;
 mod contact;
+mod content;
 mod device;
 mod invocation;
 mod key_file;
 mod send;
+mod status;
 mod timeline;
 
 use self::invocation::{Invocation, TimeoutOption};
@@ -19,7 +21,7 @@ pub(crate) enum Command {
     /// Send an encrypted message
     Send(WithTimeout<send::Arguments>),
     /// Show whether a sent message has been delivered
-    Status(WithTimeout<send::StatusArguments>),
+    Status(WithTimeout<status::Arguments>),
     /// Fetch and print received messages
     Timeline(WithTimeout<timeline::Arguments>),
     /// Exchange messages with one contact interactively
@@ -48,7 +50,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> anyhow::
     match command {
         Command::Account(command) => command.run(context, account::run_command).await,
         Command::Send(command) => command.run(context, send::send_messages).await,
-        Command::Status(command) => command.run(context, send::show_status).await,
+        Command::Status(command) => command.run(context, status::show_status).await,
         Command::Timeline(command) => command.run(context, timeline::print_timeline).await,
         Command::Chat(command) => command.run(context, chat::run_chat).await,
         Command::Contact(command) => command.run(context, contact::run_command).await,

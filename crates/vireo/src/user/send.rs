@@ -1,23 +1,18 @@
-//! `vireo send` and `vireo status`.
+//! `vireo send`.
 
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
-use serde::Serialize;
 use tokio::sync::mpsc;
-use tokio_util::codec::{AnyDelimiterCodec, AnyDelimiterCodecError, FramedRead};
-use vireo_client::{
-    AccountId, Client, Draft, Error, ExpiryReason, MAX_CONTENT_BYTES, MessageKey, MessageStatus,
-    Outgoing,
-};
+use vireo_client::{AccountId, Client, Draft, Error, Outgoing};
 
 use super::Invocation;
 use super::contact::Contacts;
+use super::content::{read_file, read_stdin_lines};
 use super::invocation::convert_error;
-use crate::error::CodedError;
+use super::status::StatusLine;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("content").required(true))]
@@ -43,12 +38,6 @@ pub(crate) struct Arguments {
     /// Wait until the message is delivered or expired, not only saved
     #[arg(long)]
     wait: bool,
-}
-
-#[derive(clap::Args)]
-pub(crate) struct StatusArguments {
-    /// Key printed by `vireo send`
-    message_key: MessageKey,
 }
 
 pub(super) async fn send_messages(arguments: Arguments, invocation: &Invocation) -> Result<()> {
@@ -81,36 +70,6 @@ pub(super) async fn send_messages(arguments: Arguments, invocation: &Invocation)
         last_refusal.map_or(Ok(()), Err)
     };
     tokio::try_join!(enqueue, report)?.0
-}
-
-pub(super) async fn show_status(arguments: StatusArguments, invocation: &Invocation) -> Result<()> {
-    let key = arguments.message_key;
-    let status =
-        invocation.wait_for("the home", invocation.open_client().await?.get_status(key)).await?;
-    StatusLine::new(key, None, status).print_status(invocation)
-}
-
-/// Yields each line without its LF or CRLF.
-pub(super) fn read_stdin_lines() -> BoxStream<'static, Result<Bytes>> {
-    let codec = AnyDelimiterCodec::new_with_max_length(vec![b'\n'], Vec::new(), MAX_CONTENT_BYTES);
-    let lines = FramedRead::with_capacity(tokio::io::stdin(), codec, STDIN_BUFFER_BYTES);
-    let lines = lines.map(|line| match line {
-        Ok(line) => Ok(line.slice_ref(line.strip_suffix(b"\r").unwrap_or(&line))),
-        Err(AnyDelimiterCodecError::Io(error)) => Err(error).context("cannot read stdin"),
-        Err(AnyDelimiterCodecError::MaxChunkLengthExceeded) => {
-            Err(create_length_error("a line of stdin"))
-        }
-    });
-    lines.boxed()
-}
-
-pub(super) fn describe_expiry(reason: ExpiryReason) -> &'static str {
-    match reason {
-        ExpiryReason::Deadline => "the delivery window ended",
-        ExpiryReason::AccountNotFound => "the recipient's account does not exist",
-        ExpiryReason::SenderBlocked => "the recipient has blocked this account",
-        ExpiryReason::AccountClosed => "the recipient's account is closed",
-    }
 }
 
 async fn enqueue_contents(
@@ -164,59 +123,5 @@ async fn report_result(
     outcome.map(drop)
 }
 
-#[derive(Serialize)]
-pub(super) struct StatusLine {
-    message_key: MessageKey,
-    status: &'static str,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    reason: Option<ExpiryReason>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    recipient: Option<AccountId>,
-}
-
-impl StatusLine {
-    pub fn new(
-        message_key: MessageKey,
-        recipient: Option<AccountId>,
-        status: MessageStatus,
-    ) -> Self {
-        let (status, reason) = match status {
-            MessageStatus::Pending => ("pending", None),
-            MessageStatus::Overdue => ("overdue", None),
-            MessageStatus::Delivered => ("delivered", None),
-            MessageStatus::Expired(reason) => ("expired", Some(reason)),
-            MessageStatus::Unknown => ("unknown", None),
-        };
-        Self { message_key, status, reason, recipient }
-    }
-
-    fn print_status(&self, invocation: &Invocation) -> Result<()> {
-        let cause =
-            self.reason.map(|reason| format!(": {}", describe_expiry(reason))).unwrap_or_default();
-        invocation
-            .output
-            .print_result(self, format_args!("{}  {}{cause}", self.message_key, self.status))
-    }
-}
-
-fn read_file(path: &Path) -> Result<Bytes> {
-    let mut content = Vec::new();
-    std::fs::File::open(path)
-        .and_then(|file| file.take(MAX_CONTENT_BYTES as u64 + 1).read_to_end(&mut content))
-        .with_context(|| format!("cannot read {path:?}"))?;
-    if content.len() > MAX_CONTENT_BYTES {
-        return Err(create_length_error(&format!("{path:?}")));
-    }
-    Ok(content.into())
-}
-
-fn create_length_error(source: &str) -> anyhow::Error {
-    let detail = format!(
-        "{source} is longer than a message's maximum of {MAX_CONTENT_BYTES} bytes; split it"
-    );
-    CodedError::new("too_large", detail).into()
-}
-
 const MAX_BATCH_LINES: usize = 1024;
 const MAX_UNREPORTED_MESSAGES: usize = 8192;
-const STDIN_BUFFER_BYTES: usize = 256 * 1024;

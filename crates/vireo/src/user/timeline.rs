@@ -10,7 +10,7 @@ use vireo_client::{Client, Cursor, Entry, EntryKind};
 
 use super::Invocation;
 use super::contact::Contacts;
-use super::send::describe_expiry;
+use super::status::describe_expiry;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -54,11 +54,7 @@ pub(super) async fn print_timeline(arguments: Arguments, invocation: &Invocation
     Ok(())
 }
 
-pub(super) fn print_entry(
-    invocation: &Invocation,
-    contacts: &Contacts,
-    entry: &Entry,
-) -> Result<()> {
+fn print_entry(invocation: &Invocation, contacts: &Contacts, entry: &Entry) -> Result<()> {
     let text = fmt::from_fn(|formatter| {
         let position = match entry.cursor {
             Cursor { incarnation: 1, position } => position.to_string(),

@@ -1,9 +1,10 @@
 //! The output and the errors of the user commands.
 
 use serde_json::{Value, json};
+use vireo_client::MAX_CONTENT_BYTES;
 
 use super::processes::UserProcess;
-use crate::support::{BINARY, TestFederation};
+use crate::support::{BINARY, TestFederation, run_cli};
 
 impl TestFederation {
     /// Runs a command that must succeed with exactly one result.
@@ -87,6 +88,19 @@ async fn errors_have_a_code_and_name_their_cause() {
         let detail = federation.run_user_command(name, arguments).await.expect_error(code);
         assert!(detail.contains(expected), "{arguments:?}: {detail}");
     }
+}
+
+#[tokio::test]
+async fn lines_exclude_the_byte_order_mark_and_crlf_and_end_at_the_first_long_line() {
+    let (federation, _) = start_with_accounts().await;
+    let longest = "x".repeat(MAX_CONTENT_BYTES);
+    let input = format!("\u{feff}{longest}\r\n\u{feff}second\r\n{longest}x\nunsent\n");
+    let profile = federation.get_profile_path("alice");
+    let arguments = ["--profile", profile.to_str().unwrap(), "send", "bob", "--lines", "--wait"];
+    let detail = run_cli(&arguments, &input).await.expect_error("too_large");
+    let entries = federation.run_user_command("bob", &["timeline"]).await.expect_success();
+    assert!(entries.iter().map(|entry| &entry["text"]).eq([&*longest, "\u{feff}second"]));
+    assert!(detail.contains("line 3"), "{detail}");
 }
 
 #[tokio::test]
