@@ -161,6 +161,6 @@ fn load_key_seed(directory: &Path, settings: &Settings) -> Result<[u8; 32]> {
 
 fn parse_delivery_window(text: &str) -> Result<Duration> {
     let window = humantime::parse_duration(text)?;
-    anyhow::ensure!(window >= Duration::from_secs(1), "expected at least 1s");
+    vireo_directory::validate_duration("delivery_window", window).map_err(anyhow::Error::msg)?;
     Ok(window)
 }

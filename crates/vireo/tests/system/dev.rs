@@ -122,8 +122,14 @@ async fn demo_verifies_the_timeline_after_a_move_and_two_crashes() {
 
 #[tokio::test]
 async fn usage_and_config_errors_are_json_and_name_their_cause() {
-    let detail = run_cli(&["dev", "--relays", "0"], "").await.expect_error("usage");
-    assert!(detail.contains("--relays"), "{detail}");
+    let directory = tempfile::tempdir().unwrap();
+    for (option, value) in
+        [("--relays", "0"), ("--delivery-window", "1s"), ("--delivery-window", "50y")]
+    {
+        let arguments = ["dev", "--data-dir", directory.path().to_str().unwrap(), option, value];
+        let detail = run_cli(&arguments, "").await.expect_error("usage");
+        assert!(detail.contains(option), "{detail}");
+    }
     let config = tempfile::NamedTempFile::new().unwrap();
     fs::write(&config, "\u{feff}# comment\r\nkey_flie = \"node.key\"\r\n").unwrap();
     for role in ["relay", "directory"] {
