@@ -39,7 +39,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         node: NodeOption,
     },
-    /// Make this stopped node the only voter, after a majority of the voters is lost for good
+    /// Make this stopped node the only voter, after a majority of the voters is permanently lost
     ForceBootstrap {
         /// Confirm that changes which this node never received are lost
         #[arg(long, required = true)]

@@ -131,7 +131,11 @@ pub(super) fn add_node(options: AddNodeOptions, output: Output) -> Result<()> {
             options.node.host,
             path.display()
         ),
-    )
+    )?;
+    if !options.read_replica {
+        output.print_note("Then add it to replication.peers on every node.");
+    }
+    Ok(())
 }
 
 pub(super) fn force_bootstrap(config_path: &Path, output: Output) -> Result<()> {

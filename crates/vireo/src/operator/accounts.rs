@@ -16,18 +16,29 @@ pub(super) async fn print_accounts(node: &Node, account: Option<AccountId>) -> R
     if let Some(account) = account {
         return print_account_page(node, &[node.get(&format!("/accounts/{account}"), &()).await?]);
     }
-    let (mut after, mut is_empty) = (None, true);
-    loop {
-        let mut page: Vec<AccountSummary> = node.get("/accounts", &AccountQuery { after }).await?;
-        after = page.last().map(|summary| summary.account);
-        if after.is_none() {
-            return if is_empty { print_account_page(node, &[]) } else { Ok(()) };
-        }
+    let mut is_empty = true;
+    visit_account_pages(node, |mut page| {
         page.retain(|summary| summary.state != AccountState::Departed);
-        if !page.is_empty() {
-            is_empty = false;
-            print_account_page(node, &page)?;
+        if page.is_empty() {
+            return Ok(());
         }
+        is_empty = false;
+        print_account_page(node, &page)
+    })
+    .await?;
+    if is_empty { print_account_page(node, &[]) } else { Ok(()) }
+}
+
+pub(super) async fn visit_account_pages(
+    node: &Node,
+    mut visit_page: impl FnMut(Vec<AccountSummary>) -> Result<()>,
+) -> Result<()> {
+    let mut query = AccountQuery { after: None };
+    loop {
+        let page: Vec<AccountSummary> = node.get("/accounts", &query).await?;
+        let Some(last) = page.last() else { return Ok(()) };
+        query.after = Some(last.account);
+        visit_page(page)?;
     }
 }
 

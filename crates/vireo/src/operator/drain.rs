@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use vireo_admin::AccountQuery;
 use vireo_core::{AccountState, AccountSummary};
-use vireo_drain::{DrainProgress, DrainRequest, DrainState};
+use vireo_drain::{DEFAULT_ACCOUNTS_PER_SECOND, DrainProgress, DrainRequest, DrainState};
 
+use super::accounts::visit_account_pages;
 use super::node::Node;
 use crate::error::CodedError;
 
@@ -18,8 +18,11 @@ pub(crate) struct Options {
     /// Wait until every account has left; if some cannot, list them and fail
     #[arg(long)]
     wait: bool,
-    /// Maximum number of accounts per second [default: 2000]
-    #[arg(long, value_name = "N")]
+    #[arg(
+        long,
+        value_name = "N",
+        help = format!("Maximum number of accounts per second [default: {DEFAULT_ACCOUNTS_PER_SECOND}]")
+    )]
     rate: Option<NonZeroU32>,
     /// Show the progress without starting a drain
     #[arg(long, conflicts_with_all = ["wait", "rate", "cancel", "list"])]
@@ -104,11 +107,7 @@ fn describe_progress(progress: DrainProgress) -> String {
 }
 
 async fn print_remaining_accounts(node: &Node) -> Result<()> {
-    let mut query = AccountQuery { after: None };
-    loop {
-        let page: Vec<AccountSummary> = node.get("/accounts", &query).await?;
-        let Some(last) = page.last() else { return Ok(()) };
-        query.after = Some(last.account);
+    visit_account_pages(node, |page| {
         for AccountSummary { account, state, standby_routes, damage, .. } in page {
             let reason = match state {
                 AccountState::Departed => continue,
@@ -128,7 +127,9 @@ async fn print_remaining_accounts(node: &Node) -> Result<()> {
             let detail = damage.unwrap_or_else(|| destinations.join(" "));
             node.output.print_result(&row, format_args!("{account}  {reason}  {detail}"))?;
         }
-    }
+        Ok(())
+    })
+    .await
 }
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

@@ -54,7 +54,7 @@ pub(crate) enum AdminCommand {
         /// The peer's relay id
         peer: Option<RelayId>,
     },
-    /// Hold the messages to a peer, until `resume` or a restart
+    /// Hold the messages to a peer, also across restarts, until `resume`
     Pause {
         /// The peer's relay id
         peer: RelayId,

@@ -116,6 +116,7 @@ impl Invocation {
         let progress = Some(self.progress.message()).filter(|message| !message.is_empty());
         if progress.is_some() {
             self.progress.finish_and_clear();
+            self.progress.set_message("");
         }
         if let Ok(result) = result {
             return Ok(result?);
@@ -145,7 +146,7 @@ pub(super) fn convert_error(error: anyhow::Error) -> anyhow::Error {
         }
         Error::Refused(refusal) => match refusal.code {
             ErrorCode::NotAdmitted => {
-                "; ask the relay's operator for a code and pass it as --invite"
+                "; use another relay or, if this one accepts invites, pass its operator's code as --invite"
             }
             ErrorCode::KeyConflict => "; use a new --key for a new message",
             ErrorCode::RouteConflict => {
@@ -166,3 +167,21 @@ fn get_default_profile() -> Option<PathBuf> {
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const DEFAULT_LONG_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn timeout_names_only_the_progress_of_its_own_operation() {
+        let context = Context { output: Output::new(true), profile: Some("unused".into()) };
+        let option = TimeoutOption { timeout: Some(Duration::ZERO) };
+        let invocation = Invocation::new(&context, option).unwrap();
+        invocation.show_progress(Err(Error::Unreachable("refused".to_owned())));
+        for expected in ["the home: refused", "the home"] {
+            let result: Result<()> = invocation.wait_for("the home", std::future::pending()).await;
+            let detail = result.unwrap_err().to_string();
+            assert!(detail.ends_with(expected), "{detail}");
+        }
+    }
+}
