@@ -129,6 +129,5 @@ async fn get_state(federation: &TestFederation) -> Value {
 
 /// Lists the accounts, because the count in `admin status` is only sampled.
 async fn count_accounts(federation: &TestFederation, relay_index: usize) -> usize {
-    let accounts = federation.get_node(relay_index).run_admin_command(&["accounts"]).await.unwrap();
-    accounts.iter().filter(|account| account["state"] != "departed").count()
+    federation.get_node(relay_index).run_admin_command(&["accounts"]).await.unwrap().len()
 }

@@ -193,7 +193,6 @@ async fn backlog_drains_although_one_percent_of_deliveries_fail() {
                 key,
                 incarnation: 1,
                 attempt: request.attempt,
-
                 verdict,
             }))
             .await;

@@ -22,10 +22,6 @@ async fn list_failed_checks(node: &Node) -> Vec<Value> {
     errors.iter().map(|line| line["check"].clone()).collect()
 }
 
-async fn stop_gracefully(node: &Node) {
-    stop_node(node).await;
-}
-
 #[tokio::test]
 async fn init_writes_safe_defaults_and_config_errors_name_key_and_line() {
     let federation = TestFederation::start(1).await;
@@ -76,7 +72,7 @@ async fn doctor_reports_exactly_the_faults_that_exist() {
     wait_until(async || list_failed_checks(node).await == ["disk"]).await;
     federation.remove_fault(fault).await.unwrap();
 
-    stop_gracefully(node).await;
+    stop_node(node).await;
     assert!(list_failed_checks(node).await.contains(&"process".into()));
     let closed_port = PortReservation::bind(0).unwrap();
     node.update_config(toml! { peers = { address = (closed_port.address().to_string()) } })
@@ -100,7 +96,7 @@ async fn relocated_data_directory_serves_but_an_outdated_backup_does_not() {
     assert!(error.to_string().contains("exists"), "{error}");
     account.deliver_text(account.id, "after").await;
 
-    stop_gracefully(node).await;
+    stop_node(node).await;
     fs::rename(&node.data_directory, &relocated).unwrap();
     node.update_config(toml! { data_directory = backup }).unwrap();
     node.start().unwrap();

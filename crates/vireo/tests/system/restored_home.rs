@@ -19,13 +19,7 @@ async fn roll_back_relay(federation: &TestFederation, changes: impl Future<Outpu
     copy_directory(&backup_directory, &node.data_directory).unwrap();
     node.start().unwrap();
     assert!(!node.wait_for_exit(TIMEOUT).await.unwrap().success());
-}
-
-async fn create_client(federation: &TestFederation, name: &str, relay_index: usize) -> Client {
-    let profile = federation.root_directory().join(name);
-    apply_timeout(Client::open_or_create(profile, &federation.get_relay(relay_index).url, None))
-        .await
-        .unwrap()
+    assert!(node.read_log_tail().contains("rollback detected"));
 }
 
 async fn assert_message_decrypts(sender: &Client, recipient: &Client, text: &'static str) {
@@ -41,11 +35,9 @@ async fn new_session_decrypts_after_a_restore_has_undone_a_prekey_claim() {
     let federation =
         TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_secs(10))
             .await;
-    let bob = create_client(&federation, "bob", 0).await;
-    let (alice, carol) = (
-        create_client(&federation, "alice", 1).await,
-        create_client(&federation, "carol", 1).await,
-    );
+    let bob = federation.create_client("bob", 0).await;
+    let (alice, carol) =
+        (federation.create_client("alice", 1).await, federation.create_client("carol", 1).await);
     roll_back_relay(&federation, assert_message_decrypts(&alice, &bob, "first session")).await;
 
     apply_timeout(bob.recover_at(&federation.get_relay(1).url, None, &|_| {})).await.unwrap();
