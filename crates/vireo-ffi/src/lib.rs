@@ -43,6 +43,27 @@ impl Client {
         Ok(Self(client::Client::import_key(directory, &export, &passphrase).await?))
     }
 
+    /// Creates a profile from an exported key and claims the account for `relay_url`, like
+    /// `recover_at`. The new device replaces all others.
+    #[uniffi::constructor(default(invite = None))]
+    async fn recover_from_key(
+        directory: String,
+        export: String,
+        passphrase: String,
+        relay_url: String,
+        invite: Option<String>,
+    ) -> Result<Self> {
+        let recovery = client::Client::recover_from_key(
+            directory,
+            &export,
+            &passphrase,
+            &relay_url,
+            invite,
+            &drop,
+        );
+        Ok(Self(recovery.await?))
+    }
+
     /// Returns the account's id, which is its permanent address.
     fn get_account_id(&self) -> String {
         self.0.account().to_string()
@@ -149,6 +170,12 @@ impl Client {
         Ok(self.0.recover_at(&relay_url, invite, &drop).await?.into())
     }
 
+    /// After a recovery, adds the unread entries that the former home at `relay_url` holds to the
+    /// history at their old cursors. Returns their number.
+    async fn fetch_archive(&self, relay_url: String) -> Result<u64> {
+        Ok(self.0.fetch_archive(&relay_url).await? as u64)
+    }
+
     /// Adds the device whose `LinkRequest` has `code`, and returns its id. With
     /// `share_account_key` it can also move the account and manage devices.
     #[uniffi::method(default(share_account_key = false))]
@@ -195,6 +222,11 @@ impl Client {
     /// Names `account` in this profile.
     async fn set_contact(&self, name: String, account: String) -> Result<()> {
         Ok(self.0.set_contact(&name, parse_text(&account)?).await?)
+    }
+
+    /// Removes a contact and returns whether it existed.
+    async fn remove_contact(&self, name: String) -> Result<bool> {
+        Ok(self.0.remove_contact(&name).await?)
     }
 
     /// Returns the account id of each contact name.

@@ -48,6 +48,32 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(asyncio.TimeoutError):
             await asyncio.wait_for(anext(vireo.stream_timeline(bob, second.cursor)), 0.1)
 
+    async def test_stream_continues_after_a_timeout(self) -> None:
+        alice = await self.create_client("alice", 0)
+        timeline = vireo.stream_timeline(alice)
+        for content in (b"first", b"second"):
+            with self.assertRaises(asyncio.TimeoutError):
+                await asyncio.wait_for(anext(timeline), 0.1)
+            await alice.send(alice.get_account_id(), content)
+            message = (await anext(timeline)).message
+            self.assertEqual(message and message.content, content)
+
+    async def test_recoveries_keep_the_archive_and_the_account_id(self) -> None:
+        phone = await self.create_client("phone", 0)
+        account, export = phone.get_account_id(), await phone.export_key("passphrase")
+        await phone.wait_for_outcome((await phone.send(account, b"unread")).key)
+        await phone.recover_at(self.urls[1])
+        self.assertEqual(await phone.fetch_archive(self.urls[0]), 1)
+
+        laptop = await vireo.Client.recover_from_key(f"{self.directory}/laptop", export, "passphrase", self.urls[1])
+        self.assertEqual((laptop.get_account_id(), (await laptop.get_route()).incarnation), (account, 3))
+
+    async def test_contact_is_listed_and_removed(self) -> None:
+        alice = await self.create_client("alice", 0)
+        await alice.set_contact("self", alice.get_account_id())
+        self.assertEqual(await alice.list_contacts(), {"self": alice.get_account_id()})
+        self.assertEqual([await alice.remove_contact("self") for _ in range(2)], [True, False])
+
     async def test_errors_and_expiries_name_their_cause(self) -> None:
         alice, bob = await self.create_client("alice", 0), await self.create_client("bob", 1)
         await bob.set_blocked(alice.get_account_id(), True)

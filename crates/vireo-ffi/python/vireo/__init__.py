@@ -3,6 +3,7 @@
 Start with `Client.open_or_create`. Calls retry without limit: bound them with `asyncio.wait_for`.
 """
 
+from collections import deque
 from collections.abc import AsyncIterator
 
 from ._native import (
@@ -43,9 +44,26 @@ __all__ = [
 ]
 
 
-async def stream_timeline(client: Client, after: Cursor | None = None) -> AsyncIterator[Entry]:
-    """Yield every entry after the cursor `after`, once and in order: stored ones, then new ones."""
-    timeline = await client.open_timeline(after)
-    while True:
-        for entry in await timeline.next_entries():
-            yield entry
+def stream_timeline(client: Client, after: Cursor | None = None) -> AsyncIterator[Entry]:
+    """Yield every entry after the cursor `after`, once and in order: stored ones, then new ones.
+
+    The iterator continues without a gap after a cancellation or an error.
+    """
+    return _TimelineIterator(client, after)
+
+
+class _TimelineIterator(AsyncIterator[Entry]):
+    """Not an asynchronous generator, which the first timeout of `asyncio.wait_for` would end."""
+
+    def __init__(self, client: Client, after: Cursor | None) -> None:
+        self._client = client
+        self._after = after
+        self._entries: deque[Entry] = deque()
+
+    async def __anext__(self) -> Entry:
+        if not self._entries:
+            # A cancellation can discard a batch that a `Timeline` has already returned.
+            timeline = await self._client.open_timeline(self._after)
+            self._entries.extend(await timeline.next_entries())
+            self._after = self._entries[-1].cursor
+        return self._entries.popleft()
