@@ -71,3 +71,9 @@ test("a client whose descriptor lists only a follower reaches the leader", async
   }
   assert(followerCount > 0);
 });
+
+test("a federation that cannot start reports the cause", async (context) => {
+  const dataDirectory = await mkdtemp(join(tmpdir(), "vireo-conformance-"));
+  context.after(() => rm(dataDirectory, { recursive: true }));
+  await assert.rejects(startFederation(dataDirectory, 6, 3_600_000), /--replicas/);
+});

@@ -154,7 +154,9 @@ export async function startFederation(
     stdio: ["ignore", "pipe", "inherit"],
   });
   for await (const line of createInterface(supervisor.stdout)) {
-    const federation = new Federation(supervisor, JSON.parse(line));
+    const result: ClusterDescription | { detail: string } = JSON.parse(line);
+    if ("detail" in result) throw new Error(`${BINARY} dev failed: ${result.detail}`);
+    const federation = new Federation(supervisor, result);
     process.once("exit", () => void federation.stopProcesses());
     return federation;
   }
