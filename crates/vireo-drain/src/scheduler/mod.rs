@@ -6,7 +6,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use vireo_core::{AccountState, AccountSummary, MAX_ADMIN_ROWS};
@@ -80,6 +80,7 @@ pub(crate) struct PartitionScheduler {
 
 /// An account that can move.
 struct Candidate {
+    account: AccountId,
     untried_routes: Vec<Signed<Route>>,
     /// What its move takes of [`MAX_TRANSIT_BYTES`].
     transit_bytes: u64,
@@ -120,6 +121,9 @@ impl PartitionScheduler {
             self.last_scan = Some(std::mem::take(&mut self.current_scan));
             self.next_scan_time = now + SCAN_INTERVAL;
         }
+        // A retry of an offer from the previous scan can be queued before its page is listed.
+        let queued_accounts: HashSet<AccountId> =
+            self.queue.iter().map(|candidate| candidate.account).collect();
         for summary in page {
             match summary.state {
                 AccountState::Departed | AccountState::Damaged => {}
@@ -127,9 +131,12 @@ impl PartitionScheduler {
                 AccountState::Active if summary.standby_routes.is_empty() => {}
                 state => {
                     self.current_scan.movable_count += 1;
-                    if state == AccountState::Active && !self.offers.contains_key(&summary.account)
+                    if state == AccountState::Active
+                        && !self.offers.contains_key(&summary.account)
+                        && !queued_accounts.contains(&summary.account)
                     {
                         self.queue.push_back(Candidate {
+                            account: summary.account,
                             untried_routes: summary.standby_routes,
                             transit_bytes: summary.timeline_bytes.min(MAX_TRANSIT_BYTES_PER_MOVE),
                         });

@@ -86,6 +86,18 @@ fn export_outlasts_the_offer_timeout_and_an_aborted_one_tries_the_next_route() {
     assert_ne!(scheduler.poll_offer(&mut destinations, later).unwrap().home, route.home);
 }
 
+#[test]
+fn account_that_awaits_a_retry_is_not_queued_again_by_a_page() {
+    let (mut scheduler, mut destinations, now) = create_scheduler(1, &[1, 2]);
+    let account = scheduler.poll_offer(&mut destinations, now).unwrap().account;
+    let later = now + OFFER_TIMEOUT;
+    scheduler.handle_state(account, AccountState::Active, &mut destinations, later);
+    scheduler.handle_page(create_page(1, &[1, 2], 0), later);
+    assert_eq!(poll_offers(&mut scheduler, &mut destinations, later).len(), 1);
+    scheduler.handle_state(account, AccountState::Departed, &mut destinations, later);
+    assert!(destinations.0.values().all(|destination| destination.pending_count == 0));
+}
+
 fn create_scheduler(
     account_count: u16,
     homes: &[u8],
@@ -98,6 +110,14 @@ fn create_scheduler_with_timelines(
     homes: &[u8],
     timeline_bytes: u64,
 ) -> (PartitionScheduler, Destinations, Instant) {
+    let now = Instant::now();
+    let mut scheduler = PartitionScheduler::new(now);
+    scheduler.handle_page(create_page(account_count, homes, timeline_bytes), now);
+    scheduler.handle_page(Vec::new(), now);
+    (scheduler, Destinations::default(), now)
+}
+
+fn create_page(account_count: u16, homes: &[u8], timeline_bytes: u64) -> Vec<AccountSummary> {
     let create_summary = |index: u16| {
         let account = AccountId(std::array::from_fn(|offset| index.to_be_bytes()[offset % 2]));
         let route = Route::new(account, RelayId([0; 32]));
@@ -117,11 +137,7 @@ fn create_scheduler_with_timelines(
             standby_routes: homes.iter().map(create_standby_route).collect(),
         }
     };
-    let now = Instant::now();
-    let mut scheduler = PartitionScheduler::new(now);
-    scheduler.handle_page((0..account_count).map(create_summary).collect(), now);
-    scheduler.handle_page(Vec::new(), now);
-    (scheduler, Destinations::default(), now)
+    (0..account_count).map(create_summary).collect()
 }
 
 fn poll_offers(
