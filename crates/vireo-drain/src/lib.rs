@@ -5,8 +5,9 @@
 
 mod driver;
 mod scheduler;
+#[cfg(test)]
+mod tests;
 
-use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -119,13 +120,11 @@ impl Drain {
     }
 
     /// Resumes a stored drain and serves the routes. Drop the future when the term ends.
-    pub async fn run_term(
-        &self,
-        host: &impl DrainHost,
-        mut writer: Writer,
-    ) -> Result<Infallible, ReadError> {
-        let stored = writer.get(Keyspace::Records, SETTINGS_KEY)?.map(|value| decode(&value));
-        let settings = stored.transpose().map_err(|error| ReadError(error.to_string()))?;
+    pub async fn run_term(&self, host: &impl DrainHost, mut writer: Writer) -> ! {
+        let settings = read_settings(&mut writer).unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot read the drain's settings, so no drain is resumed");
+            None
+        });
         let mut driver = settings.map(|settings| Driver::new(settings, host.partition_count()));
         host.set_draining(driver.is_some());
         let (sender, mut commands) = mpsc::channel(1);
@@ -193,6 +192,11 @@ async fn handle_command(
     Ok(Some(driver.get_progress(count_accounts(host).await?)))
 }
 
+fn read_settings(writer: &mut Writer) -> Result<Option<Settings>, ReadError> {
+    let value = writer.get(Keyspace::Records, SETTINGS_KEY)?;
+    value.map(|value| decode(&value).map_err(|error| ReadError(error.to_string()))).transpose()
+}
+
 async fn commit_writes(writer: &mut Writer) -> Result<(), ApiError> {
     writer
         .commit(Urgency::Immediate)
@@ -200,6 +204,7 @@ async fn commit_writes(writer: &mut Writer) -> Result<(), ApiError> {
         .map_err(|error| ApiError::new(ErrorCode::Unavailable, error.to_string()))
 }
 
+/// Above every account slot.
 const SETTINGS_KEY: &[u8] = &[0xf9];
 /// About the duration of one small move in a data center.
 const STEP_INTERVAL: Duration = Duration::from_millis(40);

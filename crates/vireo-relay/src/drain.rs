@@ -11,8 +11,7 @@ use vireo_storage::Writer;
 use crate::Term;
 
 pub(crate) async fn run_drain(term: Arc<Term>, writer: Writer) {
-    let Err(error) = term.relay.drain.run_term(&Host(&term), writer).await;
-    tracing::error!(%error, "cannot read the state of the drain");
+    term.relay.drain.run_term(&Host(&term), writer).await
 }
 
 struct Host<'a>(&'a Arc<Term>);
