@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use futures_util::future::{join_all, try_join_all};
-use vireo_core::{AccountState, AccountSummary, AdminQuery, AdminResponse, MAX_ADMIN_ROWS};
-use vireo_protocol::{AccountId, ApiError, RelayId};
+use futures_util::future::join_all;
+use vireo_core::{
+    AccountState, AccountSummary, AdminQuery, AdminResponse, MAX_ADMIN_ROWS, Statistics,
+};
+use vireo_protocol::{AccountId, RelayId};
 
 use crate::scheduler::{Destinations, PartitionScheduler};
 use crate::{DrainHost, DrainProgress, DrainState, Settings};
@@ -68,8 +70,9 @@ impl Driver {
         self.step_time = now;
     }
 
-    pub fn get_progress(&self, remaining: AccountCount) -> DrainProgress {
-        let AccountCount { count: remaining_count, is_incomplete: is_count_incomplete } = remaining;
+    pub fn get_progress(&self, statistics: &Statistics) -> DrainProgress {
+        let remaining_count = statistics.account_count;
+        let is_count_incomplete = statistics.unreadable_slot_count > 0;
         let scans = || self.schedulers.iter().map(|scheduler| scheduler.last_scan);
         let has_no_arrival = scans().all(|scan| scan.is_some_and(|scan| scan.arriving_count == 0));
         let has_no_movable = scans().all(|scan| scan.is_some_and(|scan| scan.movable_count == 0));
@@ -124,27 +127,6 @@ impl Driver {
             }
         }
     }
-}
-
-#[derive(Default)]
-pub(crate) struct AccountCount {
-    pub count: u64,
-    /// Whether some of the relay's totals are unreadable.
-    is_incomplete: bool,
-}
-
-pub(crate) async fn count_accounts(host: &impl DrainHost) -> Result<AccountCount, ApiError> {
-    let queries = (0..host.partition_count())
-        .map(|index| host.query_partition(index, AdminQuery::GetStatistics));
-    let mut total = AccountCount::default();
-    for response in try_join_all(queries).await? {
-        let AdminResponse::Statistics(statistics) = response else {
-            unreachable!("GetStatistics is answered with Statistics")
-        };
-        total.count += statistics.account_count;
-        total.is_incomplete |= statistics.unreadable_slot_count > 0;
-    }
-    Ok(total)
 }
 
 /// Returns the next page, if the scheduler needs one, and the state of each offered account.

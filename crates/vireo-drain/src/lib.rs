@@ -21,12 +21,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval};
 use vireo_api::Problem;
 use vireo_api::extract::JsonBody;
-use vireo_core::{AdminQuery, AdminResponse};
+use vireo_core::{AdminQuery, AdminResponse, Statistics};
 use vireo_protocol::{ApiError, ErrorCode, Route, Signed, decode, encode};
 use vireo_state::{Keyspace, ReadError, State};
 use vireo_storage::{Urgency, Writer};
 
-use crate::driver::{Driver, count_accounts};
+use crate::driver::Driver;
 
 /// Empties a relay of 200,000 accounts in 100 s.
 pub const DEFAULT_ACCOUNTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(2000).unwrap();
@@ -42,6 +42,9 @@ pub trait DrainHost: Sync {
         partition_index: usize,
         query: AdminQuery,
     ) -> impl Future<Output = Result<AdminResponse, ApiError>> + Send;
+
+    /// Returns the totals of all partitions.
+    fn collect_statistics(&self) -> impl Future<Output = Result<Statistics, ApiError>> + Send;
 
     /// Sends `OfferMove` to the route's destination. The message may be lost.
     fn offer_move(&self, route: Signed<Route>);
@@ -171,7 +174,7 @@ async fn handle_command(
                 Some(driver) => driver.settings,
                 None => Settings {
                     accounts_per_second: DEFAULT_ACCOUNTS_PER_SECOND,
-                    initial_count: count_accounts(host).await?.count,
+                    initial_count: host.collect_statistics().await?.account_count,
                 },
             };
             settings.accounts_per_second =
@@ -189,7 +192,7 @@ async fn handle_command(
     }
     host.set_draining(driver.is_some());
     let Some(driver) = driver else { return Ok(None) };
-    Ok(Some(driver.get_progress(count_accounts(host).await?)))
+    Ok(Some(driver.get_progress(&host.collect_statistics().await?)))
 }
 
 fn read_settings(writer: &mut Writer) -> Result<Option<Settings>, ReadError> {

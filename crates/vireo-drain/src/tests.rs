@@ -30,6 +30,10 @@ impl DrainHost for EmptyRelay {
         Ok(AdminResponse::Accounts(Vec::new()))
     }
 
+    async fn collect_statistics(&self) -> Result<Statistics, ApiError> {
+        Ok(Statistics::default())
+    }
+
     fn offer_move(&self, _: Signed<Route>) {}
 
     fn set_draining(&self, _: bool) {}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use vireo_core::{AdminQuery, AdminResponse};
+use vireo_core::{AdminQuery, AdminResponse, Statistics};
 use vireo_drain::DrainHost;
 use vireo_protocol::{ApiError, PeerMessage, Route, Signed};
 use vireo_storage::Writer;
@@ -27,6 +27,10 @@ impl DrainHost for Host<'_> {
         query: AdminQuery,
     ) -> Result<AdminResponse, ApiError> {
         self.0.query_partition(index, query).await
+    }
+
+    async fn collect_statistics(&self) -> Result<Statistics, ApiError> {
+        self.0.collect_statistics().await
     }
 
     fn offer_move(&self, route: Signed<Route>) {
