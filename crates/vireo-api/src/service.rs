@@ -6,6 +6,7 @@ use vireo_directory_client::{DescriptorCache, DirectoryClient};
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, CommittedRoute, ErrorCode, FederationId,
     Placement, PlacementStatus, Receipt, RelayDescriptor, RelayId, Signed, Verify,
+    check_standby_route_count,
 };
 
 use crate::login::{Authenticator, Caller};
@@ -51,11 +52,10 @@ impl Service {
     }
 
     pub(crate) fn send_request(&self, caller: Caller, request: AccountRequest, reply: Reply) {
-        if let AccountRequest::SetPushSubscription(Some(subscription)) = &request {
-            if let Err(error) = self.push_client.build_request(subscription) {
-                let detail = format!("{error:#}");
-                return reply.send(Err(ApiError::new(ErrorCode::InvalidRequest, detail)));
-            }
+        if let Err(error) = self.validate_request(&request) {
+            return reply.send(Err(error));
+        }
+        if let AccountRequest::SetPushSubscription(Some(_)) = request {
             self.expired_endpoints.remove(caller);
         }
         self.backend.send_request(caller.account, caller.device, request, reply);
@@ -76,6 +76,10 @@ impl Service {
         placement: Placement,
         invite: Option<&str>,
     ) -> Result<PlacementStatus, ApiError> {
+        if let Some(initial_state) = &placement.initial_state {
+            // Bounds the signatures to verify.
+            check_standby_route_count(&initial_state.standby_routes)?;
+        }
         self.check_admission(&placement, invite).await?;
         let (reply, response) = Reply::channel();
         self.backend.send_placement(placement, reply);
@@ -107,6 +111,20 @@ impl Service {
         }
         let detail = "the receipt shows that this relay's storage has been rolled back";
         Err(ApiError::new(ErrorCode::Unavailable, detail))
+    }
+
+    /// Makes the checks that must precede the partition's: the relay's policy on push endpoints,
+    /// and the bound on the signatures to verify.
+    fn validate_request(&self, request: &AccountRequest) -> Result<(), ApiError> {
+        match request {
+            AccountRequest::SetPushSubscription(Some(subscription)) => self
+                .push_client
+                .build_request(subscription)
+                .map(drop)
+                .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, format!("{error:#}"))),
+            AccountRequest::SetStandbyRoutes(routes) => check_standby_route_count(routes),
+            _ => Ok(()),
+        }
     }
 
     async fn check_admission(

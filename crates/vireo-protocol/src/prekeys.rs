@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AccountId, DeviceId, DeviceList, EncryptionKey, Signable, Signed};
+use crate::limits::MAX_ACTIVE_DEVICES;
+use crate::{AccountId, ApiError, DeviceId, DeviceList, EncryptionKey, Signable, Signed};
 
 /// A public key for starting a session. Senders verify its signature; relays do not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -33,11 +34,18 @@ pub struct KeyQuery {
     pub claim_devices: Vec<DeviceId>,
 }
 
+impl KeyQuery {
+    /// Checks the length of `claim_devices`.
+    pub fn validate(&self) -> Result<(), ApiError> {
+        ApiError::check_limit("claim_devices length", self.claim_devices.len(), MAX_ACTIVE_DEVICES)
+    }
+}
+
 /// The answer to a key query.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 pub struct KeyBundle {
     /// The account's device list.
     pub devices: Signed<DeviceList>,
-    /// One prekey for each claimed device that is active and has one.
+    /// For each claimed device that is active, a one-time key and then its fallback key, if present.
     pub prekeys: Vec<Signed<Prekey>>,
 }

@@ -5,7 +5,10 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AccountId, RelayId, SecretKey, Signable, Signature, SignatureChecks, Signed, Verify};
+use crate::limits::MAX_STANDBY_ROUTES;
+use crate::{
+    AccountId, ApiError, RelayId, SecretKey, Signable, Signature, SignatureChecks, Signed, Verify,
+};
 
 /// An account's choice of home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -50,6 +53,11 @@ impl Signable for Route {
     fn get_signer(&self) -> [u8; 32] {
         self.account.0
     }
+}
+
+/// Checks the length of a list of standby routes.
+pub fn check_standby_route_count(routes: &[Signed<Route>]) -> Result<(), ApiError> {
+    ApiError::check_limit("standby route count", routes.len(), MAX_STANDBY_ROUTES)
 }
 
 /// A route that the directory has committed.

@@ -85,7 +85,11 @@ impl Backend for Relay {
     }
 
     fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>> {
-        Box::pin(async { self.get_serving_term()?.get_keys(query).await })
+        Box::pin(async {
+            // The home checks this too, but only after the query has occupied the peer link.
+            query.validate()?;
+            self.get_serving_term()?.get_keys(query).await
+        })
     }
 
     fn get_receipt(&self) -> Option<Signed<Receipt>> {

@@ -1,6 +1,6 @@
 //! The upload and the claim of prekeys.
 
-use vireo_protocol::limits::{MAX_ACTIVE_DEVICES, MAX_PREKEYS_PER_DEVICE};
+use vireo_protocol::limits::MAX_PREKEYS_PER_DEVICE;
 use vireo_protocol::{
     AccountResponse, ApiError, DeviceId, ErrorCode, KeyBundle, KeyQuery, PrekeyUpload,
 };
@@ -12,11 +12,7 @@ use crate::{RequestId, Result};
 impl Step<'_> {
     pub fn handle_key_query(&mut self, request_id: RequestId, query: &KeyQuery) -> Result {
         self.serve_account(request_id, query.account, |step, account| {
-            ApiError::check_limit(
-                "claim_devices length",
-                query.claim_devices.len(),
-                MAX_ACTIVE_DEVICES,
-            )?;
+            query.validate()?;
             check_not_closed(account)?;
             let devices = step.read_devices(account.storage)?;
             let mut prekeys = Vec::new();

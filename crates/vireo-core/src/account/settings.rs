@@ -1,8 +1,9 @@
 //! Account settings: standby routes, blocked senders, wake-up endpoints and closure.
 
-use vireo_protocol::limits::{MAX_BLOCKED_SENDERS, MAX_PUSH_ENDPOINT_BYTES, MAX_STANDBY_ROUTES};
+use vireo_protocol::limits::{MAX_BLOCKED_SENDERS, MAX_PUSH_ENDPOINT_BYTES};
 use vireo_protocol::{
     AccountId, AccountResponse, ApiError, DeviceId, ErrorCode, PushSubscription, Route, Signed,
+    check_standby_route_count,
 };
 
 use super::{Account, RequestResult};
@@ -93,7 +94,7 @@ pub(crate) fn validate_standby_routes(
     current: &Route,
     routes: &[Signed<Route>],
 ) -> Result<(), ApiError> {
-    ApiError::check_limit("standby route count", routes.len(), MAX_STANDBY_ROUTES)?;
+    check_standby_route_count(routes)?;
     if routes
         .iter()
         .all(|route| route.standby && route.home != current.home && route.is_move_from(current))

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use vireo_protocol::{
-    AccountRequest, Cursor, ErrorCode, MessageKey, Request, SecretKey, Timestamp,
-    limits::{MAX_CIPHERTEXT_BYTES, MAX_FRAME_BYTES},
+    AccountRequest, Cursor, ErrorCode, InitialState, KeyQuery, MessageKey, Placement, Request,
+    SecretKey, Timestamp,
+    limits::{MAX_ACTIVE_DEVICES, MAX_CIPHERTEXT_BYTES, MAX_FRAME_BYTES, MAX_STANDBY_ROUTES},
 };
 
 use crate::support::{RawSocket, TestFederation};
@@ -125,6 +126,30 @@ async fn invalid_submits_name_their_cause_and_do_not_affect_the_pipeline() {
     assert_eq!(codes, expected_codes);
     alice.wait_for_resolution(cases[4].0.message.key).await;
     assert_eq!(alice.read_texts().await, ["valid"]);
+}
+
+#[tokio::test]
+async fn oversized_lists_are_refused_before_they_are_verified_or_forwarded() {
+    let federation = TestFederation::start(1).await;
+    let alice = federation.create_account(0).await;
+    let relay = federation.get_relay(0);
+    let route = SecretKey::generate().sign(federation.client.id(), alice.route().route);
+    let standby_routes = vec![route; MAX_STANDBY_ROUTES + 1];
+    let devices = alice.session.get_account().await.unwrap().devices;
+    let unregistered_account = SecretKey::generate().to_id();
+    let claim_devices = vec![alice.device_key.to_id(); MAX_ACTIVE_DEVICES + 1];
+    let initial_state = Some(InitialState { devices, standby_routes: standby_routes.clone() });
+
+    let mut socket = RawSocket::log_in(relay, &alice).await.unwrap();
+    let mut codes = Vec::new();
+    for request in [
+        Request::Account(AccountRequest::SetStandbyRoutes(standby_routes)),
+        Request::Place { placement: Placement { route, initial_state }, invite: None },
+        Request::GetKeys(KeyQuery { account: unregistered_account, claim_devices }),
+    ] {
+        codes.push(socket.send_request(request).await.unwrap_err().code);
+    }
+    assert_eq!(codes, [ErrorCode::TooLarge; 3]);
 }
 
 #[tokio::test]
