@@ -137,8 +137,8 @@ async fn query_keys(
     caller: Caller,
     JsonBody(query): JsonBody<KeyQuery>,
 ) -> Result<Json<KeyBundle>, Problem> {
-    service.rate_limits.check_key_query(caller)?;
     // The token can outlive the device's revocation, which only the partition knows of.
     service.call_partition(caller, AccountRequest::GetAccount).await?;
+    service.rate_limits.check_key_query(caller)?;
     Ok(Json(service.backend.get_keys(query).await?))
 }

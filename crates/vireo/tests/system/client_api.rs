@@ -155,6 +155,24 @@ async fn device_over_its_rate_limit_is_refused_while_others_are_served() {
 }
 
 #[tokio::test]
+async fn revoked_device_does_not_consume_the_key_query_limit_of_its_account() {
+    let federation = TestFederation::start_with(1, |spec| {
+        spec.cluster.relays[0].config_overrides =
+            toml! { rate_limits = { enabled = true, account_key_queries_per_second = 1 } };
+    })
+    .await;
+    let account = federation.create_account(0).await;
+    let revoked = log_in(&federation, 0, &account.add_device().await).await;
+    account.update_devices(|devices| devices[1].revoked = true).await;
+    let query = json!({ "account": account.id, "claim_devices": [] });
+    for _ in 0..30 {
+        assert_eq!(revoked.post("/v1/key-queries", &query).await.0, 401);
+    }
+    let active = log_in(&federation, 0, &account).await;
+    assert_eq!(active.post("/v1/key-queries", &query).await.0, 200);
+}
+
+#[tokio::test]
 async fn address_at_its_connection_limit_is_refused_until_one_closes() {
     let federation = TestFederation::start_with(1, |spec| {
         spec.cluster.relays[0].config_overrides =
