@@ -178,6 +178,9 @@ impl Session {
     /// Pushes a page. A partition calls this in order with [`Self::push_entry`], so the entry after
     /// the last page is pushed directly.
     pub(crate) fn push_page(&self, request: PageRequest, result: Result<TimelinePage, ApiError>) {
+        if let (Some(_), Err(error)) = (request.request_id, &result) {
+            self.metrics.count_refusal(error.code);
+        }
         self.update_queue(|queue| {
             if let Some(request_id) = request.request_id {
                 queue.reserved_bytes -= MAX_FRAME_BYTES;

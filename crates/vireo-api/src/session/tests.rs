@@ -103,6 +103,17 @@ fn page_of_an_ended_subscription_is_not_pushed() {
     assert_eq!(fixture.receive_positions(), [0; 0]);
 }
 
+#[test]
+fn refused_subscription_is_counted() {
+    let mut fixture = Fixture::new(0);
+    let refusal = ApiError::new(ErrorCode::Moving, "");
+    fixture.session.push_page(fixture.pending_read.take().unwrap(), Err(refusal));
+    let (mut registry, mut text) = Default::default();
+    fixture.session.metrics.register(&mut registry);
+    prometheus_client::encoding::text::encode::<String>(&mut text, &registry).unwrap();
+    assert!(text.contains("api_refusals_total{code=\"moving\"} 1\n"), "{text}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn refused_page_is_read_again_after_a_delay() {
     let mut fixture = Fixture::new(5);
