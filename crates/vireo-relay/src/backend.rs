@@ -1,7 +1,6 @@
 //! The relay as the backend of the client API.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -75,12 +74,6 @@ impl Backend for Relay {
     }
 
     fn send_placement(&self, placement: Placement, reply: Reply) {
-        if self.is_draining.load(Relaxed) {
-            return reply.send(Err(ApiError::new(
-                ErrorCode::NotAdmitted,
-                "the relay is draining and admits no account",
-            )));
-        }
         self.forward_request(reply, |request_id| Input::Place { request_id, placement });
     }
 

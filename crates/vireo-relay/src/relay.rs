@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
 use tokio::sync::Notify;
@@ -113,7 +112,7 @@ impl Relay {
     }
 
     pub(crate) fn admits_offer_from(&self, source: RelayId) -> bool {
-        !self.is_draining.load(Relaxed) && self.config.admission.admits_drain_from(source)
+        self.config.admission.admits_drain_from(source)
     }
 }
 

@@ -15,11 +15,12 @@ use crate::{Mutant, RequestId, Result};
 impl Step<'_> {
     pub fn handle_placement(&mut self, request_id: RequestId, placement: &Placement) -> Result {
         let route = placement.route.record;
-        if let Err(error) = self.validate_placement(placement) {
+        let mut entry = self.read_entry(route.account)?;
+        if let Err(error) = self.admit_placement(&entry, placement) {
             self.send_reply(request_id, Err(error));
             return Ok(());
         }
-        let entry = self.start_placement(placement)?;
+        self.start_placement(&mut entry, placement)?;
         let waiter_count = self.memory.transfers.waiters.get(&route.account).map_or(0, Vec::len);
         if find_outcome(&entry, &route).is_none()
             && entry.settle_at.is_some()
@@ -39,8 +40,9 @@ impl Step<'_> {
 
     pub fn handle_move_offer(&mut self, route: Signed<Route>) -> Result {
         let placement = Placement { route, initial_state: None };
-        if self.validate_placement(&placement).is_ok() {
-            self.start_placement(&placement)?;
+        let mut entry = self.read_entry(route.account)?;
+        if self.admit_placement(&entry, &placement).is_ok() {
+            self.start_placement(&mut entry, &placement)?;
         }
         Ok(())
     }
@@ -80,6 +82,21 @@ impl Step<'_> {
         }
     }
 
+    /// Always admits a route that is pending or decided, because its device polls for the outcome.
+    fn admit_placement(&self, entry: &AccountEntry, placement: &Placement) -> Result<(), ApiError> {
+        self.validate_placement(placement)?;
+        let route = &placement.route.record;
+        let is_pending = entry.pending.as_ref().is_some_and(|pending| *pending.route == *route);
+        if is_pending || find_outcome(entry, route).is_some() {
+            return Ok(());
+        }
+        if self.conditions.is_draining {
+            let detail = "the relay is draining and admits no account";
+            return Err(ApiError::new(ErrorCode::NotAdmitted, detail));
+        }
+        if self.conditions.has_disk_space { Ok(()) } else { Err(create_disk_full_error()) }
+    }
+
     fn validate_placement(&self, placement: &Placement) -> Result<(), ApiError> {
         let route = &placement.route.record;
         let refuse_route = |detail: String| Err(ApiError::new(ErrorCode::InvalidRequest, detail));
@@ -107,13 +124,12 @@ impl Step<'_> {
             validate_devices(route.account, &initial_state.devices)?;
             validate_standby_routes(route, &initial_state.standby_routes)?;
         }
-        if self.conditions.has_disk_space { Ok(()) } else { Err(create_disk_full_error()) }
+        Ok(())
     }
 
     /// Durably notes the route, unless it is decided or another one must be decided first.
-    fn start_placement(&mut self, placement: &Placement) -> Result<AccountEntry> {
+    fn start_placement(&mut self, entry: &mut AccountEntry, placement: &Placement) -> Result {
         let route = placement.route;
-        let mut entry = self.read_entry(route.account)?;
         let is_renewal = entry.hosting.is_some_and(|hosting| route.is_move_from(&hosting.route));
         // Only a copy can be aborted: in every other stage the directory may commit the route.
         let get_priority = |route: &Route| (route.version, route.incarnation, !route.standby);
@@ -121,8 +137,8 @@ impl Step<'_> {
             || entry.pending.as_ref().is_some_and(|pending| {
                 pending.stage != Stage::Copy || get_priority(&pending.route) >= get_priority(&route)
             });
-        if is_blocked || find_outcome(&entry, &route).is_some() {
-            return Ok(entry);
+        if is_blocked || find_outcome(entry, &route).is_some() {
+            return Ok(());
         }
         let pending = match &placement.initial_state {
             _ if is_renewal => PendingRoute { route, storage: None, stage: Stage::Renew },
@@ -136,14 +152,14 @@ impl Step<'_> {
                 }
             }
         };
-        self.fail_placement(&mut entry, &create_moving_error());
+        self.fail_placement(entry, &create_moving_error());
         entry.pending = Some(Box::new(pending));
         if self.is_mutant(Mutant::CacheUncommittedRoute) {
             self.host.update_route(route.record);
         }
-        self.save_entry(route.account, &mut entry);
-        self.send_pending_operation(&entry);
-        Ok(entry)
+        self.save_entry(route.account, entry);
+        self.send_pending_operation(entry);
+        Ok(())
     }
 
     fn send_placement_status(

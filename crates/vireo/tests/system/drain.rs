@@ -4,9 +4,9 @@ use futures_util::future::join_all;
 use serde_json::Value;
 use vireo_cluster::find_leader;
 use vireo_faults::Fault;
-use vireo_protocol::{MessageKey, MessageStatus};
+use vireo_protocol::{ErrorCode, MessageKey, MessageStatus, Request};
 
-use crate::support::{CliOutput, TestAccount, TestFederation, run_cli, wait_until};
+use crate::support::{CliOutput, RawSocket, TestAccount, TestFederation, run_cli, wait_until};
 
 #[tokio::test]
 async fn accounts_spread_over_admitting_destinations_and_outlive_the_source() {
@@ -83,6 +83,27 @@ async fn account_without_a_standby_route_is_listed_and_served_and_the_drain_can_
     federation.restart_relay(Fault::PowerLoss, 0).await;
     assert_eq!(get_state(&federation).await, "idle");
     federation.create_account(0).await;
+}
+
+#[tokio::test]
+async fn draining_relay_reports_the_progress_of_a_move_that_it_has_admitted() {
+    let federation = TestFederation::start(2).await;
+    let (admitted, late) = (federation.create_account(1).await, federation.create_account(1).await);
+    let destination = federation.get_relay(0);
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    let mut socket = RawSocket::connect(destination).await;
+    let mut request_move = async |account: &TestAccount| {
+        let placement = account.sign_move(destination.id);
+        socket.send_request(Request::Place { placement, invite: None }).await
+    };
+    request_move(&admitted).await.unwrap();
+
+    run_drain(&federation, &[]).await.expect_success();
+    assert_eq!(request_move(&late).await.unwrap_err().code, ErrorCode::NotAdmitted);
+    request_move(&admitted).await.unwrap();
+    federation.remove_fault(outage).await.unwrap();
+    federation.wait_for_rule(0, "moved_in").await;
+    assert_eq!(admitted.move_to(destination.id).await.unwrap().home, destination.id);
 }
 
 /// Returns a contact on relay 1, and accounts on relay 0 with the key of the message that each has
