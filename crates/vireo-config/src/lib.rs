@@ -13,7 +13,7 @@ use vireo_protocol::{FederationId, FederationInfo, SecretKey};
 
 /// Reads the TOML file at `path`. An error names the key and the line.
 pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
-    let text = read_text(path)?;
+    let text = read_text_file(path)?;
     let describe_error = |error: &toml::de::Error, key: Option<String>| {
         let offset = error.span().map_or(0, |span| span.start);
         let line = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
@@ -26,6 +26,13 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
         let key = error.path().iter().next().map(|_| error.path().to_string());
         describe_error(error.inner(), key)
     })
+}
+
+/// Reads a UTF-8 file and removes its byte order mark, if it has one.
+pub fn read_text_file(path: &Path) -> Result<String, ConfigError> {
+    let text = fs::read_to_string(path)
+        .map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 /// Interprets a relative `path` as relative to the directory of the file `config_path`.
@@ -47,14 +54,14 @@ pub fn validate_address(key: &str, address: &str) -> Result<(), String> {
 /// Reads a file that [`write_key_file`] wrote.
 pub fn read_key_file(path: &Path) -> Result<SecretKey, ConfigError> {
     let mut seed = [0; 32];
-    hex::decode_to_slice(read_text(path)?.trim(), &mut seed)
+    hex::decode_to_slice(read_text_file(path)?.trim(), &mut seed)
         .map_err(|_| ConfigError::new_invalid(path, "expected a key of 64 hexadecimal digits"))?;
     Ok(SecretKey::from_seed(seed))
 }
 
 /// Creates a file with `key` that only its owner can read. Fails if `path` exists.
 pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), ConfigError> {
-    create_file(path, &format!("{}\n", hex::encode(key.to_seed())), 0o600)
+    write_private_file(path, &format!("{}\n", hex::encode(key.to_seed())))
 }
 
 /// Reads a federation's public file.
@@ -83,6 +90,11 @@ pub fn write_config_file(path: &Path, text: &str) -> Result<(), ConfigError> {
     create_file(path, text, 0o644)
 }
 
+/// Creates a file that only its owner can read. Fails if `path` exists.
+pub fn write_private_file(path: &Path, text: &str) -> Result<(), ConfigError> {
+    create_file(path, text, 0o600)
+}
+
 /// A file cannot be read or written, or has an invalid value.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the fields")]
@@ -109,12 +121,6 @@ struct FederationFile {
     #[serde(with = "humantime_serde")]
     delivery_window: Duration,
     directory_addresses: Vec<String>,
-}
-
-fn read_text(path: &Path) -> Result<String, ConfigError> {
-    let text = fs::read_to_string(path)
-        .map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 /// The file appears complete or not at all, and is durable on return.
