@@ -14,7 +14,7 @@ pub(crate) struct ApiMetrics {
     pub connections: Gauge,
     pub wake_ups: Counter,
     pub failed_wake_ups: Counter,
-    refusals: Family<[(&'static str, String); 1], Counter>,
+    refusals: Family<[(&'static str, &'static str); 1], Counter>,
     submit_duration: Histogram,
 }
 
@@ -33,8 +33,7 @@ impl ApiMetrics {
     }
 
     pub(crate) fn count_refusal(&self, code: ErrorCode) {
-        let code = serde_json::json!(code).as_str().unwrap_or_default().to_owned();
-        self.refusals.get_or_create(&[("code", code)]).inc();
+        self.refusals.get_or_create(&[("code", code.name())]).inc();
     }
 
     pub(crate) fn observe_response(

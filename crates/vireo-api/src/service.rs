@@ -87,9 +87,10 @@ impl Service {
     }
 
     pub(crate) async fn get_route(&self, account: AccountId) -> Result<CommittedRoute, ApiError> {
-        self.directory.look_up_route(account).await?.ok_or_else(|| {
-            ApiError::new(ErrorCode::AccountNotFound, format!("{account} is not registered"))
-        })
+        self.directory
+            .look_up_route(account)
+            .await?
+            .ok_or_else(|| ApiError::new_not_registered(account))
     }
 
     pub(crate) async fn get_descriptor(

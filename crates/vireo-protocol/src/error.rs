@@ -1,6 +1,7 @@
 //! The refusals that a relay sends to a device.
 
 use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
 use utoipa::ToSchema;
 
 use crate::{AccountId, CommittedRoute, DecodeError, InvalidSignature};
@@ -76,9 +77,21 @@ impl From<DecodeError> for ApiError {
 
 /// The cause of a refusal.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    IntoStaticStr,
 )]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum ErrorCode {
     /// The request is malformed or inconsistent.
     InvalidRequest,
@@ -129,6 +142,11 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
+    /// Returns the code's name in snake case, as in JSON.
+    pub fn name(self) -> &'static str {
+        self.into()
+    }
+
     /// Returns whether the same request can succeed later at the same relay.
     pub fn is_retryable(self) -> bool {
         matches!(
