@@ -94,6 +94,15 @@ impl Step<'_> {
             let detail = "the relay is draining and admits no account";
             return Err(ApiError::new(ErrorCode::NotAdmitted, detail));
         }
+        if entry.archives.len() >= MAX_ARCHIVES && !is_renewal(entry, route) {
+            let detail = format!(
+                "this relay keeps {} archived timelines of {}, and admits an account with fewer \
+                 than {MAX_ARCHIVES}; choose another relay",
+                entry.archives.len(),
+                route.account
+            );
+            return Err(ApiError::new(ErrorCode::NotAdmitted, detail));
+        }
         if self.conditions.has_disk_space { Ok(()) } else { Err(create_disk_full_error()) }
     }
 
@@ -130,7 +139,7 @@ impl Step<'_> {
     /// Durably notes the route, unless it is decided or another one must be decided first.
     fn start_placement(&mut self, entry: &mut AccountEntry, placement: &Placement) -> Result {
         let route = placement.route;
-        let is_renewal = entry.hosting.is_some_and(|hosting| route.is_move_from(&hosting.route));
+        let is_renewal = is_renewal(entry, &route);
         // Only a copy can be aborted: in every other stage the directory may commit the route.
         let get_priority = |route: &Route| (route.version, route.incarnation, !route.standby);
         let is_blocked = (is_renewal && (route.standby || entry.get_active_hosting().is_none()))
@@ -197,6 +206,10 @@ impl Step<'_> {
     }
 }
 
+fn is_renewal(entry: &AccountEntry, route: &Route) -> bool {
+    entry.hosting.is_some_and(|hosting| route.is_move_from(&hosting.route))
+}
+
 /// Returns the result of `route` if this relay knows what was committed at or after its version.
 fn find_outcome(entry: &AccountEntry, route: &Route) -> Option<Result<PlacementStatus, ApiError>> {
     let known = entry.get_newest_route()?;
@@ -222,6 +235,8 @@ pub(super) fn create_conflict_error(requested: &Route, current: CommittedRoute) 
     ApiError::new(ErrorCode::RouteConflict, detail).with_route(current)
 }
 
+/// A recovery leaves a permanent archive, so repeated recoveries would evade the account's quotas.
+const MAX_ARCHIVES: usize = 8;
 /// Further requests get the current progress at once.
 const MAX_WAITERS_PER_ACCOUNT: usize = 8;
 /// The highest integer that every JSON parser represents exactly.

@@ -1,9 +1,9 @@
-//! Full mailboxes and outboxes delay messages and never drop them.
+//! Full mailboxes and outboxes delay messages and never drop them, and archives are bounded.
 
 use vireo_faults::Fault;
 use vireo_protocol::{AccountRequest, Cursor, ErrorCode, MessageKey, MessageStatus, Timestamp};
 
-use crate::support::{RawSocket, TestAccount, TestFederation, wait_until};
+use crate::support::{RawSocket, TestAccount, TestFederation, apply_timeout, wait_until};
 
 /// Returns a text that fills a mailbox or an outbox by itself.
 fn generate_large_text() -> String {
@@ -80,4 +80,23 @@ async fn send_refused_by_the_outbox_quota_is_stored_by_its_retry() {
     socket.submit_envelope(&envelope).await.unwrap();
     assert_eq!(alice.wait_for_resolution(envelope.message.key).await, MessageStatus::Delivered);
     assert_eq!(alice.read_texts().await, ["retried"]);
+}
+
+#[tokio::test]
+async fn account_with_the_maximum_of_archives_can_renew_its_route_but_must_recover_elsewhere() {
+    let (federation, alice, _bob) = start_federation().await;
+    let devices = alice.session.get_account().await.unwrap().devices.record;
+    let (client, key, home) = (&federation.client, &alice.account_key, alice.route().home);
+    let place_account = |placement| apply_timeout(client.place_account(placement, None, |_| {}));
+    let sign_recovery = |route| client.sign_initial_placement(key, route, devices.clone(), &[]);
+    let mut route = alice.route();
+    for _ in 0..8 {
+        route = place_account(sign_recovery(route.recover_at(home))).await.unwrap();
+    }
+    let error = place_account(sign_recovery(route.recover_at(home))).await.unwrap_err();
+    assert!(error.is_refusal(ErrorCode::NotAdmitted), "{error}");
+
+    route = place_account(client.sign_move(key, *route, home)).await.unwrap();
+    let recovery = sign_recovery(route.recover_at(federation.get_relay(1).id));
+    assert_eq!(place_account(recovery).await.unwrap().incarnation, 10);
 }
