@@ -15,13 +15,8 @@ use utoipa::ToSchema;
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let length = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
     let mut buffer = Vec::with_capacity(length.expect(ENCODING_INVARIANT));
-    encode_into(value, &mut buffer);
+    postcard::to_io(value, &mut buffer).expect(ENCODING_INVARIANT);
     buffer
-}
-
-/// Appends the canonical binary encoding of `value` to `buffer`.
-pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect(ENCODING_INVARIANT);
 }
 
 /// Decodes a value that occupies all of `bytes`.

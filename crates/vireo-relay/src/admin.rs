@@ -8,7 +8,8 @@ use vireo_core::{AdminQuery, AdminResponse, LinkState};
 use vireo_protocol::{ApiError, RelayId};
 use vireo_storage::{Database, Ticket};
 
-use crate::{PeerStatus, Relay};
+use crate::Relay;
+use crate::link::PeerStatus;
 
 impl vireo_admin::Backend for Relay {
     fn get_status(&self) -> NodeStatus {

@@ -1,6 +1,6 @@
 //! A relay node: the runtime around the state machines of `vireo-core`.
 //!
-//! A [`Relay`] lives as long as the process. A [`Term`] lives while the node leads, and owns the
+//! A `Relay` lives as long as the process. A `Term` lives while the node leads, and owns the
 //! partitions and the peer links.
 
 mod admin;
@@ -21,7 +21,7 @@ mod routes;
 mod term;
 
 pub use config::{LimitsConfig, PeersConfig, RelayConfig};
-pub use link::{LinkFrame, PEER_PROTOCOL, PeerStatus, create_link_codec};
+pub use link::{LinkFrame, PEER_PROTOCOL, create_link_codec};
 pub use node::run;
-pub use relay::Relay;
-pub use term::Term;
+use relay::Relay;
+use term::Term;

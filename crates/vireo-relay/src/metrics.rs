@@ -57,65 +57,43 @@ impl Metrics {
         self.accounts.set(statistics.account_count as i64);
         self.outbox_messages.set(statistics.pending_message_count as i64);
     }
+
+    fn register(&self, registry: &mut Registry) {
+        let help = "Applications of each protocol rule";
+        registry.register("rules", help, self.rule_family.clone());
+        let help = "Messages saved for this relay's devices";
+        registry.register("messages_saved", help, self.rules[Rule::SubmitSaved as usize].clone());
+        let help = "Messages appended to timelines";
+        registry.register(
+            "messages_appended",
+            help,
+            self.rules[Rule::DeliverAppended as usize].clone(),
+        );
+        let help = "Bytes sent to peers, without TLS overhead";
+        registry.register("peer_sent_bytes", help, self.peer_sent_bytes.clone());
+        let help = "Routes requested from the directory";
+        registry.register("route_lookups", help, self.route_lookups.clone());
+        let help = "Device requests refused because of overload";
+        registry.register("overload_refusals", help, self.overload_refusals.clone());
+        let help = "Reads that found damaged data";
+        registry.register("damaged_reads", help, self.damaged_reads.clone());
+        let help = "Hosted accounts";
+        registry.register("accounts", help, self.accounts.clone());
+        let help = "Unresolved messages";
+        registry.register("outbox_messages", help, self.outbox_messages.clone());
+        let help = "Most redirects to one route version that one message has followed";
+        registry.register("max_redirects_per_move", help, self.redirects.max_count.clone());
+        let help = "Time until an urgent commit is durable";
+        registry.register("commit_duration_seconds", help, self.commit_duration.clone());
+        let help = "Time from a message key's timestamp to its append";
+        registry.register("delivery_duration_seconds", help, self.delivery_duration.clone());
+    }
 }
 
 impl Relay {
     pub(crate) fn build_registry(self: &Arc<Self>) -> Registry {
         let mut registry = create_registry();
-        let metrics = &self.metrics;
-
-        registry.register(
-            "rules",
-            "Applications of each protocol rule",
-            metrics.rule_family.clone(),
-        );
-        for (name, help, counter) in [
-            (
-                "messages_saved",
-                "Messages saved for this relay's devices",
-                &metrics.rules[Rule::SubmitSaved as usize],
-            ),
-            (
-                "messages_appended",
-                "Messages appended to timelines",
-                &metrics.rules[Rule::DeliverAppended as usize],
-            ),
-            (
-                "peer_sent_bytes",
-                "Bytes sent to peers, without TLS overhead",
-                &metrics.peer_sent_bytes,
-            ),
-            ("route_lookups", "Routes requested from the directory", &metrics.route_lookups),
-            (
-                "overload_refusals",
-                "Device requests refused because of overload",
-                &metrics.overload_refusals,
-            ),
-            ("damaged_reads", "Reads that found damaged data", &metrics.damaged_reads),
-        ] {
-            registry.register(name, help, counter.clone());
-        }
-        registry.register("accounts", "Hosted accounts", metrics.accounts.clone());
-        registry.register(
-            "outbox_messages",
-            "Unresolved messages",
-            metrics.outbox_messages.clone(),
-        );
-        registry.register(
-            "max_redirects_per_move",
-            "Most redirects to one route version that one message has followed",
-            metrics.redirects.max_count.clone(),
-        );
-        registry.register(
-            "commit_duration_seconds",
-            "Time until an urgent commit is durable",
-            metrics.commit_duration.clone(),
-        );
-        registry.register(
-            "delivery_duration_seconds",
-            "Time from a message key's timestamp to its append",
-            metrics.delivery_duration.clone(),
-        );
+        self.metrics.register(&mut registry);
         let mut register_gauge = |name, help, get_value: fn(&Self) -> f64| {
             let relay = self.clone();
             register_gauge_fn(&mut registry, name, help, move || get_value(&relay));
