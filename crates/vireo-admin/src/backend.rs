@@ -26,7 +26,7 @@ pub trait Backend: vireo_api::Backend {
         query: AdminQuery,
     ) -> BoxFuture<'_, Result<AdminResponse, ApiError>>;
 
-    /// Lists the peers that this node has dialed, accepted, paused or blocked.
+    /// Lists the peers that this node has tried to dial, accepted or paused.
     fn list_links(&self) -> Vec<(RelayId, LinkStatus)>;
 
     /// Returns the client URL of `peer`, if its descriptor is cached.

@@ -45,7 +45,9 @@ fn explain_status(status: MessageStatus) -> &'static str {
     match status {
         MessageStatus::Pending | MessageStatus::Overdue => "it is in the sender's outbox",
         MessageStatus::Delivered => "the recipient's home has appended it to the timeline",
-        MessageStatus::Unknown => "it was transmitted to a home that was then lost",
+        MessageStatus::Unknown => {
+            "its outcome was lost in a recovery of the sender or the recipient"
+        }
         MessageStatus::Expired(reason) => match reason {
             ExpiryReason::Deadline => "its delivery window ended",
             ExpiryReason::AccountNotFound => "the recipient is not registered",

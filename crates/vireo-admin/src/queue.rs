@@ -44,7 +44,7 @@ pub struct PeerReport {
     pub message_count: u64,
     /// The age of the oldest of them.
     pub oldest_age_ms: Option<u64>,
-    /// The messages, by the age of the oldest one in their flow, which holds the others back.
+    /// The messages, by the age of the oldest one in their flow, which blocks the later ones.
     pub message_counts_by_age: [u64; AGE_BUCKETS.len() + 1],
 }
 
@@ -88,8 +88,8 @@ pub(crate) async fn summarize_peers(
     Ok(PeersReport { peers, is_truncated })
 }
 
-/// Returns whether the limit ended the scan. The partitions take turns, so a truncated scan covers
-/// all of them.
+/// Returns whether the limit ended the scan. The partitions are read round robin, so a truncated
+/// scan covers all of them.
 pub(crate) async fn visit_flows(
     backend: &dyn Backend,
     query: FlowQuery,

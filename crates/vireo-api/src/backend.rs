@@ -42,7 +42,7 @@ pub trait Backend: Send + Sync + 'static {
     /// Gets an account's keys from its home.
     fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>>;
 
-    /// Returns the newest receipt, if the relay issues receipts.
+    /// Returns the newest receipt, if the relay has one.
     fn get_receipt(&self) -> Option<Signed<Receipt>>;
 
     /// Returns false if `receipt` shows that the relay's storage has been rolled back.

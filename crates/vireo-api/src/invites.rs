@@ -94,18 +94,20 @@ impl Invites {
     }
 
     pub(crate) async fn redeem_code(&self, code: &str, account: AccountId) -> Result<(), ApiError> {
-        let refuse = |detail| ApiError::new(ErrorCode::NotAdmitted, detail);
+        let create_refusal = |detail| ApiError::new(ErrorCode::NotAdmitted, detail);
         self.run_transaction(|writer| {
             let value = writer.get(Keyspace::Records, &build_key(&compute_id(code)));
-            let invite = value.map_err(report_damage)?.map(|value| decode::<Invite>(&value));
+            let invite = value.map_err(create_damage_error)?.map(|value| decode::<Invite>(&value));
             let mut invite = invite
                 .transpose()
-                .map_err(report_damage)?
+                .map_err(create_damage_error)?
                 .filter(|invite| invite.expires_at > Timestamp::now())
-                .ok_or_else(|| refuse("the invite code is unknown, expired or revoked"))?;
+                .ok_or_else(|| create_refusal("the invite code is unknown, expired or revoked"))?;
             if !invite.accounts.contains(&account) {
                 if invite.accounts.len() >= invite.max_uses as usize {
-                    return Err(refuse("the invite code has reached its maximum number of uses"));
+                    return Err(create_refusal(
+                        "the invite code has reached its maximum number of uses",
+                    ));
                 }
                 invite.accounts.push(account);
                 write_invite(writer, &invite);
@@ -134,8 +136,8 @@ fn remove_expired_invites(writer: &mut Writer) -> Result<Vec<Invite>, ApiError> 
     let limit = ScanLimit::from_row_count(MAX_INVITE_COUNT);
     let rows = writer.scan(Keyspace::Records, &[KEY_PREFIX], &[KEY_PREFIX + 1], limit);
     let mut invites = Vec::new();
-    for (key, value) in rows.map_err(report_damage)? {
-        let invite: Invite = decode(&value).map_err(report_damage)?;
+    for (key, value) in rows.map_err(create_damage_error)? {
+        let invite: Invite = decode(&value).map_err(create_damage_error)?;
         if invite.expires_at > Timestamp::now() {
             invites.push(invite);
         } else {
@@ -157,7 +159,7 @@ fn build_key(id: &str) -> Vec<u8> {
     [&[KEY_PREFIX], id.as_bytes()].concat()
 }
 
-fn report_damage(error: impl std::error::Error) -> ApiError {
+fn create_damage_error(error: impl std::error::Error) -> ApiError {
     ApiError::new(ErrorCode::DataDamaged, format!("cannot read an invite: {error}"))
 }
 

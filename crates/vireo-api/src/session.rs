@@ -17,9 +17,9 @@ use crate::metrics::ApiMetrics;
 
 /// What a relay has yet to send on one connection.
 ///
-/// An entry is pushed directly if it is the next one and the queue has room. Otherwise only its
-/// position is noted, and the connection reads pages from storage at the device's pace. A slow
-/// device therefore costs bounded memory and delays no partition.
+/// An entry is pushed directly if it is the next one and the queue is below its limit. Otherwise
+/// only its position is recorded, and the connection reads pages from storage as the device reads.
+/// A slow device therefore costs bounded memory and delays no partition.
 pub(crate) struct Session {
     queue: Mutex<SendQueue>,
     changed: Notify,
@@ -124,7 +124,7 @@ impl Session {
         });
     }
 
-    /// Sends a frame that no request has reserved room for.
+    /// Sends a frame that no request has reserved capacity for.
     pub(crate) fn send_frame(&self, frame: &RelayFrame) {
         self.update_queue(|queue| {
             if queue.output.len() < MAX_OUTPUT_BYTES {
@@ -163,11 +163,11 @@ impl Session {
     /// Pushes `frame`, the encoded entry at `cursor`, or notes that it must be read later.
     pub(crate) fn push_entry(&self, cursor: Cursor, frame: &[u8]) {
         let mut queue = self.queue.lock();
-        let has_room = queue.output.len() < MAX_PUSHED_BYTES;
+        let is_below_push_limit = queue.output.len() < MAX_PUSHED_BYTES;
         let Some(subscription) = &mut queue.subscription else { return };
         subscription.newest = subscription.newest.max(cursor);
         let is_next = Cursor { position: cursor.position - 1, ..cursor } == subscription.pushed;
-        if is_next && has_room && !subscription.is_reading {
+        if is_next && is_below_push_limit && !subscription.is_reading {
             subscription.pushed = cursor;
             queue.append_message(OpCode::Data(Data::Binary), frame);
         }

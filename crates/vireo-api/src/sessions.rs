@@ -130,5 +130,5 @@ impl Drop for Registration {
     }
 }
 
-/// Leaves room for scripts that run many commands on one profile at once.
+/// Allows for scripts that run many commands on one profile concurrently.
 const MAX_SESSIONS_PER_DEVICE: usize = 128;

@@ -154,7 +154,6 @@ pub struct FlowReply {
     pub incarnation: u64,
     /// The attempt of the request.
     pub attempt: u32,
-
     /// The result.
     pub verdict: Verdict,
 }

@@ -31,7 +31,7 @@ impl Problem {
 
 impl From<ApiError> for Problem {
     fn from(error: ApiError) -> Self {
-        Self::new(get_status(error.code), error)
+        Self::new(get_http_status(error.code), error)
     }
 }
 
@@ -52,7 +52,7 @@ impl IntoResponse for Problem {
     }
 }
 
-fn get_status(code: ErrorCode) -> StatusCode {
+fn get_http_status(code: ErrorCode) -> StatusCode {
     use ErrorCode::*;
     match code {
         InvalidRequest => StatusCode::UNPROCESSABLE_ENTITY,

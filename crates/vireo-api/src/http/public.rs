@@ -105,7 +105,7 @@ struct LoginResult {
     /// The value for `Authorization: Bearer`.
     token: String,
     expires_at: Timestamp,
-    /// A receipt to keep and to present before the next login; null on a replicated relay.
+    /// A receipt to keep and to present before the next login; null if the relay has none yet.
     receipt: Option<Signed<Receipt>>,
 }
 
