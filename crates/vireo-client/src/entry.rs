@@ -46,6 +46,7 @@ pub enum EntryKind {
         key: MessageKey,
     },
     /// The first entry after a recovery: unread entries of earlier incarnations may be lost.
+    /// At any other position, it replaces an entry that a home's disk has lost.
     Reset,
     /// One of this account's devices gave its keys to a new device.
     DeviceLinked {

@@ -41,6 +41,7 @@ pub enum Event {
         key: MessageKey,
     },
     /// The first entry after a recovery: unread entries of earlier incarnations may be lost.
+    /// At any other position, it replaces an entry that a home's disk has lost.
     Reset,
 }
 

@@ -77,12 +77,8 @@ impl Step<'_> {
     ) -> Result {
         let transmitted_through = self.get_transmitted_through(outbox);
         if first_key > transmitted_through {
-            if self.expire_untransmitted(outbox)? > 0 {
-                self.memory.scheduler.mark_ready(outbox.id);
-            } else {
-                // A former home exported an outbox row at or below `resolved_through`.
-                self.memory.scheduler.evict_flow(outbox.id);
-            }
+            self.expire_untransmitted(outbox)?;
+            self.memory.scheduler.mark_ready(outbox.id);
             return Ok(());
         }
         let key = transmitted_through.min(self.get_highest_overdue_key());

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vireo_protocol::{Envelope, FlowOperation, FlowRequest, MessageKey, PeerMessage, RelayId};
-use vireo_state::ScanLimit;
+use vireo_state::{ReadError, ScanLimit};
 
 use super::outbox::Outbox;
 use super::scheduler::{LoadedFlow, Phase};
@@ -122,9 +122,7 @@ impl Step<'_> {
             allowed_count,
         )?;
         let Some(first_key) = envelopes.first().map(|envelope| envelope.message.key) else {
-            // A former home exported a `pending_count` that its outbox rows do not match.
-            self.memory.scheduler.unload_flow(id);
-            return Ok(());
+            return Err(ReadError(format!("the outbox of {id:?} lacks {unsent_count} rows")));
         };
         if self.is_overdue(first_key) {
             return if in_flight_count == 0 {

@@ -48,6 +48,11 @@ impl Simulation {
             self.print_trace(&(relay, &effect.output));
             self.checkers.observe_effect(&effect, &self.relays[relay].node, &self.registers)?;
             match effect.output {
+                Output::Reply { result: Err(error), .. }
+                    if error.detail.starts_with("the export of") =>
+                {
+                    panic!("relay {relay} refuses the rows of a correct source: {error}")
+                }
                 Output::Reply { request_id, result } => {
                     self.send_packet(relay, Endpoint::Device, Payload::Reply(request_id, result))
                 }
