@@ -18,6 +18,8 @@ Only the chosen options were built; the others were rejected on these arguments.
 | The counters row is unreadable | A recount misses the entries in the same block, so a drain would report `complete` too early. Skipped updates, or deltas in memory, drift after a transient error. | A second row takes the deltas. Statistics say that a slot is missing. |
 | A damaged timeline entry blocks a move | A placeholder entry needs a new protocol version, and after a transient error it loses a message. | An acknowledged entry is trimmed early. Otherwise the account stays, and the drain names it and the position. |
 
+The first and the last choice were later [replaced](#second-design).
+
 ## Findings
 
 - A claim that arrived while the account's entry was unreadable was dropped, and the lease was still renewed. After a
@@ -38,4 +40,17 @@ Only the chosen options were built; the others were rejected on these arguments.
   consumed its prekey, which made the rest of that session unreadable. Only the signing device can cause that. The tag is now checked.
 - An import validates each row but not their agreement, so a source can send timeline rows above the header's last
   position, which later appends overwrite. Checking that needs a scan of the whole account while it is fenced, and a former
-  home can alter that account's data anyway. The fuzzer therefore checks only that the relay and its other accounts are unaffected.
+  home can alter that account's data anyway. The fuzzer therefore checked only that the relay and its other accounts were unaffected.
+  Both arguments were wrong; see [import-checks.md](import-checks.md).
+
+## Second design
+
+Bisection assumed one damaged range. It skipped the rows between two, and all later rows in a block's range, which on a small
+relay could be every new timer. These options were compared on arguments too.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| Which rows a scan may return | Merging the readable blocks revives the rows that the damaged block replaced or deleted. `lsm-tree` does not export its block index, which has the exact range. | `scan_readable` takes the keys of the readable blocks and reads each again by key. A point read already visits the newest run first and uses the filters. |
+| A scan that must not omit a row | Omitting an outbox row would reorder or lose a message. | If as many rows are readable as the account counts, none is in the block. |
+| Timelines have no filters, so one new block hid all older entries in its range | Filters cost space and time on every relay. | `get_immutable` skips the block: a retained entry has only one value. |
+| An unacknowledged entry blocks a move | A gap makes the healthy destination report damage, and devices still stop there. Automatic replacement destroys a message after `EMFILE`, or on a leader whose followers have it. | The operator replaces it with `Reset`, which every version 1 client shows as a possible loss. |

@@ -46,3 +46,6 @@ In `workloads/faults.toml` at 10,000 messages/s, three proxy processes used 0.8 
 - **A short clock step had lasting effects.** A device that logged in during it derived its message keys from the wrong time, so
   a message expired at once or its flow was blocked. Reporting the directory's time instead would spread a step of that clock
   to every device. The relay now extrapolates from the last time at which both agreed.
+- **The end of a disk fault raced with the node's exit.** The library read the setting and then recorded its process id, so the
+  test bed could end the fault in between and miss the exit. Both are now one atomic. A paused node exits only after the pause,
+  so the wait moved there. Any exit used to be followed by a restart, which would have hidden a panic.
