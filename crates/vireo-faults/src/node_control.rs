@@ -43,8 +43,8 @@ struct FaultState {
     pause_count: usize,
     disk_error_count: usize,
     has_flipped_bit: bool,
-    /// Whether a fault has killed the latest process.
-    is_killed: bool,
+    /// Whether a fault other than a disk error has ended the latest process.
+    is_ended_by_fault: bool,
 }
 
 impl NodeControl {
@@ -162,7 +162,7 @@ impl NodeControl {
 
     async fn stop_node(&self, state: &mut FaultState) -> Result<()> {
         state.stop_count += 1;
-        state.is_killed |= self.node.pid().is_some();
+        state.is_ended_by_fault |= self.node.pid().is_some() || state.has_flipped_bit;
         self.node.kill().await
     }
 
@@ -187,7 +187,8 @@ impl NodeControl {
         if process_id.is_some() && !self.wait_for_exit_after(disk_error).await? {
             return Ok(());
         }
-        let may_have_any_status = std::mem::take(&mut state.is_killed) || state.has_flipped_bit;
+        let may_have_any_status =
+            std::mem::take(&mut state.is_ended_by_fault) || state.has_flipped_bit;
         self.check_exit_status(|status| {
             may_have_any_status || (disk_error.is_some() && status.code() == Some(ERROR_EXIT_CODE))
         })?;

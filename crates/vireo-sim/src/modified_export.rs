@@ -99,6 +99,7 @@ mod tests {
     /// Offsets in the value of an outgoing flow, which starts with `last_key`.
     const RESOLVED_THROUGH: usize = 16;
     const PENDING_COUNT: usize = 48;
+    const DESTINATION_VERSION: usize = 50;
 
     #[test]
     fn malformed_row_is_refused() {
@@ -188,6 +189,17 @@ mod tests {
             edit_value(rows, OUTGOING_FLOWS, |flow| *flow.last_mut().unwrap() ^= 0xff);
         });
         assert_eq!(status, Some(Ok(AccountResponse::Status(MessageStatus::Delivered))));
+    }
+
+    #[test]
+    fn flow_with_an_invented_route_version_stays_queued_without_a_link() {
+        let status = run_modified_move(|rows| {
+            edit_value(rows, OUTGOING_FLOWS, |flow| {
+                flow[DESTINATION_VERSION] += 1;
+                *flow.last_mut().unwrap() ^= 0xff;
+            });
+        });
+        assert_eq!(status, Some(Ok(AccountResponse::Status(MessageStatus::Pending))));
     }
 
     fn find_last_row(rows: &mut [Row], table: u8) -> &mut Row {

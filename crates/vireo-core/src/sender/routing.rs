@@ -109,8 +109,8 @@ impl Step<'_> {
     }
 
     fn is_destination_connected(&mut self, flow: &OutgoingFlow) -> bool {
-        flow.destination
-            .is_some_and(|destination| self.host.get_link_state(destination.home) == LinkState::Up)
+        OutgoingFlow::is_relay(flow.peer())
+            && self.host.get_link_state(flow.peer()) == LinkState::Up
     }
 }
 

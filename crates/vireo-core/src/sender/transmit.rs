@@ -38,7 +38,7 @@ impl Step<'_> {
 
     /// Gives `peer` one turn. Returns the number of flows served.
     fn serve_peer(&mut self, peer: RelayId, class: TrafficClass) -> usize {
-        let is_routed = ![OutgoingFlow::UNROUTED_PEER, OutgoingFlow::UNKNOWN_PEER].contains(&peer);
+        let is_routed = OutgoingFlow::is_relay(peer);
         let link_state =
             if is_routed { self.host.get_link_state(peer) } else { LinkState::Unreachable };
         if is_routed && link_state != LinkState::Up {

@@ -147,6 +147,11 @@ impl OutgoingFlow {
         RelayId(key)
     };
 
+    /// Returns false for the two placeholders, which have no link.
+    pub fn is_relay(peer: RelayId) -> bool {
+        peer != Self::UNROUTED_PEER && peer != Self::UNKNOWN_PEER
+    }
+
     pub fn peer(&self) -> RelayId {
         self.destination.map_or(Self::UNROUTED_PEER, |destination| destination.home)
     }
