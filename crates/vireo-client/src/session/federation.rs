@@ -146,12 +146,12 @@ impl Federation {
         if self.get_descriptor(relay).is_none() {
             self.refresh_descriptor(relay).await;
         }
-        let create_error = || Error::Unreachable(format!("no address of {relay} is known"));
+        let create_error = || Error::Unreachable(format!("no valid address of {relay} is known"));
         let known = self.0.relays.get(&relay).ok_or_else(create_error)?;
         let urls = &known.descriptor.client_urls;
         let mut attempts = Vec::new();
         for index in (known.leader_index..urls.len()).chain(0..known.leader_index) {
-            let mut url: RelayUrl = urls[index].parse()?;
+            let Ok(mut url) = urls[index].parse::<RelayUrl>() else { continue };
             url.relay = Some(relay);
             if Some(&url) != excluded_url {
                 attempts.push(Box::pin(self.connect_node(url, index)));

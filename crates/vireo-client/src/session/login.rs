@@ -69,7 +69,10 @@ impl Connector {
                 let error = match self.attempt_login(None).await {
                     Ok(connection) => return Some(Ok(connection)),
                     Err(Error::Refused(error)) if is_login_refusal(error.code) => {
-                        return Some(Err(Error::LoginRefused(error)));
+                        // A former home that does not cooperate sends no redirect.
+                        self.refresh_route().await;
+                        let is_home = self.state.borrow().home == home;
+                        return is_home.then_some(Err(Error::LoginRefused(error)));
                     }
                     Err(error) => error,
                 };
@@ -104,11 +107,16 @@ impl Connector {
         let mut interval = INITIAL_LOOKUP_INTERVAL;
         loop {
             sleep(interval.mul_f64(rand::random_range(0.5..1.0))).await;
-            if let Ok(Some(route)) = self.federation.look_up_route(self.account).await {
-                self.federation.refresh_descriptor(route.home).await;
-                self.update_route(&route);
-            }
+            self.refresh_route().await;
             interval = MAX_LOOKUP_INTERVAL.min(interval * 2);
+        }
+    }
+
+    /// Asks the directory for the route and the home's addresses. A failure keeps the known ones.
+    async fn refresh_route(&self) {
+        if let Ok(Some(route)) = self.federation.look_up_route(self.account).await {
+            self.federation.refresh_descriptor(route.home).await;
+            self.update_route(&route);
         }
     }
 

@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
+use vireo_client::session::{DeviceConfig, DeviceSession, Federation, SessionOptions};
 use vireo_faults::{Fault, Target};
-use vireo_protocol::{Cursor, ErrorCode, MessageKey, Placement, Timestamp};
+use vireo_protocol::{Cursor, ErrorCode, MessageKey, Placement, RelayDescriptor, Timestamp};
 
 use crate::support::{RawSocket, TIMEOUT, TestFederation, apply_timeout, wait_until};
 
@@ -177,6 +178,34 @@ async fn running_relays_deliver_without_the_directory_and_a_starting_relay_waits
     federation.get_node(1).wait_until_ready(TIMEOUT).await.unwrap();
     alice.wait_for_resolution(key).await;
     assert_eq!(bob.read_texts().await, ["caches the route", "during the outage", "queued"]);
+}
+
+#[tokio::test]
+async fn device_finds_the_new_home_when_the_former_one_refuses_it_without_a_redirect() {
+    // The relay of `other` has the key of relay 0, and knows nothing of the account.
+    let start_federation = |relay_count| {
+        TestFederation::start_with(relay_count, |spec| spec.cluster.key_seed = [1; 32])
+    };
+    let (federation, other) = tokio::join!(start_federation(2), start_federation(1));
+    let bob = federation.create_account(0).await;
+    let former_route = bob.route();
+    let route = bob.move_to(federation.get_relay(1).id).await.unwrap();
+
+    let former_home = other.get_relay(0);
+    let descriptor = RelayDescriptor {
+        relay: former_route.home,
+        version: u64::MAX,
+        client_urls: vec!["not a URL".to_owned(), former_home.url.clone()],
+        peer_addresses: Vec::new(),
+        protocol_versions: vec![1],
+    };
+    let client = Federation::new(federation.client.info().clone(), SessionOptions::default());
+    client.add_descriptor(former_home.key.sign(client.id(), descriptor)).unwrap();
+    let error = client.probe_relay(former_route.home, bob.id, &bob.device_key).await.unwrap_err();
+    assert!(error.is_refusal(ErrorCode::AccountNotFound), "{error}");
+    let config = DeviceConfig::new(bob.id, bob.device_key, former_route.home, former_route.version);
+    let session = DeviceSession::start(&client, config);
+    wait_until(async || session.get_account().await.is_ok_and(|info| info.route == route)).await;
 }
 
 /// A profile of the command line.
