@@ -47,9 +47,7 @@ impl Error {
     /// Returns a stable identifier in snake case: the relay's code, or the variant's name.
     pub fn to_code(&self) -> String {
         match self {
-            Self::Refused(error) | Self::LoginRefused(error) => {
-                return serde_json::json!(error.code).as_str().unwrap_or_default().to_owned();
-            }
+            Self::Refused(error) | Self::LoginRefused(error) => error.code.name(),
             Self::Unreachable(_) => "unreachable",
             Self::RelayMisbehaved(_) => "relay_misbehaved",
             Self::InvalidArgument(_) => "invalid_argument",

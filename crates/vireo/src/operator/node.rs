@@ -96,9 +96,7 @@ async fn apply_timeout<T>(call: impl Future<Output = Result<T, ClientError>>) ->
 fn convert_error(error: ClientError) -> CodedError {
     match error {
         ClientError::Unreachable(_) => CodedError::new("not_running", error),
-        ClientError::Refused(error) => {
-            CodedError::new(json!(error.code).as_str().unwrap_or_default(), error)
-        }
+        ClientError::Refused(error) => CodedError::new(error.code.name(), error),
     }
 }
 

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 use vireo_client::{Client, CommittedRoute};
+use vireo_config::{read_text_file, write_private_file};
 
-use super::key_file::{PassphraseOption, read_text_file, write_private_file};
+use super::passphrase::PassphraseOption;
 use super::{Group, Invocation};
 
 #[derive(clap::Subcommand)]
@@ -102,7 +103,8 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
         }
         Command::Export(KeyFile { file, passphrase }) => {
             let client = invocation.open_client().await?;
-            write_private_file(&file, &client.export_key(&passphrase.read(true)?).await?)?;
+            let export = client.export_key(&passphrase.read(true)?).await?;
+            write_private_file(&file, &format!("{export}\n"))?;
             let value = json!({ "account": client.account(), "file": file.to_string_lossy() });
             return invocation
                 .output

@@ -6,7 +6,7 @@ mod contact;
 mod content;
 mod device;
 mod invocation;
-mod key_file;
+mod passphrase;
 mod send;
 mod status;
 mod timeline;

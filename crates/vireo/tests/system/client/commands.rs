@@ -128,7 +128,7 @@ async fn devices_are_linked_imported_listed_and_revoked() {
     let [key_path, passphrase_path] = ["key", "passphrase"]
         .map(|name| federation.root_directory().join(name).display().to_string());
     for (name, command, passphrase) in
-        [("alice", "export", "secret\r\n"), ("tablet", "import", "secret")]
+        [("alice", "export", "\u{feff}secret\r\n"), ("tablet", "import", "secret")]
     {
         std::fs::write(&passphrase_path, passphrase).unwrap();
         federation
