@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::Serialize;
 
-use crate::check::{CriterionResult, Findings, Violations};
+use crate::check::{CriterionResult, Findings, Interruption, Violations};
 use crate::cli::RunArguments;
 use crate::coordinator::{FaultReport, NodeReport};
 use crate::distribution::Summary;
@@ -17,6 +17,7 @@ use crate::phases::ShardResult;
 use crate::workload::{FaultKind, Metric, Workload};
 
 const MIB: f64 = 1024.0 * 1024.0;
+const MAX_PRINTED_INTERRUPTIONS: usize = 10;
 
 /// What the coordinator has collected at the end of a run. [`Report`] describes the fields.
 #[derive(Default)]
@@ -78,6 +79,7 @@ pub struct Report {
     pub counts: BTreeMap<String, u64>,
     pub metrics: BTreeMap<Metric, Summary>,
     pub faults: Vec<FaultReport>,
+    pub interruptions: Vec<Interruption>,
     pub seconds: Vec<SecondReport>,
     pub nodes: Vec<NodeReport>,
 }
@@ -150,6 +152,7 @@ impl Report {
                 .iter()
                 .map(|(&metric, samples)| (metric, samples.to_summary()))
                 .collect(),
+            interruptions: measurements.delivery_intervals.list_interruptions(),
             seconds: seconds.collect(),
             faults: results.faults,
             nodes: results.nodes,
@@ -255,6 +258,14 @@ impl Display for Report {
         )?;
         self.format_findings(formatter)?;
         self.format_decommissions(formatter)?;
+        for Interruption { start_s, resumption_p50_s, resumption_p99_s } in
+            self.interruptions.iter().take(MAX_PRINTED_INTERRUPTIONS)
+        {
+            writeln!(
+                formatter,
+                "interruption at {start_s:.1} s: resumption p50 {resumption_p50_s:.2} s, p99 {resumption_p99_s:.2} s"
+            )?;
+        }
         let drain_outcome = if self.is_drained { "" } else { " (timed out)" };
         writeln!(
             formatter,

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::environment::Exposure;
+use super::interruptions::DeliveryIntervals;
 use crate::distribution::Distribution;
 use crate::time::{PRELOAD_TIME, SECOND, Time, to_seconds};
 use crate::workload::{Criterion, Metric, Statistic, Workload};
@@ -43,6 +44,8 @@ pub struct Measurements {
     pub scheduling_lag_ms: Distribution,
     /// By second of the run.
     pub seconds: BTreeMap<i64, SecondMeasurements>,
+    /// The delivery samples of the load phase, without their network delay.
+    pub delivery_intervals: DeliveryIntervals,
     /// Messages scheduled after the warmup that are in their recipient's timeline.
     pub appended_count: u64,
 }
@@ -139,6 +142,7 @@ impl Measurements {
             total.receipt_count += second.receipt_count;
             total.delivery_delay_ms.merge_from(&second.delivery_delay_ms);
         }
+        self.delivery_intervals.merge_from(other.delivery_intervals);
         self.scheduling_lag_ms.merge_from(&other.scheduling_lag_ms);
         self.appended_count += other.appended_count;
     }

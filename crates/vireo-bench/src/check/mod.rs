@@ -2,6 +2,7 @@
 
 mod criteria;
 mod environment;
+mod interruptions;
 pub mod join;
 mod moves;
 mod samples;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 
 pub use criteria::{CriterionResult, Measurements};
 pub use environment::Environment;
+pub use interruptions::Interruption;
 pub use moves::list_drain_moves;
 use serde::{Deserialize, Serialize};
 

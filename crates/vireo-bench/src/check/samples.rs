@@ -123,6 +123,8 @@ impl Collector<'_> {
         }
         if message.time != PRELOAD_TIME {
             self.measurements.get_second(message.time).delivery_delay_ms.add_sample(delay_ms);
+            let excess_end = if delay_ms.is_finite() { end - network_delay } else { NEVER };
+            self.measurements.delivery_intervals.add_sample(message.time, excess_end);
             if receipt_time <= end.min(records.drain_end) {
                 self.measurements.get_second(receipt_time).receipt_count += 1;
             }
