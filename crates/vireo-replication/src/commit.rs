@@ -1,5 +1,8 @@
 //! Turns the groups of a term's commit queue into log entries.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,13 +27,13 @@ pub(crate) async fn commit_groups(
     vote: Vote,
     queue: &CommitQueue,
 ) -> Result<(), ReplicationError> {
-    let permits = tokio::sync::Semaphore::new(MAX_UNCONFIRMED_GROUP_COUNT);
+    let permits = tokio::sync::Semaphore::new(tune!("X_GC", 4));
     let (sender, mut receiver) = mpsc::channel(MAX_UNCONFIRMED_GROUP_COUNT);
     let propose_groups = async {
         loop {
             let permit = permits.acquire().await;
             let Some((payload, group)) = take_group(queue.clone()).await? else { return Ok(()) };
-            let is_small = payload.len() < MIN_OVERLAPPED_GROUP_BYTES;
+            let is_small = payload.len() < tune!("X_OV", MIN_OVERLAPPED_GROUP_BYTES >> 10) << 10;
             let confirmation = match payload.is_empty() {
                 true => confirm_leadership(running, vote).map(|()| true).boxed(),
                 false => append_payload(running, vote, payload).await?,
@@ -38,7 +41,7 @@ pub(crate) async fn commit_groups(
             _ = sender.send((confirmation, group, permit)).await;
             if is_small {
                 // Waits for every confirmation, so that more commits share the next fsync.
-                drop(permits.acquire_many(MAX_UNCONFIRMED_GROUP_COUNT as u32).await);
+                drop(permits.acquire_many(tune!("X_GC", 4) as u32).await);
             }
         }
     };
@@ -56,8 +59,20 @@ pub(crate) async fn commit_groups(
 }
 
 async fn take_group(queue: CommitQueue) -> Result<Option<(Bytes, GroupGuard)>, ReplicationError> {
-    let take =
-        move || queue.take_group().map(|group| (group.payload().clone(), GroupGuard(Some(group))));
+    let take = move || {
+        queue.take_group().map(|group| {
+            (
+                if tune!("X_LZ", 0) == 1 && !group.payload().is_empty() {
+                    let mut v = lz4_flex::block::compress_prepend_size(group.payload());
+                    v.shrink_to_fit();
+                    Bytes::from(v)
+                } else {
+                    group.payload().clone()
+                },
+                GroupGuard(Some(group)),
+            )
+        })
+    };
     spawn_blocking(take).await.map_err(ReplicationError::from_failure)
 }
 

@@ -58,7 +58,7 @@ pub enum Role {
 
 impl ReplicationConfig {
     pub(crate) fn election_timeout(&self) -> Duration {
-        self.election_timeout.unwrap_or(DEFAULT_ELECTION_TIMEOUT)
+        self.election_timeout.unwrap_or(DEFAULT_ELECTION_TIMEOUT / 300 * tune!("X_ET", 300) as u32)
     }
 
     pub(crate) fn validate_values(&self) -> Result<(), ReplicationError> {
@@ -89,6 +89,7 @@ impl ReplicationConfig {
             election_timeout_min: timeout_ms,
             election_timeout_max: timeout_ms * 3 / 2,
             heartbeat_interval: timeout_ms / 4,
+            broadcast_submitted_on_append: Some(tune!("X_BC", 0) == 1),
             enable_pre_vote: Some(true),
             // A leader that can send but not receive must let its followers' leases expire.
             quorum_loss_probe_interval: Some(timeout_ms * 4),

@@ -99,7 +99,7 @@ async fn complete_membership_changes(running: &RunningNode) -> Infallible {
 }
 
 /// Closes the queue when the term's future is dropped.
-struct QueueGuard(CommitQueue);
+pub(crate) struct QueueGuard(pub CommitQueue);
 
 impl Drop for QueueGuard {
     fn drop(&mut self) {

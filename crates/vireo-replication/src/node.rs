@@ -16,6 +16,7 @@ use crate::bootstrap::{
     confirm_initial_request, generate_node_id, is_initial_disk, load_node_state,
     run_requested_bootstrap,
 };
+use crate::election::run_early_elections;
 use crate::leadership::run_terms;
 use crate::log::{NodeState, RaftLog};
 use crate::membership::{join_group, resign_leadership};
@@ -140,6 +141,7 @@ impl Node {
         let (never, ..) = tokio::try_join!(
             self.publish_status(running),
             run_terms(self, running),
+            run_early_elections(running),
             run_purges(running, &self.database, &snapshot_activity),
             become_ready,
         )?;
@@ -193,6 +195,7 @@ impl Node {
             log,
             floor: Mutex::new(floor.progress),
             leader_first_index: 0.into(),
+            last_append_time: Mutex::new(tokio::time::Instant::now()),
             membership_lock: Default::default(),
             request_timeout: self.connector.timeout,
         };

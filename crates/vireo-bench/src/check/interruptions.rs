@@ -55,8 +55,10 @@ impl DeliveryIntervals {
             .filter_map(<[_]>::first_chunk)
             .map(|[(start, _), (next_start, counts)]| Interruption {
                 start_s: to_seconds(**start),
-                resumption_p50_s: to_seconds(*next_start - *start) + compute_percentile_s(counts, 50),
-                resumption_p99_s: to_seconds(*next_start - *start) + compute_percentile_s(counts, 99),
+                resumption_p50_s: to_seconds(*next_start - *start)
+                    + compute_percentile_s(counts, 50),
+                resumption_p99_s: to_seconds(*next_start - *start)
+                    + compute_percentile_s(counts, 99),
             })
             .collect()
     }

@@ -91,7 +91,11 @@ impl Handler {
                 if !request.entries.is_empty() {
                     wait_for_apply_capacity(running).await?;
                 }
-                Response::Append(raft.append_entries(request).await?.map_err(Into::into))
+                let result = raft.append_entries(request).await?;
+                if result.is_ok() {
+                    *running.last_append_time.lock() = tokio::time::Instant::now();
+                }
+                Response::Append(result.map_err(Into::into))
             }
             RaftRequest::PreVote(request) | RaftRequest::Vote(request)
                 if !running.floor.lock().allows_candidate(request.last_log_id) =>
