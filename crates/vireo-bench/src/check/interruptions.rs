@@ -51,14 +51,14 @@ impl DeliveryIntervals {
     pub fn list_interruptions(&self) -> Vec<Interruption> {
         let intervals = Vec::from_iter(&self.0);
         intervals
-            .split(|(_, counts)| compute_percentile_s(counts, 90) <= to_seconds(MIN_STALL_DURATION))
+            .split(|(_, counts)| {
+                compute_percentile_s(counts, 90, 0) <= to_seconds(MIN_STALL_DURATION)
+            })
             .filter_map(<[_]>::first_chunk)
             .map(|[(start, _), (next_start, counts)]| Interruption {
                 start_s: to_seconds(**start),
-                resumption_p50_s: to_seconds(*next_start - *start)
-                    + compute_percentile_s(counts, 50),
-                resumption_p99_s: to_seconds(*next_start - *start)
-                    + compute_percentile_s(counts, 99),
+                resumption_p50_s: compute_percentile_s(counts, 50, *next_start - *start),
+                resumption_p99_s: compute_percentile_s(counts, 99, *next_start - *start),
             })
             .collect()
     }
@@ -70,14 +70,14 @@ fn round_duration_up(duration: Time) -> Time {
     duration_ms.next_multiple_of(resolution_ms).cast_signed() * MILLISECOND
 }
 
-fn compute_percentile_s(counts: &EndCounts, percent: u64) -> f64 {
+fn compute_percentile_s(counts: &EndCounts, percent: u64, offset: Time) -> f64 {
     let rank = (counts.values().sum::<u64>() * percent).div_ceil(100);
     let mut total_count = 0;
     let found = counts.range(..NEVER).find(|(_, count)| {
         total_count += **count;
         total_count >= rank
     });
-    found.map_or(f64::INFINITY, |(&duration, _)| to_seconds(duration))
+    found.map_or(f64::INFINITY, |(&duration, _)| to_seconds(offset + duration))
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 use vireo_protocol::{
     AccountRequest, AccountResponse, CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus,
     RelayFrame, Request, Response,
@@ -15,6 +15,7 @@ use vireo_protocol::{
 
 use super::connection::Reply;
 use super::federation::NodeConnection;
+use super::liveness::Liveness;
 use super::login::Connector;
 use super::socket::Socket;
 use super::submit_queue::{Signer, SubmitQueue};
@@ -148,13 +149,9 @@ impl Driver {
         let NodeConnection { mut socket, url, .. } = connection;
         let connector = self.connector.clone();
         let options = connector.federation.options();
-        let is_replicated = connector.is_home_replicated();
-        let ping_interval =
-            if is_replicated { options.failover_ping_interval } else { options.ping_interval };
-        let mut received_at = Instant::now();
-        let mut pinged_at = None;
+        let mut liveness = Liveness::new(options, connector.is_home_replicated(), Instant::now());
         let mut failover: Option<BoxFuture<'static, NodeConnection>> = None;
-        let mut timer = std::pin::pin!(sleep_until(received_at + ping_interval));
+        let mut timer = std::pin::pin!(sleep(liveness.ping_interval));
         loop {
             while let Ok(command) = self.commands.try_recv() {
                 self.handle_command(command);
@@ -170,35 +167,14 @@ impl Driver {
             self.transmit_requests(&mut socket, now);
             let is_reading =
                 !self.subscription.as_ref().is_some_and(Subscription::is_blocking_reads);
-            let requested_at = self.get_oldest_request_time();
-            let ping_at = match requested_at.filter(|_| is_replicated) {
-                Some(time) => {
-                    (time.max(received_at) + REQUEST_PING_DELAY).min(received_at + ping_interval)
-                }
-                None => received_at + ping_interval,
-            };
-
-            let (deadline, timeout) = [
-                (is_reading && pinged_at.is_none()).then_some((ping_at, Timeout::Idle)),
-                pinged_at
-                    .filter(|_| is_replicated && failover.is_none())
-                    .map(|time| (time + FAILOVER_DELAY, Timeout::Failover)),
-                pinged_at.map(|time| (time + options.request_timeout, Timeout::Response)),
-                requested_at.map(|time| (time + options.request_timeout, Timeout::Response)),
-                requested_at
-                    .filter(|_| !is_reading)
-                    .map(|time| (time + MAX_READ_STALL, Timeout::ReadStall)),
-                self.submits.retry_at().map(|time| (time, Timeout::Retry)),
-            ]
-            .into_iter()
-            .flatten()
-            .min()
-            .unwrap_or((now + ping_interval, Timeout::Retry));
+            let (deadline, timeout) = self
+                .find_next_timeout(&liveness, is_reading, failover.is_some())
+                .unwrap_or((now + liveness.ping_interval, Timeout::Retry));
             if deadline <= now {
                 match timeout {
                     Timeout::Idle => {
                         socket.enqueue_ping();
-                        pinged_at = Some(now);
+                        liveness.pinged_at = Some(now);
                     }
                     Timeout::Failover => {
                         failover = Some(Box::pin(connector.clone().fail_over(url.clone())));
@@ -222,19 +198,43 @@ impl Driver {
             }
 
             tokio::select! {
-                frame = poll_fn(|context| socket.poll_frame(context, is_reading)) => {
-                    let frame = frame?;
-                    (received_at, pinged_at, failover) = (Instant::now(), None, None);
-                    if let Some(frame) = frame {
-                        self.handle_frame(frame, received_at)?;
-                    }
-                }
-                Some(command) = self.commands.recv() => self.handle_command(command),
-                Some(_) = OptionFuture::from(full_channel.as_ref().map(mpsc::Sender::reserve)) => {}
-                Some(replacement) = OptionFuture::from(failover.as_mut()) => return Ok(replacement),
-                () = &mut timer => {}
-            }
+                            frame = poll_fn(|context| socket.poll_frame(context, is_reading)) => {
+                                let frame = frame?;
+                                let received_at = Instant::now();
+            liveness.record_frame(received_at, frame.is_none());
+            failover = None;
+                                if let Some(frame) = frame {
+                                    self.handle_frame(frame, received_at)?;
+                                }
+                            }
+                            Some(command) = self.commands.recv() => self.handle_command(command),
+                            Some(_) = OptionFuture::from(full_channel.as_ref().map(mpsc::Sender::reserve)) => {}
+                            Some(replacement) = OptionFuture::from(failover.as_mut()) => return Ok(replacement),
+                            () = &mut timer => {}
+                        }
         }
+    }
+
+    fn find_next_timeout(
+        &self,
+        liveness: &Liveness,
+        is_reading: bool,
+        is_failing_over: bool,
+    ) -> Option<(Instant, Timeout)> {
+        let request_timeout = self.connector.federation.options().request_timeout;
+        let requested_at = self.get_oldest_request_time();
+        let deadlines = [
+            (liveness.get_ping_time(requested_at).filter(|_| is_reading), Timeout::Idle),
+            (liveness.get_failover_time().filter(|_| !is_failing_over), Timeout::Failover),
+            (liveness.pinged_at.map(|time| time + request_timeout), Timeout::Response),
+            (requested_at.map(|time| time + request_timeout), Timeout::Response),
+            (
+                requested_at.filter(|_| !is_reading).map(|time| time + MAX_READ_STALL),
+                Timeout::ReadStall,
+            ),
+            (self.submits.retry_at(), Timeout::Retry),
+        ];
+        deadlines.into_iter().filter_map(|(time, timeout)| Some((time?, timeout))).min()
     }
 
     fn handle_command(&mut self, command: Command) {
@@ -384,8 +384,5 @@ enum Timeout {
 
 const MAX_UNANSWERED_CALLS: usize = 256;
 const MAX_READ_STALL: Duration = Duration::from_millis(500);
-/// With `FAILOVER_DELAY`, less than an election, so that handshakes overlap with it.
-const REQUEST_PING_DELAY: Duration = Duration::from_millis(150);
-const FAILOVER_DELAY: Duration = Duration::from_millis(400);
 /// A connection that lasted this long resets the reconnection backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);

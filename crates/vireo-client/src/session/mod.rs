@@ -7,6 +7,7 @@ mod connection;
 mod device;
 mod driver;
 mod federation;
+mod liveness;
 mod login;
 mod options;
 mod placement;
