@@ -1,8 +1,5 @@
 //! Turns the groups of a term's commit queue into log entries.
 
-#[cfg(test)]
-mod tests;
-
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,13 +24,13 @@ pub(crate) async fn commit_groups(
     vote: Vote,
     queue: &CommitQueue,
 ) -> Result<(), ReplicationError> {
-    let permits = tokio::sync::Semaphore::new(tune!("X_GC", 4));
+    let permits = tokio::sync::Semaphore::new(MAX_UNCONFIRMED_GROUP_COUNT);
     let (sender, mut receiver) = mpsc::channel(MAX_UNCONFIRMED_GROUP_COUNT);
     let propose_groups = async {
         loop {
             let permit = permits.acquire().await;
             let Some((payload, group)) = take_group(queue.clone()).await? else { return Ok(()) };
-            let is_small = payload.len() < tune!("X_OV", MIN_OVERLAPPED_GROUP_BYTES >> 10) << 10;
+            let is_small = payload.len() < MIN_OVERLAPPED_GROUP_BYTES;
             let confirmation = match payload.is_empty() {
                 true => confirm_leadership(running, vote).map(|()| true).boxed(),
                 false => append_payload(running, vote, payload).await?,
@@ -41,7 +38,7 @@ pub(crate) async fn commit_groups(
             _ = sender.send((confirmation, group, permit)).await;
             if is_small {
                 // Waits for every confirmation, so that more commits share the next fsync.
-                drop(permits.acquire_many(tune!("X_GC", 4) as u32).await);
+                drop(permits.acquire_many(MAX_UNCONFIRMED_GROUP_COUNT as u32).await);
             }
         }
     };
@@ -59,20 +56,8 @@ pub(crate) async fn commit_groups(
 }
 
 async fn take_group(queue: CommitQueue) -> Result<Option<(Bytes, GroupGuard)>, ReplicationError> {
-    let take = move || {
-        queue.take_group().map(|group| {
-            (
-                if tune!("X_LZ", 0) == 1 && !group.payload().is_empty() {
-                    let mut v = lz4_flex::block::compress_prepend_size(group.payload());
-                    v.shrink_to_fit();
-                    Bytes::from(v)
-                } else {
-                    group.payload().clone()
-                },
-                GroupGuard(Some(group)),
-            )
-        })
-    };
+    let take =
+        move || queue.take_group().map(|group| (group.payload().clone(), GroupGuard(Some(group))));
     spawn_blocking(take).await.map_err(ReplicationError::from_failure)
 }
 
@@ -134,3 +119,57 @@ impl Drop for GroupGuard {
 const MAX_UNCONFIRMED_GROUP_COUNT: usize = 4;
 const MIN_OVERLAPPED_GROUP_BYTES: usize = 1 << 20;
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(5);
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use openraft::LogIdOptionExt;
+    use vireo_state::{Keyspace, State};
+    use vireo_storage::Urgency;
+
+    use super::*;
+    use crate::leadership::QueueGuard;
+    use crate::membership::commit_barrier;
+    use crate::test_node::{TIMEOUT, list_voters, start_node};
+
+    #[tokio::test]
+    async fn groups_refused_during_a_lapsed_lease_commit_once_and_in_order_after_its_renewal() {
+        // Without heartbeats, the lease lapses while the leader is idle.
+        let config = openraft::Config { enable_heartbeat: false, ..Default::default() };
+        let (_directory, database, running) = start_node(config).await;
+        running.raft.initialize(list_voters()).await.unwrap();
+        running.wait_until(|metrics| metrics.last_applied.index() >= Some(1)).await.unwrap();
+        let lease_duration = Duration::from_millis(running.raft.config().election_timeout_max);
+        while commit_barrier(&running).await.is_ok() {
+            tokio::time::sleep(lease_duration).await;
+        }
+        let first_index = running.log.get_last_log_id().next_index();
+
+        let queue = CommitQueue::new(&database);
+        let _guard = QueueGuard(queue.clone());
+        let mut writer = queue.create_writer();
+        // Each commit is a group that may overlap, and overwrites the empty row of its predecessor.
+        let tickets = [0, 1, 2].map(|key| {
+            writer.put(Keyspace::Queues, &[key], vec![key; 2 << 20].into());
+            writer.put(Keyspace::Queues, &[key + 1], "".into());
+            writer.commit(Urgency::Immediate)
+        });
+        let renew_lease = async {
+            tokio::time::sleep(RETRY_DELAY * 20).await;
+            assert_eq!(running.log.get_last_log_id().next_index(), first_index);
+            running.raft.runtime_config().heartbeat(true);
+            tokio::time::timeout(TIMEOUT, join_all(tickets)).await.unwrap()
+        };
+        tokio::select! {
+            results = renew_lease => assert_eq!(results, vec![Ok(()); 3]),
+            result = commit_groups(&running, running.get_metrics().vote, &queue) => {
+                panic!("the term ended with {result:?}");
+            }
+        }
+        assert_eq!(running.log.get_last_log_id().next_index(), first_index + 3);
+        for key in 0..3 {
+            let value = database.reader().get(Keyspace::Queues, &[key]).unwrap().unwrap();
+            assert_eq!(value.first(), Some(&key));
+        }
+    }
+}

@@ -39,7 +39,7 @@ pub struct ReplicationConfig {
     /// The role that this node requests when it starts.
     #[serde(default)]
     pub role: Role,
-    /// The minimum election timeout; 300 ms by default. A failover takes 2.5 to 3 times as long.
+    /// The minimum election timeout; 300 ms by default. An election starts after about twice as long.
     /// It should be at least five round trips between the voters.
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub election_timeout: Option<Duration>,
@@ -58,7 +58,7 @@ pub enum Role {
 
 impl ReplicationConfig {
     pub(crate) fn election_timeout(&self) -> Duration {
-        self.election_timeout.unwrap_or(DEFAULT_ELECTION_TIMEOUT / 300 * tune!("X_ET", 300) as u32)
+        self.election_timeout.unwrap_or(DEFAULT_ELECTION_TIMEOUT)
     }
 
     pub(crate) fn validate_values(&self) -> Result<(), ReplicationError> {
@@ -89,7 +89,6 @@ impl ReplicationConfig {
             election_timeout_min: timeout_ms,
             election_timeout_max: timeout_ms * 3 / 2,
             heartbeat_interval: timeout_ms / 4,
-            broadcast_submitted_on_append: Some(tune!("X_BC", 0) == 1),
             enable_pre_vote: Some(true),
             // A leader that can send but not receive must let its followers' leases expire.
             quorum_loss_probe_interval: Some(timeout_ms * 4),

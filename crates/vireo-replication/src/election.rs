@@ -29,9 +29,52 @@ pub(crate) async fn run_early_elections(
             && metrics.state.is_follower()
             && metrics.vote.is_committed()
             && raft.runtime_config().is_elect_enabled()
-            && tune!("X_EE", 1) == 1
         {
             raft.trigger().elect(true).await.map_err(ReplicationError::from_failure)?;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::EntryPayload;
+    use openraft::raft::AppendEntriesRequest;
+
+    use super::*;
+    use crate::test_node::{TIMEOUT, list_voters, start_node};
+    use crate::types::{Entry, LogId, Vote};
+
+    /// Follows the peer in `term`, and returns whether the node campaigns before openraft would.
+    async fn is_campaign_early(running: &RunningNode, term: u64) -> bool {
+        let (vote, config) = (Vote::new_committed(term, 2), running.raft.config());
+        let delay_ms = config.election_timeout_max + config.election_timeout_min;
+        let deadline = Instant::now() + Duration::from_millis(delay_ms);
+        let payload = EntryPayload::Membership(list_voters().into());
+        let entries = vec![Entry { log_id: LogId::new(Vote::new(1, 2).leader_id, 0), payload }];
+        let request =
+            AppendEntriesRequest { vote, prev_log_id: None, entries, leader_commit: None };
+        running.raft.append_entries(request).await.unwrap().unwrap();
+        *running.last_append_time.lock() = Instant::now();
+        let campaign = running.wait_until(|metrics| metrics.vote.leader_id.term > term);
+        tokio::select! {
+            Err(error) = run_early_elections(running) => panic!("{error}"),
+            _ = tokio::time::timeout_at(deadline, campaign) => Instant::now() < deadline,
+        }
+    }
+
+    #[tokio::test]
+    async fn follower_campaigns_when_the_lease_expires_only_if_elections_are_enabled() {
+        let config = openraft::Config { enable_elect: false, ..Default::default() };
+        let (_directory, _, running) = start_node(config).await;
+        assert!(!is_campaign_early(&running, 1).await);
+
+        running.raft.runtime_config().elect(true);
+        // A busy machine may delay an attempt until openraft's timer is due.
+        let deadline = Instant::now() + TIMEOUT;
+        let mut term = 100;
+        while !is_campaign_early(&running, term).await {
+            assert!(Instant::now() < deadline, "no early campaign within {TIMEOUT:?}");
+            term += 100;
         }
     }
 }

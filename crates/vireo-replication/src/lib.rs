@@ -3,13 +3,6 @@
 //! A [`Replica`] hands out one [`Term`] at a time, whose commit queue is durable by local fsync on
 //! a single node and by quorum fsync in a group. See `docs/replication.md`.
 
-macro_rules! tune {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()));
-        *V
-    }};
-}
 mod bootstrap;
 mod commit;
 mod config;
@@ -29,6 +22,8 @@ mod startup;
 mod startup_rule;
 mod state_machine;
 mod status;
+#[cfg(test)]
+mod test_node;
 mod types;
 
 pub use bootstrap::{Bootstrap, request_bootstrap};

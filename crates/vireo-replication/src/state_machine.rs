@@ -71,9 +71,6 @@ impl StateMachine {
         let mut applied = self.get_applied();
         applied.last_log_id = Some(entry.log_id);
         let payload = match entry.payload {
-            EntryPayload::Normal(payload) if tune!("X_LZ", 0) == 1 && !payload.0.is_empty() => {
-                lz4_flex::block::decompress_size_prepended(&payload.0).unwrap().into()
-            }
             EntryPayload::Normal(payload) => payload.0,
             EntryPayload::Blank => Bytes::new(),
             EntryPayload::Membership(membership) => {

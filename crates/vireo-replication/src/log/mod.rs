@@ -208,8 +208,7 @@ impl RaftLogReader<Types> for RaftLog {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        self.read_entries(start..end, (tune!("X_RD", MAX_READ_BYTES as usize >> 10) << 10) as u64)
-            .await
+        self.read_entries(start..end, MAX_READ_BYTES).await
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

@@ -110,7 +110,7 @@ impl Client {
             tokio::select! {
                 biased;
                 response = self.read_response(), if unanswered_count > 0 => return response.map(Some),
-                Some(request) = requests.next(), if unanswered_count < tune!("X_UN", MAX_UNANSWERED_COUNT) => {
+                Some(request) = requests.next(), if unanswered_count < MAX_UNANSWERED_COUNT => {
                     self.write_request(request).await?;
                 }
                 else => return Ok(None),

@@ -1,0 +1,77 @@
+//! Decides when a silent connection is pinged, and when the relay's other nodes are tried.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::SessionOptions;
+
+/// The times of one connection's last frame and ping.
+pub(super) struct Liveness {
+    is_replicated: bool,
+    pub ping_interval: Duration,
+    received_at: Instant,
+    /// When the ping was sent after which nothing has been received.
+    pub pinged_at: Option<Instant>,
+    failover_delay: Duration,
+}
+
+impl Liveness {
+    pub fn new(options: &SessionOptions, is_replicated: bool, now: Instant) -> Self {
+        let ping_interval =
+            if is_replicated { options.failover_ping_interval } else { options.ping_interval };
+        let failover_delay = MAX_FAILOVER_DELAY;
+        Self { is_replicated, ping_interval, received_at: now, pinged_at: None, failover_delay }
+    }
+
+    pub fn record_frame(&mut self, now: Instant, is_pong: bool) {
+        self.received_at = now;
+        if let Some(pinged_at) = self.pinged_at.take().filter(|_| is_pong) {
+            let round_trip = now - pinged_at;
+            self.failover_delay = MAX_FAILOVER_DELAY.min(MIN_FAILOVER_DELAY + 2 * round_trip);
+        }
+    }
+
+    /// `requested_at` is the transmission time of the oldest unanswered request.
+    pub fn get_ping_time(&self, requested_at: Option<Instant>) -> Option<Instant> {
+        let idle_time = self.received_at + self.ping_interval;
+        let ping_time = match requested_at.filter(|_| self.is_replicated) {
+            Some(time) => idle_time.min(time.max(self.received_at) + REQUEST_PING_DELAY),
+            None => idle_time,
+        };
+        self.pinged_at.is_none().then_some(ping_time)
+    }
+
+    pub fn get_failover_time(&self) -> Option<Instant> {
+        self.pinged_at.filter(|_| self.is_replicated).map(|time| time + self.failover_delay)
+    }
+}
+
+/// With the failover delay, at most one election, so that handshakes overlap with it.
+const REQUEST_PING_DELAY: Duration = Duration::from_millis(150);
+/// A needless failover costs only handshakes with followers: the connection stays open meanwhile.
+const MIN_FAILOVER_DELAY: Duration = Duration::from_millis(150);
+const MAX_FAILOVER_DELAY: Duration = Duration::from_millis(400);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failover_delay_follows_the_round_trip_of_the_last_pong() {
+        let now = Instant::now();
+        let mut liveness = Liveness::new(&SessionOptions::default(), true, now);
+        for (round_trip_ms, is_pong, expected_ms) in
+            [(1, false, 400), (10, true, 170), (90, false, 170), (300, true, 400)]
+        {
+            liveness.pinged_at = Some(now);
+            liveness.record_frame(now + Duration::from_millis(round_trip_ms), is_pong);
+            assert_eq!(liveness.get_failover_time(), None);
+            liveness.pinged_at = Some(now);
+            assert_eq!(
+                liveness.get_failover_time(),
+                Some(now + Duration::from_millis(expected_ms))
+            );
+        }
+    }
+}
