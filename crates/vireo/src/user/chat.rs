@@ -44,7 +44,7 @@ pub(super) async fn run_chat(arguments: Arguments, invocation: &Invocation) -> R
             entry = timeline.next_entry() => {
                 let entry = entry?;
                 if get_peer_account(&entry.kind).is_none_or(|account| account == peer) {
-                    output.print_result(&convert_to_json(&entry), describe_entry(&contacts, &entry.kind))?;
+                    output.print_result(&convert_to_json(&entry), describe_entry(&contacts, &entry))?;
                 }
             }
             Some(result) = unresolved.next() => result?,

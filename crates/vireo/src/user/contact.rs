@@ -70,6 +70,7 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
     }
 }
 
+#[derive(Default)]
 pub(super) struct Contacts {
     accounts: BTreeMap<String, AccountId>,
     names: HashMap<AccountId, String>,

@@ -62,13 +62,13 @@ fn print_entry(invocation: &Invocation, contacts: &Contacts, entry: &Entry) -> R
         };
         let time = UNIX_EPOCH + Duration::from_millis(entry.appended_at.0.min(MAX_RFC3339_TIME_MS));
         let time = humantime::format_rfc3339_seconds(time);
-        write!(formatter, "{position:>4}  {time}  {}", describe_entry(contacts, &entry.kind))
+        write!(formatter, "{position:>4}  {time}  {}", describe_entry(contacts, entry))
     });
     invocation.output.print_result(&convert_to_json(entry), text)
 }
 
-pub(super) fn describe_entry(contacts: &Contacts, kind: &EntryKind) -> String {
-    match kind {
+pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {
+    match &entry.kind {
         EntryKind::Message { sender, content, .. } => {
             let text = match str::from_utf8(content) {
                 // The prefix keeps a line of the text from imitating another entry.
@@ -85,9 +85,10 @@ pub(super) fn describe_entry(contacts: &Contacts, kind: &EntryKind) -> String {
             let recipient = contacts.format_account(*recipient);
             format!("* the outcome of message {key} to {recipient} was lost with a relay")
         }
-        EntryKind::Reset => {
+        EntryKind::Reset if entry.cursor.incarnation > 1 && entry.cursor.position == 1 => {
             "* the account was recovered; earlier unread messages may be lost".to_owned()
         }
+        EntryKind::Reset => "* this entry was lost to disk damage at the home".to_owned(),
         EntryKind::DeviceLinked { device } => format!("* {device} was linked"),
         EntryKind::Unreadable { claimed_sender, key, reason } => {
             let sender = contacts.format_account(*claimed_sender);
@@ -149,3 +150,21 @@ fn parse_position(text: &str) -> Result<(Option<u64>, u64), std::num::ParseIntEr
 
 /// The last second of the year 9999.
 const MAX_RFC3339_TIME_MS: u64 = 253_402_300_799_000;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reset_is_a_recovery_only_at_the_start_of_a_later_incarnation() {
+        for (incarnation, position, expected) in
+            [(2, 1, "recovered"), (1, 1, "damage"), (2, 2, "damage")]
+        {
+            let cursor = Cursor { incarnation, position };
+            let entry =
+                Entry { cursor, appended_at: vireo_client::Timestamp(0), kind: EntryKind::Reset };
+            let text = describe_entry(&Contacts::default(), &entry);
+            assert!(text.contains(expected), "{text}");
+        }
+    }
+}
