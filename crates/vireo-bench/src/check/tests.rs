@@ -5,7 +5,7 @@ use vireo_protocol::{ErrorCode, ExpiryReason, MessageKey, MessageStatus};
 use super::environment::Exposure;
 use super::*;
 use crate::records::*;
-use crate::schedule::{Message, ShardId};
+use crate::schedule::{AccountIndex, Message, ShardId};
 use crate::time::{MILLISECOND, SECOND, Time, from_seconds};
 use crate::workload::tests::SMOKE_WORKLOAD;
 use crate::workload::{Metric, Workload};
@@ -118,6 +118,15 @@ impl Fixture {
             refusal,
             supplied_version,
         });
+    }
+
+    /// Records that each device of `account` has read to the end of its timeline at `home`.
+    fn add_audit(&mut self, account: AccountIndex, home: usize, route_version: u64) {
+        for device in self.schedule.population.get_devices(account) {
+            let record = self.records.devices.entry(device).or_default();
+            let last_position = record.observations.len() as u64;
+            record.audit = Some(AuditRead { home, route_version, last_position });
+        }
     }
 
     fn compute_findings(&mut self) -> Findings {
@@ -237,6 +246,15 @@ fn detects_gaps_divergent_devices_and_truncated_timelines() {
 }
 
 #[test]
+fn detects_entries_that_only_another_device_could_read() {
+    assert_violates(&[Invariant::Positions], |fixture| {
+        let account = fixture.message.recipient;
+        fixture.add_audit(account, fixture.schedule.population.get_initial_home(account), 1);
+        fixture.get_first_device().observations.pop();
+    });
+}
+
+#[test]
 fn detects_a_second_home() {
     let expected = [Invariant::SingleHome];
     assert_violates(&expected, |fixture| fixture.add_probe(None, None));
@@ -247,8 +265,7 @@ fn detects_a_second_home() {
     });
     assert_violates(&expected, |fixture| {
         let home = fixture.schedule.population.get_initial_home(fixture.message.recipient) + 1;
-        fixture.get_first_device().audit =
-            Some(AuditRead { home, route_version: 1, last_position: u64::MAX });
+        fixture.add_audit(fixture.message.recipient, home, 1);
     });
 }
 
@@ -268,14 +285,10 @@ fn accepts_only_a_signed_standby_route_after_a_decommission() {
         (DRAIN, 1, 3, &[SingleHome, Completion]),
     ] {
         let mut fixture = Fixture::new(&[COHORT, fault].concat());
-        let Fixture { schedule, records, .. } = &mut fixture;
+        let schedule = &fixture.schedule;
         let account = schedule.get_own_accounts().find(|&index| schedule.has_standby_routes(index));
-        for device in schedule.population.get_devices(account.unwrap()) {
-            let record = records.devices.entry(device).or_default();
-            let last_position = record.observations.len() as u64;
-            record.audit = Some(AuditRead { home, route_version, last_position });
-        }
-        records.moves = list_drain_moves(schedule, records);
+        fixture.add_audit(account.unwrap(), home, route_version);
+        fixture.records.moves = list_drain_moves(&fixture.schedule, &fixture.records);
         let violations = fixture.compute_findings().violations;
         assert_eq!(Vec::from_iter(violations.0.keys().copied()), expected, "{violations:?}");
     }

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::join::find_message;
 use super::{Invariant, Run, Violations};
-use crate::records::{Content, Observation};
+use crate::records::{AuditRead, Content, Observation};
 use crate::schedule::AccountIndex;
 use crate::time::NEVER;
 
@@ -36,12 +36,15 @@ pub fn check_timeline(run: &Run<'_>, account: AccountIndex, violations: &mut Vio
         // Expiry reports can be appended during the audit, so only earlier observations bind it.
         let observed_count =
             longest.partition_point(|observation| observation.time <= run.records.drain_end);
-        if let Some(audit) = record.audit
-            && audit.last_position < observed_count as u64
-        {
+        let Some(AuditRead { last_position, .. }) = record.audit else { continue };
+        let read_position = observations.last().map_or(0, |observation| observation.position);
+        if last_position < observed_count as u64 {
             report(format_args!(
-                "found {} entries at the audit, after {observed_count} had been observed",
-                audit.last_position
+                "found {last_position} entries at the audit, after {observed_count} had been observed"
+            ));
+        } else if read_position < last_position {
+            report(format_args!(
+                "got no entry after position {read_position} at the audit, expected {last_position} entries"
             ));
         }
     }
