@@ -130,12 +130,17 @@ impl SendCheck<'_> {
             Err(ErrorCode::KeyTooOld) => answered_at >= self.window_end,
             Err(_) => false,
         };
+        let time_s = to_seconds(answered_at);
         if !is_valid {
             let content = if is_conflicting { "different" } else { "the same" };
-            let time_s = to_seconds(answered_at);
             violations.add_violation(
                 Invariant::Idempotency,
                 format_args!("{self}, resubmitted with {content} content, returned {result:?} at {time_s:.3} s"),
+            );
+        } else if matches!(result, Ok(MessageStatus::Expired(_))) && answered_at < self.window_end {
+            violations.add_violation(
+                Invariant::NoEarlyExpiry,
+                format_args!("{self} was resubmitted and returned {result:?} at {time_s:.3} s"),
             );
         }
     }

@@ -317,6 +317,18 @@ fn detects_early_expiry() {
 }
 
 #[test]
+fn detects_early_expiry_that_only_a_resubmission_observed() {
+    for (delivery_window_s, expected) in [(60.0, &[Invariant::NoEarlyExpiry][..]), (5.0, &[])] {
+        assert_violates(expected, |fixture| {
+            fixture.schedule.workload.relays.delivery_window_s = delivery_window_s;
+            fixture.remove_message();
+            fixture.get_send().status = Some(Ok(EXPIRED));
+            fixture.add_resubmission(false, Ok(EXPIRED));
+        });
+    }
+}
+
+#[test]
 fn detects_unsaved_messages_and_incomplete_moves() {
     let expected = [Invariant::Completion];
     assert_violates(&expected, |fixture| fixture.get_send().summary.saved_at = NEVER);
