@@ -78,12 +78,18 @@ pub fn check_moves(run: &Run<'_>, account: AccountIndex, violations: &mut Violat
     let is_home_known = moves.iter().all(|record| record.result.is_some());
     let mut expected_home =
         is_home_known.then(|| run.environment.get_home(account, run.records.audit_end));
+    let min_version = moves.last().and_then(|record| record.get_route_version()).unwrap_or(1);
     for audit in audits {
         let expected_home = *expected_home.get_or_insert(audit.home);
         if audit.home != expected_home {
             violations.add_violation(
                 Invariant::SingleHome,
                 format_args!("a device of account {account} reached relay {} at the audit, expected {expected_home}", audit.home),
+            );
+        } else if audit.route_version < min_version {
+            violations.add_violation(
+                Invariant::SingleHome,
+                format_args!("account {account} had route version {} at the audit, expected at least {min_version}", audit.route_version),
             );
         }
     }

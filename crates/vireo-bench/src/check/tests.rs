@@ -270,6 +270,17 @@ fn detects_a_second_home() {
 }
 
 #[test]
+fn detects_an_old_copy_after_a_move_back() {
+    for (route_version, expected) in [(1, &[Invariant::SingleHome][..]), (3, &[])] {
+        assert_violates(expected, |fixture| {
+            fixture.add_move(1, MoveOrigin::Device, Ok(2));
+            fixture.add_move(0, MoveOrigin::Device, Ok(3));
+            fixture.add_audit(0, 0, route_version);
+        });
+    }
+}
+
+#[test]
 fn accepts_only_a_signed_standby_route_after_a_decommission() {
     use Invariant::{Completion, SingleHome};
     const COHORT: &str = "[[cohorts]]\nname = 'leaving'\nrelay_range = [0, 0]\naccount_count = 1\n\
