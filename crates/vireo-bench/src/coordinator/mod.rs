@@ -1,5 +1,6 @@
 //! The coordinator: starts the federation, leads the shards through the phases and applies faults.
 
+mod counters;
 mod faults;
 mod monitor;
 mod shards;

@@ -9,6 +9,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use vireo_cluster::{Cluster, Node};
 
+use super::counters::Counters;
 use crate::time::{Clock, MILLISECOND, SECOND, Time, from_seconds, to_seconds};
 use crate::workload::Workload;
 
@@ -66,7 +67,7 @@ pub async fn monitor_nodes(
     let mut tasks = JoinSet::new();
     for (index, (node, relay)) in directory_nodes.chain(relay_nodes).enumerate() {
         let report = NodeReport { name: node.name.clone(), relay, ..NodeReport::default() };
-        let monitor = Monitor { node: node.clone(), report, last_values: BTreeMap::new() };
+        let monitor = Monitor { node: node.clone(), report, counters: Counters::default() };
         // Distinct intervals keep hundreds of nodes from being scraped at the same moment.
         let interval = if index < DETAILED_NODE_COUNT {
             SECOND
@@ -96,8 +97,7 @@ pub async fn are_outboxes_empty(cluster: &Cluster, exists: impl Fn(usize) -> boo
 struct Monitor {
     node: Arc<Node>,
     report: NodeReport,
-    /// The counters at the last successful sample.
-    last_values: BTreeMap<String, f64>,
+    counters: Counters,
 }
 
 const CPU_METRIC: &str = "vireo_process_cpu_seconds_total";
@@ -118,9 +118,10 @@ impl Monitor {
         let mut time = 0;
         while drain_ended.run_until_cancelled(clock.sleep_until(time)).await.is_some() {
             self.take_sample(time).await;
-            let next_tick = (clock.now() / interval + 1) * interval;
-            time =
-                window.into_iter().filter(|&boundary| boundary > time).fold(next_tick, Time::min);
+            // A boundary that has passed during a slow scrape is interpolated.
+            let now = clock.now();
+            let next_tick = (now / interval + 1) * interval;
+            time = window.into_iter().filter(|&boundary| boundary > now).fold(next_tick, Time::min);
         }
         self.take_sample(clock.now()).await;
         let [start, end] =
@@ -129,18 +130,13 @@ impl Monitor {
             self.get_counter("vireo_messages_saved_total") + self.get_counter(APPENDED_METRIC);
         let network_bytes_per_message =
             self.get_counter("vireo_peer_sent_bytes_total") / message_count.max(1.0);
-        NodeReport { cpu_time_s: end - start, network_bytes_per_message, ..self.report }
+        let counters = self.counters.increases;
+        NodeReport { cpu_time_s: end - start, network_bytes_per_message, counters, ..self.report }
     }
 
     async fn take_sample(&mut self, time: Time) {
-        let values = self.read_values().await;
-        for (name, &value) in values.iter().filter(|(name, _)| name.contains("_total")) {
-            let initial = if self.report.samples.is_empty() { value } else { 0.0 };
-            let last_value = self.last_values.insert(name.clone(), value).unwrap_or(initial);
-            // A counter that fell was reset by a restart.
-            *self.report.counters.entry(name.clone()).or_default() +=
-                if value >= last_value { value - last_value } else { value };
-        }
+        let (values, has_answered) = self.read_values().await;
+        self.counters.add_sample(&values, has_answered);
         let get_gauge = |name: &str| values.get(name).map(|&value| value as u64);
         self.report.peak_resident_bytes =
             self.report.peak_resident_bytes.max(get_gauge(PEAK_RESIDENT_METRIC).unwrap_or(0));
@@ -157,9 +153,9 @@ impl Monitor {
         });
     }
 
-    /// Returns the node's metrics by name. For a local node the kernel supplies the resource
-    /// figures, so they do not depend on the node's answer.
-    async fn read_values(&self) -> BTreeMap<String, f64> {
+    /// Returns the node's metrics by name, and whether it answered. For a local node the kernel
+    /// supplies the resource figures, so they do not depend on the node's answer.
+    async fn read_values(&self) -> (BTreeMap<String, f64>, bool) {
         let usage = self.node.is_local.then(|| self.node.read_usage());
         let mut values = BTreeMap::<String, f64>::new();
         for (series, value) in self.node.fetch_metrics().await.unwrap_or_default().samples {
@@ -169,6 +165,7 @@ impl Monitor {
             }
             values.insert(series, value);
         }
+        let has_answered = !values.is_empty();
         if let Some(usage) = usage {
             let measured = [
                 (CPU_METRIC, usage.cpu_time.as_secs_f64()),
@@ -178,11 +175,11 @@ impl Monitor {
             ];
             values.extend(measured.map(|(name, value)| (name.to_owned(), value)));
         }
-        values
+        (values, has_answered)
     }
 
     fn get_counter(&self, name: &str) -> f64 {
-        self.report.counters.get(name).copied().unwrap_or_default()
+        self.counters.increases.get(name).copied().unwrap_or_default()
     }
 }
 
