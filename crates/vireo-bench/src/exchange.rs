@@ -185,7 +185,8 @@ async fn route_messages(listener: TcpListener, expected_shard_count: usize) -> R
             Some(result) = tasks.join_next() => return result?,
         };
         let (mut reader, mut writer) = split_stream(stream)?;
-        let Frame::Hello { index, shard_count } = reader.read_frame().await? else { continue };
+        // A connection without a `Hello`, such as a port check, is no participant.
+        let Ok(Frame::Hello { index, shard_count }) = reader.read_frame().await else { continue };
         ensure!(
             shard_count == expected_shard_count,
             "shard {index} has --shard-count {shard_count}, expected {expected_shard_count}"
@@ -273,6 +274,14 @@ mod tests {
         drop(second);
         let error = first.gather_values::<u8>().await.unwrap_err();
         assert!(error.to_string().contains("exited"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn ignores_a_connection_without_hello() {
+        let (address, _router) = start_router("127.0.0.1:0", 1).await.unwrap();
+        drop(TcpStream::connect(address).await.unwrap());
+        let mut shard = Exchange::connect(&address.to_string(), 0, 1).await.unwrap();
+        assert_eq!(shard.exchange_values(vec![7]).await.unwrap(), [7]);
     }
 
     #[tokio::test]
