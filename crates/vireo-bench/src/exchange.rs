@@ -7,7 +7,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use serde::de::DeserializeOwned;
@@ -53,6 +53,7 @@ pub struct Exchange {
     shard_count: usize,
     writer: FrameWriter,
     inboxes: Vec<mpsc::Receiver<Bytes>>,
+    clock_responses: mpsc::Receiver<Time>,
     _reader_task: AbortOnDropHandle<Result<()>>,
 }
 
@@ -75,28 +76,42 @@ impl Exchange {
                 }
             }
         };
-        let (mut reader, mut writer) = split_stream(stream)?;
+        let (reader, mut writer) = split_stream(stream)?;
         writer.write_frame(&Frame::Hello { index, shard_count }).await?;
-        let clock = estimate_clock(&mut reader, &mut writer).await?;
         let (senders, inboxes): (Vec<_>, _) =
             (0..=shard_count).map(|_| mpsc::channel(QUEUE_CAPACITY)).unzip();
-        let reader_task = tokio::spawn(async move {
-            while let Frame::Message { peer, body } = reader.read_frame().await? {
-                senders
-                    .get(peer)
-                    .context("message from an unknown participant")?
-                    .send(body)
-                    .await?;
-            }
-            Ok(())
-        });
-        Ok(Self {
-            clock,
+        let (clock_sender, clock_responses) = mpsc::channel(1);
+        let reader_task = tokio::spawn(dispatch_frames(reader, senders, clock_sender));
+        let mut exchange = Self {
+            clock: Clock::new(Instant::now(), 0),
             shard_count,
             writer,
             inboxes,
+            clock_responses,
             _reader_task: AbortOnDropHandle::new(reader_task),
-        })
+        };
+        exchange.synchronize_clock().await?;
+        Ok(exchange)
+    }
+
+    /// Sets [`Self::clock`] to a new estimate, which removes the drift between two machines' clocks.
+    pub async fn synchronize_clock(&mut self) -> Result<()> {
+        let mut min_round_trip = Duration::MAX;
+        for _ in 0..CLOCK_SAMPLE_COUNT {
+            let sent_at = Instant::now();
+            self.writer.write_frame(&Frame::ClockRequest).await?;
+            let time = self
+                .clock_responses
+                .recv()
+                .await
+                .context("the coordinator closed the connection")?;
+            let round_trip = sent_at.elapsed();
+            if round_trip < min_round_trip {
+                min_round_trip = round_trip;
+                self.clock = Clock::new(sent_at + round_trip / 2, time);
+            }
+        }
+        Ok(())
     }
 
     /// Shard: sends `value` to the coordinator's [`Self::gather_values`] and returns the value of
@@ -221,18 +236,21 @@ async fn route_messages(listener: TcpListener, expected_shard_count: usize) -> R
     }
 }
 
-async fn estimate_clock(reader: &mut FrameReader, writer: &mut FrameWriter) -> Result<Clock> {
-    let mut samples = Vec::new();
-    for _ in 0..CLOCK_SAMPLE_COUNT {
-        let sent_at = Instant::now();
-        writer.write_frame(&Frame::ClockRequest).await?;
-        if let Frame::ClockResponse(time) = reader.read_frame().await? {
-            let round_trip = sent_at.elapsed();
-            samples.push((round_trip, Clock::new(sent_at + round_trip / 2, time)));
+/// Passes each frame from the router to the inbox of its source, or to `clock_responses`.
+async fn dispatch_frames(
+    mut reader: FrameReader,
+    inboxes: Vec<mpsc::Sender<Bytes>>,
+    clock_responses: mpsc::Sender<Time>,
+) -> Result<()> {
+    loop {
+        match reader.read_frame().await? {
+            Frame::Message { peer, body } => {
+                inboxes.get(peer).context("message from an unknown participant")?.send(body).await?
+            }
+            Frame::ClockResponse(time) => clock_responses.send(time).await?,
+            Frame::Hello { .. } | Frame::ClockRequest => bail!("the router sent a request"),
         }
     }
-    let fastest = samples.into_iter().min_by_key(|sample| sample.0);
-    Ok(fastest.context("the coordinator sent no clock response")?.1)
 }
 
 struct FrameReader(FramedRead<OwnedReadHalf, LengthDelimitedCodec>);
@@ -282,6 +300,16 @@ mod tests {
         drop(TcpStream::connect(address).await.unwrap());
         let mut shard = Exchange::connect(&address.to_string(), 0, 1).await.unwrap();
         assert_eq!(shard.exchange_values(vec![7]).await.unwrap(), [7]);
+    }
+
+    #[tokio::test]
+    async fn synchronization_removes_clock_drift() {
+        const DRIFT: Time = 86_400 * crate::time::SECOND;
+        let (address, _router) = start_router("127.0.0.1:0", 1).await.unwrap();
+        let mut shard = Exchange::connect(&address.to_string(), 0, 1).await.unwrap();
+        shard.clock = shard.clock.with_origin(DRIFT);
+        shard.synchronize_clock().await.unwrap();
+        assert!(shard.clock.now().abs() < DRIFT / 100, "{:?}", shard.clock);
     }
 
     #[tokio::test]

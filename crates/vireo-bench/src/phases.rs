@@ -5,7 +5,8 @@
 //! | the schedule's hash | it has generated the schedule | [`Layout`] |
 //! | `()` | its accounts exist | `()` |
 //! | `()` | its preload messages are saved | `()`, once they are appended |
-//! | `()` | its online devices have caught up | the start time of the load phase |
+//! | `()` | its online devices have caught up | `()` |
+//! | `()` | it has synchronized its clock | the start time of the load phase |
 //! | whether it is idle, repeatedly | the load phase has ended | the end of the drain, or `None` |
 //! | [`ShardResult`] | it has audited and checked its accounts | by closing the connection |
 

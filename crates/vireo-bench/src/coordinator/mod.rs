@@ -196,6 +196,8 @@ impl Coordinator<'_> {
         self.wait_for_empty_outboxes().await?;
         self.log_phase("connecting devices");
         self.run_step(&()).await?;
+        self.log_phase("synchronizing clocks");
+        self.run_step(&()).await?;
         Ok(hashes.remove(0))
     }
 

@@ -88,10 +88,9 @@ impl Driver {
         *self.clock.lock()
     }
 
-    /// Makes `start_time` on the coordinator's clock the time 0 of the run.
-    pub fn set_start_time(&self, start_time: Time) {
-        let mut clock = self.clock.lock();
-        *clock = clock.with_origin(start_time);
+    /// Makes `start_time` on the coordinator's `clock` the time 0 of the run.
+    pub fn set_start_time(&self, clock: Clock, start_time: Time) {
+        *self.clock.lock() = clock.with_origin(start_time);
         self.records.lock().shift_times(start_time);
     }
 

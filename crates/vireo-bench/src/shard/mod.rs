@@ -41,7 +41,10 @@ pub async fn run_shard(arguments: &ShardArguments) -> Result<()> {
     setup::send_preload(&driver).await?;
     exchange.call_coordinator::<()>(&()).await?;
     setup::connect_devices(&driver).await?;
-    driver.set_start_time(exchange.call_coordinator(&()).await?);
+    exchange.call_coordinator::<()>(&()).await?;
+    exchange.synchronize_clock().await?;
+    let start_time = exchange.call_coordinator(&()).await?;
+    driver.set_start_time(exchange.clock, start_time);
 
     let initial_cpu_time_s = read_cpu_time_s();
     moves::start_moves(&driver);
