@@ -56,6 +56,23 @@ fn errors_name_the_key_and_the_value() {
 }
 
 #[test]
+fn refuses_fields_that_would_be_ignored_or_disable_the_audit() {
+    const FAULT: &str = "[[faults]]\nname = 'test'\nstart_s = 1\nduration_s = 1";
+    const CRITERION: &str = "[[criteria]]\nname = 'test'\nstatistic = 'max'\nmaximum = 1";
+    for (table, keys, expected) in [
+        (FAULT, "kind = 'decommission'\ntarget = 'directory'", "requires target"),
+        (FAULT, "kind = 'decommission'\nrelay_range = [0, 0]\nnode_index = 0", "no node_index"),
+        (FAULT, "kind = 'partition'\nrelay_range = [0, 1]\nrelay_count = 3", "relay_count is 3"),
+        (CRITERION, "metric = 'expired'\ncohorts = ['default']", "cohorts is not allowed"),
+        (CRITERION, "metric = 'catch_up_ms'\nstreams = ['direct']", "streams is not allowed"),
+    ] {
+        let error =
+            Workload::parse(&format!("{SMOKE_WORKLOAD}\n{table}\n{keys}"), 1.0).unwrap_err();
+        assert!(format!("{error:#}").contains(expected), "{keys}: {error:#}");
+    }
+}
+
+#[test]
 fn rate_multiplier_leaves_unscalable_streams_unchanged() {
     let workload = Workload::parse(SMOKE_WORKLOAD, 2.0).unwrap();
     assert_eq!(workload.streams[1].rate_profile, [(0.0, 200.0), (6.0, 400.0)]);

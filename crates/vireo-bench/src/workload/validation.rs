@@ -227,14 +227,27 @@ fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
         !fault.manual || fault.kind == FaultKind::Decommission,
         "manual is allowed only for kind \"decommission\""
     );
+    // The audit skips the accounts of every relay that a decommission affects.
+    ensure!(
+        fault.kind != FaultKind::Decommission
+            || (fault.target == FaultTarget::Relay && fault.node_index.is_none()),
+        "kind \"decommission\" requires target \"relay\" and no node_index"
+    );
     check_relay_range(workload, "relay_range", fault.relay_range)?;
     check_value("start_s", fault.start_s, 0.0..=MAX_TIME_S)?;
     check_value("duration_s", fault.duration_s, 0.0..=YEAR_S)?;
-    check_value("relay_count", fault.relay_count.unwrap_or(1), 1..)?;
+    if let Some(relay_count) = fault.relay_count {
+        let relays = fault.relay_range.map(|range| workload.resolve_relay_range(range));
+        check_value("relay_count", relay_count, 1..=relays.unwrap_or_default().len())?;
+    }
     check_value("repeat_count", fault.repeat_count, 1..=10_000)?;
     if fault.repeat_count > 1 {
         check_value("repeat_interval_s", fault.repeat_interval_s, fault.duration_s..=MAX_TIME_S)?;
     }
+    validate_fault_parameters(fault)
+}
+
+fn validate_fault_parameters(fault: &Fault) -> Result<()> {
     for (key, is_set, kind, kind_name) in [
         ("offset_ms", fault.offset_ms.is_some(), FaultKind::ClockOffset, "clock_offset"),
         (
@@ -270,6 +283,11 @@ fn validate_criterion(workload: &Workload, criterion: &Criterion) -> Result<()> 
         criterion.metric != Metric::RedirectsPerMove || !has_selector,
         "metric \"redirects_per_move\" allows no streams, cohorts, interval_s, scope or group_by"
     );
+    let (other_selector, is_set) = match criterion.metric {
+        Metric::MoveDurationMs | Metric::CatchUpMs => ("streams", criterion.streams.is_some()),
+        _ => ("cohorts", criterion.cohorts.is_some()),
+    };
+    ensure!(!is_set, "{other_selector} is not allowed for metric \"{}\"", criterion.metric);
     for name in criterion.streams.iter().flatten() {
         check_name("streams", name, workload.streams.iter().map(|stream| stream.name.as_str()))?;
     }
