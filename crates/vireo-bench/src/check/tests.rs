@@ -224,6 +224,16 @@ fn detects_wrong_resubmission_results() {
 }
 
 #[test]
+fn detects_a_lost_aged_key() {
+    for (status, expected) in [
+        (Err(ErrorCode::NotFound), &[Invariant::Idempotency][..]),
+        (Ok(MessageStatus::Delivered), &[]),
+    ] {
+        assert_violates(expected, |fixture| fixture.records.aged_key_statuses.push((0, status)));
+    }
+}
+
+#[test]
 fn detects_reordering_within_a_flow() {
     assert_violates(&[Invariant::SendOrder], |fixture| {
         fixture.edit_timelines(|timeline, index| timeline.swap(index, index + 1))

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::timeout;
 use vireo_client::session::TimelineReader;
+use vireo_protocol::ReadTimeline;
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
-use vireo_protocol::{MessageStatus, ReadTimeline};
 
 use super::driver::Driver;
 use super::setup::{get_device_concurrency, interleave_relays};
@@ -216,7 +216,7 @@ impl Audit<'_> {
         unconfirmed_senders
     }
 
-    /// Checks that an aged key of each account that `is_selected` still has its result.
+    /// Gets the status of an aged key of each account that `is_selected`.
     async fn query_aged_keys(&self, mut is_selected: impl FnMut(AccountIndex) -> bool) {
         let Driver { schedule, identities, aged_history: Some(history), .. } = &**self.driver
         else {
@@ -233,8 +233,10 @@ impl Audit<'_> {
         let query_key = async |account, key| {
             let connection =
                 self.driver.get_connection(schedule.population.get_devices(account).start);
-            let status = timeout(REQUEST_TIMEOUT, connection.session.get_status(key)).await??;
-            ensure!(status == MessageStatus::Delivered, "aged key {key} has status {status:?}");
+            let result = timeout(REQUEST_TIMEOUT, connection.session.get_status(key)).await?;
+            if let Some(status) = self.driver.extract_answer("get status", result) {
+                self.driver.records.lock().aged_key_statuses.push((account, status));
+            }
             Ok(())
         };
         self.visit_accounts(queries.collect(), query_key).await;
