@@ -8,7 +8,7 @@ use futures_util::future::try_join_all;
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
 use vireo_protocol::{
     AccountId, ApiError, CommittedRoute, ErrorCode, FederationId, FederationInfo, InvalidSignature,
-    RegisterOperation, RelayDescriptor, RelayId, SecretKey, Signed, Verify,
+    RegisterOperation, RelayDescriptor, RelayId, Route, SecretKey, Signed, Verify,
 };
 use vireo_transport::{DialPolicy, Dialer, Identity};
 
@@ -116,14 +116,16 @@ impl DirectoryClient {
 
     /// Returns a route of each account, in order. The caller verifies the signatures.
     ///
-    /// A route may be out of date. The absence of a route is confirmed by the leader.
+    /// A route may be out of date. The leader confirms the absence of a route, and replaces each
+    /// one for which `is_superseded` returns true.
     pub async fn look_up_routes(
         &self,
         accounts: &[AccountId],
+        is_superseded: impl Fn(&Route) -> bool,
     ) -> Result<Vec<Option<CommittedRoute>>, DirectoryError> {
         let mut routes = self.read_routes(accounts, Consistency::Stale).await?;
         let (missing_accounts, missing_routes): (Vec<AccountId>, Vec<_>) =
-            accounts.iter().zip(&mut routes).filter(|(_, route)| route.is_none()).unzip();
+            accounts.iter().zip(&mut routes).filter(|(_, route)| route.is_none_or(|route| is_superseded(&route.route))).unzip();
         let confirmed = self.read_routes(&missing_accounts, Consistency::Linearizable).await?;
         missing_routes.into_iter().zip(confirmed).for_each(|(slot, route)| *slot = route);
         Ok(routes)
@@ -136,11 +138,9 @@ impl DirectoryClient {
         relay: RelayId,
     ) -> Result<Option<Signed<RelayDescriptor>>, DirectoryError> {
         for consistency in [Consistency::Stale, Consistency::Linearizable] {
-            let record = self.read_relays(Query::Relay(relay), consistency).await?.pop();
-            match record.and_then(|record| record.descriptor) {
-                Some(descriptor) if descriptor.relay == relay => return Ok(Some(descriptor)),
-                Some(_) => return Err(DirectoryError::UnexpectedResponse),
-                None => {}
+            let record = self.read_relay(relay, consistency).await?;
+            if let Some(descriptor) = record.and_then(|record| record.descriptor) {
+                return Ok(Some(descriptor));
             }
         }
         Ok(None)
@@ -264,6 +264,19 @@ impl DirectoryClient {
             return Err(DirectoryError::UnexpectedResponse);
         }
         Ok(routes)
+    }
+
+    pub(crate) async fn read_relay(
+        &self,
+        relay: RelayId,
+        consistency: Consistency,
+    ) -> Result<Option<RelayRecord>, DirectoryError> {
+        let record = self.read_relays(Query::Relay(relay), consistency).await?.pop();
+        let descriptor = record.as_ref().and_then(|record| record.descriptor.as_ref());
+        if descriptor.is_some_and(|descriptor| descriptor.relay != relay) {
+            return Err(DirectoryError::UnexpectedResponse);
+        }
+        Ok(record)
     }
 
     async fn read_relays(

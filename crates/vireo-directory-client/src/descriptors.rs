@@ -2,24 +2,27 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
 use vireo_protocol::{RelayDescriptor, RelayId, Signed};
 
-use crate::{DirectoryClient, DirectoryError};
+use crate::{Admission, Consistency, DirectoryClient, DirectoryError, RelayRecord};
 
 /// Verified descriptors of admitted relays, so at most [`crate::MAX_RELAY_COUNT`]. Clones share them.
 #[derive(Clone)]
 pub struct DescriptorCache {
     client: DirectoryClient,
     descriptors: Arc<RwLock<HashMap<RelayId, Signed<RelayDescriptor>>>>,
+    /// For each former member of the federation, when the leader last reported it as such.
+    removal_times: Arc<Mutex<HashMap<RelayId, Instant>>>,
 }
 
 impl DescriptorCache {
     /// Creates an empty cache.
     pub fn new(client: DirectoryClient) -> Self {
-        Self { client, descriptors: Arc::default() }
+        Self { client, descriptors: Arc::default(), removal_times: Arc::default() }
     }
 
     /// Returns the cached descriptor of `relay`.
@@ -37,25 +40,35 @@ impl DescriptorCache {
         &self,
         relay: RelayId,
     ) -> Result<Option<Signed<RelayDescriptor>>, DirectoryError> {
+        if !self.contains_relay(relay)
+            && let Some(record) = self.client.read_relay(relay, Consistency::Stale).await?
+            && record.admission == Admission::Admitted
+        {
+            self.apply_record(record, None);
+        }
         match self.get_cached(relay) {
             None => self.refresh(relay).await,
             descriptor => Ok(descriptor),
         }
     }
 
-    /// Reads the descriptor of `relay` from the directory. An error leaves the cache unchanged.
+    /// Reads the descriptor of `relay` from the leader. An error leaves the cache unchanged.
     pub async fn refresh(
         &self,
         relay: RelayId,
     ) -> Result<Option<Signed<RelayDescriptor>>, DirectoryError> {
-        self.update_descriptor(relay, self.client.get_descriptor(relay).await?);
+        let request_time = Instant::now();
+        if let Some(record) = self.client.read_relay(relay, Consistency::Linearizable).await? {
+            self.apply_record(record, Some(request_time));
+        }
         Ok(self.get_cached(relay))
     }
 
     /// Reads every descriptor from the directory.
     pub async fn load_all(&self) -> Result<(), DirectoryError> {
+        let request_time = Instant::now();
         for record in self.client.list_relays().await? {
-            self.update_descriptor(record.relay, record.descriptor);
+            self.apply_record(record, Some(request_time));
         }
         Ok(())
     }
@@ -73,13 +86,19 @@ impl DescriptorCache {
         sample.into_iter().cloned().collect()
     }
 
-    fn update_descriptor(&self, relay: RelayId, descriptor: Option<Signed<RelayDescriptor>>) {
+    /// `request_time` is the start of a linearizable read, and `None` for a stale one. A removed
+    /// relay is cached again only from a record that is known to be newer than its removal.
+    fn apply_record(&self, record: RelayRecord, request_time: Option<Instant>) {
+        let RelayRecord { relay, admission, descriptor } = record;
         let mut descriptors = self.descriptors.write();
-        let Some(descriptor) = descriptor else {
+        let mut removal_times = self.removal_times.lock();
+        if admission != Admission::Admitted {
             descriptors.remove(&relay);
-            return;
-        };
-        if descriptors.get(&relay).is_none_or(|cached| cached.version < descriptor.version) {
+            removal_times.insert(relay, Instant::now());
+        } else if let Some(descriptor) = descriptor
+            && removal_times.get(&relay).copied() <= request_time
+            && descriptors.get(&relay).is_none_or(|cached| cached.version < descriptor.version)
+        {
             descriptors.insert(relay, descriptor);
         }
     }

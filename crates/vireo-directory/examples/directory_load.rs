@@ -88,7 +88,7 @@ async fn look_up_accounts(relay: Relay, batch_size: usize) -> Result<usize> {
     for routes in relay.routes.chunks(batch_size) {
         let accounts: Vec<_> = routes.iter().map(|route| route.account).collect();
         for (route, expected) in
-            relay.client.look_up_routes(&accounts).await?.into_iter().zip(routes)
+            relay.client.look_up_routes(&accounts, |_| false).await?.into_iter().zip(routes)
         {
             ensure!(route.map(|route| route.route) == Some(expected.record));
         }

@@ -29,7 +29,8 @@ impl Term {
             lookups.chunk_by(|first, second| first.1 == second.1).collect();
         let accounts: Vec<AccountId> = groups.iter().map(|group| group[0].1).collect();
         self.relay.metrics.route_lookups.inc_by(accounts.len() as u64);
-        let results = match self.relay.directory.look_up_routes(&accounts).await {
+        let is_superseded = |route: &_| self.relay.routes.is_superseded(route);
+        let results = match self.relay.directory.look_up_routes(&accounts, is_superseded).await {
             Ok(routes) => routes
                 .into_iter()
                 .map(|route| route.map_or(LookupResult::NotFound, LookupResult::Found))

@@ -29,7 +29,7 @@ async fn writes_and_lookups_continue_during_each_fault_on_the_leader() {
         // The reader's cached leader is the old one, which is reachable if it is partitioned.
         let current = reader.client.look_up_route(route.account).await.unwrap();
         assert_eq!(current.unwrap().route, route, "during {fault:?}");
-        let found = reader.client.look_up_routes(&[new_route.account]).await.unwrap();
+        let found = reader.client.look_up_routes(&[new_route.account], |_| false).await.unwrap();
         assert_eq!(found[0].unwrap().route, new_route, "during {fault:?}");
 
         federation.remove_fault(active).await.unwrap();

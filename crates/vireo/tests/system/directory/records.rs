@@ -24,7 +24,7 @@ async fn batch_is_answered_in_order_and_an_invalid_signature_affects_only_its_op
     let accounts: Vec<AccountId> = operations.iter().map(RegisterOperation::account).collect();
 
     let results = relay.client.apply_operations(&operations).await.unwrap();
-    let routes = relay.client.look_up_routes(&accounts).await.unwrap();
+    let routes = relay.client.look_up_routes(&accounts, |_| false).await.unwrap();
 
     assert_eq!(results[INVALID_INDEX].as_ref().unwrap_err().code, ErrorCode::InvalidSignature);
     for (index, account) in accounts.into_iter().enumerate() {
