@@ -124,8 +124,11 @@ impl DirectoryClient {
         is_superseded: impl Fn(&Route) -> bool,
     ) -> Result<Vec<Option<CommittedRoute>>, DirectoryError> {
         let mut routes = self.read_routes(accounts, Consistency::Stale).await?;
-        let (missing_accounts, missing_routes): (Vec<AccountId>, Vec<_>) =
-            accounts.iter().zip(&mut routes).filter(|(_, route)| route.is_none_or(|route| is_superseded(&route.route))).unzip();
+        let (missing_accounts, missing_routes): (Vec<AccountId>, Vec<_>) = accounts
+            .iter()
+            .zip(&mut routes)
+            .filter(|(_, route)| route.is_none_or(|route| is_superseded(&route.route)))
+            .unzip();
         let confirmed = self.read_routes(&missing_accounts, Consistency::Linearizable).await?;
         missing_routes.into_iter().zip(confirmed).for_each(|(slot, route)| *slot = route);
         Ok(routes)

@@ -95,7 +95,10 @@ fn start_directory(
             connection.send(ResponseFrame { request_id, result }).await.unwrap();
         }
     });
-    let federation =
-        FederationInfo { id: key.to_id(), delivery_window_ms: 0, directory_addresses: vec![address] };
+    let federation = FederationInfo {
+        id: key.to_id(),
+        delivery_window_ms: 0,
+        directory_addresses: vec![address],
+    };
     DirectoryClient::new(federation, ClientOptions::default())
 }

@@ -54,7 +54,11 @@ impl DirectoryConfig {
         let mut config: Self = load_toml(path)?;
         resolve_path(path, &mut config.key_file);
         resolve_path(path, &mut config.data_directory);
-        config.validate_values().map_err(|cause| ConfigError::new_invalid(path, cause))?;
+        config
+            .replication
+            .resolve_paths(path)
+            .and(config.validate_values())
+            .map_err(|cause| ConfigError::new_invalid(path, cause))?;
         Ok(config)
     }
 

@@ -239,7 +239,12 @@ impl Service {
         self.confirm_leadership().await?;
         let members = self.replica.subscribe_status().borrow().members.clone();
         for member in members.iter().filter(|member| member.service_addresses.contains(address)) {
-            self.replica.remove_member(&member.address).await.map_err(create_unavailable_error)?;
+            self.replica.remove_member(&member.address).await.map_err(|error| match error {
+                ReplicationError::NoQuorum(..) => {
+                    ApiError::new(ErrorCode::InvalidRequest, error.to_string())
+                }
+                error => create_unavailable_error(error),
+            })?;
         }
         Ok(Response::Done)
     }

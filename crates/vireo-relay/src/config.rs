@@ -62,6 +62,7 @@ impl RelayConfig {
         }
         config.api.resolve_paths(path);
         validate_address("peers.address", &config.peers.address)
+            .and(config.replication.as_mut().map_or(Ok(()), |section| section.resolve_paths(path)))
             .map_err(|cause| ConfigError::new_invalid(path, cause))?;
         Ok(config)
     }

@@ -40,7 +40,9 @@ async fn transfer_leadership(replica: State<Replica>, address: JsonBody<String>)
 
 fn convert_error(error: ReplicationError) -> Problem {
     let code = match error {
-        ReplicationError::Config(_) | ReplicationError::Refused(_) => ErrorCode::InvalidRequest,
+        ReplicationError::Config(_)
+        | ReplicationError::Refused(_)
+        | ReplicationError::NoQuorum(..) => ErrorCode::InvalidRequest,
         _ => ErrorCode::Unavailable,
     };
     ApiError::new(code, error.to_string()).into()

@@ -62,7 +62,8 @@ impl ReportedVersions {
     }
 
     fn is_superseded(&self, route: &Route) -> bool {
-        let version = self.current.get(&route.account).or_else(|| self.previous.get(&route.account));
+        let version =
+            self.current.get(&route.account).or_else(|| self.previous.get(&route.account));
         version.is_some_and(|&version| route.version < version)
     }
 }

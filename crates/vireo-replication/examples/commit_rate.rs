@@ -61,6 +61,7 @@ async fn open_replica(directory: &Path, index: usize, node_count: usize) -> Resu
         listen: peers[index].parse()?,
         address: peers[index].clone(),
         peers,
+        members_file: directory.join(format!("{index}.members")),
         role: Role::Voter,
         election_timeout: None,
     };

@@ -15,6 +15,7 @@ use vireo_storage::{
 use crate::log::{NodeState, RaftLog};
 use crate::network::{Connector, Report};
 use crate::node::Node;
+use crate::peers::MembersFile;
 use crate::startup::retry_until_success;
 use crate::state_machine::{CheckpointMetadata, StateMachine};
 use crate::types::{Addresses, Entry, GroupId, LogId, Membership, NodeId, NodeKey, Vote};
@@ -76,8 +77,9 @@ pub(crate) async fn find_peer_with_group(
     options: &ReplicaOptions,
     config: &ReplicationConfig,
 ) -> Option<String> {
-    let reports = fetch_peer_reports(&Connector::new(options, config), config).await;
-    reports.into_iter().find_map(|(address, report)| report.ok()?.map(|_| address.clone()))
+    let peers = config.peers.iter().cloned().collect();
+    let reports = fetch_reports(&Connector::new(options, config), config, peers).await;
+    reports.into_iter().find_map(|(address, report)| report.ok()?.map(|_| address))
 }
 
 /// Returns whether the data directory holds only a [`Bootstrap::NewGroup`] request. It may be a
@@ -90,19 +92,24 @@ pub(crate) fn is_initial_disk(node: &Node) -> Result<bool, StoreError> {
 
 /// Waits until a majority of the voters has no group, or withdraws the request if one has. Any
 /// majority includes a node with a current disk.
-pub(crate) async fn confirm_initial_request(node: &Node) -> Result<(), StoreError> {
+pub(crate) async fn confirm_initial_request(node: &Node) -> Result<(), ReplicationError> {
+    let peers = node.config.read_peers()?;
+    // A configured peer that never joined knows nothing about the group.
+    let recorded_voters = MembersFile::read_from(&node.config.members_file)?.voters;
+    let voters = if recorded_voters.len() > 1 { &recorded_voters } else { &peers };
     let detect_group = async || {
-        let reports = fetch_peer_reports(&node.connector, &node.config).await;
+        let addresses = &peers | &node.callers.list_addresses();
+        let reports = fetch_reports(&node.connector, &node.config, addresses).await;
         if reports.values().any(|report| matches!(report, Ok(Some(_)))) {
             return Ok(true);
         }
-        let errors: BTreeMap<_, _> = (reports.iter())
-            .filter_map(|(address, report)| Some((address, report.as_ref().err()?.to_string())))
-            .collect();
-        if 2 * errors.len() > reports.len() {
+        let get_error =
+            |address| Some((address, reports.get(address)?.as_ref().err()?.to_string()));
+        let errors: BTreeMap<_, _> = voters.iter().filter_map(get_error).collect();
+        if 2 * errors.len() >= voters.len() {
             return Err(format!(
-                "a new group starts once a majority of replication.peers is running; errors: \
-                 {errors:?}"
+                "a new group starts once a majority of the voters in replication.members_file, or \
+                 else in replication.peers, is running; errors: {errors:?}"
             ));
         }
         Ok(false)
@@ -126,6 +133,7 @@ pub(crate) async fn run_requested_bootstrap(
     let previous_state = NodeState::read_from(directory)?;
     let key = create_group(node, previous_state).await.map_err(ReplicationError::from_failure)?;
     NodeState::create_in(directory, key, &node.config.address)?;
+    remove_durably(&node.config.members_file)?;
     remove_request(directory)?;
     Ok(Some(key.group_id))
 }
@@ -195,14 +203,15 @@ pub(crate) fn generate_node_id() -> NodeId {
     rand::random_range(1..1 << 53)
 }
 
-/// Returns the answer of each configured peer other than this node, by address.
-async fn fetch_peer_reports<'a>(
+/// Returns the answer of each of `addresses` other than this node's.
+async fn fetch_reports(
     connector: &Connector,
-    config: &'a ReplicationConfig,
-) -> BTreeMap<&'a String, io::Result<Option<Report>>> {
-    let peers = Vec::from_iter(config.peers.iter().filter(|&address| *address != config.address));
-    let reports = join_all(peers.iter().map(|address| connector.fetch_report(address))).await;
-    peers.into_iter().zip(reports).collect()
+    config: &ReplicationConfig,
+    mut addresses: BTreeSet<String>,
+) -> BTreeMap<String, io::Result<Option<Report>>> {
+    addresses.remove(&config.address);
+    let reports = join_all(addresses.iter().map(|address| connector.fetch_report(address))).await;
+    addresses.into_iter().zip(reports).collect()
 }
 
 fn read_request(data_directory: &Path) -> Result<Option<Bootstrap>, StoreError> {

@@ -1,7 +1,7 @@
 //! The `[replication]` configuration section and the other inputs of a replica.
 
 use std::net::{IpAddr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -34,8 +34,11 @@ pub struct ReplicationConfig {
     pub listen: SocketAddr,
     /// The `host:port` at which the other nodes reach `listen`.
     pub address: String,
-    /// The `address` of each voter. This node's own is ignored.
+    /// The `address` of each voter at this node's first start. This node's own is ignored.
     pub peers: Vec<String>,
+    /// Where the node records later changes of the voters. It must outlast the data directory.
+    #[serde(default)]
+    pub members_file: PathBuf,
     /// The role that this node requests when it starts.
     #[serde(default)]
     pub role: Role,
@@ -57,6 +60,16 @@ pub enum Role {
 }
 
 impl ReplicationConfig {
+    /// Makes `members_file` absolute. Its default is `config_path` with `.members` appended.
+    pub fn resolve_paths(&mut self, config_path: &Path) -> Result<(), String> {
+        let config_path = std::path::absolute(config_path).map_err(|error| error.to_string())?;
+        self.members_file = match self.members_file.as_os_str().is_empty() {
+            true => config_path.with_added_extension("members"),
+            false => config_path.with_file_name(&self.members_file),
+        };
+        Ok(())
+    }
+
     pub(crate) fn election_timeout(&self) -> Duration {
         self.election_timeout.unwrap_or(DEFAULT_ELECTION_TIMEOUT)
     }

@@ -14,6 +14,9 @@ pub enum ReplicationError {
     /// A membership or leadership request did not complete. The replica continues.
     #[error("{0}")]
     Refused(String),
+    /// A membership change was not started, because its voters could not commit.
+    #[error("the change would leave no quorum: {0} of {1} remaining voters respond")]
+    NoQuorum(usize, usize),
     /// Raft stopped, usually because a disk operation failed.
     #[error("replication failed: {0}")]
     Failed(String),

@@ -14,6 +14,7 @@ mod membership;
 mod network;
 mod node;
 mod node_thread;
+mod peers;
 mod replica;
 mod retention;
 mod running;

@@ -21,7 +21,9 @@ pub(crate) async fn join_group(node: &Node, running: &RunningNode) -> Result<(),
         role: node.config.role,
         service_addresses: node.service_addresses.clone(),
     });
-    let joined = retry_until_success(async || send_to_leader(node, request.clone()).await).await;
+    let send_request =
+        async || send_to_leader(node, request.clone()).await.map_err(|error| error.to_string());
+    let joined = retry_until_success(send_request).await;
     running.wait_until(|metrics| metrics.last_applied >= joined.last_log_id).await
 }
 
@@ -29,15 +31,17 @@ pub(crate) async fn join_group(node: &Node, running: &RunningNode) -> Result<(),
 pub(crate) async fn send_to_leader(
     node: &Node,
     request: LeaderRequest,
-) -> Result<Progress, String> {
-    let running = node.get_running().map_err(|error| error.to_string())?;
+) -> Result<Progress, ReplicationError> {
+    let running = node.get_running()?;
     if running.raft.is_leader() {
-        return handle_leader_request(running, request).await.map_err(|error| error.to_string());
+        return handle_leader_request(running, request).await;
     }
     let address = collect_floor(node).await.ok().and_then(|floor| floor.leader_address);
-    let address = address.ok_or("the replication group has no reachable leader")?;
+    let address = address.ok_or_else(|| {
+        ReplicationError::from_refusal("the replication group has no reachable leader")
+    })?;
     let result = node.connector.send_leader_request(&address, running.key.group_id, request).await;
-    result.map_err(|error| error.to_string())
+    result.map_err(ReplicationError::from_refusal)
 }
 
 pub(crate) async fn handle_leader_request(
@@ -191,10 +195,7 @@ async fn replace_voters(
     let responsive_count =
         voter_ids.iter().filter(|&&node_id| running.is_responsive(&metrics, node_id)).count();
     if responsive_count <= voter_ids.len() / 2 {
-        return Err(ReplicationError::Refused(format!(
-            "the change would leave no quorum: {responsive_count} of {} remaining voters respond",
-            voter_ids.len()
-        )));
+        return Err(ReplicationError::NoQuorum(responsive_count, voter_ids.len()));
     }
     change_membership(running, ChangeMembers::ReplaceAllVoters(voter_ids), retain_as_learners).await
 }
@@ -240,4 +241,4 @@ fn get_matched_log_id(metrics: &Metrics, node_id: NodeId) -> Option<LogId> {
 }
 
 /// The leader sends every entry to every member.
-const MAX_MEMBER_COUNT: usize = 64;
+pub(crate) const MAX_MEMBER_COUNT: usize = 64;

@@ -21,6 +21,7 @@ use crate::leadership::run_terms;
 use crate::log::{NodeState, RaftLog};
 use crate::membership::{join_group, resign_leadership};
 use crate::network::{Connector, RaftClientFactory, Report, serve_connections};
+use crate::peers::{Callers, record_voters};
 use crate::retention::{SnapshotActivity, run_purges};
 use crate::running::RunningNode;
 use crate::signals::Signals;
@@ -36,6 +37,7 @@ pub(crate) struct Node {
     pub service_addresses: Vec<String>,
     pub database: Database,
     pub connector: Connector,
+    pub callers: Callers,
     pub signals: Arc<Signals>,
     /// Set once the node belongs to a group.
     pub storage: OnceLock<Storage>,
@@ -140,6 +142,7 @@ impl Node {
         };
         let (never, ..) = tokio::try_join!(
             self.publish_status(running),
+            record_voters(self),
             run_terms(self, running),
             run_early_elections(running),
             run_purges(running, &self.database, &snapshot_activity),
@@ -149,6 +152,11 @@ impl Node {
     }
 
     async fn obtain_floor(&self) -> Result<Floor, ReplicationError> {
+        let voter_count = self.create_report().map(|report| report.membership.voter_ids().count());
+        if voter_count <= Some(1) && self.config.read_peers()?.len() == 1 {
+            // Every file may be from before the group grew. Its nodes connect within this time.
+            tokio::time::sleep(self.connector.timeout).await;
+        }
         if is_initial_disk(self)? {
             confirm_initial_request(self).await?;
             if let Some(floor) = self.open_group().await? {

@@ -12,6 +12,7 @@ use vireo_transport::{Identity, Listener};
 
 use crate::network::{Connector, PROTOCOL};
 use crate::node::Node;
+use crate::peers::{Callers, MembersFile};
 use crate::signals::Signals;
 use crate::{ReplicaOptions, ReplicationConfig, ReplicationError};
 
@@ -34,6 +35,8 @@ impl NodeThread {
         signals: Arc<Signals>,
     ) -> Result<Self, ReplicationError> {
         config.validate_values()?;
+        // An unwritable file must fail the start, not a later membership change.
+        MembersFile::read_from(&config.members_file)?.write_to(&config.members_file).await?;
         let identity = Identity::from_seed(&options.seed);
         let node = Arc::new(Node {
             connector: Connector::new(options, &config),
@@ -42,6 +45,7 @@ impl NodeThread {
             service_addresses: options.service_addresses.clone(),
             database,
             signals: signals.clone(),
+            callers: Callers::default(),
             storage: OnceLock::new(),
             running: OnceLock::new(),
         });

@@ -142,7 +142,7 @@ impl Replica {
             None => None,
         };
         let node = node.ok_or(ReplicationError::Closed)?;
-        send_to_leader(&node, request).await.map(drop).map_err(ReplicationError::Refused)
+        send_to_leader(&node, request).await.map(drop)
     }
 
     async fn convert_backend(self, config: ReplicationConfig) -> Result<(), ReplicationError> {

@@ -41,11 +41,13 @@ pub(crate) async fn retry_until_success<T>(
     }
 }
 
-/// Queries the configured peers and every voter that a report names. The error says what is missing.
+/// Queries the peers, the callers and every voter that a report names. The error says what is
+/// missing.
 pub(crate) async fn collect_floor(node: &Node) -> Result<Floor, String> {
     let own_report = node.create_report();
     let group_id = own_report.as_ref().map(|report| report.key.group_id);
-    let mut addresses = node.config.peers.clone();
+    let peers = node.config.read_peers().map_err(|error| error.to_string())?;
+    let mut addresses = Vec::from_iter(&peers | &node.callers.list_addresses());
     addresses.extend(own_report.iter().flat_map(list_voter_addresses));
     let mut queried = BTreeSet::from([node.config.address.clone()]);
     let mut reports = Vec::from_iter(own_report);
@@ -76,7 +78,7 @@ pub(crate) async fn collect_floor(node: &Node) -> Result<Floor, String> {
     };
     if required.len() == 1 {
         // A disk from before the group grew names no other voter.
-        required.extend(node.config.peers.iter().cloned());
+        required.extend(peers);
     }
     errors.retain(|address, _| required.contains(address));
     if !errors.is_empty() {

@@ -21,6 +21,7 @@ use crate::{ReplicaOptions, ReplicationConfig};
 pub(crate) struct Connector {
     dialer: Dialer,
     group_key: PublicKey,
+    own_address: String,
     /// The timeout of a connection attempt, and of a request without a payload.
     pub timeout: Duration,
 }
@@ -31,7 +32,12 @@ impl Connector {
         let (source_address, timeout) = (options.source_address, config.election_timeout() * 4);
         // The addresses come from the operator's own configuration files.
         let policy = DialPolicy { source_address, allow_private_addresses: true, timeout };
-        Self { group_key: identity.public_key(), dialer: Dialer::new(identity, policy), timeout }
+        Self {
+            group_key: identity.public_key(),
+            dialer: Dialer::new(identity, policy),
+            own_address: config.address.clone(),
+            timeout,
+        }
     }
 
     pub async fn fetch_report(&self, address: &str) -> io::Result<Option<Report>> {
@@ -122,9 +128,12 @@ impl Client {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => {
-                let Connector { dialer, group_key, .. } = &self.connector;
+                let Connector { dialer, group_key, own_address, .. } = &self.connector;
                 let stream = dialer.dial(&self.address, group_key, PROTOCOL).await;
-                Framed::new(stream.map_err(io::Error::other)?, FrameCodec::new(MAX_FRAME_BYTES))
+                let codec = FrameCodec::new(MAX_FRAME_BYTES);
+                let mut connection = Framed::new(stream.map_err(io::Error::other)?, codec);
+                connection.feed(Request::Hello(own_address.clone())).await?;
+                connection
             }
         };
         timeout(limit, connection.send(request)).await??;

@@ -17,6 +17,8 @@ pub(crate) enum Request {
     GetReport,
     Leader(GroupId, LeaderRequest),
     Raft(NodeKey, RaftRequest),
+    /// The first frame of a connection, with the sender's `replication.address`. It has no response.
+    Hello(String),
 }
 
 /// The leader answers each of these with [`Response::Committed`] once it is complete.

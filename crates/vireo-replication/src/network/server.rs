@@ -42,10 +42,10 @@ async fn serve_connection(node: Arc<Node>, stream: ServerStream) -> io::Result<(
     let mut connection = Framed::new(stream, FrameCodec::new(MAX_FRAME_BYTES));
     let mut handler = Handler { node, snapshot: None };
     while let Some(request) = connection.try_next().await? {
-        let result = handler.handle_request(request).await;
-        connection
-            .send(result.unwrap_or_else(|error| Response::Refused(error.to_string())))
-            .await?;
+        if let Some(result) = handler.handle_request(request).await.transpose() {
+            let response = result.unwrap_or_else(|error| Response::Refused(error.to_string()));
+            connection.send(response).await?;
+        }
     }
     Ok(())
 }
@@ -58,23 +58,27 @@ struct Handler {
 }
 
 impl Handler {
-    async fn handle_request(&mut self, request: Request) -> Result<Response, Refusal> {
+    async fn handle_request(&mut self, request: Request) -> Result<Option<Response>, Refusal> {
         let node = self.node.clone();
         match request {
-            Request::GetReport => Ok(Response::Report(node.create_report())),
+            Request::Hello(address) => {
+                node.callers.record_address(address);
+                Ok(None)
+            }
+            Request::GetReport => Ok(Some(Response::Report(node.create_report()))),
             Request::Leader(group_id, request) => {
                 let running = node.get_running()?;
                 if group_id != running.key.group_id {
                     return Err("the node belongs to another replication group".into());
                 }
-                Ok(Response::Committed(handle_leader_request(running, request).await?))
+                Ok(Some(Response::Committed(handle_leader_request(running, request).await?)))
             }
             Request::Raft(target, request) => {
                 let running = node.get_running()?;
                 if target != running.key {
                     return Err(format!("expected {target:?}, found {:?}", running.key).into());
                 }
-                self.handle_raft_request(running, request).await
+                self.handle_raft_request(running, request).await.map(Some)
             }
         }
     }

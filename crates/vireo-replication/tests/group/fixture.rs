@@ -41,6 +41,7 @@ impl Group {
                 listen: get_address(index),
                 address: peers[index].clone(),
                 peers: peers.clone(),
+                members_file: directory.path().join(format!("node-{index}.members")),
                 role: Role::Voter,
                 election_timeout: None,
             }),
@@ -95,6 +96,13 @@ impl Group {
     }
 
     pub fn erase_disk(&self, index: usize) {
+        self.erase_data_directory(index);
+        if let Some(config) = &self.options[index].replication {
+            vireo_storage::remove_durably(&config.members_file).unwrap();
+        }
+    }
+
+    pub fn erase_data_directory(&self, index: usize) {
         std::fs::remove_dir_all(&self.options[index].data_directory).unwrap();
     }
 
@@ -109,6 +117,10 @@ impl Group {
 
     pub fn restore_disk(&self, index: usize) {
         self.erase_disk(index);
+        self.install_copy(index);
+    }
+
+    pub fn install_copy(&self, index: usize) {
         std::fs::rename(self.get_copy_path(index), &self.options[index].data_directory).unwrap();
     }
 

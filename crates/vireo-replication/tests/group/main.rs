@@ -4,3 +4,4 @@ mod disks;
 mod failover;
 mod fixture;
 mod membership;
+mod peers;

@@ -92,7 +92,7 @@ impl Administrator {
         self.client.remove_member(address.clone()).await?;
         self.output.print_result(
             &json!({ "removed": address }),
-            format_args!("Removed {address}. Stop its process, delete its files, and update replication.peers on every node."),
+            format_args!("Removed {address}. Stop its process and delete its files."),
         )
     }
 

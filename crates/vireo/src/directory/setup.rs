@@ -120,7 +120,7 @@ pub(super) fn add_node(options: AddNodeOptions, output: Output) -> Result<()> {
         lease_duration: config.lease_duration,
         open_admission: config.open_admission,
         election_timeout: config.replication.election_timeout,
-        peers: config.replication.peers.into_iter().chain([config.replication.address]).collect(),
+        peers: config.replication.read_peers()?,
     };
     let role = if options.read_replica { "read_replica" } else { "voter" };
     let path = settings.write_node(&options.output_directory, &options.node, role)?;
@@ -131,11 +131,7 @@ pub(super) fn add_node(options: AddNodeOptions, output: Output) -> Result<()> {
             options.node.host,
             path.display()
         ),
-    )?;
-    if !options.read_replica {
-        output.print_note("Then add it to replication.peers on every node.");
-    }
-    Ok(())
+    )
 }
 
 pub(super) fn force_bootstrap(config_path: &Path, output: Output) -> Result<()> {

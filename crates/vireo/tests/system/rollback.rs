@@ -6,11 +6,12 @@ use std::process::Command;
 use std::time::Duration;
 
 use vireo_cluster::{Node, PortReservation, Signal, find_leader};
+use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::Fault;
 use vireo_protocol::{Receipt, Request, SecretKey};
 
 use crate::recovery::{assert_conversation_resumes, start_conversation};
-use crate::support::{RawSocket, TIMEOUT, TestFederation, run_cli, stop_node, wait_until};
+use crate::support::{BINARY, RawSocket, TIMEOUT, TestFederation, run_cli, stop_node, wait_until};
 
 #[tokio::test]
 async fn older_copy_is_refused_and_the_newest_data_directory_still_serves() {
@@ -127,25 +128,35 @@ async fn restored_group_serves_nothing_and_returns_to_service_through_reset_and_
 async fn second_copy_stops_and_the_first_keeps_serving() {
     let federation = TestFederation::start(2).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
-    let node = federation.get_node(1);
-    // The copy of an idle relay contains every receipt, so only the running process exposes it.
-    let renewal_count = count_renewals(&federation).await;
-    wait_until(async || count_renewals(&federation).await >= renewal_count + 6.0).await;
-    let mut config: toml::Table = fs::read_to_string(&node.config_path).unwrap().parse().unwrap();
-    config["data_directory"] = take_snapshot(node).to_str().unwrap().into();
-    let _ports = ["api", "peers", "metrics"].map(|section| {
-        let port = PortReservation::bind(0).unwrap();
-        config[section]["listen"] = port.address().to_string().into();
-        port
-    });
-    let config_path = node.root_directory.join("copy.toml");
-    fs::write(&config_path, config.to_string()).unwrap();
+    let (config_path, _ports) = create_exact_copy(&federation, federation.get_node(1)).await;
 
     let output = run_cli(&["relay", "run", "--config", config_path.to_str().unwrap()], "").await;
     let detail = output.expect_error("failed");
     assert!(detail.contains("second copy"), "{detail}");
     alice.deliver_text(bob.id, "to the first copy").await;
     federation.check_health().await.unwrap();
+}
+
+#[tokio::test]
+async fn original_stops_if_its_copy_renews_first_at_a_new_directory_leader() {
+    let federation = TestFederation::start(2).await;
+    let (node, directory_nodes) = (federation.get_node(1), federation.cluster().directory_nodes());
+    let (config_path, _ports) = create_exact_copy(&federation, node).await;
+    let key = federation.get_relay(1).key.clone();
+    let options = ClientOptions { key, source_address: None, timeout: TIMEOUT };
+    let directory = DirectoryClient::new(federation.cluster().federation().clone(), options);
+    let read_boot_id = async || directory.renew_lease(None).await.unwrap().receipt.unwrap().boot_id;
+    let original_boot_id = read_boot_id().await;
+    node.send_signal(Signal::STOP).unwrap();
+    find_leader(directory_nodes).await.unwrap().kill().await.unwrap();
+
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["relay", "run", "--config"]).arg(config_path).env("VIREO_LOG", "off");
+    let _copy = command.kill_on_drop(true).spawn().unwrap();
+    wait_until(async || read_boot_id().await != original_boot_id).await;
+    node.send_signal(Signal::CONT).unwrap();
+    assert!(!node.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(node.read_log_tail().contains("rollback detected"));
 }
 
 #[tokio::test]
@@ -182,6 +193,26 @@ async fn assert_start_is_refused(node: &Node) {
     assert!(!node.exit_status().unwrap().success());
     let log = fs::read_to_string(node.log_path()).unwrap().split_off(log_length);
     assert!(log.contains("rollback detected") && log.contains("vireo relay reset"), "{log}");
+}
+
+/// Returns the config of a copy of the idle `node`, and its API, peer and metrics ports.
+async fn create_exact_copy(
+    federation: &TestFederation,
+    node: &Node,
+) -> (PathBuf, [PortReservation; 3]) {
+    // The copy of an idle relay contains every receipt, so only the running process exposes it.
+    let renewal_count = count_renewals(federation).await;
+    wait_until(async || count_renewals(federation).await >= renewal_count + 6.0).await;
+    let mut config: toml::Table = fs::read_to_string(&node.config_path).unwrap().parse().unwrap();
+    config["data_directory"] = take_snapshot(node).to_str().unwrap().into();
+    let ports = ["api", "peers", "metrics"].map(|section| {
+        let port = PortReservation::bind(0).unwrap();
+        config[section]["listen"] = port.address().to_string().into();
+        port
+    });
+    let config_path = node.root_directory.join("copy.toml");
+    fs::write(&config_path, config.to_string()).unwrap();
+    (config_path, ports)
 }
 
 /// Copies the data directory of a running node at one instant, like a virtual machine's snapshot.

@@ -5,6 +5,7 @@ use std::path::Path;
 use tokio::process::{Child, Command};
 use vireo_cluster::PortReservation;
 use vireo_config::{read_federation_file, write_federation_file};
+use vireo_directory::DirectoryConfig;
 use vireo_protocol::{ErrorCode, FederationInfo};
 
 use super::{MockRelay, get_refusal_code};
@@ -39,6 +40,12 @@ async fn operator_creates_a_federation_admits_a_relay_and_replaces_every_node() 
     );
     run_command(root, &format!("admit {} {config}", relay.id)).await.expect_success();
     let (key, route) = relay.register_account().await;
+    let output = run_command(root, &format!("remove-node {first} {config}")).await;
+    assert!(
+        output
+            .expect_error("failed")
+            .contains("refused the request: the change would leave no quorum")
+    );
 
     run_command(root, &format!("add-node {config} --node {second} --output-directory ROOT/voter"))
         .await
@@ -53,6 +60,11 @@ async fn operator_creates_a_federation_admits_a_relay_and_replaces_every_node() 
     wait_until(async || {
         let members = run_command(root, &format!("status {config}")).await.expect_success();
         members.len() == 3 && members.iter().filter(|member| member["role"] == "voter").count() == 2
+    })
+    .await;
+    wait_until(async || {
+        let config = DirectoryConfig::load(&root.join("node-1/directory.toml")).unwrap();
+        config.replication.read_peers().unwrap().len() == 2
     })
     .await;
     let config = "--config ROOT/voter/directory.toml";
