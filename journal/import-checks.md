@@ -33,3 +33,6 @@ blank flow records and idle flows instead.
 | A limit for each import | Many accounts multiply it. |
 | Refuse an unknown relay | A correct flow can name one that has just joined or has left. |
 | **Store one placeholder for all unknown relays** | A lookup replaces it. The peers are then relays that the directory admitted. |
+
+The simulated host now panics when asked for the link of a relay that does not exist. After 22,715 inputs, the fuzzer found a
+second caller that passed the placeholder, for a flow with an invented route version. Such a flow stays queued.

@@ -16,8 +16,9 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Edit>)| {
     for edit in &edits {
         message.ciphertext = apply_edit(&message.ciphertext, edit).into();
     }
-    if let Ok(text) = bob.open_message(&message) {
-        assert_eq!(text, "changed");
+    match bob.open_message(&message) {
+        Ok(text) => assert_eq!(text, "changed"),
+        Err(_) => assert!(!edits.is_empty(), "an unmodified ciphertext does not decrypt"),
     }
     assert_eq!(bob.open_message(&alice.seal_message(&bob, "next")).unwrap(), "next");
 });

@@ -44,6 +44,7 @@ libfuzzer_sys::fuzz_target!(|input: ([u8; 8], Vec<[u8; 4]>)| {
         }
         fs::write(path, content).unwrap();
     }
-    let _ = open_log(&mut replayed);
+    let is_complete = open_log(&mut replayed).is_ok() && replayed == payloads;
+    assert!(is_complete || !changes.is_empty(), "an intact log was not replayed in full");
     assert!(payloads.starts_with(&replayed));
 });

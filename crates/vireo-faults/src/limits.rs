@@ -15,6 +15,7 @@ use crate::node_control::NodeControl;
 
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A machine with at most this many cores cannot spare the one that handles disk interrupts.
 const MAX_CORES_WITHOUT_EXCLUSION: u32 = 8;
 
 /// Limits on each node of one relay. They are not reservations.

@@ -11,6 +11,11 @@ use vireo_protocol::{
 use crate::fixtures::{DEVICES_PER_ACCOUNT, create_relay_id};
 use crate::relay_pair::{ACCOUNTS, DELIVERY_WINDOW, RelayPair};
 
+/// Returns whether `error` says that a destination has refused the rows of a move.
+pub(crate) fn is_import_refusal(error: &ApiError) -> bool {
+    error.detail.starts_with("the export of")
+}
+
 /// Moves an account whose rows `modify` changes in transit, and returns whether they were accepted.
 ///
 /// Panics if the destination then panics, stays busy, inserts a key that is present, finds its data
@@ -56,6 +61,7 @@ fn run_modified_move(
         chunk.release.iter_mut().for_each(|release| release.record.digest = digest);
     });
     if !is_accepted {
+        assert!(pair.last_error.as_ref().is_some_and(is_import_refusal), "{:?}", pair.last_error);
         return None;
     }
 

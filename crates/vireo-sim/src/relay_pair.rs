@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use vireo_core::{Config, Input, Output};
-use vireo_protocol::{AccountId, AccountRequest, FlowId, MessageKey, Route, Submit};
+use vireo_protocol::{AccountId, AccountRequest, ApiError, FlowId, MessageKey, Route, Submit};
 
 use crate::directory::Registers;
 use crate::fixtures::*;
@@ -18,6 +18,8 @@ pub struct RelayPair {
     pub nodes: [Node; 2],
     /// The number of `Damage` outputs.
     pub report_count: usize,
+    /// The error of the latest refused request.
+    pub last_error: Option<ApiError>,
     registers: Registers,
 }
 
@@ -27,7 +29,8 @@ impl RelayPair {
             let defaults = Config::new(create_relay_id(index), DELIVERY_WINDOW);
             Node::new(Config { timeline_retention: DELIVERY_WINDOW / 4, ..defaults }, 1, None)
         });
-        let mut pair = Self { nodes, registers: Registers::default(), report_count: 0 };
+        let mut pair =
+            Self { nodes, registers: Registers::default(), report_count: 0, last_error: None };
         for account in ACCOUNTS {
             let placement = create_initial_placement(Route::new(account, create_relay_id(0)));
             pair.deliver_input(0, Some(Input::Place { request_id: 0, placement }), |_| {});
@@ -115,6 +118,10 @@ impl RelayPair {
                     Output::LookUp { lookup_id, account } => {
                         let result = self.registers.look_up_route(account);
                         (relay, Input::LookedUp { lookup_id, account, result })
+                    }
+                    Output::Reply { result: Err(error), .. } => {
+                        self.last_error = Some(error);
+                        continue;
                     }
                     _ => continue,
                 };

@@ -28,7 +28,7 @@ use super::link_table::{Link, LinkTable};
 
 /// Bytes in flight per direction, about the largest TCP window that Linux uses by default.
 const WINDOW_BYTES: usize = 4 << 20;
-const CHUNK_BYTES_MAX: usize = 32 << 10;
+const MAX_CHUNK_BYTES: usize = 32 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
 const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A connection attempt that is blocked for this long is closed, which bounds their count.
@@ -159,7 +159,7 @@ async fn forward_stream(
 async fn read_chunk(reader: &ReadHalf<'_>) -> io::Result<Vec<u8>> {
     loop {
         reader.readable().await?;
-        let mut chunk = Vec::with_capacity(CHUNK_BYTES_MAX);
+        let mut chunk = Vec::with_capacity(MAX_CHUNK_BYTES);
         match reader.try_read_buf(&mut chunk) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             // The copy has no spare capacity.

@@ -10,6 +10,7 @@ use super::faults::FaultKind;
 use super::{Event, Simulation};
 use crate::checker::CheckResult;
 use crate::fixtures::{create_relay_id, get_relay_index};
+use crate::modified_export::is_import_refusal;
 
 #[derive(Default)]
 pub struct Network {
@@ -48,9 +49,7 @@ impl Simulation {
             self.print_trace(&(relay, &effect.output));
             self.checkers.observe_effect(&effect, &self.relays[relay].node, &self.registers)?;
             match effect.output {
-                Output::Reply { result: Err(error), .. }
-                    if error.detail.starts_with("the export of") =>
-                {
+                Output::Reply { result: Err(error), .. } if is_import_refusal(&error) => {
                     panic!("relay {relay} refuses the rows of a correct source: {error}")
                 }
                 Output::Reply { request_id, result } => {
