@@ -30,3 +30,12 @@ Making `vireo dev` wait for the caches would have hidden the failure, and left i
 
 Afterwards 96 of 96 runs passed on a loaded machine, 66 of them confined to two cores. Since unchanged runs passed there
 too, the evidence for the fix is its two regression tests, which fail without it.
+
+## Answers that are older than the change feed
+
+The feed reports each change once, and a lagging replica or a slow lookup can deliver the older value afterwards. Against a
+mock directory, a revoked relay's descriptor stayed cached. A route from before a recovery did too.
+
+A minimum feed sequence on every stale read was rejected without being built: a forced bootstrap can lower the sequence,
+and every running relay would then get no answers. Instead the caches remember what the feed reported, and only an answer
+that contradicts it is repeated at the leader. Each descriptor change now costs the leader one read for each relay node.

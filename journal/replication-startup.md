@@ -67,3 +67,17 @@ only copy can be on a read replica or a joining node. If `peers` listed that nod
 id that no voter could reach, and no leader was elected in the test's 90 s. The model has only voters, so it could not
 show this. Ignoring learners' reports would also work, but would let a sole voter with an old disk overwrite what its read
 replicas have applied. A learner now reports its last applied entry, which is committed.
+
+## Outdated `peers`
+
+The rule for a sole voter relied on the operator adding each new voter to `peers`. Without that edit, the first node's old
+disk led a group of one within 2.5 s, and an erased disk had nobody to ask. The tests are in `tests/group/peers.rs`.
+
+| Option | Result |
+|---|---|
+| Refuse growth until the config lists the new voter | Not built. A node reads its config once, so growth would need a restart or a reload. |
+| Record the voters in a file beside the config | Kept. Without it, the old disk serves while the other nodes are down. Beside the data directory, the file would often be on the lost disk. |
+| Send the caller's address first on each connection, and let a sole voter wait for one | Kept. Without it, a node whose members file was lost or restored too is ready without acknowledged rows, next to a running group. It adds 1.2 s to each start of a sole voter. |
+
+The file is written only while the node is ready, because an old disk would otherwise overwrite it with its old membership.
+It also records which entries of `peers` were removed, so a group that has shrunk to one voter does not wait for them.
