@@ -84,7 +84,7 @@ impl Drop for TransferGuard {
 
 const PURGE_INTERVAL: Duration = Duration::from_millis(250);
 const SNAPSHOT_GRACE_PERIOD: Duration = Duration::from_secs(30);
-/// Each purge rewrites the node state file, which delays one commit by two fsyncs.
+/// Each purge rewrites the node state file, which costs two fsyncs.
 const MIN_PURGE_BYTES: u64 = 16 << 20;
 /// Lets a new leader serve a slightly lagging follower without a snapshot.
 const MIN_RETAINED_BYTES: u64 = 32 << 20;

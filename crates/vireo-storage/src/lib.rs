@@ -27,6 +27,6 @@ pub use database::{Database, FORMAT_VERSION, Position, Reader, Snapshot, Statist
 pub use directory_lock::DirectoryLock;
 pub use error::{CommitError, StoreError};
 pub use files::{create_directory, read_checked_file, remove_durably, write_checked_file};
-pub use log::{Log, LogReader, RecordLocation};
+pub use log::{Log, LogReader, RecordLocation, SurplusSegments};
 pub use store::Store;
 pub use writer::Writer;

@@ -92,7 +92,8 @@ impl RaftLog {
             })?;
         let (index, vote) = (Arc::new(Mutex::new(index)), Arc::new(Mutex::new(state.vote)));
         let (reader, state_path) = (log.reader(), data_directory.join(STATE_FILE_NAME));
-        let writer = LogWriter { log, index: index.clone(), state, state_path, buffer: Vec::new() };
+        let writer =
+            LogWriter { log: log.into(), index: index.clone(), state: state.into(), state_path };
         let (commands, receiver) = mpsc::channel(MAX_MERGED_COMMANDS);
         tokio::task::spawn_blocking(move || writer.run_commands(receiver));
         Ok(Self { index, vote, directory, reader, commands, payload_appends: Default::default() })

@@ -3,6 +3,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::test_node::TIMEOUT;
 use crate::types::Payload;
 
 /// The entries that the log must hold.
@@ -72,4 +73,40 @@ fn appends_truncations_and_purges_survive_reopening() {
             }
         });
     }
+}
+
+#[test]
+fn appends_wait_for_a_slow_purge_only_if_it_empties_the_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let state = NodeState::create_in(path, NodeKey { group_id: 1, node_id: 1 }, "host:1").unwrap();
+    let log = Log::open(&path.join(LOG_DIRECTORY_NAME), SEGMENT_BYTES, 1, |_, _| Ok(())).unwrap();
+    let (index, state_path) = (Arc::default(), path.join(STATE_FILE_NAME));
+    let writer = LogWriter { log: log.into(), index, state: state.into(), state_path };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let create_log_id = |index| LogId::new(Vote::new(1, 1).leader_id, index);
+    std::thread::scope(|scope| {
+        let (commands, receiver) = mpsc::channel(MAX_MERGED_COMMANDS);
+        scope.spawn(|| writer.run_commands(receiver));
+        let purge_through = |index| {
+            writer.index.lock().purge_through(create_log_id(index));
+            commands.blocking_send((Operation::SavePurge, IOFlushed::noop())).unwrap();
+        };
+        let is_appended_within = |index, timeout| {
+            let (entry, (sender, result)) = (create_entry(create_log_id(index)), Types::oneshot());
+            writer.index.lock().push_entry(entry.clone());
+            commands
+                .blocking_send((Operation::Append(vec![entry]), IOFlushed::signal(sender)))
+                .unwrap();
+            runtime.block_on(async { tokio::time::timeout(timeout, result).await.is_ok() })
+        };
+        // No purge can complete while the state is locked.
+        let _guard = writer.state.lock();
+        assert!(is_appended_within(0, TIMEOUT) && is_appended_within(1, TIMEOUT));
+        purge_through(0);
+        assert!(is_appended_within(2, TIMEOUT));
+        purge_through(7);
+        assert!(!is_appended_within(8, std::time::Duration::from_millis(200)));
+    });
+    assert_eq!(NodeState::read_from(path).unwrap().unwrap().last_purged, Some(create_log_id(7)));
 }

@@ -1,8 +1,9 @@
-//! The thread that writes the Raft log and the node state file, in submission order.
+//! Writes the Raft log and the node state file. Only purges may complete out of submission order.
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, OnceLock};
 
 use openraft::storage::IOFlushed;
 use parking_lot::Mutex;
@@ -12,7 +13,7 @@ use vireo_storage::{Log, RecordLocation, StoreError, write_checked_file};
 
 use super::NodeState;
 use super::index::LogIndex;
-use crate::types::{Entry, Types, Vote};
+use crate::types::{Entry, LogId, Types, Vote};
 
 /// The payload of one record of the write-ahead log.
 #[derive(Serialize, Deserialize)]
@@ -32,18 +33,42 @@ pub(super) enum Operation {
 pub(super) type Command = (Operation, IOFlushed<Types>);
 
 pub(super) struct LogWriter {
-    pub log: Log,
+    pub log: Mutex<Log>,
     pub index: Arc<Mutex<LogIndex>>,
-    pub state: NodeState,
+    pub state: Mutex<NodeState>,
     pub state_path: PathBuf,
-    pub buffer: Vec<u8>,
+}
+
+struct Purge {
+    last_purged: Option<LogId>,
+    first_record_index: u64,
 }
 
 impl LogWriter {
     /// Runs until every sender is dropped. After an error, all later commands fail.
-    pub fn run_commands(mut self, mut commands: mpsc::Receiver<Command>) {
-        let mut result = Ok(());
-        let mut received = Vec::new();
+    pub fn run_commands(&self, commands: mpsc::Receiver<Command>) {
+        let failure = OnceLock::new();
+        let (purges, receiver) = sync_channel(MAX_QUEUED_PURGES);
+        // A purge takes up to 100 ms, for which appends must not wait.
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                if let Err(error) =
+                    receiver.into_iter().try_for_each(|purge| self.save_purge(purge))
+                {
+                    _ = failure.set(error);
+                }
+            });
+            self.receive_commands(commands, purges, &failure);
+        });
+    }
+
+    fn receive_commands(
+        &self,
+        mut commands: mpsc::Receiver<Command>,
+        purges: SyncSender<Purge>,
+        failure: &OnceLock<StoreError>,
+    ) {
+        let (mut received, mut buffer) = (Vec::new(), Vec::new());
         while commands.blocking_recv_many(&mut received, MAX_MERGED_COMMANDS) > 0 {
             let mut batch = received.drain(..).peekable();
             while let Some((mut operation, callback)) = batch.next() {
@@ -55,49 +80,81 @@ impl LogWriter {
                     entries.extend(next_entries);
                     callbacks.push(callback);
                 }
-                result = result.and_then(|()| self.run_operation(operation));
+                let result = match failure.get() {
+                    Some(error) => Err(error),
+                    None => self
+                        .run_operation(operation, &purges, &mut buffer)
+                        .map_err(|error| failure.get_or_init(|| error)),
+                };
                 for callback in callbacks {
-                    callback.io_completed(result.clone().map_err(io::Error::other));
+                    callback.io_completed(result.map_err(|error| io::Error::other(error.clone())));
                 }
             }
         }
     }
 
-    fn run_operation(&mut self, operation: Operation) -> Result<(), StoreError> {
+    fn run_operation(
+        &self,
+        operation: Operation,
+        purges: &SyncSender<Purge>,
+        buffer: &mut Vec<u8>,
+    ) -> Result<(), StoreError> {
         match operation {
             Operation::Append(entries) => {
                 let indexes: Vec<_> = entries.iter().map(|entry| entry.log_id.index).collect();
-                let location = self.append_record(&Record::Append(entries))?;
+                let location = self.append_record(&Record::Append(entries), buffer)?;
                 let mut log_index = self.index.lock();
                 indexes.into_iter().for_each(|index| log_index.set_location(index, location));
                 Ok(())
             }
             Operation::TruncateFrom(index) => {
-                self.append_record(&Record::TruncateFrom(index)).map(drop)
+                self.append_record(&Record::TruncateFrom(index), buffer).map(drop)
             }
             Operation::SaveVote(vote) => {
-                self.state.vote = Some(vote);
-                write_checked_file(&self.state_path, &self.state)
+                let mut state = self.state.lock();
+                state.vote = Some(vote);
+                write_checked_file(&self.state_path, &*state)
             }
             Operation::SavePurge => {
                 let index = self.index.lock();
-                let location = index.first_location();
-                self.state.last_purged = index.last_purged;
+                let (location, last_purged) = (index.first_location(), index.last_purged);
                 drop(index);
-                self.state.first_record_index =
-                    location.map_or(self.log.next_index(), |location| location.index);
-                write_checked_file(&self.state_path, &self.state)?;
-                self.log.purge_through(self.state.first_record_index - 1)
+                let Some(location) = location else {
+                    // The next entry may follow a gap, which a replay must not see.
+                    let first_record_index = self.log.lock().next_index();
+                    return self.save_purge(Purge { last_purged, first_record_index });
+                };
+                // If the purging thread has stopped, its error fails a later command.
+                _ = purges.send(Purge { last_purged, first_record_index: location.index });
+                Ok(())
             }
         }
     }
 
-    fn append_record(&mut self, record: &Record) -> Result<RecordLocation, StoreError> {
-        self.buffer.clear();
-        postcard::to_io(record, &mut self.buffer).expect("a record has a postcard encoding");
-        self.log.append(&self.buffer)
+    fn save_purge(&self, purge: Purge) -> Result<(), StoreError> {
+        let mut state = self.state.lock();
+        if purge.last_purged <= state.last_purged {
+            return Ok(());
+        }
+        state.last_purged = purge.last_purged;
+        state.first_record_index = purge.first_record_index;
+        write_checked_file(&self.state_path, &*state)?;
+        drop(state);
+        let segments = self.log.lock().release_through(purge.first_record_index - 1);
+        segments.remove_files()
+    }
+
+    fn append_record(
+        &self,
+        record: &Record,
+        buffer: &mut Vec<u8>,
+    ) -> Result<RecordLocation, StoreError> {
+        buffer.clear();
+        postcard::to_io(record, &mut *buffer).expect("a record has a postcard encoding");
+        self.log.lock().append(buffer)
     }
 }
 
+const MAX_QUEUED_PURGES: usize = 4;
 /// Consecutive appends share one record and one fsync, up to this many.
 pub(super) const MAX_MERGED_COMMANDS: usize = 64;

@@ -9,7 +9,7 @@ mod segment;
 
 use std::collections::VecDeque;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 pub use reader::LogReader;
@@ -116,13 +116,15 @@ impl Log {
     ///
     /// Every later [`Self::open`] must pass a `first_index` above `index`.
     pub fn purge_through(&mut self, index: u64) -> Result<(), StoreError> {
+        self.release_through(index).remove_files()
+    }
+
+    /// Does the same as [`Self::purge_through`], but leaves the slow removal of files to the caller.
+    pub fn release_through(&mut self, index: u64) -> SurplusSegments {
         self.first_index = self.first_index.max(index + 1);
         let surplus_count = self.count_spare_segments().saturating_sub(MAX_SPARE_SEGMENTS);
-        for segment in self.segments.drain(..surplus_count) {
-            let path = self.reader.get_segment_path(segment);
-            fs::remove_file(&path).map_err(StoreError::from_io("remove", &path))?;
-        }
-        Ok(())
+        let segments = self.segments.drain(..surplus_count);
+        SurplusSegments(segments.map(|segment| self.reader.get_segment_path(segment)).collect())
     }
 
     /// Returns the index that the next record gets.
@@ -153,6 +155,19 @@ impl Log {
     /// Returns the number of leading segments that precede the one holding `first_index`.
     fn count_spare_segments(&self) -> usize {
         self.segments.partition_point(|&segment| segment <= self.first_index).saturating_sub(1)
+    }
+}
+
+/// Segment files that a log no longer uses.
+#[must_use]
+pub struct SurplusSegments(Vec<PathBuf>);
+
+impl SurplusSegments {
+    /// Removes the files, oldest first.
+    pub fn remove_files(self) -> Result<(), StoreError> {
+        self.0
+            .iter()
+            .try_for_each(|path| fs::remove_file(path).map_err(StoreError::from_io("remove", path)))
     }
 }
 
