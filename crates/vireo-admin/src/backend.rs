@@ -114,14 +114,16 @@ impl dyn Backend {
     /// Awaits `response`, unless a full disk blocks it.
     pub(crate) async fn wait_for_commit<T>(
         &self,
-        mut response: impl Future<Output = T> + Unpin,
+        response: impl Future<Output = T>,
     ) -> Result<T, ApiError> {
+        let mut response = std::pin::pin!(response);
         loop {
             if let Ok(result) = tokio::time::timeout(DISK_CHECK_INTERVAL, &mut response).await {
                 return Ok(result);
             }
             if self.get_status().available_bytes == 0 {
-                let detail = "the relay's disk is full, and this request waits for pending writes";
+                let detail = "the relay's disk is full, and this request waits for pending writes; \
+                              a requested change may still take effect once there is free space";
                 return Err(ApiError::new(ErrorCode::Unavailable, detail));
             }
         }

@@ -18,7 +18,8 @@ use std::sync::Arc;
 use anyhow::Context;
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::middleware::map_request_with_state;
+use axum::middleware::{Next, from_fn_with_state, map_request_with_state};
+use axum::response::Response;
 use axum::routing::get;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -63,6 +64,7 @@ pub async fn serve(
     let token = hex::encode(rand::random::<[u8; 16]>());
     let endpoint = Endpoint { address: listener.local_addr()?, token };
     endpoint.write_file(data_directory)?;
+    let extra_routes = extra_routes.layer(from_fn_with_state(backend.clone(), report_full_disk));
     let router = routes::build_routes()
         .with_state(backend)
         .merge(extra_routes)
@@ -70,6 +72,14 @@ pub async fn serve(
         .layer(map_request_with_state(endpoint.token, check_token))
         .merge(dashboard::build_routes());
     Ok(axum::serve(listener, router).await?)
+}
+
+async fn report_full_disk(
+    backend: State<Arc<dyn Backend>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    Ok(backend.wait_for_commit(next.run(request)).await?)
 }
 
 async fn check_token(State(expected): State<String>, request: Request) -> Result<Request, Problem> {

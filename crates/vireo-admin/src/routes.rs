@@ -159,21 +159,21 @@ fn extract_accounts(response: AdminResponse) -> Vec<AccountSummary> {
 }
 
 async fn list_invites(backend: BackendState) -> JsonResult<Vec<Invite>> {
-    Ok(Json(backend.get_invites()?.list_invites().await?))
+    Ok(Json(backend.wait_for_commit(backend.get_invites()?.list_invites()).await??))
 }
 
 async fn create_invite(
     backend: BackendState,
     JsonBody(options): JsonBody<InviteOptions>,
 ) -> JsonResult<CreatedInvite> {
-    Ok(Json(backend.get_invites()?.create_invite(options).await?))
+    Ok(Json(backend.wait_for_commit(backend.get_invites()?.create_invite(options)).await??))
 }
 
 async fn revoke_invite(
     backend: BackendState,
     JsonBody(id): JsonBody<String>,
 ) -> JsonResult<Invite> {
-    Ok(Json(backend.get_invites()?.revoke_invite(&id).await?))
+    Ok(Json(backend.wait_for_commit(backend.get_invites()?.revoke_invite(&id)).await??))
 }
 
 async fn write_backup(

@@ -76,19 +76,25 @@ impl Invites {
         .await
     }
 
-    /// Returns the unexpired invites.
+    /// Returns the unexpired invites that are readable.
     pub async fn list_invites(&self) -> Result<Vec<Invite>, ApiError> {
         self.run_transaction(remove_expired_invites).await
     }
 
     /// Removes and returns the invite `id`. The accounts that it admitted stay.
     pub async fn revoke_invite(&self, id: &str) -> Result<Invite, ApiError> {
+        let detail = format!("no unexpired invite has the id {id:?}");
+        let not_found = ApiError::new(ErrorCode::NotFound, detail);
+        if id.len() != 2 * ID_BYTES {
+            return Err(not_found);
+        }
         self.run_transaction(|writer| {
-            let invite = remove_expired_invites(writer)?.into_iter().find(|invite| invite.id == id);
-            let detail = format!("no unexpired invite has the id {id:?}");
-            let invite = invite.ok_or_else(|| ApiError::new(ErrorCode::NotFound, detail))?;
+            let result = read_invite(writer, id).transpose().ok_or(not_found)?;
+            // An unreadable row is deleted too, because a read error may be temporary.
             writer.delete(Keyspace::Records, &build_key(id));
-            Ok(invite)
+            result.map_err(|error| {
+                ApiError::new(error.code, format!("invite {id} is now revoked; {}", error.detail))
+            })
         })
         .await
     }
@@ -96,12 +102,7 @@ impl Invites {
     pub(crate) async fn redeem_code(&self, code: &str, account: AccountId) -> Result<(), ApiError> {
         let create_refusal = |detail| ApiError::new(ErrorCode::NotAdmitted, detail);
         self.run_transaction(|writer| {
-            let value = writer.get(Keyspace::Records, &build_key(&compute_id(code)));
-            let invite = value.map_err(create_damage_error)?.map(|value| decode::<Invite>(&value));
-            let mut invite = invite
-                .transpose()
-                .map_err(create_damage_error)?
-                .filter(|invite| invite.expires_at > Timestamp::now())
+            let mut invite = read_invite(writer, &compute_id(code))?
                 .ok_or_else(|| create_refusal("the invite code is unknown, expired or revoked"))?;
             if !invite.accounts.contains(&account) {
                 if invite.accounts.len() >= invite.max_uses as usize {
@@ -131,13 +132,27 @@ impl Invites {
     }
 }
 
-/// Returns the remaining invites.
+/// Returns the invite `id` unless it has expired.
+fn read_invite(writer: &mut Writer, id: &str) -> Result<Option<Invite>, ApiError> {
+    let value = writer.get(Keyspace::Records, &build_key(id)).map_err(create_damage_error)?;
+    let invite = value.map(|value| decode::<Invite>(&value)).transpose();
+    Ok(invite.map_err(create_damage_error)?.filter(|invite| invite.expires_at > Timestamp::now()))
+}
+
+/// Returns the remaining invites, without the unreadable ones, which admit no account.
 fn remove_expired_invites(writer: &mut Writer) -> Result<Vec<Invite>, ApiError> {
     let limit = ScanLimit::from_row_count(MAX_INVITE_COUNT);
-    let rows = writer.scan(Keyspace::Records, &[KEY_PREFIX], &[KEY_PREFIX + 1], limit);
+    let (start, end) = (&[KEY_PREFIX], &[KEY_PREFIX + 1]);
+    let rows = writer.scan(Keyspace::Records, start, end, limit).unwrap_or_else(|error| {
+        tracing::error!(%error, "skipping unreadable invites");
+        writer.scan_readable(Keyspace::Records, start, end, limit)
+    });
     let mut invites = Vec::new();
-    for (key, value) in rows.map_err(create_damage_error)? {
-        let invite: Invite = decode(&value).map_err(create_damage_error)?;
+    for (key, value) in rows {
+        let Ok(invite) = decode::<Invite>(&value) else {
+            tracing::error!(?key, "skipping an invite that cannot be decoded");
+            continue;
+        };
         if invite.expires_at > Timestamp::now() {
             invites.push(invite);
         } else {
@@ -152,7 +167,7 @@ fn write_invite(writer: &mut Writer, invite: &Invite) {
 }
 
 fn compute_id(code: &str) -> String {
-    hex::encode(&Digest::compute(&[code.trim().to_ascii_lowercase().as_bytes()]).0[..12])
+    hex::encode(&Digest::compute(&[code.trim().to_ascii_lowercase().as_bytes()]).0[..ID_BYTES])
 }
 
 fn build_key(id: &str) -> Vec<u8> {
@@ -165,6 +180,7 @@ fn create_damage_error(error: impl std::error::Error) -> ApiError {
 
 /// Above every account slot.
 const KEY_PREFIX: u8 = 0xf0;
+const ID_BYTES: usize = 12;
 const MAX_INVITE_COUNT: usize = 10_000;
 const MAX_USE_COUNT: usize = 1000;
 const MAX_NOTE_BYTES: usize = 200;

@@ -2,13 +2,14 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use futures_util::future::join_all;
 use serde_json::{Value, json};
 use vireo_admin::AdminClient;
 use vireo_cluster::Node;
 use vireo_faults::Fault;
 use vireo_protocol::MessageStatus;
 
-use crate::support::{TestFederation, generate_texts, run_cli, wait_until};
+use crate::support::{TestFederation, apply_timeout, generate_texts, run_cli, wait_until};
 
 async fn run_admin(node: &Node, arguments: &[&str]) -> Value {
     node.run_admin_command(arguments).await.unwrap().into()
@@ -114,8 +115,19 @@ async fn queue_is_listed_on_a_full_disk_and_other_queries_name_the_cause() {
     wait_until(async || node.read_log_tail().contains("No space left")).await;
 
     assert_eq!(run_admin(node, &["queue"]).await[0]["message_count"], 1);
-    let error = node.run_admin_command(&["accounts"]).await.unwrap_err().to_string();
-    assert!(error.contains("disk is full"), "{error}");
+    let commands: [&[&str]; 6] = [
+        &["accounts"],
+        &["drain"],
+        &["drain", "--cancel"],
+        &["invite", "create"],
+        &["invite", "list"],
+        &["invite", "revoke", "unknown"],
+    ];
+    let results = join_all(commands.map(|arguments| node.run_admin_command(arguments)));
+    for result in apply_timeout(results).await {
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("disk is full"), "{error}");
+    }
 }
 
 #[tokio::test]

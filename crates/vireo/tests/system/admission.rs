@@ -1,11 +1,15 @@
 //! Invites and the policies for registrations and incoming moves.
 
 use futures_util::future::join_all;
-use serde_json::Value;
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::StdRng;
+use serde_json::{Value, json};
 use toml::{Table, toml};
-use vireo_faults::Fault;
+use vireo_admin::AdminClient;
+use vireo_faults::{Fault, flip_bit_in_pattern};
 
-use crate::support::{CliOutput, TestFederation};
+use crate::support::{CliOutput, TIMEOUT, TestFederation, stop_node};
 
 async fn start_federation(admission: Table) -> TestFederation {
     TestFederation::start_with(3, |spec| {
@@ -82,4 +86,45 @@ async fn move_needs_an_invite_unless_its_source_is_listed() {
     place_account(&federation, "invited", MOVE, 0, None).await.expect_error("not_admitted");
     place_account(&federation, "invited", MOVE, 0, Some(&invite)).await.expect_success();
     assert_eq!(federation.get_node(0).run_admin_command(&["accounts"]).await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn damaged_invite_does_not_block_the_others() {
+    // The invites fill several storage blocks.
+    const INVITE_COUNT: usize = 150;
+    let federation = start_federation(toml! { registrations = "invite" }).await;
+    let node = federation.get_node(0);
+    let client = AdminClient::new(&node.data_directory).unwrap();
+    let mut random = StdRng::seed_from_u64(1);
+    let options = [(); INVITE_COUNT].map(|()| {
+        let note = Alphanumeric.sample_string(&mut random, 200);
+        json!({ "note": note, "lifetime": "1d", "max_uses": 1 })
+    });
+    let results = join_all(options.iter().map(|options| client.post("/invites", options))).await;
+    let mut invites: Vec<Value> = results.into_iter().map(Result::unwrap).collect();
+    invites.sort_by_key(|invite| invite["id"].to_string());
+    let (intact, damaged) = (&invites[0], &invites[INVITE_COUNT / 2]);
+    stop_node(node).await;
+    let pattern = &damaged["note"].as_str().unwrap().as_bytes()[90..110];
+    let tables = node.data_directory.join("tables-0/records/tables");
+    assert!(flip_bit_in_pattern(&tables, pattern).unwrap() > 0);
+    node.start().unwrap();
+    node.wait_until_ready(TIMEOUT).await.unwrap();
+
+    let count_invites = async || node.run_admin_command(&["invite", "list"]).await.unwrap().len();
+    let readable_count = count_invites().await;
+    assert!((INVITE_COUNT / 2..INVITE_COUNT).contains(&readable_count), "{readable_count}");
+    let created = create_invite(&federation, &[]).await;
+    assert_eq!(count_invites().await, readable_count + 1);
+    let register = |profile, invite| place_account(&federation, profile, CREATE, 0, Some(invite));
+    register("admitted", &created).await.expect_success();
+    let revoke_invite = async |invite: &Value| {
+        node.run_admin_command(&["invite", "revoke", invite["id"].as_str().unwrap()]).await
+    };
+    revoke_invite(intact).await.unwrap();
+    let error = revoke_invite(damaged).await.unwrap_err().to_string();
+    assert!(error.contains("is now revoked"), "{error}");
+    for invite in [intact, damaged] {
+        assert!(register("refused", invite).await.expect_error("not_admitted").contains("revoked"));
+    }
 }
