@@ -68,3 +68,25 @@ A queued message needs up to two key fetches and a submit. `close` waited only f
 or fourth short command sent it by chance. With the recipient's relay 300 ms away, 90 s of repeated `account show` never did.
 `close` now waits for the outbox too. A recipient whose fetch has failed once is not waited for; otherwise one dead
 relay would add 2 s to every command.
+
+## A former home that keeps its devices
+
+A session asks the directory only while logins fail, so a former home that ignores a recovery kept the account's other
+devices. A test with a second relay under the same key reproduced it. The rates below are computed, not measured.
+
+- A lookup at each login: rejected. Each lookup by a new process is a handshake with every directory node, and a relay's
+  restart would send all of its devices there at once.
+- A timer in the process: never fires in a command.
+- A time in the profile, one hour: 560 lookups a second for 2 million devices. Chosen. The start is recorded, so commands
+  that exit first do not raise the rate; after a day without a finished lookup, `close` waits for it.
+
+The lookup uses its own directory client, because the shared one keeps a connection to every node. It also keeps its own
+list of directory addresses: the profile's list comes from the home, which could otherwise replace it with dead ones.
+
+## Recovery and revocations
+
+A recovery signed the profile's last list under a higher version. In a test, a revoked device then decrypted a new message
+from a sender that had seen the revocation. Keeping only the recovering device would be safe in all cases, but would cost
+every other device its profile in every recovery. Instead the client asks the old home, profiles remember revocations
+(profile format 3), and the revoking device repeats its revocation. Treating an omitted device as revoked was rejected:
+a recovery from an outdated profile omits devices that nobody revoked.

@@ -44,6 +44,8 @@ pub(crate) struct Context {
     pub device_key: SecretKey,
     /// Held during account maintenance; `true` once a pass has succeeded.
     pub is_maintained: Mutex<bool>,
+    /// Held during a route check that [`Client::close`] waits for.
+    pub overdue_route_check: Mutex<()>,
     /// Whether each message in the outbox is saved or waits for an unreachable recipient's keys.
     pub is_outbox_idle: watch::Sender<bool>,
 }
@@ -70,14 +72,19 @@ impl Client {
         self.context.session.state().borrow().last_error.clone()
     }
 
-    /// Stores the home's last receipt and, if connected, first waits up to 2 s to send the outbox
-    /// and refill prekeys. A short-lived program calls this before it exits; omitting it loses no
-    /// message.
+    /// Stores the home's last receipt and, if connected, first waits up to 2 s to send the outbox,
+    /// refill prekeys and finish an overdue route check. A short-lived program calls this before it
+    /// exits; omitting it loses no message.
     pub async fn close(self) -> Result<()> {
         let context = &self.context;
         if context.session.state().borrow().login.is_some() {
-            let finish_work =
-                async { tokio::join!(context.maintain_account_once(), self.flush_outbox()) };
+            let finish_work = async {
+                tokio::join!(
+                    context.maintain_account_once(),
+                    self.flush_outbox(),
+                    context.overdue_route_check.lock()
+                )
+            };
             // The next process repeats the work that fails.
             let _ = tokio::time::timeout(CLOSE_TIMEOUT, finish_work).await;
         }
@@ -117,6 +124,7 @@ impl Client {
             account_key: identity.account_seed.map(SecretKey::from_seed),
             device_key,
             is_maintained: Mutex::new(false),
+            overdue_route_check: Mutex::new(()),
             is_outbox_idle: watch::Sender::new(false),
         });
         let (outbox, requests) = mpsc::unbounded_channel();
@@ -125,6 +133,7 @@ impl Client {
         tasks.spawn(run_outbox(context.clone(), requests));
         tasks.spawn(outcomes.clone().record_resolutions(resolutions));
         tasks.spawn(context.clone().run_maintenance());
+        tasks.spawn(context.clone().run_route_checks());
         Ok(Self { context, outbox, outcomes, inbox: Arc::default(), _tasks: Arc::new(tasks) })
     }
 }

@@ -1,7 +1,11 @@
 //! Changing the account's device list.
 
-use vireo_protocol::{AccountRequest, Device, DeviceId, DeviceList, ErrorCode, SecretKey, Signed};
+use vireo_protocol::{
+    AccountInfo, AccountRequest, Device, DeviceId, DeviceList, ErrorCode, SecretKey, Signed,
+};
 
+use crate::client::Context;
+use crate::profile::device_lists::remove_reinstated_devices;
 use crate::session::{DeviceSession, Federation};
 use crate::{Client, Error, Result};
 
@@ -18,7 +22,28 @@ impl Client {
                 "{device} is this device; revoke it from another device, or close the account"
             )));
         }
-        let context = &self.context;
+        self.context.revoke_device(device).await
+    }
+}
+
+impl Context {
+    /// Revokes the devices that a recovery has reinstated, if this device has the account key.
+    pub async fn repeat_revocations(&self, info: &AccountInfo) -> Result<()> {
+        if self.account_key.is_none() {
+            return Ok(());
+        }
+        let mut list = info.devices.record.clone();
+        let reinstated =
+            self.profile.read(move |database| remove_reinstated_devices(database, &mut list));
+        for device in reinstated.await? {
+            if device.id != self.device_key.to_id() {
+                self.revoke_device(device.id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn revoke_device(&self, device: DeviceId) -> Result<()> {
         let revoke = |devices: &mut Vec<Device>| {
             let index = devices.iter().position(|listed| listed.id == device).ok_or_else(|| {
                 Error::InvalidArgument(format!("{device} is not a device of this account"))
@@ -32,9 +57,8 @@ impl Client {
             devices.push(revoked);
             Ok(())
         };
-        update_devices(&context.federation, &context.session, context.get_account_key()?, revoke)
-            .await?;
-        context.fetch_account().await.map(drop)
+        update_devices(&self.federation, &self.session, self.get_account_key()?, revoke).await?;
+        self.fetch_account().await.map(drop)
     }
 }
 

@@ -36,6 +36,7 @@ mod outbox;
 mod outcomes;
 mod profile;
 mod recovery;
+mod route_check;
 mod sending;
 pub mod session;
 mod timeline;

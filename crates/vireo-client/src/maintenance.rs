@@ -1,4 +1,4 @@
-//! Keeps prekeys, standby routes and the stored location current.
+//! Keeps prekeys, revocations, standby routes and the stored location current.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,6 +54,7 @@ impl Context {
             let info = self.fetch_account().await?;
             self.store_location().await?;
             if !info.closed {
+                self.repeat_revocations(&info).await?;
                 self.refill_prekeys(&info).await?;
                 self.renew_standby_routes(&info).await?;
             }
@@ -78,6 +79,11 @@ impl Context {
         if !state.directory_addresses.is_empty() {
             location.federation.directory_addresses = state.directory_addresses;
         }
+        self.update_location(location).await
+    }
+
+    /// Stores `location` unless the stored one has a higher route version.
+    pub async fn update_location(&self, location: Location) -> Result<()> {
         let store = self.profile.write(move |database| match Location::load(database)? {
             Some(stored) if stored == location || stored.route_version > location.route_version => {
                 Ok(())

@@ -1,21 +1,27 @@
 //! Recovering the account without the cooperation of its home.
 
 use std::path::Path;
+use std::time::Duration;
 
+use tokio::time::timeout;
 use vireo_protocol::{ApiError, CommittedRoute, Device, DeviceList, RelayId, SecretKey, Timestamp};
 
 use crate::account::{discover_destination, retry_request};
 use crate::key_export::prepare_import;
 use crate::profile::Profile;
-use crate::profile::device_lists::load_own_device_list;
+use crate::profile::device_lists::{
+    load_own_device_list, remove_reinstated_devices, store_device_list,
+};
 use crate::profile::history::load_cursor;
 use crate::profile::properties::Location;
-use crate::session::Federation;
-use crate::{Client, ProgressCallback, Result};
+use crate::session::{DeviceConfig, DeviceSession, Federation};
+use crate::{Client, Error, ProgressCallback, Result};
 
 impl Client {
-    /// Claims the account for the relay at `relay_url` without the cooperation of its home, with
-    /// the devices that this profile last knew.
+    /// Claims the account for the relay at `relay_url` without the cooperation of its home.
+    ///
+    /// It keeps the devices that the old home lists or, if that does not answer within 5 s, those
+    /// that this profile last knew. Check them afterwards with [`Client::list_devices`].
     ///
     /// Messages that only the old home has are lost. If that home does not answer, the claim takes
     /// effect when its lease ends. Repeating an interrupted call finishes the same recovery, unless
@@ -27,15 +33,12 @@ impl Client {
         on_progress: ProgressCallback<'_>,
     ) -> Result<CommittedRoute> {
         let context = &self.context;
-        let account = context.account;
-        let list =
-            context.profile.read(move |database| load_own_device_list(database, account)).await?;
         let claim = Claim {
             profile: &context.profile,
             federation: &context.federation,
             account_key: context.get_account_key()?,
             device_key: &context.device_key,
-            devices: list.record.devices,
+            sole_device: None,
         };
         let route = claim.submit(relay_url, invite, on_progress).await?;
         context.session.update_route(route);
@@ -62,7 +65,7 @@ impl Client {
             federation: &federation,
             account_key: &account_key,
             device_key: &device_key,
-            devices: vec![profile.identity.to_device()],
+            sole_device: Some(profile.identity.to_device()),
         };
         let home = claim.submit(relay_url, invite, on_progress).await?.home;
         // After an interrupted call, the home has that call's list, whose version is lower.
@@ -80,7 +83,8 @@ struct Claim<'a> {
     federation: &'a Federation,
     account_key: &'a SecretKey,
     device_key: &'a SecretKey,
-    devices: Vec<Device>,
+    /// Replaces all devices of the account.
+    sole_device: Option<Device>,
 }
 
 impl Claim<'_> {
@@ -102,13 +106,50 @@ impl Claim<'_> {
         if is_recovered {
             return Ok(current);
         }
+        let devices = match self.sole_device {
+            Some(device) => vec![device],
+            None => self.collect_devices(current).await?,
+        };
         // The lost home may have had a later list than this device has seen, which senders cache.
         let version = Timestamp::now().0;
-        let devices = DeviceList { account: current.account, version, devices: self.devices };
+        let devices = DeviceList { account: current.account, version, devices };
         let route = current.recover_at(destination);
         let placement =
             self.federation.sign_initial_placement(self.account_key, route, devices, &[]);
         self.federation.place_account(placement, invite, on_progress).await
+    }
+
+    /// Returns the newest available list, without any device that is known to be reinstated.
+    async fn collect_devices(&self, route: CommittedRoute) -> Result<Vec<Device>> {
+        let account = route.account;
+        // Unlike a device key, the account key logs in even if this device has been revoked.
+        let config =
+            DeviceConfig::new(account, self.account_key.clone(), route.home, route.version);
+        let session = DeviceSession::start(self.federation, config);
+        let info =
+            timeout(OLD_HOME_TIMEOUT, session.wait_for_login()).await.ok().and_then(Result::ok);
+        let fetched = info.and_then(|info| {
+            self.federation.verify_device_list(account, info.devices.clone()).ok()
+        });
+        if fetched.is_none() {
+            tracing::warn!(
+                home = %route.home,
+                "the old home sent no device list; using this profile's, which may miss a revocation"
+            );
+        }
+        let list = self.profile.write(move |database| {
+            fetched.iter().try_for_each(|list| store_device_list(database, list))?;
+            let mut list = load_own_device_list(database, account)?.record;
+            remove_reinstated_devices(database, &mut list)?;
+            Ok(list)
+        });
+        let (list, device) = (list.await?, self.device_key.to_id());
+        if !list.is_active(device) {
+            return Err(Error::InvalidArgument(format!(
+                "{device} has been revoked or replaced; export the account key and recover from it in a new profile"
+            )));
+        }
+        Ok(list.devices)
     }
 
     /// Returns whether `destination` serves this device an incarnation that it has not read yet.
@@ -124,3 +165,5 @@ impl Claim<'_> {
         }
     }
 }
+
+const OLD_HOME_TIMEOUT: Duration = Duration::from_secs(5);

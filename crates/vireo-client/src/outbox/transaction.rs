@@ -11,7 +11,8 @@ use crate::crypto::payload::Purpose;
 use crate::crypto::ratchets::Peer;
 use crate::crypto::sealer::{Sealer, Sender};
 use crate::profile::device_lists::{
-    has_recent_refresh_failure, load_device_list, record_refresh_failure, store_device_list,
+    has_recent_refresh_failure, load_device_list, record_refresh_failure,
+    remove_reinstated_devices, store_device_list,
 };
 use crate::profile::outbox::{self as table, RowId, SubmitResult};
 use crate::profile::sql::Encoded;
@@ -140,7 +141,10 @@ fn seal_for_recipient(
     let devices: Vec<Device> = match load_device_list(database, account)? {
         // The home saves the message and reports it as expired, with the reason.
         _ if fetched.is_absent => Vec::new(),
-        Some(list) if is_current => list.iter_active().copied().collect(),
+        Some(mut list) if is_current => {
+            remove_reinstated_devices(database, &mut list.record)?;
+            list.iter_active().copied().collect()
+        }
         list => {
             let query = KeyQuery { account, claim_devices: Vec::new() };
             return Ok(Some(KeyFetch { query, is_optional: list.is_some() }));

@@ -1,7 +1,8 @@
-//! Verified device lists.
+//! Verified device lists, and the revocations that any version of them has contained.
 
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, DeviceList, Signed, Timestamp};
+use vireo_protocol::limits::MAX_LISTED_DEVICES;
+use vireo_protocol::{AccountId, Device, DeviceId, DeviceList, Signed, Timestamp};
 
 use super::sql::{Encoded, Statements};
 use crate::{Error, Result};
@@ -22,16 +23,47 @@ pub(crate) fn load_own_device_list(
         .ok_or_else(|| Error::Profile(format!("the profile has no device list of {account}")))
 }
 
-/// Stores `devices` unless the same or a higher version is stored.
+/// Stores `devices` unless the same or a higher version is stored, and its revocations in
+/// either case.
 pub(crate) fn store_device_list(database: &Connection, devices: &Signed<DeviceList>) -> Result<()> {
     let stored = load_device_list(database, devices.account)?;
+    let mut revocations = load_revocations(database, devices.account)?;
+    let known_count = revocations.len();
+    // A list stored by profile format 2 has unrecorded revocations.
+    for device in stored.iter().chain([devices]).flat_map(|list| &list.devices) {
+        if device.revoked && !revocations.contains(&device.id) {
+            revocations.push(device.id);
+        }
+    }
     if stored.is_none_or(|stored| stored.version < devices.version) {
         database.execute_cached(
-            "REPLACE INTO device_lists (account, devices) VALUES (?, ?)",
+            "INSERT INTO device_lists (account, devices) VALUES (?1, ?2) \
+             ON CONFLICT DO UPDATE SET devices = ?2, refresh_failed_at = 0",
             (Encoded(devices.account), Encoded(devices)),
         )?;
     }
+    if revocations.len() > known_count {
+        let newest = &revocations[revocations.len().saturating_sub(MAX_STORED_REVOCATIONS)..];
+        let sql = "UPDATE device_lists SET revocations = ? WHERE account = ?";
+        database.execute_cached(sql, (Encoded(newest), Encoded(devices.account)))?;
+    }
     Ok(())
+}
+
+/// Removes and returns the devices that are active in `list` although another version revoked them.
+/// A recovery from an outdated profile signs such a list.
+pub(crate) fn remove_reinstated_devices(
+    database: &Connection,
+    list: &mut DeviceList,
+) -> Result<Vec<Device>> {
+    let revocations = load_revocations(database, list.account)?;
+    let is_reinstated = |device: &mut Device| !device.revoked && revocations.contains(&device.id);
+    Ok(list.devices.extract_if(.., is_reinstated).collect())
+}
+
+fn load_revocations(database: &Connection, account: AccountId) -> Result<Vec<DeviceId>> {
+    let sql = "SELECT revocations FROM device_lists WHERE account = ? AND revocations IS NOT NULL";
+    Ok(database.query_value(sql, [Encoded(account)])?.unwrap_or_default())
 }
 
 pub(crate) fn record_refresh_failure(database: &Connection, account: AccountId) -> Result<()> {
@@ -50,4 +82,6 @@ pub(crate) fn has_recent_refresh_failure(
     Ok(database.prepare_cached(sql)?.exists(parameters)?)
 }
 
+/// For each account.
+const MAX_STORED_REVOCATIONS: usize = MAX_LISTED_DEVICES;
 const REFRESH_RETRY_DELAY_MS: u64 = 15_000;

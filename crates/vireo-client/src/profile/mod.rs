@@ -126,9 +126,10 @@ fn initialize_schema(connection: &Connection, path: &Path) -> Result<()> {
 }
 
 /// The statements that raise a profile from each format version, starting with an empty file.
-pub(crate) const MIGRATIONS: [&str; 2] = [
+pub(crate) const MIGRATIONS: [&str; 3] = [
     include_str!("schema.sql"),
     "ALTER TABLE fallback_prekeys ADD COLUMN fetched_at INTEGER NOT NULL DEFAULT 0;",
+    "ALTER TABLE device_lists ADD COLUMN revocations BLOB;",
 ];
 const FORMAT_VERSION: usize = MIGRATIONS.len();
 const DATABASE_FILE_NAME: &str = "profile.sqlite";

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use serde_json::json;
-use vireo_client::{Client, CommittedRoute};
+use serde_json::{Value, json};
+use vireo_client::{AccountInfo, Client, CommittedRoute};
 use vireo_config::{read_text_file, write_private_file};
 
 use super::passphrase::PassphraseOption;
@@ -79,11 +79,12 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
             return print_route(invocation, invocation.wait_long_for("the move", request).await?);
         }
         Command::Recover { destination: Destination { to, invite }, key_file: None, .. } => {
-            let request = invocation.open_client().await?.recover_at(&to, invite, &on_progress);
-            return print_route(
-                invocation,
-                invocation.wait_long_for("the recovery", request).await?,
-            );
+            let client = invocation.open_client().await?;
+            invocation
+                .wait_long_for("the recovery", client.recover_at(&to, invite, &on_progress))
+                .await?;
+            let info = invocation.wait_for("the new home", client.get_account()).await?;
+            return print_recovery(invocation, &info);
         }
         Command::Recover {
             destination: Destination { to, invite },
@@ -131,6 +132,23 @@ pub(super) async fn show_account(invocation: &Invocation, client: Client) -> Res
 }
 
 fn print_route(invocation: &Invocation, route: CommittedRoute) -> Result<()> {
+    let (value, text) = describe_route(route);
+    invocation.output.print_result(&value, text)
+}
+
+fn print_recovery(invocation: &Invocation, info: &AccountInfo) -> Result<()> {
+    let (mut value, mut text) = describe_route(info.route);
+    let devices: Vec<_> = info.devices.iter_active().map(|device| device.id).collect();
+    value["devices"] = json!(devices);
+    text.extend(devices.iter().map(|device| format!("\ndevice         {device}")));
+    invocation.output.print_result(&value, text)?;
+    invocation.output.print_note(
+        "These devices can read new messages. Remove a lost one with `vireo device revoke DEVICE`.",
+    );
+    Ok(())
+}
+
+fn describe_route(route: CommittedRoute) -> (Value, String) {
     let value = json!({
         "account": route.account,
         "home": route.home,
@@ -141,5 +159,5 @@ fn print_route(invocation: &Invocation, route: CommittedRoute) -> Result<()> {
         "account        {}\nhome           {}\nroute version  {}",
         route.account, route.home, route.version
     );
-    invocation.output.print_result(&value, text)
+    (value, text)
 }

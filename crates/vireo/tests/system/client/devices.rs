@@ -6,7 +6,7 @@ use super::{assert_conversation, read_texts, send_text};
 use crate::support::{TestFederation, apply_timeout};
 
 /// Links a device through relay 0, which need not be the home.
-async fn link_device(
+pub(super) async fn link_device(
     federation: &TestFederation,
     approver: &Client,
     name: &str,

@@ -5,6 +5,7 @@ mod devices;
 mod interruptions;
 mod messaging;
 mod processes;
+mod recovered_devices;
 
 use std::path::PathBuf;
 

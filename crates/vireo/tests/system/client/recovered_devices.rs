@@ -1,0 +1,117 @@
+//! What a recovery by one device means for the account's other devices.
+
+use std::time::Duration;
+
+use vireo_client::{Client, EntryKind};
+use vireo_faults::{Fault, Target, copy_directory};
+use vireo_protocol::{Timestamp, encode};
+
+use super::devices::link_device;
+use super::{assert_conversation, read_entries, send_text};
+use crate::support::{TestFederation, apply_timeout, run_cli, wait_until};
+
+#[tokio::test]
+async fn device_leaves_a_former_home_that_still_accepts_its_logins() {
+    // The relay of `other` has the key of relay 0, never learns of the recovery, and lists only
+    // directory addresses that do not answer.
+    let start_federation = |relay_count| {
+        TestFederation::start_with(relay_count, |spec| {
+            spec.cluster.key_seed = [1; 32];
+            spec.cluster.lease_period = Duration::from_hours(24);
+        })
+    };
+    let (federation, other) = tokio::join!(start_federation(2), start_federation(1));
+    let run_command = async |name, arguments: &[&str]| {
+        federation.run_user_command(name, arguments).await.expect_success().remove(0)
+    };
+    run_command("phone", &["account", "create", "--relay", &federation.get_relay(0).url]).await;
+    let path = federation.get_profile_path("laptop");
+    copy_directory(&federation.get_profile_path("phone"), &path).unwrap();
+    let database = rusqlite::Connection::open(path.join("profile.sqlite")).unwrap();
+    database.execute("DELETE FROM properties WHERE name = 'location'", []).unwrap();
+    run_command("laptop", &["account", "create", "--relay", &other.get_relay(0).url]).await;
+    let _outage = other.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    let new_home = federation.get_relay(1);
+    run_command("phone", &["account", "recover", "--to", &new_home.url]).await;
+    let expire_route_check = || {
+        let sql = "REPLACE INTO properties VALUES ('route_check', ?)";
+        database.execute(sql, [encode(&(Timestamp(0), Timestamp(0)))]).unwrap();
+    };
+    let get_home = async || run_command("laptop", &["account", "show"]).await["home"].take();
+
+    // No lookup is due within an hour of the last one.
+    for _ in 0..2 {
+        assert_eq!(get_home().await, other.get_relay(0).id.to_string());
+    }
+    // On a busy machine, one command may reach the timeout of `Client::close`.
+    wait_until(async || {
+        expire_route_check();
+        get_home().await == new_home.id.to_string()
+    })
+    .await;
+
+    let _outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    expire_route_check();
+    assert_eq!(get_home().await, new_home.id.to_string());
+}
+
+/// Creates an account on relay 1 whose closed profile `phone` misses a revocation. Returns the
+/// revoking device and the revoked one, which both have the account key.
+async fn revoke_while_phone_is_offline(federation: &TestFederation) -> (Client, Client) {
+    let phone = federation.create_client("phone", 1).await;
+    let laptop = link_device(federation, &phone, "laptop", true).await;
+    let revoked = link_device(federation, &phone, "revoked", true).await;
+    phone.close().await.unwrap();
+    apply_timeout(laptop.revoke_device(revoked.device())).await.unwrap();
+    (laptop, revoked)
+}
+
+#[tokio::test]
+async fn recovery_keeps_and_shows_the_devices_that_the_old_home_lists() {
+    let federation = TestFederation::start(2).await;
+    let (laptop, revoked) = revoke_while_phone_is_offline(&federation).await;
+    let tablet = link_device(&federation, &laptop, "tablet", false).await;
+    let laptop_id = laptop.device();
+    laptop.close().await.unwrap();
+
+    let arguments = ["account", "recover", "--to", &federation.get_relay(0).url];
+    let output = federation.run_user_command("phone", &arguments).await.expect_success().remove(0);
+    let phone = Client::open(federation.get_profile_path("phone")).await.unwrap();
+    let list = apply_timeout(phone.get_account()).await.unwrap().devices;
+    let expected = [phone.device(), laptop_id, tablet.device()];
+    assert_eq!(list.iter_active().map(|device| device.id).collect::<Vec<_>>(), expected);
+    assert_eq!(output["devices"], serde_json::json!(expected));
+
+    let recovery = revoked.recover_at(&federation.get_relay(1).url, None, &drop);
+    let error = apply_timeout(recovery).await.unwrap_err();
+    assert!(error.to_string().contains("has been revoked"), "{error}");
+}
+
+#[tokio::test]
+async fn revocation_that_a_recovery_undoes_holds_for_senders_and_is_repeated() {
+    let federation = TestFederation::start(2).await;
+    let alice = federation.create_client("alice", 0).await;
+    let (laptop, revoked) = revoke_while_phone_is_offline(&federation).await;
+    assert_conversation(&laptop, &alice, "carries the revocation").await;
+    drop((laptop, revoked));
+    federation.get_node(1).kill().await.unwrap();
+    let config = federation.get_node(1).config_path.to_str().unwrap();
+    run_cli(&["relay", "decommission", "--yes", "--config", config], "").await.expect_success();
+
+    let open_client = async |name| Client::open(federation.get_profile_path(name)).await.unwrap();
+    let phone = open_client("phone").await;
+    apply_timeout(phone.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+    let revoked = open_client("revoked").await;
+    wait_until(async || revoked.get_account().await.unwrap().has_fallback_prekey).await;
+    send_text(&phone, alice.account(), "carries the outdated list").await;
+    read_entries(&alice).await;
+    send_text(&alice, phone.account(), "secret").await;
+    let entry = read_entries(&phone).await.pop().unwrap();
+    assert!(matches!(&entry, EntryKind::Message { content, .. } if content == "secret"));
+    let entry = read_entries(&revoked).await.pop().unwrap();
+    assert!(matches!(entry, EntryKind::Unreadable { .. }), "{entry:?}");
+
+    let _laptop = open_client("laptop").await;
+    wait_until(async || !phone.get_account().await.unwrap().devices.is_active(revoked.device()))
+        .await;
+}
