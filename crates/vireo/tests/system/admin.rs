@@ -121,7 +121,7 @@ async fn queue_is_listed_on_a_full_disk_and_other_queries_name_the_cause() {
         &["drain", "--cancel"],
         &["invite", "create"],
         &["invite", "list"],
-        &["invite", "revoke", "unknown"],
+        &["invite", "revoke", "0123456789abcdef01234567"],
     ];
     let results = join_all(commands.map(|arguments| node.run_admin_command(arguments)));
     for result in apply_timeout(results).await {
