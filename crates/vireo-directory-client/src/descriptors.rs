@@ -40,16 +40,26 @@ impl DescriptorCache {
         &self,
         relay: RelayId,
     ) -> Result<Option<Signed<RelayDescriptor>>, DirectoryError> {
-        if !self.contains_relay(relay)
-            && let Some(record) = self.client.read_relay(relay, Consistency::Stale).await?
+        match self.get_cached(relay) {
+            None => self.refresh_from_nearest_node(relay).await,
+            descriptor => Ok(descriptor),
+        }
+    }
+
+    /// Like [`Self::refresh`], but asks the leader only if a stale read finds no usable descriptor.
+    pub async fn refresh_from_nearest_node(
+        &self,
+        relay: RelayId,
+    ) -> Result<Option<Signed<RelayDescriptor>>, DirectoryError> {
+        if let Some(record) = self.client.read_relay(relay, Consistency::Stale).await?
             && record.admission == Admission::Admitted
         {
             self.apply_record(record, None);
+            if let Some(descriptor) = self.get_cached(relay) {
+                return Ok(Some(descriptor));
+            }
         }
-        match self.get_cached(relay) {
-            None => self.refresh(relay).await,
-            descriptor => Ok(descriptor),
-        }
+        self.refresh(relay).await
     }
 
     /// Reads the descriptor of `relay` from the leader. An error leaves the cache unchanged.

@@ -37,6 +37,8 @@ async fn revoked_relay_is_not_cached_until_the_leader_admits_it_again() {
     assert_eq!(cache.get(relay).await.unwrap(), descriptor);
 
     *current_record.lock() = RelayRecord { relay, admission: Admission::Revoked, descriptor: None };
+    let result = cache.refresh_from_nearest_node(relay).await;
+    assert_eq!(result.unwrap(), descriptor, "the leader was asked");
     assert_eq!(cache.refresh(relay).await.unwrap(), None);
     assert_eq!(cache.get(relay).await.unwrap(), None);
 

@@ -96,8 +96,9 @@ impl Term {
         }
         if delay >= MIN_DESCRIPTOR_REFRESH_DELAY {
             // The change feed may have missed a new address. A failure keeps the cached one.
+            // In a partition, each pair of separated relays repeats this, so it avoids the leader.
             let (descriptors, id) = (self.relay.descriptors.clone(), peer.id);
-            self.spawn_task(async move { drop(descriptors.refresh(id).await) });
+            self.spawn_task(async move { drop(descriptors.refresh_from_nearest_node(id).await) });
         }
     }
 
