@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::future::BoxFuture;
 use vireo_admin::{LinkStatus, NodeStatus};
 use vireo_core::{AdminQuery, AdminResponse, LinkState};
-use vireo_protocol::{ApiError, RelayId};
+use vireo_protocol::{ApiError, ErrorCode, RelayId};
 use vireo_storage::{Database, Ticket};
 
 use crate::Relay;
@@ -46,7 +46,16 @@ impl vireo_admin::Backend for Relay {
         partition_index: usize,
         query: AdminQuery,
     ) -> BoxFuture<'_, Result<AdminResponse, ApiError>> {
-        Box::pin(async move { self.get_term()?.query_partition(partition_index, query).await })
+        Box::pin(async move {
+            if matches!(query, AdminQuery::DiscardEntries { .. })
+                && self.replica.subscribe_status().borrow().members.len() > 1
+            {
+                let detail = "the other nodes of a replicated relay have intact entries; once they \
+                              are ready, erase the damaged node's data directory and restart it";
+                return Err(ApiError::new(ErrorCode::InvalidRequest, detail));
+            }
+            self.get_term()?.query_partition(partition_index, query).await
+        })
     }
 
     fn list_links(&self) -> Vec<(RelayId, LinkStatus)> {

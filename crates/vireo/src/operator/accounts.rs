@@ -9,7 +9,6 @@ use vireo_protocol::{AccountId, PlacementStatus};
 
 use super::node::Node;
 use super::table::{format_optional, print_table};
-use crate::error::CodedError;
 
 /// Prints each page as it arrives, so that memory does not grow with the number of accounts.
 pub(super) async fn print_accounts(node: &Node, account: Option<AccountId>) -> Result<()> {
@@ -51,11 +50,6 @@ pub(super) async fn print_moves(node: &Node) -> Result<()> {
 }
 
 pub(super) async fn discard_entries(node: &Node, account: AccountId, position: u64) -> Result<()> {
-    if node.config.replication.is_some() {
-        let detail = "the other nodes of a replicated relay have intact entries; erase this node's \
-                      data directory and restart it instead";
-        return Err(CodedError::new("usage", detail).into());
-    }
     let path = format!("/accounts/{account}/entries/{position}/discard");
     let entry_count: u64 = node.post(&path, &()).await?;
     let text =

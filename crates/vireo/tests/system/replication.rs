@@ -121,6 +121,30 @@ async fn account_is_created_through_the_url_of_any_node() {
 }
 
 #[tokio::test]
+async fn discard_entries_is_refused_while_the_relay_has_another_node() {
+    let (federation, [account, _]) = start_replicated_relay().await;
+    let (nodes, id) = (&federation.get_relay(0).nodes, account.id.to_string());
+    let discard_entries = async |node: &Node| {
+        let config_path = node.config_path.to_str().unwrap();
+        run_cli(&["admin", "--config", config_path, "discard-entries", &id, "1"], "").await
+    };
+    for node in nodes {
+        let detail = discard_entries(node).await.expect_error("invalid_request");
+        assert!(detail.contains("replicated relay"), "{detail}");
+    }
+
+    let leader = find_leader(nodes).await.unwrap();
+    for node in nodes.iter().filter(|node| node.name != leader.name) {
+        let address = &node.replication_listener.advertised_address;
+        run_command(leader, &["remove", address]).await.expect_success();
+    }
+    wait_until(async || run_command(leader, &["status"]).await.expect_success().len() == 1).await;
+    account.deliver_text(account.id, "intact").await;
+    let detail = discard_entries(leader).await.expect_error("not_found");
+    assert!(detail.contains("no unreadable entry"), "{detail}");
+}
+
+#[tokio::test]
 async fn every_node_serves_the_current_descriptor() {
     let (federation, _) = start_replicated_relay().await;
     let relay = federation.get_relay(0);
