@@ -185,6 +185,7 @@ impl Node {
         let mut host = NodeHost { shared: &mut self.shared, rule_counts: &mut batch.rule_counts };
         let mut state = DamagedState {
             state: &mut self.disk,
+            saved_ranges: self.unreadable_ranges.clone(),
             ranges: &mut self.unreadable_ranges,
             has_failed_read: false,
         };

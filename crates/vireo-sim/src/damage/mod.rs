@@ -44,6 +44,8 @@ impl KeyRange {
 pub struct DamagedState<'a> {
     pub state: &'a mut MemoryState,
     pub ranges: &'a mut [KeyRange],
+    /// `ranges` at the last savepoint, because a write that is rolled back repairs no key.
+    pub saved_ranges: Vec<KeyRange>,
     pub has_failed_read: bool,
 }
 
@@ -129,10 +131,12 @@ impl State for DamagedState<'_> {
     }
 
     fn set_savepoint(&mut self) {
+        self.saved_ranges = self.ranges.to_vec();
         self.state.set_savepoint();
     }
 
     fn roll_back(&mut self) {
+        self.ranges.clone_from_slice(&self.saved_ranges);
         self.state.roll_back();
     }
 }

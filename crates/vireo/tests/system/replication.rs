@@ -263,7 +263,7 @@ async fn verify_traffic_during(federation: &TestFederation, scenario: impl Futur
 }
 
 /// Runs `write` on nodes 0 and 1, then starts node 0 with an older disk, and node 2. Asserts that
-/// they serve nothing without node 1, and returns once they have caught up and it is down again.
+/// they serve nothing without node 1, and serve once they have caught up and it is down again.
 pub(crate) async fn verify_old_disk_waits(
     nodes: &[Arc<Node>],
     write: impl Future<Output = ()>,
@@ -294,6 +294,7 @@ pub(crate) async fn verify_old_disk_waits(
     current.start().unwrap();
     wait_for_readiness(nodes.iter().map(|node| &**node)).await;
     stop_node(current).await;
+    wait_until(async || is_served().await).await;
 }
 
 /// Configures `node` as one of `members`, with the key of the first.
