@@ -19,7 +19,9 @@ Only the chosen options were built.
 | **A summary of constant size** | Row counts, the sum and maximum of the positions, the number of flows with a row out of range, and a keyed sum in which each flow's `pending_count` cancels its rows. |
 
 The costs are a point read for each row that is sent again, a hash for each flow and outbox row, and up to four one-row scans
-for each changed flow once the outbox has rows. They were not measured.
+for each changed flow once the outbox has rows. They were not measured. The first of those scans began at the flow's start,
+so the fenced chunk read the tombstone of every message resolved during the copy. While all rows are in range, it now begins at
+the stored `resolved_through`.
 
 A check that is too strict would keep a correct account from moving. With a panic on every refusal, 30,000 simulator seeds
 (354 million events) passed. Two mutants had to change, because they corrupted an import in ways that are now refused: they

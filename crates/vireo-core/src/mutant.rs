@@ -18,11 +18,11 @@ pub enum Mutant {
     RetireOnTimer,
     /// The sender's home expires a transmitted message by itself.
     ExpireTransmitted,
-    /// A move loses the flow records.
+    /// A move loses the content of the flow records.
     MoveOmitsFlowRecords,
     /// A move loses the key records.
     MoveOmitsKeyRecords,
-    /// A move loses each flow's last key.
+    /// A move loses the last key of each flow without unresolved messages.
     MoveOmitsLastKey,
     /// A move loses which messages were transmitted.
     MoveOmitsTransmitted,

@@ -21,13 +21,14 @@ pub(crate) fn is_import_refusal(error: &ApiError) -> bool {
 /// Panics if the destination then panics, stays busy, inserts a key that is present, finds its data
 /// damaged, dials a relay that does not exist or stops serving another account.
 pub fn import_modified_export(modify: impl FnOnce(&mut Vec<Row>)) -> bool {
-    run_modified_move(modify).is_some()
+    run_modified_move(modify, |_| {}).is_some()
 }
 
 /// Returns the status, soon after the move, of a message that was queued before it, or `None` if the
 /// rows were refused.
 fn run_modified_move(
-    modify: impl FnOnce(&mut Vec<Row>),
+    modify_first_chunk: impl FnOnce(&mut Vec<Row>),
+    modify_fenced_chunk: impl Fn(&mut Vec<Row>),
 ) -> Option<Result<AccountResponse, ApiError>> {
     let [account, contact, neighbor] = ACCOUNTS;
     let mut pair = RelayPair::new();
@@ -50,12 +51,14 @@ fn run_modified_move(
     exchange_messages(&mut pair);
     let queued_key = exchange_messages(&mut pair);
 
-    let (mut modify, mut digest) = (Some(modify), Digest([0; 32]));
+    let (mut modify, mut digest) = (Some(modify_first_chunk), Digest([0; 32]));
     let is_accepted = pair.move_account(account, |input| {
         let Input::Peer { message: PeerMessage::PullReply(reply), .. } = input else { return };
         let PullReply { result: PullResult::Chunk(chunk), .. } = reply else { return };
         if let Some(modify) = modify.take() {
             modify(&mut chunk.rows);
+        } else if chunk.release.is_some() {
+            modify_fenced_chunk(&mut chunk.rows);
         }
         digest = Digest::compute(&[&digest.0, &encode(&chunk.rows)]);
         chunk.release.iter_mut().for_each(|release| release.record.digest = digest);
@@ -89,7 +92,9 @@ fn run_modified_move(
 
 #[cfg(test)]
 mod tests {
-    use vireo_protocol::{TimelineEntry, decode};
+    use std::cell::RefCell;
+
+    use vireo_protocol::{Envelope, MessageKey, TimelineEntry, Timestamp, decode};
 
     use super::*;
 
@@ -141,6 +146,10 @@ mod tests {
         assert!(!import_modified_export(|rows| rows.push(row)));
         // The header starts with `last_position`.
         assert!(!import_modified_export(|rows| edit_value(rows, HEADER, |header| header[0] += 1)));
+        assert!(!import_modified_export(|rows| {
+            let header = &mut find_last_row(rows, HEADER).value;
+            *header = Some([&encode(&(1_u64 << 35)), &header.take().unwrap()[1..]].concat().into());
+        }));
     }
 
     #[test]
@@ -180,6 +189,24 @@ mod tests {
     }
 
     #[test]
+    fn outbox_row_that_a_later_chunk_replaces_with_a_resolved_key_is_refused() {
+        let resolved_key = MessageKey::new(Timestamp(1), [1; 10]);
+        for (key, expected) in [(None, true), (Some(resolved_key), false)] {
+            let later_rows = RefCell::new(Vec::new());
+            let prepare_rows = |rows: &mut Vec<Row>| {
+                let row = find_last_row(rows, OUTBOX).clone();
+                let mut envelope: Envelope = decode(row.value.as_ref().unwrap()).unwrap();
+                envelope.message.key = key.unwrap_or(envelope.message.key);
+                let key = [&row.key[..65], &envelope.message.key.0].concat().into();
+                let replacement = Row { key, value: Some(encode(&envelope).into()) };
+                later_rows.replace(vec![Row { value: None, ..row }, replacement]);
+            };
+            let status = run_modified_move(prepare_rows, |rows| rows.extend(later_rows.take()));
+            assert_eq!(status.is_some(), expected, "key {key:?}");
+        }
+    }
+
+    #[test]
     fn pending_counts_that_are_right_only_in_total_are_refused() {
         assert!(!import_modified_export(|rows| {
             edit_value(rows, OUTGOING_FLOWS, |flow| flow[PENDING_COUNT] /= 2);
@@ -191,20 +218,22 @@ mod tests {
     #[test]
     fn flow_to_an_invented_relay_is_delivered_without_dialing_it() {
         // The value ends with the destination's home.
-        let status = run_modified_move(|rows| {
+        let modify = |rows: &mut Vec<Row>| {
             edit_value(rows, OUTGOING_FLOWS, |flow| *flow.last_mut().unwrap() ^= 0xff);
-        });
+        };
+        let status = run_modified_move(modify, |_| {});
         assert_eq!(status, Some(Ok(AccountResponse::Status(MessageStatus::Delivered))));
     }
 
     #[test]
     fn flow_with_an_invented_route_version_stays_queued_without_a_link() {
-        let status = run_modified_move(|rows| {
+        let modify = |rows: &mut Vec<Row>| {
             edit_value(rows, OUTGOING_FLOWS, |flow| {
                 flow[DESTINATION_VERSION] += 1;
                 *flow.last_mut().unwrap() ^= 0xff;
             });
-        });
+        };
+        let status = run_modified_move(modify, |_| {});
         assert_eq!(status, Some(Ok(AccountResponse::Status(MessageStatus::Pending))));
     }
 

@@ -3,7 +3,8 @@
 //! Rows change while they are copied, so they agree only after the last chunk. Each chunk updates a
 //! summary of constant size, and the account is therefore not read again while it is fenced.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::num::Wrapping;
 
 use bytes::Bytes;
@@ -37,6 +38,8 @@ pub(super) struct RowSummary {
 }
 
 type Sum = Wrapping<i128>;
+/// For each flow that a chunk changes, a row key below all of its outbox rows.
+type FlowBounds = BTreeMap<OutboxId, Vec<u8>>;
 
 impl RowSummary {
     pub fn new(hash_seed: u64) -> Self {
@@ -71,6 +74,10 @@ impl RowSummary {
                 format!("{flow_count} flows have an outbox row that is resolved or above last_key")
             })
         }
+    }
+
+    fn has_outbox_rows(&self) -> bool {
+        self.row_counts[Table::Outbox as usize].0 != 0
     }
 
     /// Adds `row` with `value` if `sign` is 1, and removes it if `sign` is -1.
@@ -112,10 +119,7 @@ impl Step<'_> {
         rows: Vec<ImportedRow>,
         summary: &mut RowSummary,
     ) -> Result {
-        let changed_flows = (rows.iter())
-            .filter(|row| matches!(row.table, Table::OutgoingFlows | Table::Outbox))
-            .map(|row| OutboxId::parse_row_key(account, &row.key))
-            .collect::<Result<BTreeSet<_>>>()?;
+        let changed_flows = self.find_changed_flows(account, &rows, summary)?;
         let previous_count = self.count_out_of_range_flows(&changed_flows, summary)?;
         for row in rows {
             if row.key[..] > summary.highest_row_key[..] {
@@ -133,20 +137,48 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// The bounds keep the fenced chunk's scans from reading the tombstone of each message that was
+    /// resolved during the copy.
+    fn find_changed_flows(
+        &mut self,
+        account: AccountId,
+        rows: &[ImportedRow],
+        summary: &RowSummary,
+    ) -> Result<FlowBounds> {
+        let are_rows_in_range = summary.has_outbox_rows() && summary.out_of_range_flow_count.0 == 0;
+        let mut flows = FlowBounds::new();
+        for row in
+            rows.iter().filter(|row| matches!(row.table, Table::OutgoingFlows | Table::Outbox))
+        {
+            let id = OutboxId::parse_row_key(account, &row.key)?;
+            let bound = match flows.entry(id) {
+                Entry::Vacant(entry) if are_rows_in_range => {
+                    let flow = self.read_or_default(&id.flow_key())?;
+                    entry.insert(id.outbox_key(flow.resolved_through).to_vec())
+                }
+                entry => entry.or_default(),
+            };
+            if row.table == Table::Outbox && row.value.is_some() && row.key[..] <= bound[..] {
+                bound.clear();
+            }
+        }
+        Ok(flows)
+    }
+
     fn count_out_of_range_flows(
         &mut self,
-        flows: &BTreeSet<OutboxId>,
+        flows: &FlowBounds,
         summary: &RowSummary,
     ) -> Result<i128> {
         // The source sends all flows before the first outbox row, so idle flows cost no read.
-        if summary.row_counts[Table::Outbox as usize].0 == 0 {
+        if !summary.has_outbox_rows() {
             return Ok(0);
         }
-        flows.iter().map(|id| self.has_out_of_range_row(id).map(i128::from)).sum()
+        flows.iter().map(|(id, bound)| self.has_out_of_range_row(id, bound).map(i128::from)).sum()
     }
 
-    fn has_out_of_range_row(&mut self, id: &OutboxId) -> Result<bool> {
-        let Some(first_key) = self.find_outbox_row(id, &[])? else { return Ok(false) };
+    fn has_out_of_range_row(&mut self, id: &OutboxId, after: &[u8]) -> Result<bool> {
+        let Some(first_key) = self.find_outbox_row(id, after)? else { return Ok(false) };
         let flow = self.read_or_default(&id.flow_key())?;
         Ok(first_key[..] <= id.outbox_key(flow.resolved_through)[..]
             || self.find_outbox_row(id, &id.outbox_key(flow.last_key))?.is_some())

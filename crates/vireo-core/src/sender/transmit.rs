@@ -99,7 +99,6 @@ impl Step<'_> {
             if !self.is_directory_unreachable() {
                 return self.look_up_recipient(&outbox);
             }
-
             self.refresh_route(id.flow.recipient);
         }
         self.transmit_messages(&mut outbox, destination)
