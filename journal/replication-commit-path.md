@@ -81,7 +81,7 @@ was less than the load. The waiting messages were not starved in an outbox, as f
 Now only groups of 1 MiB or more overlap (`063046f`). With 40 ms between the nodes and 45,000 submits/s offered, the federation
 saved 37,400/s instead of 31,600/s, and p50 fell from 2,425 to 445 ms, in one run each.
 
-No test covers a refused proposal followed by an accepted one. A test that restarted both followers passed even without the
+A unit test with a mock follower covers a refused proposal followed by an accepted one. An earlier test that restarted both followers passed even without the
 wait for the append, probably because the term ended first.
 
 ## Failover at full rate
@@ -103,7 +103,4 @@ in ms over seconds 10 to 25:
 The placement of processes mattered more than any change to the code. Without faults, followers now get their cores last;
 before, the peers were crowded onto seven cores and the leader's (p99 706 ms at 39,375/s, against 136 to 311 ms).
 
-## What remains
-
-Catch-up is not rate limited, and raises p99 above 100 ms while it lasts. A limit would lengthen the time for which one more
-failure stops the relay. The next measurement needs a disk for each node.
+[replication-failover.md](replication-failover.md) continues with a machine for each node.
