@@ -198,20 +198,20 @@ impl Driver {
             }
 
             tokio::select! {
-                            frame = poll_fn(|context| socket.poll_frame(context, is_reading)) => {
-                                let frame = frame?;
-                                let received_at = Instant::now();
-            liveness.record_frame(received_at, frame.is_none());
-            failover = None;
-                                if let Some(frame) = frame {
-                                    self.handle_frame(frame, received_at)?;
-                                }
-                            }
-                            Some(command) = self.commands.recv() => self.handle_command(command),
-                            Some(_) = OptionFuture::from(full_channel.as_ref().map(mpsc::Sender::reserve)) => {}
-                            Some(replacement) = OptionFuture::from(failover.as_mut()) => return Ok(replacement),
-                            () = &mut timer => {}
-                        }
+                frame = poll_fn(|context| socket.poll_frame(context, is_reading)) => {
+                    let frame = frame?;
+                    let received_at = Instant::now();
+                    liveness.record_frame(received_at, frame.is_none());
+                    failover = None;
+                    if let Some(frame) = frame {
+                        self.handle_frame(frame, received_at)?;
+                    }
+                }
+                Some(command) = self.commands.recv() => self.handle_command(command),
+                Some(_) = OptionFuture::from(full_channel.as_ref().map(mpsc::Sender::reserve)) => {}
+                Some(replacement) = OptionFuture::from(failover.as_mut()) => return Ok(replacement),
+                () = &mut timer => {}
+            }
         }
     }
 
