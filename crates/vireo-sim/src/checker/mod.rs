@@ -33,6 +33,8 @@ pub enum Property {
     LosslessMove,
     /// Once faults stop, messages resolve, moves end and deduplication state is collected.
     Liveness,
+    /// No assertion of the core or of the simulator fails.
+    NoPanic,
 }
 
 /// A broken property.

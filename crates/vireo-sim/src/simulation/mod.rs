@@ -8,9 +8,11 @@ mod network;
 mod profile;
 mod relay;
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -24,10 +26,10 @@ use self::leases::Leases;
 use self::network::{Network, Packet};
 use self::profile::Profile;
 use self::relay::Relay;
-use crate::Violation;
 use crate::checker::{CheckResult, Checkers};
 use crate::directory::Registers;
 use crate::node::RuleCounts;
+use crate::{Property, Violation};
 
 /// Settings of a run that its seed does not determine.
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,7 +56,7 @@ pub struct Outcome {
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64, options: Options) -> Outcome {
     let mut simulation = Simulation::new(seed, options);
-    let violation = simulation.run_events().err();
+    let violation = simulation.find_violation();
     let mut hasher = DefaultHasher::new();
     simulation.relays.iter().for_each(|relay| relay.node.hash(&mut hasher));
     let rule_counts = std::array::from_fn(|index| {
@@ -124,6 +126,16 @@ impl Simulation {
         }
     }
 
+    /// Runs to the end or to the first violation. A panic is one, so that its seed is reported.
+    fn find_violation(&mut self) -> Option<Violation> {
+        let describe_panic = |payload: Box<dyn Any + Send>| {
+            let text = payload.downcast_ref::<String>().map(String::as_str);
+            let detail = text.or(payload.downcast_ref().copied()).unwrap_or_default().to_owned();
+            Err(Violation { property: Property::NoPanic, detail })
+        };
+        catch_unwind(AssertUnwindSafe(|| self.run_events())).unwrap_or_else(describe_panic).err()
+    }
+
     fn run_events(&mut self) -> CheckResult {
         self.print_trace(&self.profile);
         for index in 0..self.relays.len() {
@@ -180,5 +192,21 @@ impl Simulation {
         if self.options.is_traced {
             println!("{:9.3} {value:?}", self.time.as_secs_f64());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn panic_is_reported_as_a_violation() {
+        let mut simulation = Simulation::new(0, Options::default());
+        simulation.profile.actions.clear();
+        let detail = "`Send` is always enabled".to_owned();
+        assert_eq!(
+            simulation.find_violation(),
+            Some(Violation { property: Property::NoPanic, detail })
+        );
     }
 }
