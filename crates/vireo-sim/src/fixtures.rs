@@ -37,6 +37,10 @@ pub fn create_device_id(index: usize) -> DeviceId {
     DeviceId([index as u8; 32])
 }
 
+pub fn get_device_index(device: DeviceId) -> usize {
+    device.0[0].into()
+}
+
 pub fn sign_record<T>(record: T) -> Signed<T> {
     Signed { record, signature: SIGNATURE }
 }

@@ -8,7 +8,8 @@ use vireo_core::{
     Input, LinkState, Mutant, Output, Partition, Rule, TrafficClass,
 };
 use vireo_protocol::{
-    AccountId, AccountRequest, AccountResponse, ApiError, RelayId, Release, Route, Signed, Verified,
+    AccountId, AccountRequest, AccountResponse, ApiError, DeviceId, RelayId, Release, Route,
+    Signed, Verified,
 };
 use vireo_state::MemoryState;
 
@@ -40,11 +41,14 @@ pub struct SharedState {
     random_counter: u64,
 }
 
+/// A request with the account and the device that made it.
+type DeviceRequest = (AccountId, DeviceId, AccountRequest);
+
 /// An output, with the request that it answers if the answer was immediate.
 #[derive(Clone, Debug)]
 pub struct Effect {
     pub output: Output,
-    pub request: Option<(AccountId, AccountRequest)>,
+    pub request: Option<DeviceRequest>,
     /// Whether the disk failed a read in the call that produced the output.
     pub has_failed_read: bool,
 }
@@ -101,7 +105,9 @@ impl Node {
 
     pub fn handle_input(&mut self, input: &Input, batch: &mut Batch) {
         let request = match input {
-            Input::Request { account, request, .. } => Some((*account, request.clone())),
+            Input::Request { account, device, request, .. } => {
+                Some((*account, *device, request.clone()))
+            }
             _ => None,
         };
         let target_index = input.get_partition_index(self.partitions.len());
@@ -177,7 +183,7 @@ impl Node {
     fn call_partition<T>(
         &mut self,
         index: usize,
-        request: &Option<(AccountId, AccountRequest)>,
+        request: &Option<DeviceRequest>,
         batch: &mut Batch,
         call: impl FnOnce(&mut Partition, &mut Context<'_>) -> T,
     ) -> T {

@@ -91,7 +91,7 @@ impl Checkers {
             (Output::Resolved { flow, key, status }, _) => {
                 self.outcomes.observe_status(*flow, *key, *status, registers)
             }
-            (Output::Reply { result, .. }, Some((_, AccountRequest::Submit(submit)))) => {
+            (Output::Reply { result, .. }, Some((.., AccountRequest::Submit(submit)))) => {
                 self.submits.observe_result(submit, result)?;
                 let Ok(AccountResponse::Saved(status)) = result else { return Ok(()) };
                 self.outcomes.observe_status(
@@ -103,7 +103,7 @@ impl Checkers {
             }
             (
                 Output::Reply { result: Ok(AccountResponse::Timeline(page)), .. },
-                Some((account, _)),
+                Some((account, ..)),
             ) => {
                 // After a failed scan, a page holds only its first entry.
                 let limit = if effect.has_failed_read { 1 } else { MAX_PAGE_ENTRIES };
@@ -111,9 +111,9 @@ impl Checkers {
             }
             (
                 Output::Reply { result: Ok(_), .. },
-                Some((account, AccountRequest::Acknowledge(cursor))),
+                Some((account, device, AccountRequest::Acknowledge(cursor))),
             ) => {
-                self.timelines.observe_acknowledgement(*account, *cursor);
+                self.timelines.observe_acknowledgement(*account, *device, *cursor);
                 Ok(())
             }
             _ => Ok(()),

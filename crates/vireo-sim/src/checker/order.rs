@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use vireo_protocol::{AccountId, Cursor, Event, FlowId, MessageKey, TimelineEntry, TimelinePage};
+use vireo_protocol::{
+    AccountId, Cursor, DeviceId, Event, FlowId, MessageKey, TimelineEntry, TimelinePage,
+};
 
 use super::{CheckResult, ensure};
+use crate::fixtures::{DEVICES_PER_ACCOUNT, get_device_index};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct OrderChecker(BTreeMap<(AccountId, u64), Timeline>);
@@ -13,7 +16,8 @@ pub struct OrderChecker(BTreeMap<(AccountId, u64), Timeline>);
 struct Timeline {
     events: Vec<Event>,
     last_keys: BTreeMap<FlowId, MessageKey>,
-    acknowledged_position: u64,
+    /// By device index.
+    acknowledged_positions: [u64; DEVICES_PER_ACCOUNT],
 }
 
 impl OrderChecker {
@@ -40,9 +44,15 @@ impl OrderChecker {
         Ok(())
     }
 
-    pub fn observe_acknowledgement(&mut self, account: AccountId, cursor: Cursor) {
+    pub fn observe_acknowledgement(
+        &mut self,
+        account: AccountId,
+        device: DeviceId,
+        cursor: Cursor,
+    ) {
         let timeline = self.0.entry((account, cursor.incarnation)).or_default();
-        timeline.acknowledged_position = timeline.acknowledged_position.max(cursor.position);
+        let position = &mut timeline.acknowledged_positions[get_device_index(device)];
+        *position = cursor.position.max(*position);
     }
 
     /// Checks a page of the `limit` entries after position `after`.
@@ -53,14 +63,14 @@ impl OrderChecker {
         limit: u32,
         page: &TimelinePage,
     ) -> CheckResult {
-        let timeline = self.0.get(&(account, page.incarnation));
-        let (events, acknowledged_position) = timeline
-            .map_or((&[][..], 0), |timeline| (&timeline.events, timeline.acknowledged_position));
+        let empty_timeline = Timeline::default();
+        let Timeline { events, acknowledged_positions, .. } =
+            self.0.get(&(account, page.incarnation)).unwrap_or(&empty_timeline);
         let trimmed_position = page.first_retained_position - 1;
         ensure!(
-            trimmed_position <= acknowledged_position,
+            acknowledged_positions.iter().all(|position| trimmed_position <= *position),
             ExactlyOnce,
-            "unread position {trimmed_position} was dropped"
+            "position {trimmed_position} was dropped, but the devices acknowledged {acknowledged_positions:?}"
         );
         let expected =
             (1..).zip(events).skip(trimmed_position.max(after) as usize).take(limit as usize);
@@ -71,5 +81,32 @@ impl OrderChecker {
             "{page:?} differs from {events:?}"
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{create_account_id, create_device_id};
+
+    #[test]
+    fn entry_may_be_dropped_only_after_every_device_has_acknowledged_it() {
+        let (account, mut checker) = (create_account_id(0), OrderChecker::default());
+        checker.0.entry((account, 2)).or_default().events.push(Event::Reset);
+        let page = TimelinePage {
+            incarnation: 2,
+            first_retained_position: 2,
+            last_position: 1,
+            entries: Vec::new(),
+        };
+        for device in (0..DEVICES_PER_ACCOUNT).map(create_device_id) {
+            assert!(checker.check_page(account, 0, 1, &page).is_err());
+            checker.observe_acknowledgement(
+                account,
+                device,
+                Cursor { incarnation: 2, position: 1 },
+            );
+        }
+        assert_eq!(checker.check_page(account, 0, 1, &page), Ok(()));
     }
 }
