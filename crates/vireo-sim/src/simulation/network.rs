@@ -104,12 +104,9 @@ impl Simulation {
     pub(super) fn receive_packet(&mut self, packet: Packet) -> CheckResult {
         let relay = packet.relay;
         let is_inbound = matches!(packet.payload, Payload::Input(_) | Payload::Lease { .. });
-        let (source, target) = (Endpoint::Relay(relay), packet.remote);
-        if if is_inbound {
-            self.is_blocked(target, source)
-        } else {
-            self.is_blocked(source, target)
-        } {
+        let (local, remote) = (Endpoint::Relay(relay), packet.remote);
+        let (source, target) = if is_inbound { (remote, local) } else { (local, remote) };
+        if self.is_blocked(source, target) {
             return Ok(());
         }
         if is_inbound && self.has_fault(FaultKind::Pause, relay) {
