@@ -148,15 +148,18 @@ impl Traffic {
             let recipient = random.sample(popularity) as usize - 1;
             let mut payload = vec![0; PAYLOAD_BYTES];
             random.fill(&mut payload[..]);
-            let mut header = &mut payload[..];
-            header.put_u32(index as u32);
-            header.put_u64(sequence);
-            header.put_u32(recipient as u32);
-            header.put_u64(self.get_elapsed_us());
+            self.write_header(&mut payload, index, sequence, recipient);
             system.send_message(index, recipient, payload.into()).await?;
         }
         drop(self.senders[index].permits.acquire_many(self.window).await?);
         Ok(())
+    }
+
+    fn write_header(&self, mut payload: &mut [u8], sender: usize, sequence: u64, recipient: usize) {
+        payload.put_u32(sender as u32);
+        payload.put_u64(sequence);
+        payload.put_u32(recipient as u32);
+        payload.put_u64(self.get_elapsed_us());
     }
 
     fn get_elapsed_us(&self) -> u64 {
@@ -178,3 +181,21 @@ pub const MESSAGE_ID_BYTES: usize = 12;
 const PAYLOAD_BYTES: usize = 700;
 const WARMUP_DURATION: Duration = Duration::from_secs(5);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_reordered_and_misdirected_messages_are_counted() {
+        for (sequence, recipient, expected) in [(6, 1, 0), (5, 1, 1), (4, 1, 1), (6, 2, 1)] {
+            let (traffic, mut payload) = (Traffic::new(1), [0; PAYLOAD_BYTES]);
+            for (sequence, recipient) in [(5, 1), (sequence, recipient)] {
+                traffic.write_header(&mut payload, 0, sequence, 1);
+                traffic.receive_payload(recipient, &payload);
+            }
+            let wrong_count = traffic.senders[0].receipts.lock().wrong_count;
+            assert_eq!(wrong_count, expected, "sequence {sequence} at recipient {recipient}");
+        }
+    }
+}
