@@ -70,3 +70,15 @@ Three one-core relays with 10,000 accounts took ten runs: the search passed at 3
 passes at 4.22 (8,416 messages/s). Nothing went wrong in it. Reading the code beside it found two gaps: a node that crashed
 counted as overload, so the search went on and could succeed, and a result bounded by the driver's lag was reported as the
 relays' capacity.
+
+## Gaps that a review found
+
+All were found by reading; no run is known to have been affected, and the small workloads pass the added checks.
+
+- A device that got an empty page before the end of its timeline passed, if another device had read the messages.
+- After a move from A to B and back, the audit compared only the home, so A's old copy would have passed.
+- An early expiry that only a resubmission returned was not counted, and a lost aged key made a run `incomplete`, not `fail`.
+- A `decommission` of the directory or of one node was accepted, and exempted whole relays from the audit.
+- If a node's first scrape timed out, its counters included the setup.
+- Shards measured their clock offset only before the setup, so the drift between machines during it entered each latency.
+  Its size in the earlier runs across machines is unknown. They now measure again before the load phase.

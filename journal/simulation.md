@@ -33,6 +33,11 @@ last three bugs.
   earlier incarnation, and waited forever for it to be saved.
 - The model did not count ticks against their bound, so its search never ended and exhausted memory
   twice. It now fails any behavior longer than 250 steps.
+- The order check allowed an entry to be dropped once any device had acknowledged it. It now needs every
+  device: a core changed to trim after the first acknowledgement fails 88 of 300 seeds, and the real one
+  passes seeds 0 to 23,999. The long campaigns ran with the weaker check.
+- A panic ended a campaign without its seed, and made the search for a mutant depend on which later seeds
+  other threads had started. A panic is now the violation `NoPanic`.
 
 ## Size of the search
 
