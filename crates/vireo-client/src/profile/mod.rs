@@ -150,18 +150,20 @@ mod tests {
     use crate::profile::properties::{Identity, Location, Property};
 
     /// Written by format version 1; every later release must open it. Its keys are for tests only.
-    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/profile-1/profile.sqlite");
+    const VERSION_1: &[u8] = include_bytes!("../../tests/fixtures/profile-1/profile.sqlite");
+    /// Written by format version 2, for an account with one active and one revoked device.
+    const VERSION_2: &[u8] = include_bytes!("../../tests/fixtures/profile-2/profile.sqlite");
 
-    fn copy_fixture() -> (tempfile::TempDir, PathBuf) {
+    fn copy_fixture(fixture: &[u8]) -> (tempfile::TempDir, PathBuf) {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(DATABASE_FILE_NAME);
-        std::fs::write(&path, FIXTURE).unwrap();
+        std::fs::write(&path, fixture).unwrap();
         (directory, path)
     }
 
     #[tokio::test]
     async fn version_1_keeps_its_contacts_history_outbox_and_ratchets() {
-        let (directory, _) = copy_fixture();
+        let (directory, _) = copy_fixture(VERSION_1);
         let profile = Profile::open(directory.path(), false).await.unwrap();
         let read = profile.read(|database| {
             let identity = Identity::load(database)?.unwrap();
@@ -182,8 +184,27 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn version_2_keeps_its_contacts_history_and_revocations() {
+        let (directory, _) = copy_fixture(VERSION_2);
+        let profile = Profile::open(directory.path(), false).await.unwrap();
+        let write = profile.write(|database| {
+            let account = Identity::load(database)?.unwrap().account;
+            assert_eq!(contacts::load_contacts(database)?["self"], account);
+            let stored = history::load_entries(database, START_CURSOR)?.pop().unwrap().kind;
+            assert!(matches!(stored, EntryKind::Message { content, .. } if content == "stored"));
+
+            let mut list = device_lists::load_own_device_list(database, account)?;
+            list.record.version += 1;
+            list.record.devices.iter_mut().for_each(|device| device.revoked = false);
+            device_lists::store_device_list(database, &list)?;
+            device_lists::remove_reinstated_devices(database, &mut list.record)
+        });
+        assert_eq!(write.await.unwrap().len(), 1);
+    }
+
+    #[tokio::test]
     async fn newer_format_is_refused_untouched() {
-        let (directory, path) = copy_fixture();
+        let (directory, path) = copy_fixture(VERSION_1);
         Connection::open(&path).unwrap().execute_batch("PRAGMA user_version = 99").unwrap();
         let bytes = std::fs::read(&path).unwrap();
         let error = Profile::open(directory.path(), true).await.err().unwrap();
@@ -193,7 +214,7 @@ mod tests {
 
     #[tokio::test]
     async fn deleted_history_leaves_no_plaintext_in_the_file() {
-        let (directory, path) = copy_fixture();
+        let (directory, path) = copy_fixture(VERSION_1);
         let profile = Profile::open(directory.path(), false).await.unwrap();
         let insert = profile.write(|database| {
             let mut entry = history::load_entries(database, START_CURSOR)?.remove(0);
