@@ -41,7 +41,9 @@ pub(crate) struct Node {
 impl Topology {
     pub fn add_seeds(&mut self, addresses: &[String]) {
         for address in addresses.iter().take(MAX_ADDRESS_COUNT) {
-            self.add_node(address).is_seed = true;
+            if self.nodes.len() < MAX_SEED_COUNT {
+                self.add_node(address).is_seed = true;
+            }
         }
     }
 
@@ -129,6 +131,8 @@ impl Topology {
 
 /// Bounds the addresses taken from one list of seeds or members.
 const MAX_ADDRESS_COUNT: usize = 64;
+/// Bounds the seeds from all lists together.
+const MAX_SEED_COUNT: usize = 256;
 /// Nodes whose round-trip times fall in one interval of this length count as equally near.
 const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(15);
 

@@ -127,6 +127,7 @@ pub struct InitialState {
     /// The account's devices.
     pub devices: Signed<DeviceList>,
     /// Standby routes for the version after the new route.
+    #[schema(max_items = 3)]
     pub standby_routes: Vec<Signed<Route>>,
 }
 

@@ -31,6 +31,7 @@ pub struct KeyQuery {
     /// The account to query.
     pub account: AccountId,
     /// The devices for which to consume one prekey each; empty to get the device list only.
+    #[schema(max_items = 32)]
     pub claim_devices: Vec<DeviceId>,
 }
 

@@ -76,6 +76,7 @@ async fn add_prekeys(
 /// Standby routes for the version after the current route.
 #[derive(Deserialize, ToSchema)]
 struct StandbyRoutes {
+    #[schema(max_items = 3)]
     routes: Vec<Signed<Route>>,
 }
 

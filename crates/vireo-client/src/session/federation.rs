@@ -90,6 +90,11 @@ impl Federation {
         &self.0.info
     }
 
+    /// Adds the directory nodes that a home names, which may have replaced all known ones.
+    pub(super) fn add_directory_addresses(&self, addresses: &[String]) {
+        self.0.directory.add_addresses(addresses);
+    }
+
     /// Returns the network settings.
     pub fn options(&self) -> &SessionOptions {
         &self.0.options

@@ -144,12 +144,13 @@ impl Connector {
                 info.route.version
             )));
         }
+        let directory_addresses = &connection.hello.info.federation.directory_addresses;
+        self.federation.add_directory_addresses(directory_addresses);
         self.state.send_modify(|state| {
             state.login = Some(Arc::from(info));
             state.last_error = None;
             state.clock_offset_ms = clock_offset_ms;
-            state.directory_addresses =
-                connection.hello.info.federation.directory_addresses.clone();
+            state.directory_addresses = directory_addresses.clone();
         });
         Ok(connection)
     }

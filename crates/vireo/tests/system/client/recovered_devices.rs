@@ -88,6 +88,24 @@ async fn recovery_keeps_and_shows_the_devices_that_the_old_home_lists() {
 }
 
 #[tokio::test]
+async fn recovery_with_a_short_timeout_places_its_claim_while_the_old_home_is_down() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_secs(6))
+            .await;
+    let phone = federation.create_client("phone", 1).await;
+    let account = phone.account();
+    phone.close().await.unwrap();
+    let _fault = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+
+    let arguments = ["account", "recover", "--to", &federation.get_relay(0).url, "--timeout", "3s"];
+    wait_until(async || {
+        federation.run_user_command("phone", &arguments).await;
+        federation.look_up_route(account).await.unwrap().incarnation == 2
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn revocation_that_a_recovery_undoes_holds_for_senders_and_is_repeated() {
     let federation = TestFederation::start(2).await;
     let alice = federation.create_client("alice", 0).await;

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use tokio::process::{Child, Command};
+use vireo_client::session::{DeviceConfig, DeviceSession, Federation};
 use vireo_cluster::PortReservation;
 use vireo_config::{read_federation_file, write_federation_file};
 use vireo_directory::DirectoryConfig;
@@ -10,7 +11,8 @@ use vireo_protocol::{ErrorCode, FederationInfo};
 
 use super::{MockRelay, get_refusal_code};
 use crate::support::{
-    BINARY, CliOutput, HttpClient, TIMEOUT, TestFederation, run_cli, stop_node, wait_until,
+    BINARY, CliOutput, HttpClient, TIMEOUT, TestFederation, apply_timeout, run_cli, stop_node,
+    wait_until,
 };
 
 #[tokio::test]
@@ -123,6 +125,22 @@ async fn running_relay_learns_the_membership_and_restarts_without_the_nodes_of_i
 
     removed_node.start().unwrap();
     wait_for_address_count(3).await;
+}
+
+#[tokio::test]
+async fn running_client_learns_the_directory_nodes_from_its_home() {
+    let federation = TestFederation::start(1).await;
+    let (cluster, home) = (federation.cluster(), federation.get_relay(0));
+    let account = federation.create_account(0).await;
+    let directory_addresses = cluster.federation().directory_addresses[2..].to_vec();
+    cluster.directory_nodes()[2].kill().await.unwrap();
+
+    let outdated = FederationInfo { directory_addresses, ..cluster.federation().clone() };
+    let client = Federation::new(outdated, federation.client.options().clone());
+    client.add_descriptor((*federation.client.get_descriptor(home.id).unwrap()).clone()).unwrap();
+    let config = DeviceConfig::new(account.id, account.device_key.clone(), home.id, 1);
+    apply_timeout(DeviceSession::start(&client, config).wait_for_login()).await.unwrap();
+    wait_until(async || matches!(client.look_up_route(account.id).await, Ok(Some(_)))).await;
 }
 
 #[tokio::test]
