@@ -89,8 +89,11 @@ def test_api_conforms_to_its_document(federation):
         document["components"]["schemas"][name]["enum"] = [existing_id, *unknown_ids]
     (federation.directory / "openapi.json").write_text(json.dumps(document))
     # 422 is the answer to well-formed requests such as a cursor past the end of the timeline.
+    # 413 refuses a list with more than `maxItems` entries.
     (federation.directory / "schemathesis.toml").write_text(
-        'checks.positive_data_acceptance.expected-statuses = ["2xx", 401, 403, 404, 409, 422]'
+        'checks.positive_data_acceptance.expected-statuses = ["2xx", 401, 403, 404, 409, 422]\n'
+        "checks.negative_data_rejection.expected-statuses = "
+        "[400, 401, 403, 404, 405, 406, 409, 413, 415, 422, 428, 429]"
     )
     schemathesis = federation.start_process(
         *[sys.executable, "-m", "schemathesis.cli", "run", "openapi.json", f"--url={relay.url}"],
