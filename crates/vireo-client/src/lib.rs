@@ -48,6 +48,7 @@ pub use crypto::test_device::TestDevice;
 pub use entry::{Entry, EntryKind};
 pub use error::{Error, Result};
 pub use link::{LinkCode, LinkRequest};
+pub use recovery::OLD_HOME_TIMEOUT;
 pub use sending::{Draft, MAX_CONTENT_BYTES, Outgoing};
 pub use session::Saved;
 pub use timeline::Timeline;

@@ -126,13 +126,8 @@ impl Claim<'_> {
         let config =
             DeviceConfig::new(account, self.account_key.clone(), route.home, route.version);
         let session = DeviceSession::start(self.federation, config);
-        let mut state = session.state().clone();
-        let login = state.wait_for(|state| {
-            state.login.is_some()
-                || matches!(state.last_error, Some(Error::Unreachable(_) | Error::LoginRefused(_)))
-        });
         let info =
-            timeout(OLD_HOME_TIMEOUT, login).await.ok().and_then(|state| state.ok()?.login.clone());
+            timeout(OLD_HOME_TIMEOUT, session.wait_for_login()).await.ok().and_then(Result::ok);
         let fetched = info.and_then(|info| {
             self.federation.verify_device_list(account, info.devices.clone()).ok()
         });
@@ -171,4 +166,5 @@ impl Claim<'_> {
     }
 }
 
-const OLD_HOME_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long [`Client::recover_at`] waits for the old home's device list before it claims the account.
+pub const OLD_HOME_TIMEOUT: Duration = Duration::from_secs(5);

@@ -80,9 +80,12 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
         }
         Command::Recover { destination: Destination { to, invite }, key_file: None, .. } => {
             let client = invocation.open_client().await?;
-            invocation
-                .wait_long_for("the recovery", client.recover_at(&to, invite, &on_progress))
-                .await?;
+            let mut recovery = std::pin::pin!(client.recover_at(&to, invite, &on_progress));
+            // A `--timeout` that included the wait for the old home could end before every claim.
+            match tokio::time::timeout(vireo_client::OLD_HOME_TIMEOUT, &mut recovery).await {
+                Ok(result) => result?,
+                Err(_) => invocation.wait_long_for("the recovery", recovery).await?,
+            };
             let info = invocation.wait_for("the new home", client.get_account()).await?;
             return print_recovery(invocation, &info);
         }

@@ -88,14 +88,14 @@ async fn recovery_keeps_and_shows_the_devices_that_the_old_home_lists() {
 }
 
 #[tokio::test]
-async fn recovery_with_a_short_timeout_places_its_claim_while_the_old_home_is_down() {
+async fn recovery_with_a_short_timeout_places_its_claim_while_the_old_home_is_paused() {
     let federation =
         TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_secs(6))
             .await;
     let phone = federation.create_client("phone", 1).await;
     let account = phone.account();
     phone.close().await.unwrap();
-    let _fault = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    let _fault = federation.inject_relay_fault(Fault::ProcessPause, 1).await;
 
     let arguments = ["account", "recover", "--to", &federation.get_relay(0).url, "--timeout", "3s"];
     wait_until(async || {
