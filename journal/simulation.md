@@ -44,3 +44,11 @@ last three bugs.
 Both accounts moving with one message is about 4,000 states. One tick makes it 1.6 million, because a
 tick repeats every outstanding request and each copy can arrive anywhere. Two messages with both moves
 and a tick did not finish in the six minutes that it was given.
+
+## A limit that blocked a recovery
+
+Each recovery leaves a permanent archive, outside every quota. The first limit refused an account with 8 archives at a relay.
+It passed 30,000 seeds. In 500,000, seed 3,143,948 failed on liveness: an account recovered 17 times between two relays, one
+was destroyed, and the other refused it for ever, although its archives were far below any quota. The count was the wrong measure.
+The limit is now on their bytes, 8 full timelines, with a count of 64 for the other rows. Deleting the oldest archive would
+never block a recovery, but could delete unread messages that exist nowhere else.

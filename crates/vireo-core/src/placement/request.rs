@@ -83,7 +83,11 @@ impl Step<'_> {
     }
 
     /// Always admits a route that is pending or decided, because its device polls for the outcome.
-    fn admit_placement(&self, entry: &AccountEntry, placement: &Placement) -> Result<(), ApiError> {
+    fn admit_placement(
+        &mut self,
+        entry: &AccountEntry,
+        placement: &Placement,
+    ) -> Result<(), ApiError> {
         self.validate_placement(placement)?;
         let route = &placement.route.record;
         let is_pending = entry.pending.as_ref().is_some_and(|pending| *pending.route == *route);
@@ -94,16 +98,31 @@ impl Step<'_> {
             let detail = "the relay is draining and admits no account";
             return Err(ApiError::new(ErrorCode::NotAdmitted, detail));
         }
-        if entry.archives.len() >= MAX_ARCHIVES && !is_renewal(entry, route) {
-            let detail = format!(
-                "this relay keeps {} archived timelines of {}, and admits an account with fewer \
-                 than {MAX_ARCHIVES}; choose another relay",
-                entry.archives.len(),
-                route.account
-            );
-            return Err(ApiError::new(ErrorCode::NotAdmitted, detail));
+        if !is_renewal(entry, route) {
+            self.check_archives(route.account, entry)?;
         }
         if self.conditions.has_disk_space { Ok(()) } else { Err(create_disk_full_error()) }
+    }
+
+    /// A recovery leaves a permanent archive, so repeated recoveries would evade the account's quotas.
+    fn check_archives(&mut self, account: AccountId, entry: &AccountEntry) -> Result<(), ApiError> {
+        // A damaged archive must not prevent the recovery from that damage.
+        let headers = entry
+            .archives
+            .iter()
+            .filter_map(|(_, storage)| self.read_row(&storage.header_key()).ok()?);
+        let byte_count: u64 =
+            headers.map(|header| header.timeline_bytes + header.outbox_bytes).sum();
+        let max_byte_count = self.config.max_timeline_bytes.saturating_mul(MAX_FULL_ARCHIVES);
+        let archive_count = entry.archives.len();
+        if archive_count < MAX_ARCHIVES && byte_count < max_byte_count {
+            return Ok(());
+        }
+        let detail = format!(
+            "this relay keeps {archive_count} archives of {account} with {byte_count} bytes; the \
+             limits are {MAX_ARCHIVES} archives and {max_byte_count} bytes; choose another relay"
+        );
+        Err(ApiError::new(ErrorCode::NotAdmitted, detail))
     }
 
     fn validate_placement(&self, placement: &Placement) -> Result<(), ApiError> {
@@ -235,8 +254,10 @@ pub(super) fn create_conflict_error(requested: &Route, current: CommittedRoute) 
     ApiError::new(ErrorCode::RouteConflict, detail).with_route(current)
 }
 
-/// A recovery leaves a permanent archive, so repeated recoveries would evade the account's quotas.
-const MAX_ARCHIVES: usize = 8;
+/// An account's archives may hold as many bytes as this many full timelines.
+const MAX_FULL_ARCHIVES: u64 = 8;
+/// Bounds the account's entry, and the rows of archives other than messages.
+const MAX_ARCHIVES: usize = 64;
 /// Further requests get the current progress at once.
 const MAX_WAITERS_PER_ACCOUNT: usize = 8;
 /// The highest integer that every JSON parser represents exactly.

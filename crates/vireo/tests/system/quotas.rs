@@ -89,8 +89,11 @@ async fn account_with_the_maximum_of_archives_can_renew_its_route_but_must_recov
     let (client, key, home) = (&federation.client, &alice.account_key, alice.route().home);
     let place_account = |placement| apply_timeout(client.place_account(placement, None, |_| {}));
     let sign_recovery = |route| client.sign_initial_placement(key, route, devices.clone(), &[]);
-    let mut route = alice.route();
+    // An empty archive does not count toward the size limit.
+    let mut route = place_account(sign_recovery(alice.route().recover_at(home))).await.unwrap();
     for _ in 0..8 {
+        let sender = federation.create_account(0).await;
+        sender.deliver_text(alice.id, &generate_large_text()).await;
         route = place_account(sign_recovery(route.recover_at(home))).await.unwrap();
     }
     let error = place_account(sign_recovery(route.recover_at(home))).await.unwrap_err();
@@ -98,5 +101,5 @@ async fn account_with_the_maximum_of_archives_can_renew_its_route_but_must_recov
 
     route = place_account(client.sign_move(key, *route, home)).await.unwrap();
     let recovery = sign_recovery(route.recover_at(federation.get_relay(1).id));
-    assert_eq!(place_account(recovery).await.unwrap().incarnation, 10);
+    assert_eq!(place_account(recovery).await.unwrap().incarnation, 11);
 }
