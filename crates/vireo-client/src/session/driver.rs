@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::future::{BoxFuture, FutureExt, OptionFuture};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use vireo_protocol::{
@@ -32,6 +32,9 @@ pub(super) enum Command {
     UpdateRoute(Box<CommittedRoute>),
     ResetConnection,
 }
+
+/// A login in progress at the home's other nodes.
+type Failover = BoxFuture<'static, Result<NodeConnection>>;
 
 pub(super) struct Driver {
     connector: Arc<Connector>,
@@ -122,7 +125,8 @@ impl Driver {
         loop {
             self.is_reset_requested = false;
             let url = connection.url.clone();
-            let result = self.serve_connection(connection).await;
+            let mut failover = None;
+            let result = self.serve_connection(connection, &mut failover).await;
             self.abandon_unanswered_requests();
             match result {
                 Ok(replacement) => connection = replacement,
@@ -133,7 +137,10 @@ impl Driver {
                 {
                     let connector = self.connector.clone();
                     connector.handle_error(&error).await;
-                    let attempt = Box::pin(connector.attempt_login(Some(&url)));
+                    let attempt = match failover {
+                        Some(attempt) => attempt,
+                        None => connector.attempt_login(Some(&url)).boxed(),
+                    };
                     match self.wait_disconnected(attempt).await {
                         Ok(replacement) => connection = replacement,
                         Err(error) => return error,
@@ -144,13 +151,16 @@ impl Driver {
         }
     }
 
-    /// Returns a connection to another node if this one is silent and the other accepts.
-    async fn serve_connection(&mut self, connection: NodeConnection) -> Result<NodeConnection> {
+    /// Returns a connection to another node if this one stalls and the other accepts.
+    async fn serve_connection(
+        &mut self,
+        connection: NodeConnection,
+        failover: &mut Option<Failover>,
+    ) -> Result<NodeConnection> {
         let NodeConnection { mut socket, url, .. } = connection;
         let connector = self.connector.clone();
         let options = connector.federation.options();
         let mut liveness = Liveness::new(options, connector.is_home_replicated(), Instant::now());
-        let mut failover: Option<BoxFuture<'static, NodeConnection>> = None;
         let mut timer = std::pin::pin!(sleep(liveness.ping_interval));
         loop {
             while let Ok(command) = self.commands.try_recv() {
@@ -177,7 +187,7 @@ impl Driver {
                         liveness.pinged_at = Some(now);
                     }
                     Timeout::Failover => {
-                        failover = Some(Box::pin(connector.clone().fail_over(url.clone())));
+                        *failover = Some(Box::pin(connector.clone().fail_over(url.clone())));
                     }
                     Timeout::Response => {
                         let limit = options.request_timeout;
@@ -202,14 +212,18 @@ impl Driver {
                     let frame = frame?;
                     let received_at = Instant::now();
                     liveness.record_frame(received_at, frame.is_none());
-                    failover = None;
                     if let Some(frame) = frame {
                         self.handle_frame(frame, received_at)?;
                     }
+                    let failover_time = liveness.get_failover_time(self.submits.waiting_since());
+                    failover.take_if(|_| failover_time.is_none_or(|time| time > received_at));
                 }
                 Some(command) = self.commands.recv() => self.handle_command(command),
                 Some(_) = OptionFuture::from(full_channel.as_ref().map(mpsc::Sender::reserve)) => {}
-                Some(replacement) = OptionFuture::from(failover.as_mut()) => return Ok(replacement),
+                Some(result) = OptionFuture::from(failover.as_mut()) => match result {
+                    Ok(replacement) => return Ok(replacement),
+                    Err(_) => *failover = None,
+                },
                 () = &mut timer => {}
             }
         }
@@ -223,9 +237,13 @@ impl Driver {
     ) -> Option<(Instant, Timeout)> {
         let request_timeout = self.connector.federation.options().request_timeout;
         let requested_at = self.get_oldest_request_time();
+        let submitted_at = self.submits.waiting_since().filter(|_| is_reading);
         let deadlines = [
             (liveness.get_ping_time(requested_at).filter(|_| is_reading), Timeout::Idle),
-            (liveness.get_failover_time().filter(|_| !is_failing_over), Timeout::Failover),
+            (
+                liveness.get_failover_time(submitted_at).filter(|_| !is_failing_over),
+                Timeout::Failover,
+            ),
             (liveness.pinged_at.map(|time| time + request_timeout), Timeout::Response),
             (requested_at.map(|time| time + request_timeout), Timeout::Response),
             (
@@ -372,7 +390,7 @@ impl Driver {
 enum Timeout {
     /// Nothing has been received: send a ping.
     Idle,
-    /// The ping is unanswered: try the relay's other nodes.
+    /// A ping or a submit is unanswered: try the relay's other nodes.
     Failover,
     /// A request or a ping is unanswered: connect again.
     Response,

@@ -10,6 +10,7 @@ use super::SessionOptions;
 pub(super) struct Liveness {
     is_replicated: bool,
     pub ping_interval: Duration,
+    connected_at: Instant,
     received_at: Instant,
     /// When the ping was sent after which nothing has been received.
     pub pinged_at: Option<Instant>,
@@ -21,7 +22,14 @@ impl Liveness {
         let ping_interval =
             if is_replicated { options.failover_ping_interval } else { options.ping_interval };
         let failover_delay = MAX_FAILOVER_DELAY;
-        Self { is_replicated, ping_interval, received_at: now, pinged_at: None, failover_delay }
+        Self {
+            is_replicated,
+            ping_interval,
+            connected_at: now,
+            received_at: now,
+            pinged_at: None,
+            failover_delay,
+        }
     }
 
     pub fn record_frame(&mut self, now: Instant, is_pong: bool) {
@@ -42,8 +50,14 @@ impl Liveness {
         self.pinged_at.is_none().then_some(ping_time)
     }
 
-    pub fn get_failover_time(&self) -> Option<Instant> {
-        self.pinged_at.filter(|_| self.is_replicated).map(|time| time + self.failover_delay)
+    /// `submitted_at` is when the oldest unanswered submit became the oldest. It counts although
+    /// pongs arrive, because a leader without a quorum still answers pings.
+    pub fn get_failover_time(&self, submitted_at: Option<Instant>) -> Option<Instant> {
+        let overdue_at = submitted_at
+            .filter(|&time| time >= self.connected_at + BACKLOG_PERIOD)
+            .map(|time| time + REQUEST_PING_DELAY);
+        let stalled_at = self.pinged_at.into_iter().chain(overdue_at).min();
+        stalled_at.filter(|_| self.is_replicated).map(|time| time + self.failover_delay)
     }
 }
 
@@ -52,6 +66,8 @@ const REQUEST_PING_DELAY: Duration = Duration::from_millis(150);
 /// A needless failover costs only handshakes with followers: the connection stays open meanwhile.
 const MIN_FAILOVER_DELAY: Duration = Duration::from_millis(150);
 const MAX_FAILOVER_DELAY: Duration = Duration::from_millis(400);
+/// A new leader is slow to answer a connection's first submits, because every device resubmits.
+const BACKLOG_PERIOD: Duration = Duration::from_secs(2);
 
 #[cfg(test)]
 mod tests {
@@ -66,12 +82,25 @@ mod tests {
         {
             liveness.pinged_at = Some(now);
             liveness.record_frame(now + Duration::from_millis(round_trip_ms), is_pong);
-            assert_eq!(liveness.get_failover_time(), None);
+            assert_eq!(liveness.get_failover_time(None), None);
             liveness.pinged_at = Some(now);
             assert_eq!(
-                liveness.get_failover_time(),
+                liveness.get_failover_time(None),
                 Some(now + Duration::from_millis(expected_ms))
             );
+        }
+    }
+
+    #[test]
+    fn submit_sets_a_failover_time_only_at_a_replicated_relay_after_the_backlog_period() {
+        let connected_at = Instant::now();
+        for (is_replicated, age_ms, expected_ms) in
+            [(true, 2000, Some(2550)), (true, 1999, None), (false, 2000, None)]
+        {
+            let get_time = |offset_ms| connected_at + Duration::from_millis(offset_ms);
+            let liveness = Liveness::new(&SessionOptions::default(), is_replicated, connected_at);
+            let failover_time = liveness.get_failover_time(Some(get_time(age_ms)));
+            assert_eq!(failover_time, expected_ms.map(get_time));
         }
     }
 }

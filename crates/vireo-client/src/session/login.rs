@@ -34,14 +34,13 @@ impl Connector {
         }
     }
 
-    /// Logs in at a node of the home other than `silent_url`, once one accepts.
-    pub async fn fail_over(self: Arc<Self>, silent_url: RelayUrl) -> NodeConnection {
-        loop {
-            match self.attempt_login(Some(&silent_url)).await {
-                Ok(connection) => return connection,
-                Err(_) => sleep(FAILOVER_RETRY_DELAY).await,
-            }
+    /// Logs in at a node of the home other than `stalled_url`. An error follows the retry delay.
+    pub async fn fail_over(self: Arc<Self>, stalled_url: RelayUrl) -> Result<NodeConnection> {
+        let result = self.attempt_login(Some(&stalled_url)).await;
+        if result.is_err() {
+            sleep(FAILOVER_RETRY_DELAY).await;
         }
+        result
     }
 
     /// Records `error` as the session's last, and follows it if it is a redirect.

@@ -55,6 +55,38 @@ async fn unanswered_request_starts_a_failover_before_the_ping_interval() {
 }
 
 #[tokio::test]
+async fn stalled_submit_starts_a_failover_although_the_leader_answers_pings() {
+    let federation = TestFederation::start_with(1, |spec| {
+        spec.cluster.relays[0].replica_count = 3;
+        // The partitioned leader keeps its term and its connections for the whole test.
+        spec.cluster.relays[0].config_overrides = toml! { replication.election_timeout = "60s" };
+    })
+    .await;
+    let options =
+        SessionOptions { request_timeout: Duration::from_hours(1), ..SessionOptions::default() };
+    let client = Federation::new(federation.client.info().clone(), options);
+    let relay = federation.get_relay(0);
+    let account = TestAccount::register(&client, relay.id, &[]).await;
+    account.send_text(account.id, "before").await;
+    // The submits of a connection's first 2 s start no failover.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let leader = find_leader(&relay.nodes).await.unwrap();
+    let follower = relay.nodes.iter().find(|node| !Arc::ptr_eq(node, leader)).unwrap();
+    let count_connections =
+        async || follower.fetch_metrics().await.unwrap().sum("vireo_api_connections");
+
+    let active =
+        federation.inject_fault(Fault::Partition, &[Target::RelayLeader(0)]).await.unwrap();
+    let end_partition = async {
+        wait_until(async || count_connections().await > 0.0).await;
+        federation.remove_fault(active).await.unwrap();
+    };
+    tokio::join!(account.deliver_text(account.id, "during"), end_partition);
+    wait_until(async || count_connections().await == 0.0).await;
+    assert_eq!(account.read_texts().await, ["before", "during"]);
+}
+
+#[tokio::test]
 async fn saved_messages_survive_the_erasure_of_each_disk_and_a_total_power_loss() {
     let (federation, accounts) = start_replicated_relay().await;
     verify_traffic_during(&federation, async {
