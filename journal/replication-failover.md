@@ -62,7 +62,52 @@ log. They ran on the thread that appends, and now have their own (`a574594`). p9
 107 ms before, and 114 and 100 ms after; after a pause, 85 and 67 against 64 and 77. A test shows that appends no longer wait, but
 the gain in p99 is within the noise.
 
+## A partitioned leader still answers pings
+
+A partition took a second longer than a pause. The suspects were the fault proxy, which takes about six cores during the reconnection,
+and the cost of a handshake. The proxy's profile at 4,500/s is flat: 42% in `sendto`, and 8% in `socket`, `connect` and `accept4`.
+It was left unchanged.
+
+The cause was detection. Devices still reach a partitioned leader and get its pongs, so they stayed until it ended its term after 0.9 to 1.0 s,
+although its successor led from 0.5 to 0.6 s. Then all of them started their handshakes at once. A stalled submit now starts the failover too,
+and the leader's `Closing` no longer cancels that attempt (`58c1645`). Alternating runs at 22,500/s on an otherwise idle machine:
+
+| | Before | After |
+|---|---|---|
+| Partition, seconds until 50% are received | 2.50, 2.13, 2.05 | 1.38, 1.25, 1.06 |
+| Until 99% | 3.84, 3.14, 2.92 | 2.40, 2.50, 2.34 |
+| p99 ms over seconds 10 to 25 | 99, 51, 74 | 65, 74, 62 |
+| Kill, seconds until 50% | 1.17, 1.14, 1.00 | 1.22, 1.04, 1.11 |
+| Pause, seconds until 50% | 1.56, 0.93, 1.09 | 1.11, 1.01, 1.01 |
+
+The earlier p99 of 100 to 166 ms did not recur with either build, so the change does not explain its absence.
+
+A leader that is only slow now causes more handshakes with its followers. A device has one attempt at a time, which a follower holds for
+up to 3 s, and keeps its connection. `three_nodes.toml` for 12 s, with 20,000 accounts of which half are online; ranges of three alternating runs:
+
+| Condition | Build | Thousands saved in 12 s | Leader's CPU s | A follower's CPU s | Thousands of TCP accepts, whole run |
+|---|---|---|---|---|---|
+| Overload: two cores a node | Before | 396 to 425 | 21.7 to 21.9 | 12.6 to 17.4 | 102 to 120 |
+| | After | 393 to 406 | 21.6 to 21.8 | 16.4 to 20.2 | 134 to 150 |
+| 350 ms a sync on all nodes, for 5 s | Before | 466 to 500 | 39.3 to 40.2 | 5.0 to 5.8 | 20 |
+| | After | 481 to 499 | 39.3 to 39.6 | 7.3 to 9.1 | 33 to 35 |
+
+No run had a change of leader. Under overload, most of the needless handshakes precede the change, presumably because pongs are late.
+
+Not built:
+
+- Ending the term when the lease expires, after 0.45 s. Any stall of that length would then disconnect every device.
+- TLS tickets that are valid on all nodes. They need a shared, rotating ticket key, and the target holds without them.
+
+## The directory outage at a higher rate
+
+At 18,000/s each way the data grew by 1.85 KB a message, not the expected 1.5 KB, and the run was stopped for lack of disk space.
+The first run at 14,500/s shared the machine with other tests. It lost nothing, but in two periods with a load average of 60 to 98 the
+relays refused submits as overloaded: p99 43 s, maximum 62 s, and a scheduling lag of 265 ms. The same binary and schedule on the
+quieter machine had a p99 of 50 ms.
+
 ## What remains
 
-After the election, the time goes to 7,000 handshakes and logins. A standby connection to each follower would avoid the handshakes,
+After a partition, the last 1% of the deliveries still take over 2 s. A device that only receives has no submit to stall, and
+waits for the end of the term. After the election, the time goes to 7,000 handshakes and logins. A standby connection to each follower would avoid the handshakes,
 at three times the connections; it was not built. The one move of 3.4 s during a directory failover did not recur, and its cause is unknown.
