@@ -40,7 +40,35 @@ which was all that the remaining machine time allowed. Its p99 was 79 ms, nothin
 not measured apart. CPU per message rose to 587 µs, probably because unsaturated relays have smaller batches.
 
 Generating the schedule took each shard 140 to over 350 s at this size, because each generates all 56 million messages.
-That is the price of the design in [load-driver.md](load-driver.md); it was not profiled.
+That is the price of the design in [load-driver.md](load-driver.md).
+Its cost is mostly not the search for weighted contacts: a cache-sized index for that took it from 156 to 134 s, and was not kept.
+
+## 30 million accounts on enough cores
+
+| Run | Relay machines | Driver machines | Directory leader | Registrations/s | p99 above the network |
+|---|---|---|---|---|---|
+| First, an early build | 40, 176 cores | | | 66,000 | 3.5 s |
+| `6d1a329` | 36, 288 cores | 16 of 8 cores | 4 cores, 95% busy | 33,000 | 126 s |
+| `f2d8907` | 40, 320 cores | 36 of 4 cores | 8 cores | 97,000 | 185 ms |
+
+In the second, each second's p99 of the whole delay was at most 200 ms from second 40 to 133. Then about 2% of the submits stopped
+until the load ended. No relay refused anything or logged a warning. One driver machine had retransmitted 7.2 million TCP segments
+and opened 1.9 million connections, against about 15,000 and 173,000 on the others. Its 126,000 devices shared one tunnel thread that was 79% busy
+before. Presumably their reconnections after the first timeouts kept it saturated; what started it is unknown. Real devices do not share
+one link, so I changed the setup and not the workload or the client.
+
+For the third I timed a loop and an fsync on each machine, dropped the slowest, and put the largest relays on the fastest. Its
+driver generated the schedule before connecting to the coordinator, so that the relay machines could start later. The median second
+had the same p99 as the whole passing run with 3 million accounts (182 and 181 ms, network included). Only the outboxes of the three largest
+relays ever grew, and the second and third only together with the first. The machine time did not allow a fourth run.
+
+The shards used to measure their clock offset only before the setup. The effect on the runs before `6d1a329` is unknown.
+
+## Growth
+
+With an early build and one relay on each one-core machine, a message cost 1,014, 1,031 and 1,050 µs at 25, 100 and 400 relays, and
+the median relay had 44, 45 and 50 MiB. The current figures are from 8-core machines, where each relay has more partitions, so the
+two series cannot be compared.
 
 ## Full width
 
