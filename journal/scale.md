@@ -83,3 +83,8 @@ Two runs failed because of the test tools.
    its p99 was back 11 s, 9 s and 10 s after the restart, the power loss and the partition.
 
 The third run, with the same workload and faults, is the one in the documentation.
+
+The final code ran on 100 machines, which was all that the machine time allowed. Its first run had no violation and the same recovery
+times, but failed with a p99 of 139 ms above the network. I had put the driver in the near site, so the distant relays' devices were
+45 ms from their home, which the workload does not subtract. With the driver in a site of its own it was 94 ms. That is close to the 90 ms
+round trip of a route lookup from the distant site; a read replica there should remove it, and was not tried.
