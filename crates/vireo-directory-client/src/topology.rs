@@ -179,6 +179,13 @@ mod tests {
     }
 
     #[test]
+    fn seeds_from_many_lists_are_bounded() {
+        let mut topology = Topology::default();
+        (0..=MAX_SEED_COUNT).for_each(|index| topology.add_seeds(&[index.to_string()]));
+        assert_eq!(topology.nodes.len(), MAX_SEED_COUNT);
+    }
+
+    #[test]
     fn stale_reads_go_to_the_nearest_node_until_it_lags() {
         let mut topology = Topology::default();
         let status = create_status(1, &["far", "near"]);

@@ -133,3 +133,22 @@ impl RelayPair {
 }
 
 const MAX_STEPS_PER_INSTANT: usize = 1000;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relay_admits_an_account_until_it_has_64_archives() {
+        let (mut pair, home) = (RelayPair::new(), create_relay_id(0));
+        let mut route = Route::new(ACCOUNTS[0], home);
+        for archive_count in 0..=64 {
+            route = route.recover_at(home);
+            let placement = create_initial_placement(route);
+            pair.deliver_input(0, Some(Input::Place { request_id: 0, placement }), |_| {});
+            pair.run_for(Duration::from_secs(5));
+            let is_served = pair.nodes[0].get_served_route(route.account) == Some(route);
+            assert_eq!(is_served, archive_count < 64, "archive_count is {archive_count}");
+        }
+    }
+}
