@@ -2,7 +2,7 @@
 //!
 //! It needs `ulimit -n 20000`.
 
-#[path = "../tests/system/support/mod.rs"]
+#[path = "../../../testing/system/support/mod.rs"]
 pub mod support;
 
 use std::time::Duration;

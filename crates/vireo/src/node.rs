@@ -18,14 +18,14 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run_relay(arguments: Arguments) -> Result<()> {
     let config = vireo_relay::RelayConfig::load(&arguments.config).map_err(convert_config_error)?;
-    vireo_cluster::raise_open_file_limit()?;
+    vireo_transport::raise_open_file_limit()?;
     vireo_relay::run(config, create_shutdown_token()?).await
 }
 
 pub(crate) async fn run_directory(arguments: Arguments) -> Result<()> {
     let config =
         vireo_directory::DirectoryConfig::load(&arguments.config).map_err(convert_config_error)?;
-    vireo_cluster::raise_open_file_limit()?;
+    vireo_transport::raise_open_file_limit()?;
     Ok(vireo_directory::run(config, create_shutdown_token()?).await?)
 }
 

@@ -11,7 +11,8 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::RngCore;
-use vireo_cluster::{Cluster, ClusterSpec, raise_open_file_limit};
+use vireo_cluster::{Cluster, ClusterSpec};
+use vireo_transport::raise_open_file_limit;
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {

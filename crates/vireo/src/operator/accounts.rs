@@ -3,9 +3,9 @@
 use anyhow::Result;
 use indicatif::HumanBytes;
 use serde_json::json;
-use vireo_admin::AccountQuery;
 use vireo_core::{AccountState, AccountSummary};
 use vireo_protocol::{AccountId, PlacementStatus};
+use vireo_relay::admin::AccountQuery;
 
 use super::node::Node;
 use super::table::{format_optional, print_table};

@@ -7,13 +7,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 use serde::Serialize;
-use vireo_admin::{NodeStatus, PeerReport, PeersReport};
-use vireo_api::TlsConfig;
 use vireo_config::{read_federation_file, read_key_file};
 use vireo_directory_client::{Admission, ClientOptions, DirectoryClient, DirectoryError};
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{RelayId, RelayInfo, Timestamp};
 use vireo_relay::RelayConfig;
+use vireo_relay::admin::{NodeStatus, PeerReport, PeersReport};
+use vireo_relay::api::TlsConfig;
 use vireo_transport::build_device_client_config;
 
 use super::node::Node;

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use vireo_core::{AccountState, AccountSummary};
-use vireo_drain::{DEFAULT_ACCOUNTS_PER_SECOND, DrainProgress, DrainRequest, DrainState};
+use vireo_relay::drain::{DEFAULT_ACCOUNTS_PER_SECOND, DrainProgress, DrainRequest, DrainState};
 
 use super::accounts::visit_account_pages;
 use super::node::Node;

@@ -6,11 +6,11 @@ use std::path::{PathBuf, absolute};
 use anyhow::{Result, ensure};
 use serde_json::json;
 use url::Url;
-use vireo_api::{AcmeConfig, CertificateFiles, TlsConfig, parse_base_url};
 use vireo_config::{
     read_federation_file, write_config_file, write_federation_file, write_key_file,
 };
 use vireo_protocol::{RelayId, SecretKey};
+use vireo_relay::api::{AcmeConfig, CertificateFiles, TlsConfig, parse_base_url};
 use vireo_transport::is_private_address;
 
 use crate::error::CodedError;

@@ -4,8 +4,8 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::Result;
-use vireo_api::{CreatedInvite, Invite, InviteOptions};
 use vireo_protocol::Timestamp;
+use vireo_relay::api::{CreatedInvite, Invite, InviteOptions};
 
 use super::node::Node;
 use super::table::{format_milliseconds, print_table};

@@ -8,8 +8,8 @@ use indicatif::HumanBytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use vireo_admin::{AdminClient, BackupRequest, ClientError, NodeStatus};
 use vireo_relay::RelayConfig;
+use vireo_relay::admin::{AdminClient, BackupRequest, ClientError, NodeStatus};
 
 use super::table::{format_milliseconds, format_table};
 use crate::error::CodedError;

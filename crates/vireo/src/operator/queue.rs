@@ -3,9 +3,9 @@
 use anyhow::Result;
 use humantime::format_duration;
 use serde_json::json;
-use vireo_admin::{AGE_BUCKETS, FlowQuery, MessageReport, PeerReport, PeersReport};
 use vireo_core::QueuedFlow;
 use vireo_protocol::{AccountId, MessageKey, MessageStatus, RelayId, Timestamp};
+use vireo_relay::admin::{AGE_BUCKETS, FlowQuery, MessageReport, PeerReport, PeersReport};
 
 use super::node::Node;
 use super::table::{format_milliseconds, format_optional, print_table};

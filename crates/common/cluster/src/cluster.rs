@@ -1,0 +1,231 @@
+//! A whole federation: creation, start and stop.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep};
+use vireo_protocol::{Digest, FederationInfo, RelayId, SecretKey};
+
+use crate::{ClusterSpec, Node, Signal, address::AddressAllocator, config};
+
+/// Long, because hundreds of processes may start at once on a busy machine.
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A directory and its relays. Dropping it kills all nodes.
+pub struct Cluster {
+    federation: FederationInfo,
+    directory_nodes: Vec<Arc<Node>>,
+    relays: Vec<Relay>,
+    /// Holds the port reservations.
+    _allocator: AddressAllocator,
+}
+
+/// One relay identity and its nodes.
+pub struct Relay {
+    /// The relay's public key.
+    pub id: RelayId,
+    /// The relay's secret key.
+    pub key: SecretKey,
+    /// The client URL of the first node.
+    pub url: String,
+    /// The client URL of each node.
+    pub urls: Vec<String>,
+    /// The peer address of each node.
+    pub peer_addresses: Vec<String>,
+    /// The nodes.
+    pub nodes: Vec<Arc<Node>>,
+}
+
+impl Cluster {
+    /// Writes the keys and configs of this machine's nodes, without starting them.
+    ///
+    /// If `spec.root_directory` holds a cluster of the same specification, its data and ports are kept.
+    pub fn create(spec: &ClusterSpec) -> Result<Self> {
+        ensure!(spec.directory_voter_count > 0, "directory_voter_count is 0, expected at least 1");
+        vireo_transport::raise_open_file_limit()?;
+        fs::create_dir_all(&spec.root_directory)
+            .with_context(|| format!("cannot create {}", spec.root_directory.display()))?;
+        let spec =
+            &ClusterSpec { root_directory: spec.root_directory.canonicalize()?, ..spec.clone() };
+        let mut allocator = AddressAllocator::new(spec)?;
+        let (federation, directory_nodes) = create_directory(spec, &mut allocator)?;
+        let relays = (0..spec.relays.len())
+            .map(|index| create_relay(spec, index, &federation, &mut allocator));
+        let relays = relays.collect::<Result<_>>()?;
+        allocator.save_ports()?;
+        Ok(Self { federation, directory_nodes, relays, _allocator: allocator })
+    }
+
+    /// Starts this machine's directory nodes, then its relay nodes, and waits until they are ready.
+    pub async fn start(&self) -> Result<()> {
+        let relay_nodes: Vec<_> = self.relay_nodes().cloned().collect();
+        for nodes in [&self.directory_nodes, &relay_nodes] {
+            let local_nodes: Vec<_> = nodes.iter().filter(|node| node.is_local).collect();
+            local_nodes.iter().try_for_each(|node| node.start())?;
+            for node in local_nodes {
+                node.wait_until_ready(READY_TIMEOUT).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops the relays and then the directory with SIGTERM, and kills each node that does not exit in time.
+    pub async fn stop(&self) -> Result<()> {
+        let relay_results = join_all(self.relay_nodes().map(|node| stop_node(node))).await;
+        let directory_results =
+            join_all(self.directory_nodes.iter().map(|node| stop_node(node))).await;
+        relay_results.into_iter().chain(directory_results).collect()
+    }
+
+    /// Returns the federation's public description.
+    pub fn federation(&self) -> &FederationInfo {
+        &self.federation
+    }
+
+    /// Returns the directory's voters, followed by its read replicas.
+    pub fn directory_nodes(&self) -> &[Arc<Node>] {
+        &self.directory_nodes
+    }
+
+    /// Returns the relays in the order of the specification.
+    pub fn relays(&self) -> &[Relay] {
+        &self.relays
+    }
+
+    /// Returns the directory nodes, followed by the nodes of each relay.
+    pub fn nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
+        self.directory_nodes.iter().chain(self.relay_nodes())
+    }
+
+    fn relay_nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
+        self.relays.iter().flat_map(|relay| &relay.nodes)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // Signalling all nodes first lets them exit in parallel. `kill_blocking` repeats the signal.
+        self.nodes().for_each(|node| drop(node.send_signal(Signal::KILL)));
+        self.nodes().for_each(|node| node.kill_blocking());
+    }
+}
+
+/// Returns the node of a relay or of the directory that is the leader, waiting for an election if needed.
+pub async fn find_leader(nodes: &[Arc<Node>]) -> Result<&Arc<Node>> {
+    if let [node] = nodes {
+        return Ok(node);
+    }
+    let deadline = Instant::now() + LEADER_TIMEOUT;
+    loop {
+        let mut scrapes: FuturesUnordered<_> =
+            nodes.iter().map(|node| async move { (node, node.fetch_metrics().await) }).collect();
+        while let Some((node, metrics)) = scrapes.next().await {
+            if metrics.is_ok_and(|metrics| metrics.sum("vireo_leader") == 1.0) {
+                return Ok(node);
+            }
+        }
+        let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
+        ensure!(
+            Instant::now() < deadline,
+            "none of {names:?} is the leader after {LEADER_TIMEOUT:?}"
+        );
+        sleep(LEADER_POLL_INTERVAL).await;
+    }
+}
+
+async fn stop_node(node: &Node) -> Result<()> {
+    node.send_signal(Signal::TERM)?;
+    node.send_signal(Signal::CONT)?;
+    if node.pid().is_some() && node.wait_for_exit(STOP_TIMEOUT).await.is_err() {
+        node.kill().await?;
+    }
+    Ok(())
+}
+
+fn create_directory(
+    spec: &ClusterSpec,
+    allocator: &mut AddressAllocator,
+) -> Result<(FederationInfo, Vec<Arc<Node>>)> {
+    ensure!(!spec.directory_host_indices.is_empty(), "directory_host_indices is empty");
+    let node_count = spec.directory_voter_count + spec.directory_read_replica_count;
+    let host_indices = spec.directory_host_indices.iter().cycle().take(node_count);
+    let group = host_indices
+        .map(|&host_index| allocator.allocate_node(host_index))
+        .collect::<Result<Vec<_>>>()?;
+    let key = derive_key(spec, "directory");
+    let federation = FederationInfo {
+        id: key.to_id(),
+        delivery_window_ms: spec
+            .delivery_window
+            .as_millis()
+            .try_into()
+            .context("delivery_window is too long")?,
+        directory_addresses: group
+            .iter()
+            .map(|addresses| addresses.service.advertised_address.clone())
+            .collect(),
+    };
+    let mut nodes = Vec::new();
+    for (index, addresses) in group.iter().enumerate() {
+        let node = Node::new(
+            &spec.binary,
+            &spec.root_directory,
+            "directory",
+            &index.to_string(),
+            addresses,
+        );
+        config::write_node_files(
+            &node,
+            &config::build_directory_config(spec, &group, index),
+            &key,
+            &federation,
+            index == 0,
+        )?;
+        nodes.push(Arc::new(node));
+    }
+    Ok((federation, nodes))
+}
+
+fn create_relay(
+    spec: &ClusterSpec,
+    relay_index: usize,
+    federation: &FederationInfo,
+    allocator: &mut AddressAllocator,
+) -> Result<Relay> {
+    let relay = &spec.relays[relay_index];
+    ensure!(
+        relay.replica_count > 0,
+        "replica_count of relay {relay_index} is 0, expected at least 1"
+    );
+    let host_indices = relay.host_index..relay.host_index + relay.replica_count;
+    let group = host_indices
+        .map(|host_index| allocator.allocate_node(host_index))
+        .collect::<Result<Vec<_>>>()?;
+    let key = derive_key(spec, &format!("relay-{relay_index}"));
+    let (mut nodes, mut peer_addresses) = (Vec::new(), Vec::new());
+    for (index, addresses) in group.iter().enumerate() {
+        let mut node = Node::new(
+            &spec.binary,
+            &spec.root_directory,
+            "relay",
+            &format!("{relay_index}-{index}"),
+            addresses,
+        );
+        let peer_listener = allocator.allocate_listener(relay.host_index + index)?;
+        let config = config::build_relay_config(relay, &group, index, &peer_listener);
+        config::write_node_files(&node, &config, &key, federation, index == 0 && group.len() > 1)?;
+        peer_addresses.push(peer_listener.advertised_address.clone());
+        node.listeners.push(peer_listener);
+        nodes.push(Arc::new(node));
+    }
+    let urls: Vec<_> = group.iter().map(config::format_client_url).collect();
+    Ok(Relay { id: key.to_id(), key, url: urls[0].clone(), urls, peer_addresses, nodes })
+}
+
+fn derive_key(spec: &ClusterSpec, name: &str) -> SecretKey {
+    SecretKey::from_seed(Digest::compute(&[&spec.key_seed, name.as_bytes()]).0)
+}

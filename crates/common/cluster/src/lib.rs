@@ -1,0 +1,26 @@
+//! Creates and runs federations of real processes, for `vireo dev`, tests and benchmarks.
+//!
+//! The generated configs open registration, allow private addresses and disable rate limits.
+//! They keep fsync, TLS and signature checks, which cannot be disabled.
+
+mod address;
+mod cluster;
+mod config;
+mod files;
+mod metrics;
+mod node;
+mod port;
+mod process;
+mod spec;
+mod usage;
+
+pub use address::Listener;
+pub use cluster::{Cluster, Relay, find_leader};
+pub use files::replace_file;
+pub use metrics::Metrics;
+pub use node::{LaunchOptions, Node};
+pub use port::PortReservation;
+pub use process::spawn_child;
+pub use rustix::process::Signal;
+pub use spec::{ClusterSpec, Placement, RelaySpec};
+pub use usage::Usage;

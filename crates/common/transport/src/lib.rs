@@ -1,0 +1,25 @@
+//! TLS 1.3 pinned to Ed25519 keys, framing, dialing and backoff.
+//!
+//! Nodes connect to each other through a [`Dialer`] and a [`Listener`], which authenticate both
+//! ends by key. Devices use [`build_device_client_config`].
+
+mod backoff;
+mod device;
+mod dialer;
+mod frame;
+mod identity;
+mod listener;
+#[cfg(unix)]
+mod open_files;
+mod socket;
+mod verifier;
+
+pub use backoff::Backoff;
+pub use device::{build_device_client_config, build_device_server_config};
+pub use dialer::{ClientStream, DialError, DialPolicy, Dialer, is_private_address};
+pub use frame::{FrameCodec, FrameError};
+pub use identity::{Identity, PublicKey, get_peer_key};
+pub use listener::{Accepted, Listener, ServerStream};
+#[cfg(unix)]
+pub use open_files::raise_open_file_limit;
+pub use socket::bind_tcp_listener;

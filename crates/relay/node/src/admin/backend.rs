@@ -1,0 +1,149 @@
+//! What the admin API needs from its relay.
+
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, try_join_all};
+use serde::{Deserialize, Serialize};
+use vireo_core::{AdminQuery, AdminResponse, get_partition_index};
+use vireo_protocol::{AccountId, ApiError, ErrorCode, RelayId};
+use vireo_storage::{Database, Ticket};
+
+/// A relay node.
+pub trait Backend: crate::api::Backend {
+    /// Describes the node.
+    fn get_status(&self) -> NodeStatus;
+
+    /// Returns the node's storage.
+    fn database(&self) -> &Database;
+
+    /// Returns the number of partitions.
+    fn partition_count(&self) -> usize;
+
+    /// Sends `query` to one partition. Fails if the node is not the leader.
+    fn query_partition(
+        &self,
+        partition_index: usize,
+        query: AdminQuery,
+    ) -> BoxFuture<'_, Result<AdminResponse, ApiError>>;
+
+    /// Lists the peers that this node has tried to dial, accepted or paused.
+    fn list_links(&self) -> Vec<(RelayId, LinkStatus)>;
+
+    /// Returns the client URL of `peer`, if its descriptor is cached.
+    fn get_peer_url(&self, peer: RelayId) -> Option<String>;
+
+    /// Resets the backoff of `peer` and retransmits its queue.
+    fn retry_peer(&self, peer: RelayId) -> Result<(), ApiError>;
+
+    /// Stops or resumes the deliveries to `peer`. The ticket resolves when that is durable.
+    fn set_peer_paused(&self, peer: RelayId, is_paused: bool) -> Result<Ticket, ApiError>;
+}
+
+/// The state of one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The relay.
+    pub relay: RelayId,
+    /// The node's client URL.
+    pub url: String,
+    /// The version of the running binary.
+    pub version: String,
+    /// The time since the process started.
+    pub uptime_seconds: u64,
+    /// Whether the node leads its relay, which a single node always does.
+    pub is_leader: bool,
+    /// Why the node does not serve devices.
+    pub unavailable_reason: Option<String>,
+    /// The number of hosted accounts.
+    pub account_count: u64,
+    /// The number of unresolved outgoing messages.
+    pub pending_message_count: u64,
+    /// The number of open connections to the client API.
+    pub connection_count: u64,
+    /// The number of connections at which the node stops accepting.
+    pub connection_limit: u64,
+    /// The size of the data directory.
+    pub storage_bytes: u64,
+    /// The free space on its file system.
+    pub available_bytes: u64,
+    /// Whether the free space suffices to accept messages.
+    pub has_disk_space: bool,
+    /// Whether stored data has failed a checksum.
+    pub is_damaged: bool,
+    /// How long the relay can serve without reaching the directory.
+    pub lease_remaining_seconds: u64,
+}
+
+/// The state of the link to a peer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LinkStatus {
+    /// Whether the link is open.
+    pub is_connected: bool,
+    /// Whether the operator has paused the peer.
+    pub is_paused: bool,
+    /// Whether the peer is on the blocklist.
+    pub is_blocked: bool,
+    /// Why the link last failed, unless it has been opened since.
+    pub last_error: Option<String>,
+    /// The time until the next attempt to open the link.
+    pub next_retry_ms: Option<u64>,
+}
+
+impl LinkStatus {
+    pub(crate) fn get_state_name(&self) -> &'static str {
+        match self {
+            Self { is_blocked: true, .. } => "blocked",
+            Self { is_paused: true, .. } => "paused",
+            Self { is_connected: true, .. } => "connected",
+            Self { last_error: Some(_), .. } => "unreachable",
+            _ => "idle",
+        }
+    }
+}
+
+impl dyn Backend {
+    /// Queries one partition. Fails if the answer waits for a write that a full disk blocks.
+    pub(crate) async fn run_query(
+        &self,
+        partition_index: usize,
+        query: AdminQuery,
+    ) -> Result<AdminResponse, ApiError> {
+        self.wait_for_commit(self.query_partition(partition_index, query)).await?
+    }
+
+    /// Awaits `response`, unless a full disk blocks it.
+    pub(crate) async fn wait_for_commit<T>(
+        &self,
+        response: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        let mut response = std::pin::pin!(response);
+        loop {
+            if let Ok(result) = tokio::time::timeout(DISK_CHECK_INTERVAL, &mut response).await {
+                return Ok(result);
+            }
+            if self.get_status().available_bytes == 0 {
+                let detail = "the relay's disk is full, and this request waits for pending writes; \
+                              a requested change may still take effect once there is free space";
+                return Err(ApiError::new(ErrorCode::Unavailable, detail));
+            }
+        }
+    }
+
+    pub(crate) async fn query_account(
+        &self,
+        account: AccountId,
+        query: AdminQuery,
+    ) -> Result<AdminResponse, ApiError> {
+        self.run_query(get_partition_index(account, self.partition_count()), query).await
+    }
+
+    pub(crate) async fn query_all_partitions(
+        &self,
+        query: AdminQuery,
+    ) -> Result<Vec<AdminResponse>, ApiError> {
+        try_join_all((0..self.partition_count()).map(|index| self.run_query(index, query.clone())))
+            .await
+    }
+}
+
+const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(2);

@@ -1,0 +1,86 @@
+//! The relay as the admin API sees it.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::admin::{LinkStatus, NodeStatus};
+use futures_util::future::BoxFuture;
+use vireo_core::{AdminQuery, AdminResponse, LinkState};
+use vireo_protocol::{ApiError, ErrorCode, RelayId};
+use vireo_storage::{Database, Ticket};
+
+use crate::Relay;
+use crate::link::PeerStatus;
+
+impl crate::admin::Backend for Relay {
+    fn get_status(&self) -> NodeStatus {
+        let storage = self.database().collect_statistics();
+        NodeStatus {
+            relay: self.id,
+            url: self.config.api.url.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            uptime_seconds: self.metrics.started_at.elapsed().as_secs(),
+            is_leader: self.get_term().is_ok(),
+            unavailable_reason: self.check_serving().err(),
+            account_count: self.metrics.accounts.get() as u64,
+            pending_message_count: self.metrics.outbox_messages.get() as u64,
+            connection_count: self.sessions.count_connections(),
+            connection_limit: crate::api::get_connection_limit(&self.config.api) as u64,
+            storage_bytes: storage.disk_bytes,
+            available_bytes: storage.available_bytes,
+            has_disk_space: self.has_disk_space.load(Relaxed),
+            is_damaged: storage.is_damaged || self.metrics.damaged_reads.get() > 0,
+            lease_remaining_seconds: self.lease.get_remaining_duration().as_secs(),
+        }
+    }
+
+    fn database(&self) -> &Database {
+        self.replica.database()
+    }
+
+    fn partition_count(&self) -> usize {
+        self.partition_count
+    }
+
+    fn query_partition(
+        &self,
+        partition_index: usize,
+        query: AdminQuery,
+    ) -> BoxFuture<'_, Result<AdminResponse, ApiError>> {
+        Box::pin(async move {
+            if matches!(query, AdminQuery::DiscardEntries { .. })
+                && self.replica.subscribe_status().borrow().members.len() > 1
+            {
+                let detail = "the other nodes of a replicated relay have intact entries; once they \
+                              are ready, erase the damaged node's data directory and restart it";
+                return Err(ApiError::new(ErrorCode::InvalidRequest, detail));
+            }
+            self.get_term()?.query_partition(partition_index, query).await
+        })
+    }
+
+    fn list_links(&self) -> Vec<(RelayId, LinkStatus)> {
+        let describe_link = |peer: PeerStatus| {
+            let link = LinkStatus {
+                is_connected: peer.state == LinkState::Up,
+                is_paused: peer.is_paused,
+                is_blocked: self.config.peers.blocklist.contains(&peer.id),
+                last_error: peer.last_error.filter(|_| peer.state == LinkState::Unreachable),
+                next_retry_ms: peer.retry_delay.map(|delay| delay.as_millis() as u64),
+            };
+            (peer.id, link)
+        };
+        self.get_term().iter().flat_map(|term| term.list_peers()).map(describe_link).collect()
+    }
+
+    fn get_peer_url(&self, peer: RelayId) -> Option<String> {
+        self.descriptors.get_cached(peer)?.record.client_urls.into_iter().next()
+    }
+
+    fn retry_peer(&self, peer: RelayId) -> Result<(), ApiError> {
+        self.get_term().map(|term| term.retry_peer(peer))
+    }
+
+    fn set_peer_paused(&self, peer: RelayId, is_paused: bool) -> Result<Ticket, ApiError> {
+        self.get_term().map(|term| term.set_peer_paused(peer, is_paused))
+    }
+}

@@ -1,0 +1,50 @@
+//! What the client API needs from its relay.
+
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use vireo_protocol::{
+    AccountId, AccountRequest, ApiError, DeviceId, KeyBundle, KeyQuery, Placement, Receipt,
+    RelayInfo, Signed,
+};
+
+use crate::api::{Invites, Reply, Sessions};
+
+/// A relay node. It verifies the signatures of what it is given, and no method blocks.
+pub trait Backend: Send + Sync + 'static {
+    /// Returns the sessions to which the node pushes. It closes them when it stops serving.
+    fn sessions(&self) -> &Sessions;
+
+    /// Describes the relay, or tells why this node does not serve devices now.
+    fn get_info(&self) -> Result<RelayInfo, ApiError>;
+
+    /// Like [`Self::get_info`], but a node of a group first waits a few seconds to become leader.
+    fn wait_for_info(&self) -> BoxFuture<'_, Result<RelayInfo, ApiError>>;
+
+    /// Returns the client URL of the leader, if that is another node.
+    fn get_leader_url(&self) -> Option<String>;
+
+    /// Returns the invites of the current leadership term.
+    fn get_invites(&self) -> Result<Arc<Invites>, ApiError>;
+
+    /// Queues a request of an authenticated device. Those for one account take effect in order.
+    fn send_request(
+        &self,
+        account: AccountId,
+        device: DeviceId,
+        request: AccountRequest,
+        reply: Reply,
+    );
+
+    /// Queues an admitted registration, move or recovery.
+    fn send_placement(&self, placement: Placement, reply: Reply);
+
+    /// Gets an account's keys from its home.
+    fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>>;
+
+    /// Returns the newest receipt, if the relay has one.
+    fn get_receipt(&self) -> Option<Signed<Receipt>>;
+
+    /// Returns false if `receipt` shows that the relay's storage has been rolled back.
+    fn check_receipt(&self, receipt: Signed<Receipt>) -> bool;
+}

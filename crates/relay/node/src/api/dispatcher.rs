@@ -1,0 +1,210 @@
+//! Authenticates and routes the requests of one WebSocket connection.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::BoxFuture;
+use vireo_protocol::limits::{MAX_FRAME_BYTES, MAX_PAGE_ENTRIES};
+use vireo_protocol::{
+    AccountRequest, AccountResponse, ApiError, ClientFrame, ErrorCode, Login, Nonce, ReadTimeline,
+    RelayFrame, RelayInfo, Request, Response, Signed, decode,
+};
+
+use crate::api::listener::Client;
+use crate::api::login::Caller;
+use crate::api::reply::Reply;
+use crate::api::service::Service;
+use crate::api::session::{PageRequest, Session};
+use crate::api::sessions::Registration;
+
+pub(crate) struct Dispatcher {
+    service: Arc<Service>,
+    session: Arc<Session>,
+    client: Client,
+    nonce: Nonce,
+    login: LoginState,
+    next_receipt_at: Instant,
+}
+
+enum LoginState {
+    Anonymous,
+    Accepted(Registration),
+    /// Requests that were pipelined behind the login get the same error.
+    Refused {
+        verified_caller: Option<Caller>,
+        error: Box<ApiError>,
+    },
+}
+
+impl Dispatcher {
+    /// Starts the session with a `Hello` frame.
+    pub(crate) fn new(
+        service: Arc<Service>,
+        session: Arc<Session>,
+        client: Client,
+        info: RelayInfo,
+    ) -> Self {
+        let nonce = Nonce(rand::random());
+        session.send_frame(&RelayFrame::Hello { info, nonce });
+        let login = LoginState::Anonymous;
+        Self { service, session, client, nonce, login, next_receipt_at: Instant::now() }
+    }
+
+    /// Starts the request in `frame`. For a login it returns a future, which must complete before
+    /// the next frame; it is boxed so that it does not enlarge the task of an idle connection.
+    pub(crate) fn handle_frame(&mut self, frame: &[u8]) -> Option<BoxFuture<'_, ()>> {
+        match decode(frame) {
+            Ok(ClientFrame { request_id, request: Request::Login(login) }) => {
+                return Some(Box::pin(async move {
+                    let result = self.log_in(&login).await;
+                    self.session.send_response(request_id, 0, result.map(Response::Account));
+                }));
+            }
+            Ok(ClientFrame { request_id, request }) => {
+                if let Err(error) = self.start_request(request_id, request, frame.len()) {
+                    self.session.send_response(request_id, 0, Err(error));
+                }
+            }
+            Err(error) => match postcard::take_from_bytes(frame) {
+                Ok((request_id, _)) => self.session.send_response(request_id, 0, Err(error.into())),
+                Err(_) => self.session.close(Some(error.into())),
+            },
+        }
+        None
+    }
+
+    pub(crate) fn read_page(&self, request: PageRequest) {
+        let reply = Reply::to_subscription(&self.session, request);
+        let read = ReadTimeline { after: request.after, limit: MAX_PAGE_ENTRIES, archived: false };
+        match self.get_caller() {
+            Ok(caller) => {
+                self.service.send_request(caller, AccountRequest::ReadTimeline(read), reply)
+            }
+            Err(error) => reply.send(Err(error)),
+        }
+    }
+
+    /// Adds a receipt to output that is about to be written, so that it costs no write of its own.
+    pub(crate) fn send_receipt_if_due(&mut self) {
+        let now = Instant::now();
+        if now >= self.next_receipt_at
+            && matches!(self.login, LoginState::Accepted(_))
+            && self.session.has_output()
+        {
+            self.next_receipt_at = now + RECEIPT_INTERVAL;
+            if let Some(receipt) = self.service.backend.get_receipt() {
+                self.session.send_frame(&RelayFrame::Receipt(receipt));
+            }
+        }
+    }
+
+    async fn log_in(&mut self, login: &Signed<Login>) -> Result<AccountResponse, ApiError> {
+        self.login = LoginState::Anonymous;
+        self.session.unsubscribe();
+        let service = &self.service;
+        let mut verified_caller = None;
+        let result: Result<_, ApiError> = async {
+            service.rate_limits.check_address(self.client.address)?;
+            let caller = service.authenticator.verify_login(login, Some(self.nonce))?;
+            verified_caller = Some(caller);
+            // Registered first, so that a revocation or a move after the check closes the session.
+            let registration = service.backend.sessions().register(caller, self.session.clone())?;
+            let account = service.call_partition(caller, AccountRequest::GetAccount).await?;
+            self.login = LoginState::Accepted(registration);
+            Ok(account)
+        }
+        .await;
+        result.inspect_err(|error| {
+            self.login = LoginState::Refused { verified_caller, error: Box::new(error.clone()) };
+        })
+    }
+
+    fn start_request(
+        &self,
+        request_id: u64,
+        request: Request,
+        frame_length: usize,
+    ) -> Result<(), ApiError> {
+        let reserved_bytes = frame_length + estimate_response_bytes(&request);
+        let rate_limits = &self.service.rate_limits;
+        match request {
+            Request::Account(request) => {
+                let caller = self.authorize_request(&request)?;
+                let reply = Reply::to_request(&self.session, request_id, reserved_bytes);
+                self.service.send_request(caller, request, reply);
+                return Ok(());
+            }
+            Request::Subscribe(after) => {
+                rate_limits.check_request(self.get_caller()?)?;
+                self.read_page(self.session.subscribe(Some(request_id), after));
+                return Ok(());
+            }
+            Request::GetKeys(_) => rate_limits.check_key_query(self.get_caller()?)?,
+            _ => rate_limits.check_address(self.client.address)?,
+        }
+        // The reservation bounds the number of these tasks.
+        self.session.reserve_bytes(reserved_bytes);
+        let (service, session) = (self.service.clone(), self.session.clone());
+        tokio::spawn(async move {
+            let result = run_relay_request(&service, request).await;
+            session.send_response(request_id, reserved_bytes, result);
+        });
+        Ok(())
+    }
+
+    fn authorize_request(&self, request: &AccountRequest) -> Result<Caller, ApiError> {
+        let rate_limits = &self.service.rate_limits;
+        if let LoginState::Refused { verified_caller: Some(caller), .. } = self.login
+            && let AccountRequest::ReadTimeline(ReadTimeline { archived: true, .. }) = request
+        {
+            return rate_limits.check_address(self.client.address).map(|()| caller);
+        }
+        let caller = self.get_caller()?;
+        rate_limits.check_request(caller).map(|()| caller)
+    }
+
+    fn get_caller(&self) -> Result<Caller, ApiError> {
+        match &self.login {
+            LoginState::Accepted(registration) => Ok(registration.caller),
+            LoginState::Refused { error, .. } => Err(ApiError::clone(error)),
+            LoginState::Anonymous => {
+                Err(ApiError::new(ErrorCode::Unauthorized, "the request needs a login"))
+            }
+        }
+    }
+}
+
+/// Runs an authorized request that does not concern the logged-in account.
+async fn run_relay_request(service: &Service, request: Request) -> Result<Response, ApiError> {
+    Ok(match request {
+        Request::GetKeys(query) => {
+            Response::Account(AccountResponse::Keys(service.backend.get_keys(query).await?))
+        }
+        Request::Place { placement, invite } => {
+            let status = service.place_account(placement, invite.as_deref()).await?;
+            Response::Account(AccountResponse::Placement(status))
+        }
+        Request::GetRelay(relay) => Response::Relays(vec![service.get_descriptor(relay).await?]),
+        Request::SampleRelays => Response::Relays(service.sample_relays()),
+        Request::PresentReceipt(receipt) => {
+            service.check_receipt(receipt)?;
+            Response::Account(AccountResponse::Done)
+        }
+        Request::Login(_) | Request::Account(_) | Request::Subscribe(_) => {
+            unreachable!("the dispatcher starts the requests of the logged-in account")
+        }
+    })
+}
+
+fn estimate_response_bytes(request: &Request) -> usize {
+    match request {
+        Request::Account(AccountRequest::ReadTimeline(_)) => MAX_FRAME_BYTES,
+        // A full device list has 66 KiB.
+        Request::Account(AccountRequest::GetAccount) | Request::SampleRelays => 64 * 1024,
+        // Less, so that a sender can query the members of a group concurrently.
+        Request::GetKeys(_) | Request::GetRelay(_) => 16 * 1024,
+        _ => 256,
+    }
+}
+
+const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);

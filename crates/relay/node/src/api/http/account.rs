@@ -1,0 +1,145 @@
+//! The operations on the settings and keys of accounts.
+
+use axum::Json;
+use axum::response::NoContent;
+use serde::Deserialize;
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+use vireo_protocol::{
+    AccountId, AccountInfo, AccountRequest, DeviceList, KeyBundle, KeyQuery, PrekeyUpload,
+    PushSubscription, Route, Signed,
+};
+
+use super::extract::{JsonBody, Path};
+use super::{Problem, Routes, ServiceState};
+use crate::api::login::Caller;
+use crate::api::reply::extract_response;
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(get_account))
+        .routes(routes!(close_account))
+        .routes(routes!(set_devices))
+        .routes(routes!(add_prekeys))
+        .routes(routes!(set_standby_routes))
+        .routes(routes!(block_sender, unblock_sender))
+        .routes(routes!(set_push_subscription, remove_push_subscription))
+        .routes(routes!(query_keys))
+}
+
+pub(super) type UpdateResult = Result<NoContent, Problem>;
+
+pub(super) async fn update_account(
+    service: ServiceState,
+    caller: Caller,
+    request: AccountRequest,
+) -> UpdateResult {
+    service.call_partition(caller, request).await?;
+    Ok(NoContent)
+}
+
+/// Describes the account.
+#[utoipa::path(get, path = "/v1/account", responses((status = OK, body = AccountInfo)))]
+async fn get_account(service: ServiceState, caller: Caller) -> Result<Json<AccountInfo>, Problem> {
+    let response = service.call_partition(caller, AccountRequest::GetAccount).await?;
+    Ok(Json(*extract_response!(response, Account)))
+}
+
+/// Closes the account permanently. Its timeline stays readable.
+#[utoipa::path(post, path = "/v1/account/closure", responses((status = NO_CONTENT)))]
+async fn close_account(service: ServiceState, caller: Caller) -> UpdateResult {
+    update_account(service, caller, AccountRequest::CloseAccount).await
+}
+
+/// Replaces the device list with a higher version.
+#[utoipa::path(put, path = "/v1/account/devices", request_body = Signed<DeviceList>,
+    responses((status = NO_CONTENT)))]
+async fn set_devices(
+    service: ServiceState,
+    caller: Caller,
+    JsonBody(devices): JsonBody<Signed<DeviceList>>,
+) -> UpdateResult {
+    update_account(service, caller, AccountRequest::SetDevices(devices)).await
+}
+
+/// Stores prekeys of this device.
+#[utoipa::path(post, path = "/v1/account/prekeys", request_body = PrekeyUpload,
+    responses((status = NO_CONTENT)))]
+async fn add_prekeys(
+    service: ServiceState,
+    caller: Caller,
+    JsonBody(upload): JsonBody<PrekeyUpload>,
+) -> UpdateResult {
+    update_account(service, caller, AccountRequest::AddPrekeys(upload)).await
+}
+
+/// Standby routes for the version after the current route.
+#[derive(Deserialize, ToSchema)]
+struct StandbyRoutes {
+    #[schema(max_items = 3)]
+    routes: Vec<Signed<Route>>,
+}
+
+/// Replaces the standby routes.
+#[utoipa::path(put, path = "/v1/account/standby-routes", request_body = StandbyRoutes,
+    responses((status = NO_CONTENT)))]
+async fn set_standby_routes(
+    service: ServiceState,
+    caller: Caller,
+    JsonBody(StandbyRoutes { routes }): JsonBody<StandbyRoutes>,
+) -> UpdateResult {
+    update_account(service, caller, AccountRequest::SetStandbyRoutes(routes)).await
+}
+
+/// Blocks a sender: its messages expire instead of being appended.
+#[utoipa::path(put, path = "/v1/account/blocked/{sender}", params(("sender" = AccountId, Path)),
+    responses((status = NO_CONTENT)))]
+async fn block_sender(
+    service: ServiceState,
+    caller: Caller,
+    Path(sender): Path<AccountId>,
+) -> UpdateResult {
+    update_account(service, caller, AccountRequest::SetBlocked { sender, blocked: true }).await
+}
+
+/// Unblocks a sender.
+#[utoipa::path(delete, path = "/v1/account/blocked/{sender}", params(("sender" = AccountId, Path)),
+    responses((status = NO_CONTENT)))]
+async fn unblock_sender(
+    service: ServiceState,
+    caller: Caller,
+    Path(sender): Path<AccountId>,
+) -> UpdateResult {
+    update_account(service, caller, AccountRequest::SetBlocked { sender, blocked: false }).await
+}
+
+/// Sets the Web Push endpoint that wakes this device while it is offline.
+#[utoipa::path(put, path = "/v1/account/push-subscription", request_body = PushSubscription,
+    responses((status = NO_CONTENT)))]
+async fn set_push_subscription(
+    service: ServiceState,
+    caller: Caller,
+    JsonBody(subscription): JsonBody<PushSubscription>,
+) -> UpdateResult {
+    update_account(service, caller, AccountRequest::SetPushSubscription(Some(subscription))).await
+}
+
+/// Removes this device's Web Push endpoint.
+#[utoipa::path(delete, path = "/v1/account/push-subscription", responses((status = NO_CONTENT)))]
+async fn remove_push_subscription(service: ServiceState, caller: Caller) -> UpdateResult {
+    update_account(service, caller, AccountRequest::SetPushSubscription(None)).await
+}
+
+/// Gets the device list of any account of the federation, and consumes prekeys of its devices.
+#[utoipa::path(post, path = "/v1/key-queries", request_body = KeyQuery,
+    responses((status = OK, body = KeyBundle)))]
+async fn query_keys(
+    service: ServiceState,
+    caller: Caller,
+    JsonBody(query): JsonBody<KeyQuery>,
+) -> Result<Json<KeyBundle>, Problem> {
+    // The token can outlive the device's revocation, which only the partition knows of.
+    service.call_partition(caller, AccountRequest::GetAccount).await?;
+    service.rate_limits.check_key_query(caller)?;
+    Ok(Json(service.backend.get_keys(query).await?))
+}

@@ -1,0 +1,94 @@
+//! The HTTPS and WebSocket API that a relay serves to devices.
+//!
+//! This module authenticates, admits and rate-limits requests, and passes them to a [`Backend`].
+//! The backend answers through a [`Reply`] and pushes through [`Sessions`].
+
+mod backend;
+mod config;
+mod dispatcher;
+mod framing;
+mod http;
+mod invites;
+mod listener;
+mod login;
+mod metrics;
+mod rate_limit;
+mod reply;
+mod service;
+mod session;
+mod sessions;
+mod socket;
+mod tls;
+mod wake_ups;
+mod web_push;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::task::JoinSet;
+use vireo_directory_client::{DescriptorCache, DirectoryClient};
+use vireo_protocol::SecretKey;
+use vireo_transport::{DialPolicy, bind_tcp_listener};
+
+pub use crate::api::backend::Backend;
+pub use crate::api::config::*;
+pub use crate::api::http::extract;
+pub use crate::api::http::problem::Problem;
+pub use crate::api::invites::{CreatedInvite, Invite, InviteOptions, Invites};
+pub use crate::api::listener::get_connection_limit;
+pub use crate::api::reply::Reply;
+use crate::api::service::Service;
+pub use crate::api::sessions::Sessions;
+
+/// The settings and the shared handles that [`serve`] needs.
+pub struct ServerOptions {
+    /// The `[api]` section.
+    pub api: ApiConfig,
+    /// The `[admission]` section.
+    pub admission: AdmissionConfig,
+    /// The `[rate_limits]` section.
+    pub rate_limits: RateLimitConfig,
+    /// The addresses to which wake-ups may be sent.
+    pub dial_policy: DialPolicy,
+    /// The relay's key.
+    pub relay_key: SecretKey,
+    /// The federation's directory.
+    pub directory: DirectoryClient,
+    /// The descriptors of the federation's relays, which the caller keeps current.
+    pub descriptors: DescriptorCache,
+}
+
+/// Accepts connections and sends wake-ups until the future is dropped.
+pub async fn serve(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow::Result<()> {
+    let mut tasks = JoinSet::new();
+    let acceptor = tls::build_acceptor(&options.api, &options.relay_key, &mut tasks)?;
+    let listener = bind_tcp_listener(options.api.listen).context("api.listen")?;
+    let connection_limit = get_connection_limit(&options.api);
+    // Behind a reverse proxy, every connection comes from one address.
+    let address_limit = (options.rate_limits.enabled && acceptor.is_some())
+        .then_some(options.rate_limits.address_connections);
+    let service = Arc::new(Service::new(options, backend)?);
+    tasks.spawn(wake_ups::send_wake_ups(service.clone()));
+    tasks.spawn(remove_idle_rate_limits(service.clone()));
+    let (metrics, router) = (service.metrics().clone(), http::build_router(service));
+    listener::accept_connections(
+        listener,
+        acceptor,
+        router,
+        connection_limit,
+        address_limit,
+        metrics,
+    )
+    .await;
+    Ok(())
+}
+
+async fn remove_idle_rate_limits(service: Arc<Service>) {
+    loop {
+        tokio::time::sleep(RATE_LIMIT_CLEANUP_INTERVAL).await;
+        service.rate_limits.remove_idle_keys();
+    }
+}
+
+const RATE_LIMIT_CLEANUP_INTERVAL: Duration = Duration::from_secs(5);

@@ -1,0 +1,164 @@
+//! The operations that the HTTP API and the WebSocket share.
+
+use std::sync::Arc;
+
+use vireo_directory_client::{DescriptorCache, DirectoryClient};
+use vireo_protocol::{
+    AccountId, AccountRequest, AccountResponse, ApiError, CommittedRoute, ErrorCode, FederationId,
+    Placement, PlacementStatus, Receipt, RelayDescriptor, RelayId, Signed, Verify,
+    check_standby_route_count,
+};
+
+use crate::api::login::{Authenticator, Caller};
+use crate::api::metrics::ApiMetrics;
+use crate::api::rate_limit::RateLimits;
+use crate::api::reply::extract_response;
+use crate::api::wake_ups::ExpiredEndpoints;
+use crate::api::web_push::PushClient;
+use crate::api::{AdmissionConfig, AdmissionPolicy, Backend, Reply, ServerOptions};
+
+pub(crate) struct Service {
+    pub backend: Arc<dyn Backend>,
+    pub authenticator: Authenticator,
+    pub rate_limits: RateLimits,
+    pub push_client: PushClient,
+    pub expired_endpoints: ExpiredEndpoints,
+    relay: RelayId,
+    federation: FederationId,
+    admission: AdmissionConfig,
+    directory: DirectoryClient,
+    descriptors: DescriptorCache,
+}
+
+impl Service {
+    pub(crate) fn new(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow::Result<Self> {
+        let federation = options.directory.get_federation().id;
+        Ok(Self {
+            backend,
+            authenticator: Authenticator::new(&options.relay_key, federation),
+            rate_limits: RateLimits::new(&options.rate_limits),
+            push_client: PushClient::new(options.dial_policy, options.api.url)?,
+            expired_endpoints: ExpiredEndpoints::new(),
+            relay: options.relay_key.to_id(),
+            federation,
+            admission: options.admission,
+            directory: options.directory,
+            descriptors: options.descriptors,
+        })
+    }
+
+    pub(crate) fn metrics(&self) -> &Arc<ApiMetrics> {
+        &self.backend.sessions().metrics
+    }
+
+    pub(crate) fn send_request(&self, caller: Caller, request: AccountRequest, reply: Reply) {
+        if let Err(error) = self.validate_request(&request) {
+            return reply.send(Err(error));
+        }
+        if let AccountRequest::SetPushSubscription(Some(_)) = request {
+            self.expired_endpoints.remove(caller);
+        }
+        self.backend.send_request(caller.account, caller.device, request, reply);
+    }
+
+    pub(crate) async fn call_partition(
+        &self,
+        caller: Caller,
+        request: AccountRequest,
+    ) -> Result<AccountResponse, ApiError> {
+        let (reply, response) = Reply::channel();
+        self.send_request(caller, request, reply);
+        response.await
+    }
+
+    pub(crate) async fn place_account(
+        &self,
+        placement: Placement,
+        invite: Option<&str>,
+    ) -> Result<PlacementStatus, ApiError> {
+        if let Some(initial_state) = &placement.initial_state {
+            // Bounds the signatures to verify.
+            check_standby_route_count(&initial_state.standby_routes)?;
+        }
+        self.check_admission(&placement, invite).await?;
+        let (reply, response) = Reply::channel();
+        self.backend.send_placement(placement, reply);
+        Ok(extract_response!(response.await?, Placement))
+    }
+
+    pub(crate) async fn get_route(&self, account: AccountId) -> Result<CommittedRoute, ApiError> {
+        self.directory
+            .look_up_route(account)
+            .await?
+            .ok_or_else(|| ApiError::new_not_registered(account))
+    }
+
+    pub(crate) async fn get_descriptor(
+        &self,
+        relay: RelayId,
+    ) -> Result<Signed<RelayDescriptor>, ApiError> {
+        self.descriptors.get(relay).await?.ok_or_else(|| {
+            ApiError::new(ErrorCode::NotFound, format!("{relay} has published no descriptor"))
+        })
+    }
+
+    pub(crate) fn sample_relays(&self) -> Vec<Signed<RelayDescriptor>> {
+        self.descriptors.sample_descriptors(SAMPLED_RELAY_COUNT, self.relay)
+    }
+
+    pub(crate) fn check_receipt(&self, receipt: Signed<Receipt>) -> Result<(), ApiError> {
+        if self.backend.check_receipt(receipt) {
+            return Ok(());
+        }
+        let detail = "the receipt shows that this relay's storage has been rolled back";
+        Err(ApiError::new(ErrorCode::Unavailable, detail))
+    }
+
+    /// Makes the checks that must precede the partition's: the relay's policy on push endpoints,
+    /// and the bound on the signatures to verify.
+    fn validate_request(&self, request: &AccountRequest) -> Result<(), ApiError> {
+        match request {
+            AccountRequest::SetPushSubscription(Some(subscription)) => self
+                .push_client
+                .build_request(subscription)
+                .map(drop)
+                .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, format!("{error:#}"))),
+            AccountRequest::SetStandbyRoutes(routes) => check_standby_route_count(routes),
+            _ => Ok(()),
+        }
+    }
+
+    async fn check_admission(
+        &self,
+        placement: &Placement,
+        invite: Option<&str>,
+    ) -> Result<(), ApiError> {
+        let route = placement.route.record;
+        let (policy, subject) = match route.version {
+            1 => (self.admission.registrations, "new accounts"),
+            _ => (self.admission.moves, "accounts from other relays"),
+        };
+        if policy == AdmissionPolicy::Open {
+            return Ok(());
+        }
+        // Verified here too, so that a forged request consumes no invite.
+        placement.verify(self.federation)?;
+        if let Some(current) = self.directory.look_up_route(route.account).await?
+            && (current.home == self.relay || self.admission.moves_from.contains(&current.home))
+        {
+            return Ok(());
+        }
+        let detail = match (policy, invite) {
+            (AdmissionPolicy::Invite, Some(code)) => {
+                return self.backend.get_invites()?.redeem_code(code, route.account).await;
+            }
+            (AdmissionPolicy::Invite, None) => {
+                format!("this relay admits {subject} only with an invite code from its operator")
+            }
+            _ => format!("this relay admits no {subject}"),
+        };
+        Err(ApiError::new(ErrorCode::NotAdmitted, detail))
+    }
+}
+
+const SAMPLED_RELAY_COUNT: usize = 16;

@@ -1,0 +1,285 @@
+//! The send queue and the subscription of one connection, which partitions fill without blocking.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
+use vireo_protocol::limits::MAX_FRAME_BYTES;
+use vireo_protocol::{
+    ApiError, Cursor, ErrorCode, RelayFrame, Response, TimelineEntry, TimelinePage, encode,
+};
+
+use crate::api::framing::append_message;
+use crate::api::metrics::ApiMetrics;
+
+/// What a relay has yet to send on one connection.
+///
+/// An entry is pushed directly if it is the next one and the queue is below its limit. Otherwise
+/// only its position is recorded, and the connection reads pages from storage as the device reads.
+/// A slow device therefore costs bounded memory and delays no partition.
+pub(crate) struct Session {
+    queue: Mutex<SendQueue>,
+    changed: Notify,
+    pub metrics: Arc<ApiMetrics>,
+}
+
+/// Identifies the subscription that a page is read for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PageRequest {
+    pub after: Cursor,
+    subscription_id: u64,
+    /// The `Subscribe` request to answer, with the first page.
+    request_id: Option<u64>,
+}
+
+/// The next step of a session's connection.
+#[derive(Debug)]
+pub(crate) enum Action {
+    Write(Vec<u8>),
+    ReadPage(PageRequest),
+    Close,
+    /// Wait for a change, at most until the given time.
+    Wait(Option<Instant>),
+}
+
+impl Session {
+    pub(crate) fn new(metrics: Arc<ApiMetrics>) -> Arc<Self> {
+        Arc::new(Self { queue: Mutex::default(), changed: Notify::new(), metrics })
+    }
+
+    pub(crate) fn poll_action(&self) -> Action {
+        let mut queue = self.queue.lock();
+        if !queue.output.is_empty() {
+            // Taking the output frees capacity and can leave a further action.
+            self.changed.notify_one();
+            return Action::Write(std::mem::take(&mut queue.output));
+        }
+        if queue.is_closed {
+            return Action::Close;
+        }
+        let subscription_id = queue.subscription_id;
+        let Some(subscription) = &mut queue.subscription else { return Action::Wait(None) };
+        if subscription.is_reading || !subscription.is_behind() {
+            return Action::Wait(None);
+        }
+        if subscription.retry_at.is_some_and(|retry_at| retry_at > Instant::now()) {
+            return Action::Wait(subscription.retry_at);
+        }
+        subscription.is_reading = true;
+        Action::ReadPage(PageRequest {
+            after: subscription.pushed,
+            subscription_id,
+            request_id: None,
+        })
+    }
+
+    pub(crate) fn wait_for_change(&self) -> impl Future<Output = ()> {
+        self.changed.notified()
+    }
+
+    /// Waits until the subscription has an entry to read or the session is closed.
+    pub(crate) async fn wait_for_entry(&self) {
+        let is_ready = |queue: &SendQueue| {
+            queue.is_closed || queue.subscription.as_ref().is_some_and(Subscription::is_behind)
+        };
+        while !is_ready(&self.queue.lock()) {
+            self.wait_for_change().await;
+        }
+    }
+
+    pub(crate) fn has_output(&self) -> bool {
+        !self.queue.lock().output.is_empty()
+    }
+
+    pub(crate) fn is_subscribed(&self) -> bool {
+        self.queue.lock().subscription.is_some()
+    }
+
+    /// Returns whether the connection may take another request.
+    pub(crate) fn has_capacity(&self) -> bool {
+        let queue = self.queue.lock();
+        !queue.is_closed && queue.reserved_bytes + queue.output.len() < MAX_IN_FLIGHT_BYTES
+    }
+
+    /// Accounts for a request in flight until [`Self::send_response`] releases it.
+    pub(crate) fn reserve_bytes(&self, byte_count: usize) {
+        self.queue.lock().reserved_bytes += byte_count;
+    }
+
+    pub(crate) fn send_response(
+        &self,
+        request_id: u64,
+        reserved_bytes: usize,
+        result: Result<Response, ApiError>,
+    ) {
+        if let Err(error) = &result {
+            self.metrics.count_refusal(error.code);
+        }
+        self.update_queue(|queue| {
+            queue.reserved_bytes -= reserved_bytes;
+            queue.append_frame(&RelayFrame::Response { request_id, result });
+        });
+    }
+
+    /// Sends a frame that no request has reserved capacity for.
+    pub(crate) fn send_frame(&self, frame: &RelayFrame) {
+        self.update_queue(|queue| {
+            if queue.output.len() < MAX_OUTPUT_BYTES {
+                return queue.append_frame(frame);
+            }
+            let detail = format!("the device has not read the last {MAX_OUTPUT_BYTES} bytes");
+            queue.close(Some(ApiError::new(ErrorCode::Overloaded, detail)));
+        });
+    }
+
+    pub(crate) fn send_control(&self, control: Control, payload: &[u8]) {
+        self.update_queue(|queue| queue.append_message(OpCode::Control(control), payload));
+    }
+
+    /// Ends the session after the queued frames and a `Closing` frame with `reason`, if any.
+    pub(crate) fn close(&self, reason: Option<ApiError>) {
+        self.update_queue(|queue| queue.close(reason));
+    }
+
+    /// Replaces the subscription. The caller reads the first page.
+    pub(crate) fn subscribe(&self, request_id: Option<u64>, after: Cursor) -> PageRequest {
+        let mut queue = self.queue.lock();
+        queue.subscription_id += 1;
+        queue.reserved_bytes += MAX_FRAME_BYTES;
+        queue.subscription =
+            Some(Subscription { pushed: after, newest: after, is_reading: true, retry_at: None });
+        PageRequest { after, subscription_id: queue.subscription_id, request_id }
+    }
+
+    pub(crate) fn unsubscribe(&self) {
+        let mut queue = self.queue.lock();
+        queue.subscription_id += 1;
+        queue.subscription = None;
+    }
+
+    /// Pushes `frame`, the encoded entry at `cursor`, or notes that it must be read later.
+    pub(crate) fn push_entry(&self, cursor: Cursor, frame: &[u8]) {
+        let mut queue = self.queue.lock();
+        let is_below_push_limit = queue.output.len() < MAX_PUSHED_BYTES;
+        let Some(subscription) = &mut queue.subscription else { return };
+        subscription.newest = subscription.newest.max(cursor);
+        let is_next = Cursor { position: cursor.position - 1, ..cursor } == subscription.pushed;
+        if is_next && is_below_push_limit && !subscription.is_reading {
+            subscription.pushed = cursor;
+            queue.append_message(OpCode::Data(Data::Binary), frame);
+        }
+        drop(queue);
+        self.changed.notify_one();
+    }
+
+    /// Pushes a page. A partition calls this in order with [`Self::push_entry`], so the entry after
+    /// the last page is pushed directly.
+    pub(crate) fn push_page(&self, request: PageRequest, result: Result<TimelinePage, ApiError>) {
+        if let (Some(_), Err(error)) = (request.request_id, &result) {
+            self.metrics.count_refusal(error.code);
+        }
+        self.update_queue(|queue| {
+            if let Some(request_id) = request.request_id {
+                queue.reserved_bytes -= MAX_FRAME_BYTES;
+                let result =
+                    result.as_ref().map_err(Clone::clone).map(|page| Response::Subscribed {
+                        incarnation: page.incarnation,
+                        first_retained_position: page.first_retained_position,
+                        last_position: page.last_position,
+                    });
+                queue.append_frame(&RelayFrame::Response { request_id, result });
+            }
+            if queue.subscription_id == request.subscription_id {
+                queue.append_page(request, result);
+            }
+        });
+    }
+
+    fn update_queue(&self, update: impl FnOnce(&mut SendQueue)) {
+        update(&mut self.queue.lock());
+        self.changed.notify_one();
+    }
+}
+
+pub(crate) fn get_cursor(entry: &TimelineEntry) -> Cursor {
+    Cursor { incarnation: entry.incarnation, position: entry.position }
+}
+
+#[derive(Default)]
+struct SendQueue {
+    /// Encoded WebSocket frames, which the connection writes in one call.
+    output: Vec<u8>,
+    reserved_bytes: usize,
+    subscription_id: u64,
+    subscription: Option<Subscription>,
+    is_closed: bool,
+}
+
+struct Subscription {
+    pushed: Cursor,
+    newest: Cursor,
+    is_reading: bool,
+    retry_at: Option<Instant>,
+}
+
+impl Subscription {
+    fn is_behind(&self) -> bool {
+        self.pushed < self.newest
+    }
+}
+
+impl SendQueue {
+    fn append_page(&mut self, request: PageRequest, result: Result<TimelinePage, ApiError>) {
+        let Some(subscription) = &mut self.subscription else { return };
+        subscription.is_reading = false;
+        match result {
+            Ok(page) => {
+                let newest = Cursor { incarnation: page.incarnation, position: page.last_position };
+                subscription.newest = subscription.newest.max(newest);
+                subscription.pushed =
+                    subscription.pushed.max(page.entries.last().map_or(newest, get_cursor));
+                for entry in page.entries {
+                    self.append_frame(&RelayFrame::Entry(entry));
+                }
+            }
+            Err(_) if request.request_id.is_some() => self.subscription = None,
+            Err(error) if error.code.is_retryable() => {
+                subscription.retry_at = Some(Instant::now() + PAGE_RETRY_DELAY);
+            }
+            Err(error) => self.close(Some(error)),
+        }
+    }
+
+    fn close(&mut self, reason: Option<ApiError>) {
+        if let Some(reason) = reason {
+            self.append_frame(&RelayFrame::Closing(reason));
+        }
+        let code = u16::from(CloseCode::Normal).to_be_bytes();
+        self.append_message(OpCode::Control(Control::Close), &code);
+        self.is_closed = true;
+    }
+
+    fn append_frame(&mut self, frame: &RelayFrame) {
+        self.append_message(OpCode::Data(Data::Binary), &encode(frame));
+    }
+
+    fn append_message(&mut self, opcode: OpCode, payload: &[u8]) {
+        if !self.is_closed {
+            append_message(&mut self.output, opcode, payload);
+        }
+    }
+}
+
+/// The connection stops reading requests at this size of unanswered requests and unsent frames.
+const MAX_IN_FLIGHT_BYTES: usize = 2 * 1024 * 1024;
+/// Beyond this size of unsent frames, entries stay in storage until the device has caught up.
+const MAX_PUSHED_BYTES: usize = 256 * 1024;
+/// Beyond this size of unsent frames, which only notifications can reach, the session is closed.
+const MAX_OUTPUT_BYTES: usize = 3 * MAX_IN_FLIGHT_BYTES;
+const PAGE_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[cfg(test)]
+mod tests;

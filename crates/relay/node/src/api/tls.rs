@@ -1,0 +1,119 @@
+//! The certificate of the client API, and its renewal.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures_util::StreamExt;
+use parking_lot::RwLock;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use url::Url;
+use vireo_protocol::SecretKey;
+use vireo_transport::{Identity, build_device_client_config, build_device_server_config};
+
+use crate::api::config::{AcmeConfig, ApiConfig, CertificateFiles, TlsConfig};
+
+/// Builds the acceptor, or `None` behind a reverse proxy. The renewal task is added to `tasks`.
+pub(crate) fn build_acceptor(
+    config: &ApiConfig,
+    relay_key: &SecretKey,
+    tasks: &mut JoinSet<()>,
+) -> anyhow::Result<Option<TlsAcceptor>> {
+    let mut alpn_protocols = vec![b"http/1.1".to_vec()];
+    let resolver: Arc<dyn ResolvesServerCert> = match &config.tls {
+        TlsConfig::Proxy => return Ok(None),
+        TlsConfig::SelfSigned => Identity::from_seed(&relay_key.to_seed()).to_resolver(),
+        TlsConfig::Files(files) => {
+            let resolver = Arc::new(FileResolver(RwLock::new(load_certificate(files)?)));
+            tasks.spawn(resolver.clone().reload_periodically(files.clone()));
+            resolver
+        }
+        TlsConfig::Acme(acme) => {
+            alpn_protocols.push(rustls_acme::acme::ACME_TLS_ALPN_NAME.to_vec());
+            start_acme_client(acme, &config.url, tasks)?
+        }
+    };
+    let mut server_config = build_device_server_config(resolver);
+    server_config.alpn_protocols = alpn_protocols;
+    server_config.ticketer = rustls::crypto::ring::Ticketer::new()?;
+    server_config.send_tls13_tickets = 1;
+    Ok(Some(Arc::new(server_config).into()))
+}
+
+#[derive(Debug)]
+struct FileResolver(RwLock<Arc<CertifiedKey>>);
+
+impl FileResolver {
+    async fn reload_periodically(self: Arc<Self>, files: CertificateFiles) {
+        loop {
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+            match load_certificate(&files) {
+                Ok(certificate) => *self.0.write() = certificate,
+                Err(error) => tracing::warn!("keeping the previous certificate: {error:#}"),
+            }
+        }
+    }
+}
+
+impl ResolvesServerCert for FileResolver {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().clone())
+    }
+}
+
+fn load_certificate(files: &CertificateFiles) -> anyhow::Result<Arc<CertifiedKey>> {
+    let CertificateFiles { certificate_file, private_key_file } = files;
+    let chain = CertificateDer::pem_file_iter(certificate_file)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read certificate_file {certificate_file:?}"))?;
+    let private_key = PrivateKeyDer::from_pem_file(private_key_file)
+        .with_context(|| format!("cannot read private_key_file {private_key_file:?}"))?;
+    let certificate = rustls::crypto::ring::sign::any_supported_type(&private_key)
+        .map(|signing_key| CertifiedKey::new(chain, signing_key))
+        .and_then(|certificate| certificate.keys_match().map(|()| certificate))
+        .with_context(|| {
+            format!("{private_key_file:?} is not the key of a certificate in {certificate_file:?}")
+        })?;
+    Ok(Arc::new(certificate))
+}
+
+fn start_acme_client(
+    config: &AcmeConfig,
+    base_url: &str,
+    tasks: &mut JoinSet<()>,
+) -> anyhow::Result<Arc<dyn ResolvesServerCert>> {
+    let url = Url::parse(base_url)?;
+    let domain = url
+        .domain()
+        .with_context(|| format!("ACME needs a domain name in api.url, got {base_url:?}"))?;
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(&config.cache_directory)
+        .with_context(|| format!("cannot create cache_directory {:?}", config.cache_directory))?;
+    let client_config = Arc::new(build_device_client_config(None));
+    let mut events = rustls_acme::AcmeConfig::new_with_client_config([domain], client_config)
+        .directory(&config.directory_url)
+        .contact(config.email.iter().map(|email| format!("mailto:{email}")))
+        .cache(rustls_acme::caches::DirCache::new(config.cache_directory.clone()))
+        .state();
+    let resolver = events.resolver();
+    tasks.spawn(async move {
+        while let Some(event) = events.next().await {
+            match event {
+                Ok(event) => tracing::info!(?event, "ACME certificate updated"),
+                Err(error) => tracing::warn!(%error, "ACME request failed and will be retried"),
+            }
+        }
+    });
+    Ok(resolver)
+}
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(10);

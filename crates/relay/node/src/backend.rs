@@ -1,0 +1,107 @@
+//! The relay as the backend of the client API.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::api::{Backend, Invites, Reply, Sessions};
+use futures_util::future::BoxFuture;
+use tokio::time::{Instant, timeout_at};
+use vireo_core::{Input, RequestId};
+use vireo_protocol::{
+    AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, KeyBundle, KeyQuery, Placement,
+    Receipt, RelayInfo, Signed,
+};
+
+use crate::Relay;
+
+impl Backend for Relay {
+    fn sessions(&self) -> &Sessions {
+        &self.sessions
+    }
+
+    fn get_info(&self) -> Result<RelayInfo, ApiError> {
+        self.get_serving_term()?;
+        let descriptor = self.descriptor.read().clone();
+        let descriptor = descriptor
+            .ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the node is starting"))?;
+        Ok(RelayInfo {
+            descriptor,
+            federation: self.directory.get_federation(),
+            time: self.lease.estimate_time().ok_or_else(|| {
+                let detail = "the relay's clock is over 5 minutes from the directory's";
+                ApiError::new(ErrorCode::Unavailable, detail)
+            })?,
+        })
+    }
+
+    fn wait_for_info(&self) -> BoxFuture<'_, Result<RelayInfo, ApiError>> {
+        Box::pin(async {
+            let is_replicated = self.replica.subscribe_status().borrow().is_replicated;
+            let deadline = Instant::now() + MAX_LEADERSHIP_WAIT;
+            loop {
+                let changed = self.info_changed.notified();
+                let result = self.get_info();
+                if result.is_ok() || !is_replicated || timeout_at(deadline, changed).await.is_err()
+                {
+                    return result;
+                }
+            }
+        })
+    }
+
+    fn get_leader_url(&self) -> Option<String> {
+        let leader = self.replica.subscribe_status().borrow().leader.clone()?;
+        leader.service_addresses.into_iter().next().filter(|url| *url != self.config.api.url)
+    }
+
+    fn get_invites(&self) -> Result<Arc<Invites>, ApiError> {
+        Ok(self.get_term()?.invites.clone())
+    }
+
+    fn send_request(
+        &self,
+        account: AccountId,
+        device: DeviceId,
+        request: AccountRequest,
+        reply: Reply,
+    ) {
+        self.forward_request(reply, |request_id| Input::Request {
+            request_id,
+            account,
+            device,
+            request,
+        });
+    }
+
+    fn send_placement(&self, placement: Placement, reply: Reply) {
+        self.forward_request(reply, |request_id| Input::Place { request_id, placement });
+    }
+
+    fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>> {
+        Box::pin(async {
+            // The home checks this too, but only after the query has occupied the peer link.
+            query.validate()?;
+            self.get_serving_term()?.get_keys(query).await
+        })
+    }
+
+    fn get_receipt(&self) -> Option<Signed<Receipt>> {
+        self.lease.get_receipt()
+    }
+
+    fn check_receipt(&self, receipt: Signed<Receipt>) -> bool {
+        self.lease.check_receipt(receipt)
+    }
+}
+
+impl Relay {
+    fn forward_request(&self, reply: Reply, create_input: impl FnOnce(RequestId) -> Input) {
+        match self.get_serving_term() {
+            Ok(term) => term.send_request(reply, create_input),
+            Err(error) => reply.send(Err(error)),
+        }
+    }
+}
+
+/// Covers an election, so that a device needs one TLS handshake per node for a failover.
+const MAX_LEADERSHIP_WAIT: Duration = Duration::from_secs(3);

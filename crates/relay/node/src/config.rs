@@ -1,0 +1,136 @@
+//! The relay's configuration file.
+
+use std::net::{IpAddr, SocketAddr};
+use std::num::{NonZeroU32, NonZeroU64};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use crate::admin::AdminConfig;
+use crate::api::{AdmissionConfig, ApiConfig, RateLimitConfig};
+use serde::Deserialize;
+use vireo_config::{ConfigError, load_toml, resolve_path, validate_address};
+use vireo_metrics::MetricsConfig;
+use vireo_protocol::RelayId;
+use vireo_replication::ReplicationConfig;
+use vireo_storage::StoreConfig;
+use vireo_transport::DialPolicy;
+
+/// The settings of one node. `docs/configuration.md` describes each key.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayConfig {
+    /// The directory of the store.
+    pub data_directory: PathBuf,
+    /// The file with the relay's secret key.
+    pub key_file: PathBuf,
+    /// The federation's public file.
+    pub federation_file: PathBuf,
+    /// Links to other relays.
+    pub peers: PeersConfig,
+    /// The listener for devices.
+    pub api: ApiConfig,
+    /// Which accounts may make this relay their home.
+    #[serde(default)]
+    pub admission: AdmissionConfig,
+    /// Request rates.
+    #[serde(default)]
+    pub rate_limits: RateLimitConfig,
+    /// Quotas of each account.
+    #[serde(default)]
+    pub limits: LimitsConfig,
+    /// The admin API's listener.
+    #[serde(default)]
+    pub admin: AdminConfig,
+    /// The metrics listener.
+    #[serde(default)]
+    pub metrics: MetricsConfig,
+    /// The store's memory.
+    #[serde(default)]
+    pub storage: StoreConfig,
+    /// The node's replication group, if the relay has several nodes.
+    pub replication: Option<ReplicationConfig>,
+}
+
+impl RelayConfig {
+    /// Reads the file at `path`. Its relative paths are relative to its directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = load_toml(path)?;
+        for file_path in
+            [&mut config.data_directory, &mut config.key_file, &mut config.federation_file]
+        {
+            resolve_path(path, file_path);
+        }
+        config.api.resolve_paths(path);
+        validate_address("peers.address", &config.peers.address)
+            .and(config.replication.as_mut().map_or(Ok(()), |section| section.resolve_paths(path)))
+            .map_err(|cause| ConfigError::new_invalid(path, cause))?;
+        Ok(config)
+    }
+}
+
+/// The `[peers]` section.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeersConfig {
+    /// The local address of the peer listener.
+    pub listen: SocketAddr,
+    /// The `host:port` at which other relays reach this node.
+    pub address: String,
+    /// The local address of outgoing connections.
+    pub source_address: Option<IpAddr>,
+    /// Whether to dial private and loopback addresses that other relays publish.
+    #[serde(default)]
+    pub allow_private_addresses: bool,
+    /// Relays with which this one exchanges nothing.
+    #[serde(default)]
+    pub blocklist: Vec<RelayId>,
+    /// The rate past which a peer's connection is not read.
+    #[serde(default = "get_default_frame_rate")]
+    pub max_frames_per_second: NonZeroU32,
+    /// Saves one directory request a second and the lookups of moved accounts. Off by default,
+    /// because each move then costs its senders a redirect; turn it on to test that nothing depends
+    /// on the feed. See `journal/drain.md`.
+    #[serde(default)]
+    pub ignore_change_feed: bool,
+}
+
+/// Above the traffic of the whole federation.
+fn get_default_frame_rate() -> NonZeroU32 {
+    const { NonZeroU32::new(500_000).unwrap() }
+}
+
+impl PeersConfig {
+    pub(crate) fn to_dial_policy(&self) -> DialPolicy {
+        DialPolicy {
+            source_address: self.source_address,
+            allow_private_addresses: self.allow_private_addresses,
+            ..DialPolicy::default()
+        }
+    }
+}
+
+/// The `[limits]` section. An absent key keeps the default of [`vireo_core::Config`].
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LimitsConfig {
+    /// How long a timeline keeps an entry that every device has acknowledged.
+    #[serde(with = "humantime_serde")]
+    pub timeline_retention: Option<Duration>,
+    /// The maximum size of a timeline.
+    pub max_timeline_bytes: Option<NonZeroU64>,
+    /// The maximum size of an account's unresolved messages.
+    pub max_outbox_bytes: Option<NonZeroU64>,
+}
+
+impl LimitsConfig {
+    pub(crate) fn apply_to(&self, defaults: vireo_core::Config) -> vireo_core::Config {
+        vireo_core::Config {
+            timeline_retention: self.timeline_retention.unwrap_or(defaults.timeline_retention),
+            max_timeline_bytes: self
+                .max_timeline_bytes
+                .map_or(defaults.max_timeline_bytes, u64::from),
+            max_outbox_bytes: self.max_outbox_bytes.map_or(defaults.max_outbox_bytes, u64::from),
+            ..defaults
+        }
+    }
+}

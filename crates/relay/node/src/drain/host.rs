@@ -1,0 +1,43 @@
+//! Runs the drain during a term.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::drain::DrainHost;
+use vireo_core::{AdminQuery, AdminResponse, Statistics};
+use vireo_protocol::{ApiError, PeerMessage, Route, Signed};
+use vireo_storage::Writer;
+
+use crate::Term;
+
+pub(crate) async fn run_drain(term: Arc<Term>, writer: Writer) {
+    term.relay.drain.run_term(&Host(&term), writer).await
+}
+
+struct Host<'a>(&'a Arc<Term>);
+
+impl DrainHost for Host<'_> {
+    fn partition_count(&self) -> usize {
+        self.0.partition_count()
+    }
+
+    async fn query_partition(
+        &self,
+        index: usize,
+        query: AdminQuery,
+    ) -> Result<AdminResponse, ApiError> {
+        self.0.query_partition(index, query).await
+    }
+
+    async fn collect_statistics(&self) -> Result<Statistics, ApiError> {
+        self.0.collect_statistics().await
+    }
+
+    fn offer_move(&self, route: Signed<Route>) {
+        self.0.send_peer_message(route.home, PeerMessage::OfferMove(route));
+    }
+
+    fn set_draining(&self, is_draining: bool) {
+        self.0.relay.is_draining.store(is_draining, Relaxed);
+    }
+}

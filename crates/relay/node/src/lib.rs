@@ -1,0 +1,29 @@
+//! A relay node: the runtime around the state machines of `vireo-core`.
+//!
+//! A `Relay` lives as long as the process. A `Term` lives while the node leads, and owns the
+//! partitions and the peer links.
+
+pub mod admin;
+pub mod api;
+mod backend;
+mod change_feed;
+mod config;
+mod descriptor;
+mod directory;
+pub mod drain;
+mod lease;
+mod link;
+mod metrics;
+mod node;
+mod partition;
+mod redirects;
+mod relay;
+mod replication;
+mod routes;
+mod term;
+
+pub use config::{LimitsConfig, PeersConfig, RelayConfig};
+pub use link::{LinkFrame, PEER_PROTOCOL, create_link_codec};
+pub use node::run;
+use relay::Relay;
+use term::Term;

@@ -1,0 +1,109 @@
+//! Key queries, which a relay forwards to the account's home on behalf of its devices.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::api::Reply;
+use tokio::sync::oneshot;
+use vireo_core::Input;
+use vireo_protocol::{AccountResponse, ApiError, ErrorCode, KeyBundle, KeyQuery, RelayId, Verify};
+
+use super::{LinkFrame, Permit};
+use crate::Term;
+
+impl Term {
+    /// Asks the account's home, and follows redirects that raise the route version.
+    pub(crate) async fn get_keys(self: &Arc<Self>, query: KeyQuery) -> Result<KeyBundle, ApiError> {
+        let (relay, account) = (&self.relay, query.account);
+        let mut route = match relay.routes.get_route(account) {
+            Some(route) => route,
+            None => {
+                relay
+                    .directory
+                    .look_up_route(account)
+                    .await?
+                    .ok_or_else(|| ApiError::new_not_registered(account))?
+                    .route
+            }
+        };
+        loop {
+            relay.routes.update_route(route);
+            let error = match self.request_keys(route.home, query.clone()).await {
+                Err(error)
+                    if error.code != ErrorCode::AccountClosed
+                        && error.code != ErrorCode::TooLarge =>
+                {
+                    error
+                }
+                result => return result,
+            };
+            let newer_route = error
+                .route
+                .filter(|newer| newer.account == account && newer.version > route.version);
+            let Some(Ok(newer_route)) = newer_route.map(|newer| newer.verify(relay.federation))
+            else {
+                self.look_up_route(vireo_core::REFRESH_LOOKUP_ID, account);
+                let detail = format!(
+                    "{}, the home of {account}, did not provide its keys: {:?}",
+                    route.home, error.code
+                );
+                return Err(ApiError::new(ErrorCode::Unavailable, detail));
+            };
+            route = newer_route.route;
+        }
+    }
+
+    pub(super) fn answer_key_request(
+        self: &Arc<Self>,
+        peer: RelayId,
+        link_request_id: u64,
+        query: KeyQuery,
+        permit: Permit,
+    ) {
+        let (reply, response) = Reply::channel();
+        self.send_request(reply, |request_id| Input::GetKeys { request_id, query });
+        let term = self.clone();
+        self.spawn_task(async move {
+            let result = response.await.map(|response| match response {
+                AccountResponse::Keys(bundle) => bundle,
+                _ => unreachable!("a key query is answered with keys"),
+            });
+            term.send_frame(
+                &term.links.get_peer(peer),
+                LinkFrame::KeyResponse(link_request_id, result),
+            );
+            drop(permit);
+        });
+    }
+
+    async fn request_keys(
+        self: &Arc<Self>,
+        home: RelayId,
+        query: KeyQuery,
+    ) -> Result<KeyBundle, ApiError> {
+        let peer = self.links.get_peer(home);
+        let (request_id, (sender, receiver)) = (rand::random(), oneshot::channel());
+        {
+            let requests = &mut peer.state.lock().key_requests;
+            if requests.len() >= MAX_KEY_REQUESTS {
+                requests.retain(|_, sender| !sender.is_closed());
+            }
+            if requests.len() >= MAX_KEY_REQUESTS {
+                return Err(ApiError::new(
+                    ErrorCode::Overloaded,
+                    "too many key queries wait for the peer",
+                ));
+            }
+            requests.insert(request_id, sender);
+        }
+        self.send_frame(&peer, LinkFrame::KeyRequest(request_id, query));
+        let response =
+            tokio::time::timeout(KEY_REQUEST_TIMEOUT, receiver).await.ok().and_then(Result::ok);
+        response.unwrap_or_else(|| {
+            Err(ApiError::new(ErrorCode::Unavailable, "the peer did not answer"))
+        })
+    }
+}
+
+const MAX_KEY_REQUESTS: usize = 1024;
+const KEY_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);

@@ -1,0 +1,142 @@
+//! The relay's metrics. `docs/metrics.md` describes each.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use vireo_core::{LinkState, Rule, Statistics};
+use vireo_metrics::{Registry, create_registry, register_gauge_fn};
+
+use crate::redirects::RedirectCounts;
+use crate::{Relay, Term};
+
+pub(crate) struct Metrics {
+    pub started_at: Instant,
+    /// Indexed by [`Rule`].
+    pub rules: Vec<Counter>,
+    rule_family: Family<[(&'static str, &'static str); 1], Counter>,
+    pub peer_sent_bytes: Counter,
+    pub route_lookups: Counter,
+    pub overload_refusals: Counter,
+    pub damaged_reads: Counter,
+    pub accounts: Gauge,
+    pub outbox_messages: Gauge,
+    pub redirects: RedirectCounts,
+    pub commit_duration: Histogram,
+    pub delivery_duration: Histogram,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let rule_family = Family::default();
+        Self {
+            rules: Rule::ALL
+                .iter()
+                .map(|rule| rule_family.get_or_create_owned(&[("rule", rule.name())]))
+                .collect(),
+            rule_family,
+            started_at: Instant::now(),
+            peer_sent_bytes: Counter::default(),
+            route_lookups: Counter::default(),
+            overload_refusals: Counter::default(),
+            damaged_reads: Counter::default(),
+            accounts: Gauge::default(),
+            outbox_messages: Gauge::default(),
+            redirects: RedirectCounts::default(),
+            commit_duration: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
+            delivery_duration: Histogram::new(exponential_buckets(0.002, 2.0, 20)),
+        }
+    }
+}
+
+impl Metrics {
+    pub fn set_statistics(&self, statistics: &Statistics) {
+        self.accounts.set(statistics.account_count as i64);
+        self.outbox_messages.set(statistics.pending_message_count as i64);
+    }
+
+    fn register(&self, registry: &mut Registry) {
+        let help = "Applications of each protocol rule";
+        registry.register("rules", help, self.rule_family.clone());
+        let help = "Messages saved for this relay's devices";
+        registry.register("messages_saved", help, self.rules[Rule::SubmitSaved as usize].clone());
+        let help = "Messages appended to timelines";
+        registry.register(
+            "messages_appended",
+            help,
+            self.rules[Rule::DeliverAppended as usize].clone(),
+        );
+        let help = "Bytes sent to peers, without TLS overhead";
+        registry.register("peer_sent_bytes", help, self.peer_sent_bytes.clone());
+        let help = "Routes requested from the directory";
+        registry.register("route_lookups", help, self.route_lookups.clone());
+        let help = "Device requests refused because of overload";
+        registry.register("overload_refusals", help, self.overload_refusals.clone());
+        let help = "Reads that found damaged data";
+        registry.register("damaged_reads", help, self.damaged_reads.clone());
+        let help = "Hosted accounts";
+        registry.register("accounts", help, self.accounts.clone());
+        let help = "Unresolved messages";
+        registry.register("outbox_messages", help, self.outbox_messages.clone());
+        let help = "Most redirects to one route version that one message has followed";
+        registry.register("max_redirects_per_move", help, self.redirects.max_count.clone());
+        let help = "Time until an urgent commit is durable";
+        registry.register("commit_duration_seconds", help, self.commit_duration.clone());
+        let help = "Time from a message key's timestamp to its append";
+        registry.register("delivery_duration_seconds", help, self.delivery_duration.clone());
+    }
+}
+
+impl Relay {
+    pub(crate) fn build_registry(self: &Arc<Self>) -> Registry {
+        let mut registry = create_registry();
+        self.metrics.register(&mut registry);
+        let mut register_gauge = |name, help, get_value: fn(&Self) -> f64| {
+            let relay = self.clone();
+            register_gauge_fn(&mut registry, name, help, move || get_value(&relay));
+        };
+        register_gauge("leader", "1 if this node is the leader", |relay| {
+            relay.get_term().is_ok().into()
+        });
+        register_gauge("storage_bytes", "Size of the store's tables", |relay| {
+            relay.replica.database().collect_statistics().disk_bytes as f64
+        });
+        register_gauge("serving", "1 if this node serves devices and peers", |relay| {
+            relay.check_serving().is_ok().into()
+        });
+        register_gauge("disk_available_bytes", "Free space for the data directory", |relay| {
+            relay.replica.database().collect_statistics().available_bytes as f64
+        });
+        register_gauge("lease_remaining_seconds", "Time until the lease ends", |relay| {
+            relay.lease.get_remaining_duration().as_secs_f64()
+        });
+        register_gauge("clock_synchronized", "1 if the clock is near the directory's", |relay| {
+            relay.lease.is_clock_synchronized().into()
+        });
+        register_gauge("api_connection_limit", "Maximum connections to the client API", |relay| {
+            crate::api::get_connection_limit(&relay.config.api) as f64
+        });
+        register_gauge("unreachable_peers", "Peers whose last dial failed", |relay| {
+            let peers = relay.get_term().into_iter().flat_map(|term| term.list_peers());
+            peers.filter(|peer| peer.state == LinkState::Unreachable).count() as f64
+        });
+        self.sessions.register_metrics(&mut registry);
+        registry
+    }
+}
+
+impl Term {
+    pub(crate) async fn sample_statistics(self: Arc<Self>) {
+        loop {
+            if let Ok(statistics) = self.collect_statistics().await {
+                self.relay.metrics.set_statistics(&statistics);
+            }
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+}
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,0 +1,174 @@
+//! Start-up, the sequence of leadership terms, and shutdown.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crate::api::ServerOptions;
+use anyhow::Context;
+use tokio::task::{JoinError, JoinSet};
+use tokio_util::sync::CancellationToken;
+use vireo_metrics::Registry;
+use vireo_protocol::{ApiError, ErrorCode};
+use vireo_transport::{Identity, Listener, bind_tcp_listener};
+
+use crate::link::{PEER_PROTOCOL, accept_links};
+use crate::relay::create_not_leader_error;
+use crate::{Relay, RelayConfig, Term};
+
+/// Runs a node until `shutdown` is cancelled or the node fails.
+///
+/// It runs one partition for each worker thread of the runtime, up to 16.
+pub async fn run(config: RelayConfig, shutdown: CancellationToken) -> anyhow::Result<()> {
+    let relay = Arc::new(Relay::open(config).await?);
+    let mut services = start_services(&relay)?;
+    tracing::info!(relay = %relay.id, url = relay.config.api.url, "started");
+    let result = tokio::select! {
+        () = shutdown.cancelled() => Ok(()),
+        error = relay.replica.wait_for_failure() => Err(error.into()),
+        result = run_terms(&relay) => result,
+        Some(result) = services.join_next() => result?,
+    };
+    end_term(&relay, &ApiError::new(ErrorCode::Unavailable, "the node is shutting down")).await;
+    if result.is_ok() {
+        relay.lease.publish_final_receipt().await;
+    }
+    services.shutdown().await;
+    relay.replica.shut_down().await;
+    result
+}
+
+fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<()>>> {
+    let config = &relay.config;
+    let mut services = JoinSet::new();
+    let identity = Identity::from_seed(&relay.key.to_seed());
+    let listener =
+        Listener::bind(config.peers.listen, &identity, PEER_PROTOCOL).context("peers.listen")?;
+    let links = accept_links(relay.clone(), listener);
+    services.spawn(async {
+        links.await;
+        Ok(())
+    });
+    let options = ServerOptions {
+        api: config.api.clone(),
+        admission: config.admission.clone(),
+        rate_limits: config.rate_limits.clone(),
+        dial_policy: config.peers.to_dial_policy(),
+        relay_key: relay.key.clone(),
+        directory: relay.directory.clone(),
+        descriptors: relay.descriptors.clone(),
+    };
+    services.spawn(crate::api::serve(options, relay.clone()));
+    let registry = Arc::new(relay.build_registry());
+    services.spawn(serve_admin_api(relay.clone(), registry.clone()));
+    if let Some(address) = config.metrics.listen {
+        let listener = bind_tcp_listener(address).context("metrics.listen")?;
+        let relay = relay.clone();
+        services.spawn(async {
+            Ok(vireo_metrics::serve_metrics(listener, registry, move || check_readiness(&relay))
+                .await?)
+        });
+    }
+    services.spawn(renew_lease(relay.clone()));
+    services.spawn(monitor_disk(relay.clone()));
+    let relay = relay.clone();
+    services.spawn(async move { relay.follow_changes().await });
+    Ok(services)
+}
+
+async fn serve_admin_api(relay: Arc<Relay>, registry: Arc<Registry>) -> anyhow::Result<()> {
+    let replication_routes = crate::replication::build_routes(relay.replica.clone());
+    let extra_routes = relay.drain.build_routes().merge(replication_routes);
+    let RelayConfig { admin, data_directory, .. } = &relay.config;
+    crate::admin::serve(admin, data_directory, relay.clone(), registry, extra_routes).await
+}
+
+async fn run_terms(relay: &Arc<Relay>) -> anyhow::Result<()> {
+    loop {
+        let leadership = relay.replica.wait_for_term().await?;
+        let (term, mut tasks) = Term::start(relay.clone(), leadership.commit_queue());
+        *relay.term.write() = Some(term);
+        relay.info_changed.notify_waiters();
+        tokio::select! {
+            () = leadership.wait_for_end() => {}
+            Some(error) = wait_for_task_failure(&mut tasks) => return Err(error).context("a task of the relay failed"),
+        }
+        end_term(relay, &create_not_leader_error()).await;
+    }
+}
+
+/// Skips the tasks that finish normally, such as a partition whose term is ending.
+async fn wait_for_task_failure(tasks: &mut JoinSet<()>) -> Option<JoinError> {
+    loop {
+        if let Err(error) = tasks.join_next().await? {
+            return Some(error);
+        }
+    }
+}
+
+async fn end_term(relay: &Relay, reason: &ApiError) {
+    let term = relay.term.write().take();
+    relay.sessions.close_all(reason);
+    if let Some(term) = term {
+        term.stop_tasks().await;
+    }
+    relay.metrics.set_statistics(&vireo_core::Statistics::default());
+}
+
+async fn renew_lease(relay: Arc<Relay>) -> anyhow::Result<()> {
+    let record_claims = |claims| {
+        let term = relay.get_term();
+        async move {
+            match term {
+                Ok(term) => term.record_claims(claims).await,
+                Err(_) => false,
+            }
+        }
+    };
+    Err(relay.lease.run(record_claims).await.into())
+}
+
+async fn monitor_disk(relay: Arc<Relay>) -> anyhow::Result<()> {
+    loop {
+        let statistics = relay.replica.database().collect_statistics();
+        // Compaction rewrites part of the store before it frees the old files.
+        let reserved_bytes = (statistics.disk_bytes / 10).max(MIN_RESERVED_DISK_BYTES);
+        let has_disk_space = statistics.available_bytes >= reserved_bytes;
+        if relay.has_disk_space.swap(has_disk_space, Relaxed) && !has_disk_space {
+            tracing::error!(
+                statistics.available_bytes,
+                reserved_bytes,
+                "the disk is nearly full; new messages are refused"
+            );
+        }
+        tokio::time::sleep(DISK_CHECK_INTERVAL).await;
+    }
+}
+
+/// A follower is ready once it has caught up; a leader once others can find it and it serves.
+fn check_readiness(relay: &Relay) -> Result<(), String> {
+    let status = relay.replica.subscribe_status().borrow().clone();
+    if !status.is_ready {
+        Err("the node has not caught up with its replication group".into())
+    } else if status.is_replicated && !status.is_leader {
+        Ok(())
+    } else {
+        relay.check_serving()
+    }
+}
+
+impl Relay {
+    /// Tells the operator why devices and peers cannot use this node.
+    pub(crate) fn check_serving(&self) -> Result<(), String> {
+        self.get_term().map_err(|error| error.detail)?;
+        self.get_serving_term()
+            .map_err(|error| self.lease.get_last_error().unwrap_or(error.detail))?;
+        if !self.is_descriptor_published.load(Relaxed) {
+            return Err("the relay's descriptor is not yet in the directory".into());
+        }
+        Ok(())
+    }
+}
+
+const MIN_RESERVED_DISK_BYTES: u64 = 128 << 20;
+const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(500);

@@ -1,0 +1,123 @@
+//! The release of a batch's outputs once it is durable. No reply, push or transmission takes
+//! another path.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use crate::api::Reply;
+use tokio::sync::mpsc::UnboundedReceiver;
+use vireo_core::Output;
+use vireo_protocol::{Event, Timestamp};
+
+use super::held_outputs::Reservation;
+use super::inbox::AdminReply;
+use crate::Term;
+use crate::link::Permit;
+use crate::relay::create_no_lease_error;
+
+/// The outputs of one commit, and what waits for them.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub(super) outputs: Vec<Output>,
+    /// One for each `Output::Reply`, in order.
+    pub(super) replies: Vec<Option<Reply>>,
+    /// One for each `Output::AdminReply`, in order.
+    pub(super) admin_replies: Vec<Option<AdminReply>>,
+    pub(super) permits: Vec<Permit>,
+    pub(super) reservation: Option<Reservation>,
+    /// When the batch was committed, if it was urgent.
+    pub(super) committed_at: Option<Instant>,
+    pub(super) had_lease: bool,
+}
+
+pub(crate) async fn release_batches(
+    term: Arc<Term>,
+    mut durable_batches: UnboundedReceiver<Batch>,
+) {
+    while let Some(batch) = durable_batches.recv().await {
+        if let Some(committed_at) = batch.committed_at {
+            term.relay.metrics.commit_duration.observe(committed_at.elapsed().as_secs_f64());
+        }
+        // The process may have been paused past the end of its lease.
+        if !batch.had_lease || term.relay.lease.is_valid() {
+            release_batch(&term, batch);
+        } else {
+            discard_batch(&term, batch);
+        }
+    }
+}
+
+/// Returns the credit that the batch's deliveries reserved, and closes the sessions that would miss
+/// a push or their closure. Dropping the batch answers its requests with `unavailable`.
+fn discard_batch(term: &Term, batch: Batch) {
+    let sessions = &term.relay.sessions;
+    for output in batch.outputs {
+        match output {
+            Output::Send { peer, message } => {
+                let credit_bytes = message.get_credit_bytes() as u64;
+                term.links.get_peer(peer).state.lock().reserved_bytes -= credit_bytes;
+            }
+            Output::Appended { account, .. } => {
+                sessions.close_sessions(account, None, &create_no_lease_error())
+            }
+            Output::Resolved { flow, .. } => {
+                sessions.close_sessions(flow.sender, Some(flow.device), &create_no_lease_error())
+            }
+            // A wake-up reveals no entry.
+            Output::Wake { account, subscriptions } => {
+                sessions.wake_devices(account, subscriptions)
+            }
+            Output::CloseSessions { account, device, error } => {
+                sessions.close_sessions(account, device, &error)
+            }
+            _ => {}
+        }
+    }
+}
+
+pub(super) fn release_batch(term: &Arc<Term>, batch: Batch) {
+    let (mut replies, mut admin_replies) =
+        (batch.replies.into_iter(), batch.admin_replies.into_iter());
+    let (sessions, metrics) = (&term.relay.sessions, &term.relay.metrics);
+    let now = Timestamp::now();
+    for output in batch.outputs {
+        match output {
+            Output::Reply { result, .. } => {
+                if let Some(reply) = replies.next().flatten() {
+                    reply.send(result);
+                }
+            }
+            Output::AdminReply { result, .. } => {
+                // The operator may have disconnected.
+                if let Some(reply) = admin_replies.next().flatten() {
+                    let _ = reply.send(result);
+                }
+            }
+            Output::Send { peer, message } => term.send_peer_message(peer, message),
+            Output::Connect(peer) => term.open_link(peer),
+            Output::LookUp { lookup_id, account } => term.look_up_route(lookup_id, account),
+            Output::Directory(operation) => term.send_operation(operation),
+            Output::Appended { account, entry } => {
+                if let Event::Message(envelope) = &entry.event {
+                    metrics.delivery_duration.observe(
+                        now.duration_since(envelope.message.key.timestamp()).as_secs_f64(),
+                    );
+                }
+                sessions.push_entry(account, entry);
+            }
+            Output::Wake { account, subscriptions } => {
+                sessions.wake_devices(account, subscriptions)
+            }
+            Output::Resolved { flow, key, status } => sessions.push_resolved(flow, key, status),
+            Output::CloseSessions { account, device, error } => {
+                sessions.close_sessions(account, device, &error)
+            }
+            Output::Damage(error) => {
+                // A damaged row can be read at the rate of requests, so logging is sampled.
+                if (metrics.damaged_reads.inc() + 1).is_power_of_two() {
+                    tracing::error!(%error, "an operation failed");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The state that outlives leadership terms.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use crate::api::Sessions;
+use crate::drain::Drain;
+use crate::lease::Lease;
+use parking_lot::RwLock;
+use tokio::sync::Notify;
+use vireo_config::{read_federation_file, read_key_file};
+use vireo_core::SLOT_COUNT;
+use vireo_directory_client::{ClientOptions, DescriptorCache, DirectoryClient};
+use vireo_protocol::{
+    ApiError, ErrorCode, FederationId, RelayDescriptor, RelayId, Route, SecretKey, Signed,
+};
+use vireo_replication::{Replica, ReplicaOptions};
+use vireo_transport::{Dialer, Identity};
+
+use crate::metrics::Metrics;
+use crate::routes::RouteCache;
+use crate::{RelayConfig, Term};
+
+/// One node of a relay.
+pub struct Relay {
+    pub(crate) config: RelayConfig,
+    pub(crate) core_config: vireo_core::Config,
+    pub(crate) partition_count: usize,
+    pub(crate) key: SecretKey,
+    pub(crate) id: RelayId,
+    pub(crate) federation: FederationId,
+    pub(crate) replica: Replica,
+    pub(crate) directory: DirectoryClient,
+    pub(crate) descriptors: DescriptorCache,
+    pub(crate) lease: Lease,
+    /// The claims that the lease was last extended with. A partition holds a claim only in memory
+    /// while its account's entry is unreadable, so each term must start with them.
+    pub(crate) last_claims: RwLock<Vec<Signed<Route>>>,
+    pub(crate) drain: Drain,
+    pub(crate) dialer: Dialer,
+    pub(crate) routes: RouteCache,
+    pub(crate) sessions: Sessions,
+    pub(crate) metrics: Metrics,
+    pub(crate) descriptor: RwLock<Option<Signed<RelayDescriptor>>>,
+    pub(crate) term: RwLock<Option<Arc<Term>>>,
+    /// Notified when a term starts, and when it sets the descriptor.
+    pub(crate) info_changed: Notify,
+    pub(crate) is_descriptor_published: AtomicBool,
+    pub(crate) has_disk_space: AtomicBool,
+    pub(crate) is_draining: AtomicBool,
+}
+
+impl Relay {
+    pub(crate) async fn open(config: RelayConfig) -> anyhow::Result<Self> {
+        let key = read_key_file(&config.key_file)?;
+        let federation = read_federation_file(&config.federation_file)?;
+        let source_address = config.peers.source_address;
+        let replica = Replica::open(ReplicaOptions {
+            data_directory: config.data_directory.clone(),
+            store: config.storage.clone(),
+            replication: config.replication.clone(),
+            seed: key.to_seed(),
+            source_address,
+            service_addresses: vec![config.api.url.clone(), config.peers.address.clone()],
+        })
+        .await?;
+        let options =
+            ClientOptions { key: key.clone(), source_address, ..ClientOptions::default() };
+        let directory = DirectoryClient::new(federation.clone(), options);
+        let partition_count =
+            tokio::runtime::Handle::current().metrics().num_workers().min(SLOT_COUNT);
+        Ok(Self {
+            core_config: config
+                .limits
+                .apply_to(vireo_core::Config::new(key.to_id(), federation.delivery_window())),
+            partition_count,
+            id: key.to_id(),
+            federation: federation.id,
+            descriptors: DescriptorCache::new(directory.clone()),
+            lease: Lease::new(key.clone(), directory.clone(), replica.clone()),
+            last_claims: RwLock::default(),
+            drain: Drain::default(),
+            dialer: Dialer::new(Identity::from_seed(&key.to_seed()), config.peers.to_dial_policy()),
+            routes: RouteCache::new(partition_count),
+            sessions: Sessions::default(),
+            metrics: Metrics::default(),
+            descriptor: RwLock::default(),
+            term: RwLock::default(),
+            info_changed: Notify::new(),
+            is_descriptor_published: AtomicBool::new(false),
+            has_disk_space: AtomicBool::new(true),
+            is_draining: AtomicBool::new(false),
+            config,
+            key,
+            replica,
+            directory,
+        })
+    }
+
+    /// Returns the current term, or an error if this node does not lead.
+    pub(crate) fn get_term(&self) -> Result<Arc<Term>, ApiError> {
+        self.term.read().clone().ok_or_else(create_not_leader_error)
+    }
+
+    /// Returns the current term if this node may answer devices and peers.
+    pub(crate) fn get_serving_term(&self) -> Result<Arc<Term>, ApiError> {
+        let term = self.get_term()?;
+        if !self.lease.is_valid() {
+            return Err(create_no_lease_error());
+        }
+        Ok(term)
+    }
+
+    pub(crate) fn admits_offer_from(&self, source: RelayId) -> bool {
+        self.config.admission.admits_drain_from(source)
+    }
+}
+
+pub(crate) fn create_no_lease_error() -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, "the relay has no lease from the directory")
+}
+
+pub(crate) fn create_not_leader_error() -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, "this node is not the relay's leader")
+}

@@ -1,0 +1,181 @@
+//! The state of one leadership term, and the entry points of its partitions.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::api::{Invites, Reply};
+use futures_util::future::try_join_all;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use vireo_core::{AdminQuery, AdminResponse, Input, RequestId, Statistics};
+use vireo_protocol::{AccountId, ApiError, RegisterOperation, Route, Signed};
+use vireo_storage::CommitQueue;
+
+use crate::Relay;
+use crate::drain::run_drain;
+use crate::link::Links;
+use crate::partition::{Attachment, Inbox, release_batches, run_partition};
+use crate::relay::create_not_leader_error;
+
+/// The partitions and links of a node while it leads.
+pub struct Term {
+    pub(crate) relay: Arc<Relay>,
+    pub(crate) links: Links,
+    pub(crate) commit_queue: CommitQueue,
+    pub(crate) invites: Arc<Invites>,
+    pub(crate) inboxes: Vec<Inbox>,
+    lookups: mpsc::Sender<(u64, AccountId)>,
+    operations: mpsc::Sender<RegisterOperation>,
+    next_request_id: AtomicU64,
+    ending: CancellationToken,
+    tracker: TaskTracker,
+}
+
+impl Term {
+    /// Returns the term and its permanent tasks, whose failure must stop the node.
+    pub(crate) fn start(relay: Arc<Relay>, commit_queue: &CommitQueue) -> (Arc<Self>, JoinSet<()>) {
+        // After a start, every flow that a partition has loaded waits for a lookup.
+        let (lookups, lookup_receiver) =
+            mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS * relay.partition_count);
+        let (operations, operation_receiver) = mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS);
+        let (own_id, descriptors) = (relay.id, relay.descriptors.clone());
+        let term = Arc::new(Self {
+            links: Links::new(move |id| id == own_id || descriptors.get_cached(id).is_some()),
+            commit_queue: commit_queue.clone(),
+            invites: Arc::new(Invites::new(commit_queue.create_writer())),
+            inboxes: (0..relay.partition_count).map(|_| Inbox::default()).collect(),
+            relay,
+            lookups,
+            operations,
+            next_request_id: AtomicU64::new(0),
+            ending: CancellationToken::new(),
+            tracker: TaskTracker::new(),
+        });
+        term.load_paused_peers();
+        term.send_claims();
+        let mut tasks = JoinSet::new();
+        for index in 0..term.inboxes.len() {
+            // The congestion limit of the writer bounds this channel.
+            let (sender, receiver) = mpsc::unbounded_channel();
+            tasks.spawn(term.bind_task(run_partition(
+                term.clone(),
+                index,
+                commit_queue.create_writer(),
+                sender,
+            )));
+            tasks.spawn(term.bind_task(release_batches(term.clone(), receiver)));
+        }
+        tasks.spawn(term.bind_task(term.clone().send_lookups(lookup_receiver)));
+        tasks.spawn(term.bind_task(term.clone().send_operations(operation_receiver)));
+        tasks.spawn(term.bind_task(term.clone().monitor_links()));
+        tasks.spawn(term.bind_task(term.clone().sample_statistics()));
+        tasks.spawn(term.bind_task(term.relay.clone().maintain_descriptor()));
+        tasks.spawn(term.bind_task(run_drain(term.clone(), commit_queue.create_writer())));
+        (term, tasks)
+    }
+
+    pub(crate) async fn stop_tasks(&self) {
+        self.ending.cancel();
+        self.inboxes.iter().for_each(Inbox::close);
+        self.tracker.close();
+        self.tracker.wait().await;
+    }
+
+    /// Runs `task` until it finishes or the term ends.
+    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.bind_task(task));
+    }
+
+    /// Queues the input that `create_input` builds from a request id, and answers through `reply`.
+    pub(crate) fn send_request(&self, reply: Reply, create_input: impl FnOnce(RequestId) -> Input) {
+        let request_id = self.next_request_id.fetch_add(1, Relaxed);
+        self.send_input(create_input(request_id), Attachment::Reply(request_id, reply));
+    }
+
+    /// Queues an input that concerns one partition.
+    pub(crate) fn send_input(&self, input: Input, attachment: Attachment) {
+        let index = input
+            .get_partition_index(self.inboxes.len())
+            .expect("the input concerns one partition");
+        if !self.inboxes[index].push_input(input, attachment) {
+            self.relay.metrics.overload_refusals.inc();
+        }
+    }
+
+    pub(crate) fn broadcast_input(&self, input: &Input) {
+        for inbox in &self.inboxes {
+            inbox.push_input(input.clone(), Attachment::None);
+        }
+    }
+
+    /// Queues a lookup. A full queue drops it, and the partition repeats it after a timeout.
+    pub(crate) fn look_up_route(&self, lookup_id: u64, account: AccountId) {
+        let _ = self.lookups.try_send((lookup_id, account));
+    }
+
+    /// Queues an operation. A full queue drops it, and the partition repeats it after a second.
+    pub(crate) fn send_operation(&self, operation: RegisterOperation) {
+        let _ = self.operations.try_send(operation);
+    }
+
+    /// Returns the number of partitions.
+    pub fn partition_count(&self) -> usize {
+        self.inboxes.len()
+    }
+
+    /// Runs `query` in partition `index`, and returns once everything before it is durable.
+    pub async fn query_partition(
+        &self,
+        index: usize,
+        query: AdminQuery,
+    ) -> Result<AdminResponse, ApiError> {
+        let (request_id, (sender, receiver)) =
+            (self.next_request_id.fetch_add(1, Relaxed), oneshot::channel());
+        self.inboxes[index].push_input(
+            Input::Admin { request_id, query },
+            Attachment::AdminReply(request_id, sender),
+        );
+        receiver.await.map_err(|_| create_not_leader_error())?
+    }
+
+    /// Returns the totals of all partitions.
+    pub async fn collect_statistics(&self) -> Result<Statistics, ApiError> {
+        let queries = (0..self.inboxes.len())
+            .map(|index| self.query_partition(index, AdminQuery::GetStatistics));
+        let mut total = Statistics::default();
+        for response in try_join_all(queries).await? {
+            let AdminResponse::Statistics(statistics) = response else {
+                unreachable!("the query asks for statistics")
+            };
+            total.account_count += statistics.account_count;
+            total.pending_message_count += statistics.pending_message_count;
+            total.loaded_flow_count += statistics.loaded_flow_count;
+            total.unreadable_slot_count += statistics.unreadable_slot_count;
+        }
+        Ok(total)
+    }
+
+    /// Returns true once `claims` are durable.
+    pub(crate) async fn record_claims(&self, claims: Vec<Signed<Route>>) -> bool {
+        *self.relay.last_claims.write() = claims;
+        self.send_claims();
+        self.collect_statistics().await.is_ok()
+    }
+
+    fn send_claims(&self) {
+        for &claim in self.relay.last_claims.read().iter() {
+            self.send_input(Input::Claim(claim), Attachment::None);
+        }
+    }
+
+    fn bind_task<T: Future<Output = ()>>(&self, task: T) -> impl Future<Output = ()> + use<T> {
+        // Polling a token locks it, so each task gets its own.
+        let task = self.ending.child_token().run_until_cancelled_owned(Box::pin(task));
+        self.tracker.track_future(async { task.await.unwrap_or_default() })
+    }
+}
+
+const MAX_QUEUED_DIRECTORY_REQUESTS: usize = 65_536;

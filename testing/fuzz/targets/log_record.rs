@@ -1,0 +1,23 @@
+//! Log sectors: arbitrary bytes never panic, and a damaged record is never returned as other data.
+#![no_main]
+
+// The decoder is private to its crate and depends on nothing else in it.
+#[path = "../../../crates/storage/store/src/log/record.rs"]
+mod record;
+
+libfuzzer_sys::fuzz_target!(|input: (u64, Vec<(u16, u8)>, &[u8])| {
+    let (index, changes, payload) = input;
+    let _ = record::decode_record(&mut &*payload, index);
+    let _ = record::find_highest_index(&mut &*payload);
+
+    let mut sectors = Vec::new();
+    record::encode_record(index, payload, &mut sectors);
+    let length = sectors.len();
+    assert_eq!(length as u64, record::get_encoded_length(payload.len()));
+    assert_eq!(record::decode_record(&mut &*sectors, index).unwrap().unwrap(), payload);
+
+    changes.into_iter().for_each(|(offset, mask)| sectors[usize::from(offset) % length] ^= mask);
+    if let Ok(Some(decoded)) = record::decode_record(&mut &*sectors, index) {
+        assert_eq!(decoded, payload);
+    }
+});

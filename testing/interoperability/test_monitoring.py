@@ -1,0 +1,99 @@
+"""The dashboard in Chromium, and the metrics and alert rules in Prometheus's tools."""
+
+import re
+import shutil
+import tomllib
+
+import pytest
+import requests
+from conftest import REPOSITORY, TIMEOUT_SECONDS, Relay
+from playwright.sync_api import expect, sync_playwright
+
+
+@pytest.fixture
+def page():
+    expect.set_options(timeout=1000 * TIMEOUT_SECONDS)
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert errors == []
+
+
+def test_dashboard_shows_traffic_a_stalled_queue_and_a_stopped_relay(federation, page):
+    relay, peer = Relay(federation).start(), Relay(federation).start()
+    sender = relay.create_account("sender")
+    send = ["--profile=sender", "send", peer.create_account("recipient"), "--lines"]
+    page.goto(relay.run_admin("dashboard")[0]["url"])
+    expect(page.locator("#state")).to_have_text("serving")
+
+    federation.run_vireo(*send, "--wait", stdin="text\n" * 20)
+    federation.run_vireo("--profile=recipient", "send", sender, "reply", "--wait")
+    expect(page.locator("#latency path.series-1")).to_have_attribute(
+        "d", re.compile(r"^M[\d.]+,[\d.]+")
+    )
+    peer.process.kill()
+    federation.run_vireo(*send, stdin="text\n" * 7)
+    cells = page.locator("#peers tr", has_text=peer.url).locator("td")
+    expect(cells.nth(2)).to_have_text("unreachable")
+    expect(cells.nth(3)).to_have_text("7")
+    federation.run_vireo(
+        "--profile=recipient",
+        "account",
+        "move",
+        "--to",
+        relay.url,
+        "--timeout=3s",
+        "--invite",
+        relay.run_admin("invite", "create")[0]["code"],
+        check=False,
+    )
+    expect(page.locator("#moves")).to_contain_text("the previous home is unreachable")
+
+    relay.process.kill()
+    expect(page.get_by_role("alert")).to_contain_text("Cannot read from the relay")
+
+
+def test_dashboard_needs_the_token_and_shows_remote_text_as_text(federation, page):
+    url = Relay(federation).start().run_admin("dashboard")[0]["url"]
+    page.goto(url.split("#")[0])
+    expect(page.get_by_role("alert")).to_contain_text("vireo admin dashboard")
+
+    text = "<b>text</b>"
+    row = dict.fromkeys(["peer", "oldest_age_ms", "next_retry_ms"]) | {
+        "url": text,
+        "last_error": text,
+        "state": "idle",
+        "message_count": 0,
+    }
+    page.route("**/peers?*", lambda route: route.fulfill(json={"peers": [row]}))
+    page.goto(url)
+    expect(page.get_by_text(text, exact=True)).to_have_count(2)
+
+
+def test_documented_and_alerted_metrics_are_the_exported_ones(federation):
+    relay = Relay(federation).start()
+    requests.get(f"{relay.url}/v1/account", verify=False)
+    exported = set()
+    for path in [relay.config_path, federation.directory / "federation/node-1/directory.toml"]:
+        text = requests.get(
+            f"http://{tomllib.loads(path.read_text())['metrics']['listen']}/metrics"
+        ).text
+        for name, metric_type in re.findall(r"^# TYPE (\w+) (\w+)", text, re.MULTILINE):
+            exported.add(f"{name}_total" if metric_type == "counter" else name)
+
+    def read_names(path):
+        return {
+            name.removesuffix("_bucket")
+            for name in re.findall(r"vireo_\w+", (REPOSITORY / path).read_text())
+        }
+
+    assert read_names("docs/metrics.md") == exported
+    assert read_names("deploy/alerts.yml") <= exported
+
+
+def test_alert_rules_fire(federation):
+    federation.run_process(
+        "promtool", "test", "rules", REPOSITORY / "testing/interoperability/alerts_test.yml"
+    )
