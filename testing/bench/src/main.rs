@@ -4,7 +4,6 @@
 //! the same [`schedule`] from the [`workload`], drives its accounts through the client library,
 //! keeps [`records`], and runs the [`check`] on them. The [`report`] merges their findings.
 
-mod aging;
 mod capacity;
 mod check;
 mod cli;
@@ -13,6 +12,7 @@ mod distribution;
 mod exchange;
 mod payload;
 mod phases;
+mod preload;
 mod random;
 mod records;
 mod report;

@@ -24,7 +24,7 @@ pub struct Layout {
     pub relays: Vec<RelayId>,
     /// Seeds the account and device keys, so that several runs can use one federation.
     pub identity_seed: [u8; 16],
-    /// When the setup began. Aged keys are older.
+    /// When the setup began. Preloaded keys are older.
     pub setup_time: Timestamp,
 }
 

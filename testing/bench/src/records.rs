@@ -17,8 +17,8 @@ pub struct Records {
     pub incoming: Vec<SendSummary>,
     /// Repeated submissions that have a result.
     pub resubmissions: Vec<Resubmission>,
-    /// The audit's answers for one aged key of each sampled account.
-    pub aged_key_statuses: Vec<(AccountIndex, Result<MessageStatus, ErrorCode>)>,
+    /// The audit's answers for one preloaded key of each sampled account.
+    pub preloaded_key_statuses: Vec<(AccountIndex, Result<MessageStatus, ErrorCode>)>,
     /// The devices that have read their timeline.
     pub devices: rustc_hash::FxHashMap<DeviceIndex, DeviceRecord>,
     /// This shard's move requests; after the audit, those of all shards.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use vireo_core::{
-    AccountState, AccountSummary, AdminQuery, AdminResponse, Conditions, Config, Context, Host,
-    Input, LinkState, Mutant, Output, Partition, Rule, TrafficClass,
+    AccountState, AccountSummary, AdminQuery, AdminResponse, Config, Context, Host, Input,
+    LinkState, Mutant, Output, Partition, Rule, RuntimeStatus, TrafficClass,
 };
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, DeviceId, RelayId, Release, Route,
@@ -22,7 +22,7 @@ pub type RuleCounts = [u64; Rule::ALL.len()];
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Node {
     pub config: Config,
-    pub conditions: Conditions,
+    pub runtime: RuntimeStatus,
     pub disk: MemoryState,
     pub unreadable_ranges: Vec<KeyRange>,
     pub shared: SharedState,
@@ -67,7 +67,7 @@ impl Default for Batch {
 
 impl Node {
     pub fn new(config: Config, partition_count: usize, mutant: Option<Mutant>) -> Self {
-        let conditions = Conditions {
+        let runtime = RuntimeStatus {
             now: START_TIME,
             uptime: Duration::ZERO,
             is_clock_trusted: true,
@@ -85,7 +85,7 @@ impl Node {
         };
         let mut node = Self {
             config,
-            conditions,
+            runtime,
             disk: MemoryState::default(),
             unreadable_ranges: Vec::new(),
             shared,
@@ -198,7 +198,7 @@ impl Node {
         let mut context = Context {
             state: &mut state,
             host: &mut host,
-            conditions: self.conditions,
+            runtime: self.runtime,
             outputs: &mut outputs,
         };
         let result = call(&mut self.partitions[index], &mut context);

@@ -40,7 +40,7 @@ impl RelayPair {
 
     /// Submits a message at the sender's home, with a key of the current time.
     pub fn send_message(&mut self, sender: AccountId, recipient: AccountId) -> MessageKey {
-        let key = MessageKey::new(self.nodes[0].conditions.now, [recipient.0[0]; 10]);
+        let key = MessageKey::new(self.nodes[0].runtime.now, [recipient.0[0]; 10]);
         let envelope =
             create_envelope(FlowId { sender, device: create_device_id(0), recipient }, key, 0);
         self.send_request(
@@ -80,9 +80,9 @@ impl RelayPair {
 
     pub fn run_for(&mut self, duration: Duration) {
         for index in (0..duration.as_secs()).flat_map(|_| [0, 1]) {
-            let conditions = &mut self.nodes[index].conditions;
-            conditions.uptime += Duration::from_secs(1);
-            conditions.now = START_TIME + conditions.uptime;
+            let runtime = &mut self.nodes[index].runtime;
+            runtime.uptime += Duration::from_secs(1);
+            runtime.now = START_TIME + runtime.uptime;
             self.deliver_input(index, None, |_| {});
         }
     }

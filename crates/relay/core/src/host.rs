@@ -70,7 +70,7 @@ pub enum TrafficClass {
 
 /// The clocks and the health of the relay, read immediately before a batch of inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Conditions {
+pub struct RuntimeStatus {
     /// The wall clock, which may step.
     pub now: Timestamp,
     /// Monotonic time since any fixed instant.

@@ -44,7 +44,7 @@ impl Step<'_> {
             1 << 63 | self.host.generate_random().wrapping_mul(SLOT_COUNT as u64) | slot;
         self.memory
             .lookups
-            .insert((account, lookup_id), (purpose, self.conditions.uptime + LOOKUP_TIMEOUT));
+            .insert((account, lookup_id), (purpose, self.runtime.uptime + LOOKUP_TIMEOUT));
         self.outputs.push(Output::LookUp { lookup_id, account });
         Ok(())
     }
@@ -58,7 +58,7 @@ impl Step<'_> {
     pub fn is_directory_unreachable(&self) -> bool {
         self.memory
             .lookup_failed_at
-            .is_some_and(|failed_at| self.conditions.uptime < failed_at + FAILURE_LIFETIME)
+            .is_some_and(|failed_at| self.runtime.uptime < failed_at + FAILURE_LIFETIME)
     }
 
     pub fn handle_lookup_result(
@@ -68,7 +68,7 @@ impl Step<'_> {
         result: LookupResult,
     ) -> Result {
         self.memory.lookup_failed_at =
-            matches!(result, LookupResult::Failed).then_some(self.conditions.uptime);
+            matches!(result, LookupResult::Failed).then_some(self.runtime.uptime);
         if let LookupResult::Found(route) = result {
             if route.account != account {
                 return Ok(());
@@ -82,7 +82,7 @@ impl Step<'_> {
     }
 
     pub fn time_out_lookups(&mut self) {
-        let uptime = self.conditions.uptime;
+        let uptime = self.runtime.uptime;
         let expired: Vec<_> = self
             .memory
             .lookups

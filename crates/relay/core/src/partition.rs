@@ -13,7 +13,7 @@ use crate::lookup::Lookups;
 use crate::placement::Transfers;
 use crate::sender::Scheduler;
 use crate::timer::TimerBounds;
-use crate::{Conditions, Config, Host, Input, Output, RequestId, Result};
+use crate::{Config, Host, Input, Output, RequestId, Result, RuntimeStatus};
 
 /// The number of account slots, and so the maximum number of partitions.
 ///
@@ -39,7 +39,7 @@ pub struct Context<'a> {
     /// The relay's shared services.
     pub host: &'a mut dyn Host,
     /// The clocks and the health of the relay.
-    pub conditions: Conditions,
+    pub runtime: RuntimeStatus,
     /// Receives the effects.
     pub outputs: &'a mut Vec<Output>,
 }
@@ -70,7 +70,7 @@ impl Partition {
     /// Returns the delay after which to call it again if no input arrives; zero if work remains.
     pub fn poll(&mut self, context: &mut Context<'_>) -> Duration {
         let mut step = self.start_step(context);
-        let uptime = step.conditions.uptime;
+        let uptime = step.runtime.uptime;
         if uptime >= step.memory.next_tick_at {
             step.memory.next_tick_at = uptime + TICK_INTERVAL;
             step.time_out_lookups();
@@ -79,7 +79,7 @@ impl Partition {
             step.retry_failed_reads();
         }
         step.fire_timers();
-        let has_runnable_flows = step.conditions.has_lease && step.run_scheduler();
+        let has_runnable_flows = step.runtime.has_lease && step.run_scheduler();
         let memory = &step.memory;
         let tick_delay = if has_runnable_flows {
             Duration::ZERO
@@ -100,7 +100,7 @@ impl Partition {
             memory: &mut self.memory,
             state: context.state,
             host: context.host,
-            conditions: context.conditions,
+            runtime: context.runtime,
             outputs: context.outputs,
         }
     }
@@ -126,7 +126,7 @@ pub(crate) struct Step<'a> {
     pub memory: &'a mut Memory,
     pub state: &'a mut dyn State,
     pub host: &'a mut dyn Host,
-    pub conditions: Conditions,
+    pub runtime: RuntimeStatus,
     pub outputs: &'a mut Vec<Output>,
 }
 
@@ -193,14 +193,14 @@ impl Step<'_> {
 
     /// Returns whether `key` is past its deadline by a trusted clock.
     pub fn is_overdue(&self, key: MessageKey) -> bool {
-        self.conditions.is_clock_trusted
-            && key.deadline(self.config.delivery_window) <= self.conditions.now
+        self.runtime.is_clock_trusted
+            && key.deadline(self.config.delivery_window) <= self.runtime.now
     }
 
     /// Returns whether `key` is further ahead of a trusted clock than devices may be.
     pub fn is_in_future(&self, key: MessageKey) -> bool {
-        self.conditions.is_clock_trusted
-            && key.timestamp() > self.conditions.now + vireo_protocol::limits::MAX_CLOCK_SKEW
+        self.runtime.is_clock_trusted
+            && key.timestamp() > self.runtime.now + vireo_protocol::limits::MAX_CLOCK_SKEW
     }
 }
 

@@ -123,7 +123,7 @@ impl Step<'_> {
         next_due_at: Timestamp,
         minimum_interval: Duration,
     ) {
-        let now = self.conditions.now;
+        let now = self.runtime.now;
         let Some(cursor) = cursor else {
             return self.arm_timer(account, kind, next_due_at.max(now + minimum_interval));
         };
@@ -162,10 +162,10 @@ impl Step<'_> {
         if due_at == Timestamp::MAX {
             return Duration::MAX;
         }
-        let delay = due_at.duration_since(self.conditions.now);
+        let delay = due_at.duration_since(self.runtime.now);
         match kind {
             TimerKind::Expiry | TimerKind::Collect | TimerKind::Trim => {
-                if self.conditions.is_clock_trusted && self.conditions.has_lease {
+                if self.runtime.is_clock_trusted && self.runtime.has_lease {
                     delay
                 } else {
                     Duration::MAX

@@ -20,7 +20,7 @@ impl Backend for Relay {
     }
 
     fn get_info(&self) -> Result<RelayInfo, ApiError> {
-        self.get_serving_term()?;
+        self.get_serving_leader()?;
         let descriptor = self.descriptor.read().clone();
         let descriptor = descriptor
             .ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the node is starting"))?;
@@ -55,7 +55,7 @@ impl Backend for Relay {
     }
 
     fn get_invites(&self) -> Result<Arc<Invites>, ApiError> {
-        Ok(self.get_term()?.invites.clone())
+        Ok(self.get_leader()?.invites.clone())
     }
 
     fn send_request(
@@ -81,7 +81,7 @@ impl Backend for Relay {
         Box::pin(async {
             // The home checks this too, but only after the query has occupied the peer link.
             query.validate()?;
-            self.get_serving_term()?.get_keys(query).await
+            self.get_serving_leader()?.get_keys(query).await
         })
     }
 
@@ -96,8 +96,8 @@ impl Backend for Relay {
 
 impl Relay {
     fn forward_request(&self, reply: Reply, create_input: impl FnOnce(RequestId) -> Input) {
-        match self.get_serving_term() {
-            Ok(term) => term.send_request(reply, create_input),
+        match self.get_serving_leader() {
+            Ok(leader) => leader.send_request(reply, create_input),
             Err(error) => reply.send(Err(error)),
         }
     }

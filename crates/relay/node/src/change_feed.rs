@@ -24,9 +24,9 @@ impl Relay {
                 match change {
                     Change::Route { account, version } => {
                         if self.routes.invalidate_route(account, version)
-                            && let Ok(term) = self.get_term()
+                            && let Ok(leader) = self.get_leader()
                         {
-                            term.look_up_route(vireo_core::REFRESH_LOOKUP_ID, account);
+                            leader.look_up_route(vireo_core::REFRESH_LOOKUP_ID, account);
                         }
                     }
                     Change::Relay(id) => self.refresh_descriptor(id).await,
@@ -40,9 +40,9 @@ impl Relay {
             tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
         }
         if self.descriptors.get_cached(id).is_none()
-            && let Ok(term) = self.get_term()
+            && let Ok(leader) = self.get_leader()
         {
-            term.disconnect_peer(id);
+            leader.disconnect_peer(id);
         }
     }
 }

@@ -9,10 +9,10 @@ use vireo_directory_client::MAX_OPERATION_COUNT;
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
 use vireo_protocol::{AccountId, RegisterOperation};
 
-use crate::Term;
-use crate::partition::Attachment;
+use crate::Leader;
+use crate::partition::Completion;
 
-impl Term {
+impl Leader {
     pub(crate) async fn send_lookups(self: Arc<Self>, receiver: Receiver<(u64, AccountId)>) {
         process_batches(receiver, MAX_LOOKUP_ACCOUNTS, |lookups| self.look_up_batch(lookups)).await;
     }
@@ -42,10 +42,10 @@ impl Term {
                 let input = Input::LookedUp { lookup_id, account, result };
                 if lookup_id == REFRESH_LOOKUP_ID {
                     // No partition waits for a refresh, so their verification is spread over all.
-                    self.inboxes[get_partition_index(account, self.inboxes.len())]
-                        .push_input(input, Attachment::None);
+                    self.input_queues[get_partition_index(account, self.input_queues.len())]
+                        .push_input(input, Completion::None);
                 } else {
-                    self.send_input(input, Attachment::None);
+                    self.send_input(input, Completion::None);
                 }
             }
         }
@@ -62,7 +62,7 @@ impl Term {
             let account = operation.account();
             match result {
                 Ok(register) => {
-                    self.send_input(Input::Register { account, register }, Attachment::None)
+                    self.send_input(Input::Register { account, register }, Completion::None)
                 }
                 Err(error) => {
                     tracing::warn!(%account, %error, "the directory refused an operation")

@@ -1,6 +1,6 @@
 //! A relay node: the runtime around the state machines of `vireo-core`.
 //!
-//! A `Relay` lives as long as the process. A `Term` lives while the node leads, and owns the
+//! A `Relay` lives as long as the process. A `Leader` lives while the node leads, and owns the
 //! partitions and the peer links.
 
 pub mod admin;
@@ -11,6 +11,7 @@ mod config;
 mod descriptor;
 mod directory;
 pub mod drain;
+mod leader;
 mod lease;
 mod link;
 mod metrics;
@@ -20,10 +21,9 @@ mod redirects;
 mod relay;
 mod replication;
 mod routes;
-mod term;
 
 pub use config::{LimitsConfig, PeersConfig, RelayConfig};
+use leader::Leader;
 pub use link::{LinkFrame, PEER_PROTOCOL, create_link_codec};
 pub use node::run;
 use relay::Relay;
-use term::Term;

@@ -11,7 +11,7 @@ use vireo_core::{LinkState, Rule, Statistics};
 use vireo_metrics::{Registry, create_registry, register_gauge_fn};
 
 use crate::redirects::RedirectCounts;
-use crate::{Relay, Term};
+use crate::{Leader, Relay};
 
 pub(crate) struct Metrics {
     pub started_at: Instant,
@@ -99,7 +99,7 @@ impl Relay {
             register_gauge_fn(&mut registry, name, help, move || get_value(&relay));
         };
         register_gauge("leader", "1 if this node is the leader", |relay| {
-            relay.get_term().is_ok().into()
+            relay.get_leader().is_ok().into()
         });
         register_gauge("storage_bytes", "Size of the store's tables", |relay| {
             relay.replica.database().collect_statistics().disk_bytes as f64
@@ -120,7 +120,7 @@ impl Relay {
             crate::api::get_connection_limit(&relay.config.api) as f64
         });
         register_gauge("unreachable_peers", "Peers whose last dial failed", |relay| {
-            let peers = relay.get_term().into_iter().flat_map(|term| term.list_peers());
+            let peers = relay.get_leader().into_iter().flat_map(|leader| leader.list_peers());
             peers.filter(|peer| peer.state == LinkState::Unreachable).count() as f64
         });
         self.sessions.register_metrics(&mut registry);
@@ -128,7 +128,7 @@ impl Relay {
     }
 }
 
-impl Term {
+impl Leader {
     pub(crate) async fn sample_statistics(self: Arc<Self>) {
         loop {
             if let Ok(statistics) = self.collect_statistics().await {

@@ -14,7 +14,7 @@ use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
 use crate::link::{PEER_PROTOCOL, accept_links};
 use crate::relay::create_not_leader_error;
-use crate::{Relay, RelayConfig, Term};
+use crate::{Leader, Relay, RelayConfig};
 
 /// Runs a node until `shutdown` is cancelled or the node fails.
 ///
@@ -29,7 +29,7 @@ pub async fn run(config: RelayConfig, shutdown: CancellationToken) -> anyhow::Re
         result = run_terms(&relay) => result,
         Some(result) = services.join_next() => result?,
     };
-    end_term(&relay, &ApiError::new(ErrorCode::Unavailable, "the node is shutting down")).await;
+    stop_leader(&relay, &ApiError::new(ErrorCode::Unavailable, "the node is shutting down")).await;
     if result.is_ok() {
         relay.lease.publish_final_receipt().await;
     }
@@ -86,14 +86,14 @@ async fn serve_admin_api(relay: Arc<Relay>, registry: Arc<Registry>) -> anyhow::
 async fn run_terms(relay: &Arc<Relay>) -> anyhow::Result<()> {
     loop {
         let leadership = relay.replica.wait_for_term().await?;
-        let (term, mut tasks) = Term::start(relay.clone(), leadership.commit_queue());
-        *relay.term.write() = Some(term);
+        let (leader, mut tasks) = Leader::start(relay.clone(), leadership.commit_queue());
+        *relay.leader.write() = Some(leader);
         relay.info_changed.notify_waiters();
         tokio::select! {
             () = leadership.wait_for_end() => {}
             Some(error) = wait_for_task_failure(&mut tasks) => return Err(error).context("a task of the relay failed"),
         }
-        end_term(relay, &create_not_leader_error()).await;
+        stop_leader(relay, &create_not_leader_error()).await;
     }
 }
 
@@ -106,21 +106,21 @@ async fn wait_for_task_failure(tasks: &mut JoinSet<()>) -> Option<JoinError> {
     }
 }
 
-async fn end_term(relay: &Relay, reason: &ApiError) {
-    let term = relay.term.write().take();
+async fn stop_leader(relay: &Relay, reason: &ApiError) {
+    let leader = relay.leader.write().take();
     relay.sessions.close_all(reason);
-    if let Some(term) = term {
-        term.stop_tasks().await;
+    if let Some(leader) = leader {
+        leader.stop_tasks().await;
     }
     relay.metrics.set_statistics(&vireo_core::Statistics::default());
 }
 
 async fn renew_lease(relay: Arc<Relay>) -> anyhow::Result<()> {
     let record_claims = |claims| {
-        let term = relay.get_term();
+        let leader = relay.get_leader();
         async move {
-            match term {
-                Ok(term) => term.record_claims(claims).await,
+            match leader {
+                Ok(leader) => leader.record_claims(claims).await,
                 Err(_) => false,
             }
         }
@@ -160,8 +160,8 @@ fn check_readiness(relay: &Relay) -> Result<(), String> {
 impl Relay {
     /// Tells the operator why devices and peers cannot use this node.
     pub(crate) fn check_serving(&self) -> Result<(), String> {
-        self.get_term().map_err(|error| error.detail)?;
-        self.get_serving_term()
+        self.get_leader().map_err(|error| error.detail)?;
+        self.get_serving_leader()
             .map_err(|error| self.lease.get_last_error().unwrap_or(error.detail))?;
         if !self.is_descriptor_published.load(Relaxed) {
             return Err("the relay's descriptor is not yet in the directory".into());

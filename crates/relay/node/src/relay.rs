@@ -19,7 +19,7 @@ use vireo_transport::{Dialer, Identity};
 
 use crate::metrics::Metrics;
 use crate::routes::RouteCache;
-use crate::{RelayConfig, Term};
+use crate::{Leader, RelayConfig};
 
 /// One node of a relay.
 pub struct Relay {
@@ -42,7 +42,7 @@ pub struct Relay {
     pub(crate) sessions: Sessions,
     pub(crate) metrics: Metrics,
     pub(crate) descriptor: RwLock<Option<Signed<RelayDescriptor>>>,
-    pub(crate) term: RwLock<Option<Arc<Term>>>,
+    pub(crate) leader: RwLock<Option<Arc<Leader>>>,
     /// Notified when a term starts, and when it sets the descriptor.
     pub(crate) info_changed: Notify,
     pub(crate) is_descriptor_published: AtomicBool,
@@ -85,7 +85,7 @@ impl Relay {
             sessions: Sessions::default(),
             metrics: Metrics::default(),
             descriptor: RwLock::default(),
-            term: RwLock::default(),
+            leader: RwLock::default(),
             info_changed: Notify::new(),
             is_descriptor_published: AtomicBool::new(false),
             has_disk_space: AtomicBool::new(true),
@@ -97,18 +97,18 @@ impl Relay {
         })
     }
 
-    /// Returns the current term, or an error if this node does not lead.
-    pub(crate) fn get_term(&self) -> Result<Arc<Term>, ApiError> {
-        self.term.read().clone().ok_or_else(create_not_leader_error)
+    /// Returns this node's leader state, or an error if this node does not lead.
+    pub(crate) fn get_leader(&self) -> Result<Arc<Leader>, ApiError> {
+        self.leader.read().clone().ok_or_else(create_not_leader_error)
     }
 
-    /// Returns the current term if this node may answer devices and peers.
-    pub(crate) fn get_serving_term(&self) -> Result<Arc<Term>, ApiError> {
-        let term = self.get_term()?;
+    /// Returns this node's leader state if this node may answer devices and peers.
+    pub(crate) fn get_serving_leader(&self) -> Result<Arc<Leader>, ApiError> {
+        let leader = self.get_leader()?;
         if !self.lease.is_valid() {
             return Err(create_no_lease_error());
         }
-        Ok(term)
+        Ok(leader)
     }
 
     pub(crate) fn admits_offer_from(&self, source: RelayId) -> bool {

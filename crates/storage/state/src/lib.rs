@@ -113,7 +113,14 @@ impl ScanLimit {
     }
 }
 
-/// Stored data could not be read, or failed its checksum.
+/// Why a read returned no result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("stored data is damaged or unreadable: {0}")]
-pub struct ReadError(pub String);
+pub enum ReadError {
+    /// Stored data could not be read, or failed its checksum.
+    #[error("stored data is damaged or unreadable: {0}")]
+    Damaged(String),
+    /// The read would block on the disk. The caller rolls back, and repeats its work once the store
+    /// has loaded the rows. A store whose reads block never returns this.
+    #[error("the rows are not cached")]
+    NotCached,
+}

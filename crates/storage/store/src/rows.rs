@@ -30,8 +30,10 @@ pub(crate) fn merge_changes<K: Ord, V>(
 impl From<StoreError> for ReadError {
     fn from(error: StoreError) -> Self {
         match error {
-            StoreError::Damaged { path, detail } => Self(format!("{}: {detail}", path.display())),
-            error => Self(error.to_string()),
+            StoreError::Damaged { path, detail } => {
+                Self::Damaged(format!("{}: {detail}", path.display()))
+            }
+            error => Self::Damaged(error.to_string()),
         }
     }
 }

@@ -32,11 +32,11 @@ pub fn check_sends(run: &Run<'_>, violations: &mut Violations) {
     for resubmission in &run.records.resubmissions {
         create_check(resubmission.send_index).check_resubmission(resubmission, violations);
     }
-    for (account, status) in &run.records.aged_key_statuses {
+    for (account, status) in &run.records.preloaded_key_statuses {
         if *status != Ok(MessageStatus::Delivered) {
             violations.add_violation(
                 Invariant::Idempotency,
-                format_args!("an aged key of account {account} has status {status:?}"),
+                format_args!("a preloaded key of account {account} has status {status:?}"),
             );
         }
     }

@@ -224,12 +224,14 @@ fn detects_wrong_resubmission_results() {
 }
 
 #[test]
-fn detects_a_lost_aged_key() {
+fn detects_a_lost_preloaded_key() {
     for (status, expected) in [
         (Err(ErrorCode::NotFound), &[Invariant::Idempotency][..]),
         (Ok(MessageStatus::Delivered), &[]),
     ] {
-        assert_violates(expected, |fixture| fixture.records.aged_key_statuses.push((0, status)));
+        assert_violates(expected, |fixture| {
+            fixture.records.preloaded_key_statuses.push((0, status))
+        });
     }
 }
 

@@ -16,10 +16,10 @@ use shards::LocalShards;
 use tokio_util::sync::CancellationToken;
 use vireo_faults::Testbed;
 
-use crate::aging::AgedHistory;
 use crate::cli::{RunArguments, ServeArguments};
 use crate::exchange::{Exchange, start_router};
 use crate::phases::Layout;
+use crate::preload::PreloadedHistory;
 use crate::report::{Report, RunResults, create_file};
 use crate::time::{Clock, MILLISECOND, SECOND, Time, from_seconds, to_seconds};
 use crate::workload::{FaultKind, Workload};
@@ -187,8 +187,8 @@ impl Coordinator<'_> {
             setup_time,
         })
         .await?;
-        if let Some(history) = AgedHistory::new(self.workload, setup_time) {
-            self.log_phase("loading aged records");
+        if let Some(history) = PreloadedHistory::new(self.workload, setup_time) {
+            self.log_phase("loading preloaded records");
             history.load_into(self.testbed).await?;
         }
         self.log_phase("sending preload messages");

@@ -56,7 +56,7 @@ pub async fn run_audit(driver: &Arc<Driver>, exchange: &mut Exchange) -> Result<
     let unconfirmed_senders =
         audit.query_statuses(|| is_window_short || generator.sample_bool(SAMPLE_FRACTION)).await;
     audit
-        .query_aged_keys(|account| {
+        .query_preloaded_keys(|account| {
             generator.sample_bool(SAMPLE_FRACTION) || audit.may_have_moved(account)
         })
         .await;
@@ -216,9 +216,9 @@ impl Audit<'_> {
         unconfirmed_senders
     }
 
-    /// Gets the status of an aged key of each account that `is_selected`.
-    async fn query_aged_keys(&self, mut is_selected: impl FnMut(AccountIndex) -> bool) {
-        let Driver { schedule, identities, aged_history: Some(history), .. } = &**self.driver
+    /// Gets the status of a preloaded key of each account that `is_selected`.
+    async fn query_preloaded_keys(&self, mut is_selected: impl FnMut(AccountIndex) -> bool) {
+        let Driver { schedule, identities, preloaded_history: Some(history), .. } = &**self.driver
         else {
             return;
         };
@@ -235,7 +235,7 @@ impl Audit<'_> {
                 self.driver.get_connection(schedule.population.get_devices(account).start);
             let result = timeout(REQUEST_TIMEOUT, connection.session.get_status(key)).await?;
             if let Some(status) = self.driver.extract_answer("get status", result) {
-                self.driver.records.lock().aged_key_statuses.push((account, status));
+                self.driver.records.lock().preloaded_key_statuses.push((account, status));
             }
             Ok(())
         };

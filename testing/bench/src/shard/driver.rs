@@ -18,8 +18,8 @@ use super::connection::DeviceState;
 use super::identities::Identities;
 use super::pacer::Action;
 use super::reader::Reader;
-use crate::aging::AgedHistory;
 use crate::phases::Layout;
+use crate::preload::PreloadedHistory;
 use crate::random::Generator;
 use crate::records::{Content, Records, SendRecord};
 use crate::schedule::{DeviceIndex, Schedule};
@@ -33,7 +33,7 @@ const IDLE_QUERY_CONCURRENCY: usize = 64;
 pub struct Driver {
     pub schedule: Schedule,
     pub identities: Identities,
-    pub aged_history: Option<AgedHistory>,
+    pub preloaded_history: Option<PreloadedHistory>,
     pub federation: Federation,
     /// The generator of the `[client]` table.
     pub client_generator: Generator,
@@ -65,7 +65,7 @@ impl Driver {
             ..SessionOptions::default()
         };
         Self {
-            aged_history: AgedHistory::new(&schedule.workload, layout.setup_time),
+            preloaded_history: PreloadedHistory::new(&schedule.workload, layout.setup_time),
             identities,
             federation: Federation::new(layout.federation, options),
             client_generator: Generator::for_table(schedule.workload.seed, "client", 0),

@@ -17,7 +17,7 @@ pub struct Workload {
     pub duration_s: f64,
     pub drain_timeout_s: f64,
     pub relays: Relays,
-    pub aging: Option<Aging>,
+    pub aging: Option<Preload>,
     #[serde(default)]
     pub directory: Directory,
     #[serde(default)]
@@ -63,7 +63,7 @@ pub struct Relays {
 /// `[aging]`
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Aging {
+pub struct Preload {
     pub key_count_per_account: u32,
     pub flow_count_per_account: u32,
 }

@@ -20,9 +20,9 @@ pub struct IdempotencyChecker {
 
 impl IdempotencyChecker {
     pub fn observe_clock(&mut self, node: &Node) {
-        if node.conditions.is_clock_trusted {
+        if node.runtime.is_clock_trusted {
             self.overdue_through =
-                self.overdue_through.max(node.conditions.now - node.config.delivery_window);
+                self.overdue_through.max(node.runtime.now - node.config.delivery_window);
         }
     }
 

@@ -67,7 +67,7 @@ impl DamagedState<'_> {
 
     fn fail_read<T>(&mut self) -> Result<T, ReadError> {
         self.has_failed_read = true;
-        Err(ReadError("simulated checksum mismatch".to_owned()))
+        Err(ReadError::Damaged("simulated checksum mismatch".to_owned()))
     }
 
     fn record_write(&mut self, keyspace: Keyspace, key: &[u8]) {

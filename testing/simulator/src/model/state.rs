@@ -147,8 +147,8 @@ impl State {
             Action::Tick { relay } => {
                 self.remaining.tick_count -= 1;
                 self.change_node(relay, |node| {
-                    node.conditions.now = node.conditions.now + TICK;
-                    node.conditions.uptime += TICK;
+                    node.runtime.now = node.runtime.now + TICK;
+                    node.runtime.uptime += TICK;
                 })
             }
             Action::Crash { relay } => {

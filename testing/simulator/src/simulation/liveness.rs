@@ -64,7 +64,7 @@ impl Simulation {
                 });
             };
             let relay = &mut self.relays[get_relay_index(route.home)];
-            let is_idle = relay.node.conditions.has_lease && relay.batch.effects.is_empty();
+            let is_idle = relay.node.runtime.has_lease && relay.batch.effects.is_empty();
             ensure!(
                 is_idle && relay.node.get_served_route(account) == Some(route),
                 Liveness,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use vireo_core::{Conditions, Config, Input, Mutant};
+use vireo_core::{Config, Input, Mutant, RuntimeStatus};
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{Route, Timestamp};
 
@@ -65,10 +65,10 @@ impl Simulation {
         if !self.is_running(index) {
             return Ok(());
         }
-        let conditions = self.get_conditions(index);
+        let runtime = self.get_runtime_status(index);
         let has_read_errors = self.has_fault(FaultKind::ReadErrors, index);
         let relay = &mut self.relays[index];
-        relay.node.conditions = conditions;
+        relay.node.runtime = runtime;
         if has_read_errors {
             relay
                 .node
@@ -131,7 +131,7 @@ impl Simulation {
         self.relays[index].node.disk.sync();
         self.release_effects(index)?;
         let Relay { node, activated_routes, served_routes, .. } = &mut self.relays[index];
-        let has_lease = node.conditions.has_lease;
+        let has_lease = node.runtime.has_lease;
         let mut routes = activated_routes
             .drain(..)
             .filter(|route| has_lease && served_routes.contains(&Some(*route)));
@@ -163,9 +163,9 @@ impl Simulation {
         routes.try_for_each(|route| check_single_home(*route, &self.registers))
     }
 
-    fn get_conditions(&self, index: usize) -> Conditions {
+    fn get_runtime_status(&self, index: usize) -> RuntimeStatus {
         let clock_offset_ms = self.get_clock_offset_ms(index);
-        Conditions {
+        RuntimeStatus {
             now: Timestamp((START_TIME + self.time).0.saturating_add_signed(clock_offset_ms)),
             uptime: self.time,
             is_clock_trusted: Duration::from_millis(clock_offset_ms.unsigned_abs())

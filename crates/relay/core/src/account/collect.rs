@@ -54,7 +54,7 @@ impl Step<'_> {
             }
             let record: KeyRecord = decode_value(value)?;
             let retain_until = record.retain_until.unwrap_or(deadline);
-            if record.status.is_resolved() && retain_until <= self.conditions.now {
+            if record.status.is_resolved() && retain_until <= self.runtime.now {
                 self.delete_row(&account.storage.key_record_key(key));
                 self.host.record_rule(Rule::KeyCollected);
                 account.header.key_floor = account.header.key_floor.max(key);

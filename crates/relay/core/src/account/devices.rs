@@ -11,7 +11,7 @@ use crate::{Output, Result};
 impl Step<'_> {
     pub fn read_devices(&mut self, storage: StorageId) -> Result<Signed<DeviceList>> {
         self.read_row(&storage.devices_key())?
-            .ok_or_else(|| ReadError(format!("{storage:?} has no device list")))
+            .ok_or_else(|| ReadError::Damaged(format!("{storage:?} has no device list")))
     }
 
     /// Stores `devices`, and a cursor for each active device that `previous` does not have.
@@ -22,7 +22,7 @@ impl Step<'_> {
         devices: &Signed<DeviceList>,
     ) {
         self.write_row(&storage.devices_key(), devices);
-        let cursor = DeviceCursor { acknowledged_position: 0, last_active_at: self.conditions.now };
+        let cursor = DeviceCursor { acknowledged_position: 0, last_active_at: self.runtime.now };
         for device in devices.iter_active() {
             if !previous.is_some_and(|previous| previous.is_active(device.id)) {
                 self.write_row(&storage.cursor_key(device.id), &cursor);

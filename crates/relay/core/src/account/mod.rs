@@ -71,7 +71,7 @@ impl Step<'_> {
         let may_be_committed =
             entry.pending.as_ref().is_some_and(|pending| pending.stage != Stage::Copy);
         let (rule, presence) = match (entry.get_active_hosting(), entry.tombstone) {
-            (Some(hosting), _) if self.conditions.has_lease => {
+            (Some(hosting), _) if self.runtime.has_lease => {
                 return self.load_account(hosting).map(Presence::Active);
             }
             (Some(_), _) => (Rule::LeaseMissing, Presence::LeaseMissing),

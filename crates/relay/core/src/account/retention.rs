@@ -22,11 +22,8 @@ impl Step<'_> {
     ) -> Result<u64> {
         let key = storage.cursor_key(device);
         let mut cursor = self.read_or_default(&key)?;
-        let now = if self.conditions.is_clock_trusted {
-            self.conditions.now
-        } else {
-            cursor.last_active_at
-        };
+        let now =
+            if self.runtime.is_clock_trusted { self.runtime.now } else { cursor.last_active_at };
         if position > cursor.acknowledged_position
             || now > cursor.last_active_at + IDLE_CHECK_INTERVAL
         {
@@ -39,8 +36,8 @@ impl Step<'_> {
 
     /// Arms the timer that deletes, after `retention`, the entries that no device retains now.
     pub fn schedule_trim(&mut self, account: &mut Account, retention: Duration) -> Result {
-        let now = self.conditions.now;
-        if !self.conditions.is_clock_trusted
+        let now = self.runtime.now;
+        if !self.runtime.is_clock_trusted
             || account.is_timer_due_by(TimerKind::Trim, now + retention)
         {
             return Ok(());
@@ -61,10 +58,10 @@ impl Step<'_> {
     /// retains that one. The unreadable entries that follow it are deleted too, if none retains them.
     pub fn trim_if_acknowledged(&mut self, account: &mut Account, position: u64) -> Result<bool> {
         let (_, acknowledged_position) = self.read_acknowledged_positions(account)?;
-        let is_acknowledged = self.conditions.is_clock_trusted && position <= acknowledged_position;
+        let is_acknowledged = self.runtime.is_clock_trusted && position <= acknowledged_position;
         if is_acknowledged {
             let through = self.find_unreadable_positions(account, position + 1).end - 1;
-            self.arm_trim_timer(account, self.conditions.now, through.min(acknowledged_position));
+            self.arm_trim_timer(account, self.runtime.now, through.min(acknowledged_position));
             self.save_header(account);
         }
         Ok(is_acknowledged)
@@ -76,7 +73,7 @@ impl Step<'_> {
         for device in self.read_devices(account.storage)?.iter_active() {
             let cursor = self.read_or_default(&account.storage.cursor_key(device.id))?;
             read_by_any = read_by_any.max(cursor.acknowledged_position);
-            if self.conditions.now < cursor.last_active_at + DEVICE_IDLE_TIMEOUT {
+            if self.runtime.now < cursor.last_active_at + DEVICE_IDLE_TIMEOUT {
                 read_by_active = read_by_active.min(cursor.acknowledged_position);
             }
         }
@@ -115,7 +112,7 @@ impl Step<'_> {
             account.header.timeline_bytes = 0;
         }
         if account.header.trimmed_position < through {
-            self.arm_timer_with(account, TimerKind::Trim, self.conditions.now, &progress);
+            self.arm_timer_with(account, TimerKind::Trim, self.runtime.now, &progress);
         }
         self.schedule_trim(account, self.config.timeline_retention)
     }

@@ -20,7 +20,7 @@ impl Step<'_> {
         let entry = TimelineEntry {
             incarnation: account.route.incarnation,
             position: account.header.last_position,
-            appended_at: self.conditions.now,
+            appended_at: self.runtime.now,
             event,
         };
         self.insert_row(&account.storage.timeline_key(entry.position), &entry);
@@ -49,7 +49,7 @@ impl Step<'_> {
         let entry = self.read_entry(account)?;
         let incarnation = read.after.incarnation;
         if entry.hosting.is_some_and(|hosting| hosting.route.incarnation == incarnation)
-            && (entry.get_active_hosting().is_none() || !self.conditions.has_lease)
+            && (entry.get_active_hosting().is_none() || !self.runtime.has_lease)
         {
             // The copy becomes the archive once this relay has read the register.
             return Err(create_moving_error().into());
@@ -111,7 +111,7 @@ impl Step<'_> {
         let entries: Vec<TimelineEntry> =
             rows.iter().map(|(_, value)| decode_value(value)).collect::<Result<_>>()?;
         if entries.last().is_none_or(|last| last.position != after + entries.len() as u64) {
-            return Err(ReadError(format!(
+            return Err(ReadError::Damaged(format!(
                 "the timeline of {storage:?} has a gap after position {after}"
             )));
         }

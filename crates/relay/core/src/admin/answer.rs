@@ -148,7 +148,7 @@ impl Step<'_> {
             pending_message_count: 0,
             flow_record_count: 0,
             standby_routes: Vec::new(),
-            damage: Some(error.0),
+            damage: Some(error.to_string()),
         }
     }
 

@@ -51,11 +51,11 @@ impl Step<'_> {
 
     /// An I/O error looks like damage and may be transient, so skipped work is repeated.
     pub fn schedule_read_retry(&mut self) {
-        self.memory.damage.retry_at.get_or_insert(self.conditions.uptime + RETRY_INTERVAL);
+        self.memory.damage.retry_at.get_or_insert(self.runtime.uptime + RETRY_INTERVAL);
     }
 
     pub fn retry_failed_reads(&mut self) {
-        let (memory, uptime) = (&mut *self.memory, self.conditions.uptime);
+        let (memory, uptime) = (&mut *self.memory, self.runtime.uptime);
         memory.damage.failed_exports.retain(|_, (_, until)| uptime < *until);
         if memory.damage.retry_at.take_if(|retry_at| *retry_at <= uptime).is_some() {
             memory.timer_bounds = TimerBounds::new(memory.slots.clone());

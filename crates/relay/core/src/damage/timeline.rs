@@ -29,7 +29,9 @@ impl Step<'_> {
     pub fn read_entry_row(&mut self, storage: StorageId, position: u64) -> Result<(Bytes, Bytes)> {
         let key = storage.timeline_key(position);
         let value = self.state.get_immutable(key.keyspace, &key)?.ok_or_else(|| {
-            ReadError(format!("the timeline of {storage:?} has no entry at position {position}"))
+            ReadError::Damaged(format!(
+                "the timeline of {storage:?} has no entry at position {position}"
+            ))
         })?;
         Ok((Bytes::copy_from_slice(&key), value))
     }
@@ -80,7 +82,7 @@ impl Step<'_> {
     pub fn discard_entries(&mut self, account: AccountId, first_position: u64) -> Result<u64> {
         let Some(account) = self.find_active_account(account)? else { return Ok(0) };
         let positions = self.find_unreadable_positions(&account, first_position);
-        let (incarnation, appended_at) = (account.route.incarnation, self.conditions.now);
+        let (incarnation, appended_at) = (account.route.incarnation, self.runtime.now);
         for position in positions.clone() {
             let entry = TimelineEntry { incarnation, position, appended_at, event: Event::Reset };
             self.write_row(&account.storage.timeline_key(position), &entry);

@@ -73,7 +73,7 @@ impl Step<'_> {
             }
         }
         if account.header.outbox_count > 0 {
-            self.arm_timer(account, TimerKind::Resume, self.conditions.now);
+            self.arm_timer(account, TimerKind::Resume, self.runtime.now);
         }
         self.save_header(account);
     }
@@ -106,8 +106,7 @@ impl Step<'_> {
     }
 
     pub(super) fn schedule_deletion(&mut self, account: AccountId, storage: StorageId) {
-        let timer =
-            Timer { kind: TimerKind::Delete, due_at: self.conditions.now, account, storage };
+        let timer = Timer { kind: TimerKind::Delete, due_at: self.runtime.now, account, storage };
         self.write_timer(timer, &TimerProgress::default());
     }
 
@@ -132,7 +131,7 @@ impl Step<'_> {
             }
             if let Some(cursor) = page.cursor {
                 let progress = TimerProgress { cursor, ..TimerProgress::default() };
-                self.write_timer(Timer { due_at: self.conditions.now, ..timer }, &progress);
+                self.write_timer(Timer { due_at: self.runtime.now, ..timer }, &progress);
                 break;
             }
         }

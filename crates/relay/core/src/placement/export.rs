@@ -88,13 +88,13 @@ impl Step<'_> {
         let is_authorized =
             |hosting: &Hosting| pull.route.is_move_from(&hosting.route) && pull.route.home == peer;
         let Some(hosting) = entry.hosting.filter(is_authorized) else { return Ok(()) };
-        if entry.is_claimed() || !self.conditions.has_lease || peer == self.config.relay {
+        if entry.is_claimed() || !self.runtime.has_lease || peer == self.config.relay {
             return Ok(());
         }
         if self.is_mutant(Mutant::CacheUncommittedRoute) {
             self.host.update_route(pull.route.record);
         }
-        let uptime = self.conditions.uptime;
+        let uptime = self.runtime.uptime;
         let is_same_transfer = |export: &&mut Export| {
             (export.pull.route, export.pull.transfer_id) == (pull.route, pull.transfer_id)
         };
@@ -130,7 +130,7 @@ impl Step<'_> {
         };
         let export = self.memory.transfers.exports.get_mut(&hosting.storage);
         let Some(export) = export.filter(|export| export.chunk.is_none()) else { return Ok(()) };
-        export.fenced_at = Some(self.conditions.uptime);
+        export.fenced_at = Some(self.runtime.uptime);
         hosting.fence_epoch = Some(fence_epoch);
         entry.hosting = Some(hosting);
         self.host.record_rule(Rule::Fenced);
@@ -141,7 +141,7 @@ impl Step<'_> {
     pub(super) fn is_fence_timed_out(&self, storage: StorageId) -> bool {
         let fenced_at =
             self.memory.transfers.exports.get(&storage).and_then(|export| export.fenced_at);
-        fenced_at.is_none_or(|fenced_at| self.conditions.uptime >= fenced_at + FENCE_TIMEOUT)
+        fenced_at.is_none_or(|fenced_at| self.runtime.uptime >= fenced_at + FENCE_TIMEOUT)
     }
 
     fn start_export(&mut self, hosting: Hosting, pull: Pull) -> Result {
@@ -149,7 +149,7 @@ impl Step<'_> {
         let transfers = &self.memory.transfers;
         let current_destination =
             transfers.exports.get(&hosting.storage).map(|export| export.pull.route.home);
-        let refusal = if pull.route.standby && !self.conditions.is_draining {
+        let refusal = if pull.route.standby && !self.runtime.is_draining {
             Some(PullResult::NotDraining)
         } else {
             (pull.chunk_index > 0).then_some(PullResult::Restart)
@@ -167,7 +167,7 @@ impl Step<'_> {
             self.memory
                 .transfers
                 .exports
-                .insert(hosting.storage, Export::new(pull, self.conditions.uptime));
+                .insert(hosting.storage, Export::new(pull, self.runtime.uptime));
             self.send_chunk(hosting)?;
         }
         Ok(())
@@ -231,19 +231,19 @@ impl Step<'_> {
                 self.report_damage(error);
                 return Ok(());
             }
-            error = ReadError(format!(
+            error = ReadError::Damaged(format!(
                 "unacknowledged timeline position {position}: {}. If that is permanent, run `vireo \
                  admin discard-entries {} {position}`",
-                error.0,
+                error,
                 account.id()
             ));
         }
         self.memory.damage.record_failed_export(
             account.id(),
-            error.0.clone(),
-            self.conditions.uptime,
+            error.to_string(),
+            self.runtime.uptime,
         );
-        Err(ReadError(format!("{} cannot move: {}", account.id(), error.0)))
+        Err(ReadError::Damaged(format!("{} cannot move: {}", account.id(), error)))
     }
 
     fn read_changed_rows(

@@ -71,7 +71,7 @@ impl Step<'_> {
 
     /// Sends the outstanding request of the account's import, if it is due.
     pub(super) fn repeat_pull(&mut self, account: AccountId) {
-        let uptime = self.conditions.uptime;
+        let uptime = self.runtime.uptime;
         let Some(import) = self
             .memory
             .transfers
@@ -149,7 +149,7 @@ impl Step<'_> {
         chunk: Chunk,
     ) -> Result<Result<(), ApiError>> {
         let route = pending.route.record;
-        if !self.conditions.has_disk_space {
+        if !self.runtime.has_disk_space {
             return Ok(Err(create_disk_full_error()));
         }
         let storage = match pending.storage {

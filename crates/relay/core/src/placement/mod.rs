@@ -56,7 +56,7 @@ impl Transfers {
 
 impl Step<'_> {
     pub fn time_out_transfers(&mut self) {
-        let uptime = self.conditions.uptime;
+        let uptime = self.runtime.uptime;
         self.memory.transfers.exports.retain(|_, export| !export.is_abandoned(uptime));
         self.memory.transfers.cooldowns.retain(|_, until| uptime < *until);
     }

@@ -94,14 +94,14 @@ impl Step<'_> {
         if is_pending || find_outcome(entry, route).is_some() {
             return Ok(());
         }
-        if self.conditions.is_draining {
+        if self.runtime.is_draining {
             let detail = "the relay is draining and admits no account";
             return Err(ApiError::new(ErrorCode::NotAdmitted, detail));
         }
         if !is_renewal(entry, route) {
             self.check_archives(route.account, entry)?;
         }
-        if self.conditions.has_disk_space { Ok(()) } else { Err(create_disk_full_error()) }
+        if self.runtime.has_disk_space { Ok(()) } else { Err(create_disk_full_error()) }
     }
 
     /// A recovery leaves a permanent archive, so repeated recoveries would evade the account's quotas.

@@ -110,7 +110,7 @@ impl Step<'_> {
                 self.delete_row(&create_timer(due_at).to_key());
             }
         } else if entry.settle_at.is_none() {
-            let due_at = *entry.settle_at.insert(self.conditions.now + MAX_RETRY_DELAY);
+            let due_at = *entry.settle_at.insert(self.runtime.now + MAX_RETRY_DELAY);
             self.write_timer(create_timer(due_at), &TimerProgress::default());
         }
         if *entry == AccountEntry::default() {
@@ -201,7 +201,7 @@ impl Step<'_> {
             self.memory
                 .transfers
                 .cooldowns
-                .insert(account.id(), self.conditions.uptime + FENCE_COOLDOWN);
+                .insert(account.id(), self.runtime.uptime + FENCE_COOLDOWN);
         }
         self.memory.transfers.exports.remove(&account.storage);
         Ok(())

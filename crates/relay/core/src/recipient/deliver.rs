@@ -46,7 +46,7 @@ impl Step<'_> {
         if is_full
             || self.is_over_flow_quota(&flow)
             || self.is_in_future(key)
-            || !self.conditions.has_disk_space
+            || !self.runtime.has_disk_space
         {
             return Ok(self.record_verdict(Rule::DeliverDeferred, Verdict::RetryLater));
         }

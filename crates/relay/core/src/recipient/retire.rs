@@ -29,7 +29,7 @@ impl Step<'_> {
         // After unanswered requests, the cached home may be gone or no longer know the sender.
         let cache_timeout = self.config.delivery_window + 2 * self.config.collection_interval();
         match self.host.get_route(flow.sender) {
-            Some(route) if self.conditions.now < highest_key.timestamp() + cache_timeout => {
+            Some(route) if self.runtime.now < highest_key.timestamp() + cache_timeout => {
                 self.send_message(route.home, message);
                 Ok(())
             }

@@ -63,7 +63,7 @@ impl Step<'_> {
     ///
     /// The queue of an unreachable peer is scanned too, slowly, because its accounts may have moved.
     pub(super) fn load_backlog(&mut self, peer: RelayId, link_state: LinkState) -> bool {
-        let uptime = self.conditions.uptime;
+        let uptime = self.runtime.uptime;
         let free_count = self.memory.scheduler.count_free_entries(peer, TrafficClass::Backlog);
         let backlog = self.get_backlog(peer);
         let is_unreachable = link_state == LinkState::Unreachable;

@@ -63,7 +63,7 @@ impl Step<'_> {
         })?;
         if let Some(cursor) = cursor {
             let progress = TimerProgress { cursor, next_due_at: Timestamp::MAX };
-            self.arm_timer_with(account, TimerKind::Resume, self.conditions.now, &progress);
+            self.arm_timer_with(account, TimerKind::Resume, self.runtime.now, &progress);
         }
         Ok(())
     }
@@ -137,7 +137,7 @@ impl Step<'_> {
     }
 
     fn get_highest_overdue_key(&self) -> MessageKey {
-        MessageKey::new(self.conditions.now - self.config.delivery_window, [0xff; 10])
+        MessageKey::new(self.runtime.now - self.config.delivery_window, [0xff; 10])
     }
 
     /// Visits a bounded number of flows with unresolved messages after `cursor`. Returns the cursor

@@ -122,7 +122,7 @@ impl Step<'_> {
         if let Some(mut record) = self.read_row(&record_key)? {
             record.status = status;
             record.retain_until =
-                self.is_overdue(key).then(|| self.conditions.now + self.config.delivery_window);
+                self.is_overdue(key).then(|| self.runtime.now + self.config.delivery_window);
             self.write_row(&record_key, &record);
         }
         self.delete_row(&outbox.id.outbox_key(key));

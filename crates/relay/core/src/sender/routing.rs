@@ -56,7 +56,7 @@ impl Step<'_> {
     }
 
     pub(super) fn look_up_recipient(&mut self, outbox: &Outbox<'_>) -> Result {
-        let timeout_at = self.conditions.uptime + REPLY_TIMEOUT;
+        let timeout_at = self.runtime.uptime + REPLY_TIMEOUT;
         let loaded = self.get_loaded_flow(outbox.id);
         loaded.in_flight.clear();
         (loaded.phase, loaded.timeout_at) = (Phase::LookingUp, Some(timeout_at));
@@ -82,7 +82,7 @@ impl Step<'_> {
         }
         let account = self.find_active_account(id.flow.sender)?;
         let Some(mut account) =
-            account.filter(|account| account.storage == id.storage && self.conditions.has_lease)
+            account.filter(|account| account.storage == id.storage && self.runtime.has_lease)
         else {
             self.memory.scheduler.evict_flow(id);
             return Ok(());

@@ -102,7 +102,7 @@ impl Step<'_> {
             return self.refuse_submit(Rule::SubmitTooOld, create_too_old_error(key));
         }
         if self.is_in_future(key) {
-            let lead_seconds = key.timestamp().duration_since(self.conditions.now).as_secs();
+            let lead_seconds = key.timestamp().duration_since(self.runtime.now).as_secs();
             let detail = format!(
                 "message key {key} is {lead_seconds} s ahead of the relay's clock; the maximum is {} s",
                 MAX_CLOCK_SKEW.as_secs()
@@ -136,12 +136,12 @@ impl Step<'_> {
 
     fn check_capacity(&mut self, account: &mut Account) -> Result<(), RequestError> {
         check_not_closed(account)?;
-        if !self.conditions.is_clock_trusted {
+        if !self.runtime.is_clock_trusted {
             let detail = "the relay's clock is over 5 minutes from the directory's";
             let error = ApiError::new(ErrorCode::Unavailable, detail).with_retry_after_ms(1000);
             return self.refuse_submit(Rule::SubmitSuspended, error);
         }
-        if !self.conditions.has_disk_space {
+        if !self.runtime.has_disk_space {
             return self.refuse_submit(Rule::SubmitSuspended, create_disk_full_error());
         }
         if account.header.outbox_bytes >= self.config.max_outbox_bytes {

@@ -20,7 +20,7 @@ impl Step<'_> {
             }
         }
         let backlog_budget =
-            if self.conditions.has_waiting_inputs { MIN_BACKLOG_BUDGET } else { BACKLOG_BUDGET };
+            if self.runtime.has_waiting_inputs { MIN_BACKLOG_BUDGET } else { BACKLOG_BUDGET };
         for (class, budget) in
             [(TrafficClass::Live, LIVE_BUDGET), (TrafficClass::Backlog, backlog_budget)]
         {
@@ -121,7 +121,9 @@ impl Step<'_> {
             allowed_count,
         )?;
         let Some(first_key) = envelopes.first().map(|envelope| envelope.message.key) else {
-            return Err(ReadError(format!("the outbox of {id:?} lacks {unsent_count} rows")));
+            return Err(ReadError::Damaged(format!(
+                "the outbox of {id:?} lacks {unsent_count} rows"
+            )));
         };
         if self.is_overdue(first_key) {
             return if in_flight_count == 0 {
@@ -197,7 +199,7 @@ impl Step<'_> {
         destination: Destination,
         operation: FlowOperation,
     ) {
-        let timeout_at = self.conditions.uptime + REPLY_TIMEOUT;
+        let timeout_at = self.runtime.uptime + REPLY_TIMEOUT;
         let loaded = self.get_loaded_flow(outbox.id);
         loaded.timeout_at.get_or_insert(timeout_at);
         let request = FlowRequest {
@@ -212,7 +214,7 @@ impl Step<'_> {
 
     /// Ends the delays that are over, and retries the flows whose peer has not answered.
     pub fn time_out_flows(&mut self) {
-        let uptime = self.conditions.uptime;
+        let uptime = self.runtime.uptime;
         let flows = self.memory.scheduler.flows.iter();
         let due_flows = flows
             .filter(|(_, flow)| flow.timeout_at.is_some_and(|timeout_at| timeout_at <= uptime));

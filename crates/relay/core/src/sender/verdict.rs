@@ -19,7 +19,7 @@ impl Step<'_> {
     /// Ignores a reply that the flow does not wait for: a repeated request gets the same verdict.
     pub fn handle_flow_reply(&mut self, peer: RelayId, reply: FlowReply) -> Result {
         let account = self.find_active_account(reply.flow.sender)?;
-        let Some(mut account) = account.filter(|_| self.conditions.has_lease) else {
+        let Some(mut account) = account.filter(|_| self.runtime.has_lease) else {
             return Ok(());
         };
         let mut outbox = self.open_outbox(&mut account, reply.flow)?;
@@ -115,7 +115,7 @@ impl Step<'_> {
             self.memory.scheduler.unload_flow(outbox.id);
             return Ok(());
         }
-        let timeout_at = self.conditions.uptime + REPLY_TIMEOUT;
+        let timeout_at = self.runtime.uptime + REPLY_TIMEOUT;
         let loaded = self.get_loaded_flow(outbox.id);
         loaded.in_flight.drain(..entry_count);
         loaded.window = (loaded.window + WINDOW_GROWTH * entry_count).min(MAX_WINDOW);
@@ -128,7 +128,7 @@ impl Step<'_> {
     }
 
     fn retry_flow(&mut self, id: OutboxId, policy: RetryPolicy) {
-        let uptime = self.conditions.uptime;
+        let uptime = self.runtime.uptime;
         let loaded = self.get_loaded_flow(id);
         let (class, failure_count) = (loaded.class, loaded.failure_count);
         loaded.failure_count += 1;

@@ -269,7 +269,10 @@ impl Timer {
 pub(crate) fn parse_field<const N: usize>(bytes: &[u8], offset: usize) -> Result<[u8; N]> {
     let field = bytes.get(offset..).and_then(<[u8]>::first_chunk).copied();
     field.ok_or_else(|| {
-        ReadError(format!("{} bytes have no field of {N} bytes at offset {offset}", bytes.len()))
+        ReadError::Damaged(format!(
+            "{} bytes have no field of {N} bytes at offset {offset}",
+            bytes.len()
+        ))
     })
 }
 

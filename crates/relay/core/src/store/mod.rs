@@ -93,7 +93,7 @@ impl Page {
 }
 
 pub(crate) fn decode_value<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
-    decode(value).map_err(|error| ReadError(error.to_string()))
+    decode(value).map_err(|error| ReadError::Damaged(error.to_string()))
 }
 
 /// Bounds the rows that one handler reads, and so the delay that it causes to other accounts.

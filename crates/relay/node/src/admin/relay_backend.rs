@@ -19,7 +19,7 @@ impl crate::admin::Backend for Relay {
             url: self.config.api.url.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: self.metrics.started_at.elapsed().as_secs(),
-            is_leader: self.get_term().is_ok(),
+            is_leader: self.get_leader().is_ok(),
             unavailable_reason: self.check_serving().err(),
             account_count: self.metrics.accounts.get() as u64,
             pending_message_count: self.metrics.outbox_messages.get() as u64,
@@ -54,7 +54,7 @@ impl crate::admin::Backend for Relay {
                               are ready, erase the damaged node's data directory and restart it";
                 return Err(ApiError::new(ErrorCode::InvalidRequest, detail));
             }
-            self.get_term()?.query_partition(partition_index, query).await
+            self.get_leader()?.query_partition(partition_index, query).await
         })
     }
 
@@ -69,7 +69,7 @@ impl crate::admin::Backend for Relay {
             };
             (peer.id, link)
         };
-        self.get_term().iter().flat_map(|term| term.list_peers()).map(describe_link).collect()
+        self.get_leader().iter().flat_map(|leader| leader.list_peers()).map(describe_link).collect()
     }
 
     fn get_peer_url(&self, peer: RelayId) -> Option<String> {
@@ -77,10 +77,10 @@ impl crate::admin::Backend for Relay {
     }
 
     fn retry_peer(&self, peer: RelayId) -> Result<(), ApiError> {
-        self.get_term().map(|term| term.retry_peer(peer))
+        self.get_leader().map(|leader| leader.retry_peer(peer))
     }
 
     fn set_peer_paused(&self, peer: RelayId, is_paused: bool) -> Result<Ticket, ApiError> {
-        self.get_term().map(|term| term.set_peer_paused(peer, is_paused))
+        self.get_leader().map(|leader| leader.set_peer_paused(peer, is_paused))
     }
 }

@@ -8,13 +8,13 @@ use vireo_core::{AdminQuery, AdminResponse, Statistics};
 use vireo_protocol::{ApiError, PeerMessage, Route, Signed};
 use vireo_storage::Writer;
 
-use crate::Term;
+use crate::Leader;
 
-pub(crate) async fn run_drain(term: Arc<Term>, writer: Writer) {
-    term.relay.drain.run_term(&Host(&term), writer).await
+pub(crate) async fn run_drain(leader: Arc<Leader>, writer: Writer) {
+    leader.relay.drain.run_term(&Host(&leader), writer).await
 }
 
-struct Host<'a>(&'a Arc<Term>);
+struct Host<'a>(&'a Arc<Leader>);
 
 impl DrainHost for Host<'_> {
     fn partition_count(&self) -> usize {

@@ -199,7 +199,9 @@ async fn handle_command(
 
 fn read_settings(writer: &mut Writer) -> Result<Option<Settings>, ReadError> {
     let value = writer.get(Keyspace::Records, SETTINGS_KEY)?;
-    value.map(|value| decode(&value).map_err(|error| ReadError(error.to_string()))).transpose()
+    value
+        .map(|value| decode(&value).map_err(|error| ReadError::Damaged(error.to_string())))
+        .transpose()
 }
 
 async fn commit_writes(writer: &mut Writer) -> Result<(), ApiError> {

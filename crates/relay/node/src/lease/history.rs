@@ -120,7 +120,9 @@ pub(crate) fn read_directory_addresses(reader: &Reader) -> Result<Vec<String>, R
 
 fn read_row<T: DeserializeOwned>(reader: &Reader, key: &[u8]) -> Result<Option<T>, ReadError> {
     let value = reader.get(Keyspace::Records, key)?;
-    value.map(|value| decode(&value).map_err(|error| ReadError(error.to_string()))).transpose()
+    value
+        .map(|value| decode(&value).map_err(|error| ReadError::Damaged(error.to_string())))
+        .transpose()
 }
 
 /// The row holds the boot's last index. It is never deleted, because a device keeps a receipt for

@@ -20,8 +20,8 @@ use vireo_transport::{FrameCodec, FrameError};
 use super::frame::{LinkFrame, create_link_codec};
 use super::peer::Peer;
 use super::read_limit::ReadLimits;
-use crate::Term;
-use crate::partition::Attachment;
+use crate::Leader;
+use crate::partition::Completion;
 
 /// A connection whose two sides have exchanged `Hello`.
 pub(super) struct Channel {
@@ -132,29 +132,29 @@ impl Connection {
     /// Runs until the connection fails, or returns `Ok` once either side has closed it.
     pub(super) async fn run(
         self: &Arc<Self>,
-        term: &Arc<Term>,
+        leader: &Arc<Leader>,
         peer: &Arc<Peer>,
         mut channel: Channel,
     ) -> anyhow::Result<()> {
         let read_frames = async {
             let mut guard = self.read_limits.lock().await;
-            let frames_per_second = term.relay.config.peers.max_frames_per_second;
+            let frames_per_second = leader.relay.config.peers.max_frames_per_second;
             loop {
                 guard.admit_frame(frames_per_second, || self.get_read_limit()).await;
                 let Some(frame) = read_frame(&mut channel.reader).await else { return Ok(()) };
-                self.handle_frame(term, peer, frame?)?;
+                self.handle_frame(leader, peer, frame?)?;
             }
         };
         tokio::select! {
             result = read_frames => result,
-            result = self.write_frames(term, peer, channel.writer) => result,
+            result = self.write_frames(leader, peer, channel.writer) => result,
             () = self.closing.cancelled() => Ok(()),
         }
     }
 
     async fn write_frames(
         &self,
-        term: &Term,
+        leader: &Leader,
         peer: &Peer,
         mut writer: impl AsyncWrite + Unpin,
     ) -> anyhow::Result<()> {
@@ -173,7 +173,7 @@ impl Connection {
                 )
             };
             if has_credit_again {
-                term.broadcast_input(&Input::CreditAvailable(peer.id));
+                leader.broadcast_input(&Input::CreditAvailable(peer.id));
             }
             let credit @ (completed_bytes, window_bytes) =
                 (self.completed_bytes.load(Relaxed), self.window_bytes.load(Relaxed));
@@ -190,12 +190,12 @@ impl Connection {
                 continue;
             }
             if receipt_due_at <= Instant::now()
-                && let Some(receipt) = term.relay.lease.get_receipt()
+                && let Some(receipt) = leader.relay.lease.get_receipt()
             {
                 receipt_due_at = Instant::now() + RECEIPT_INTERVAL;
                 create_link_codec().encode(LinkFrame::Receipt(receipt), &mut buffer)?;
             }
-            term.relay.metrics.peer_sent_bytes.inc_by(buffer.len() as u64);
+            leader.relay.metrics.peer_sent_bytes.inc_by(buffer.len() as u64);
             writer.write_all(&buffer).await?;
             writer.flush().await?;
         }
@@ -203,7 +203,7 @@ impl Connection {
 
     fn handle_frame(
         self: &Arc<Self>,
-        term: &Arc<Term>,
+        leader: &Arc<Leader>,
         peer: &Arc<Peer>,
         frame: LinkFrame,
     ) -> anyhow::Result<()> {
@@ -211,19 +211,19 @@ impl Connection {
         state.awaiting_since = None;
         match frame {
             LinkFrame::Hello { .. } => bail!("a second Hello frame"),
-            LinkFrame::Receipt(_) if peer.id == term.relay.id => {}
+            LinkFrame::Receipt(_) if peer.id == leader.relay.id => {}
             LinkFrame::Receipt(receipt) if receipt.relay == peer.id => {
                 state.receipt = Some(receipt)
             }
             LinkFrame::Receipt(receipt) => ensure!(
-                term.relay.lease.check_receipt(receipt),
+                leader.relay.lease.check_receipt(receipt),
                 "the peer's receipt shows a rollback"
             ),
             LinkFrame::Credit { .. } if self.closing.is_cancelled() => {}
             LinkFrame::Credit { completed_bytes, window_bytes } => {
                 state.credit.update_grant(completed_bytes, window_bytes);
                 if state.take_credit_signal() {
-                    term.broadcast_input(&Input::CreditAvailable(peer.id));
+                    leader.broadcast_input(&Input::CreditAvailable(peer.id));
                 }
             }
             LinkFrame::Ping => {
@@ -231,19 +231,20 @@ impl Connection {
                 self.wake_writer();
             }
             LinkFrame::Message(PeerMessage::OfferMove(_))
-                if !term.relay.admits_offer_from(peer.id) => {}
+                if !leader.relay.admits_offer_from(peer.id) => {}
             LinkFrame::Message(message) => {
                 drop(state);
                 let credit_bytes = message.get_credit_bytes();
                 let weight = if message.is_backlog() { 1 } else { LIVE_DEMAND_WEIGHT };
                 self.recent_bytes.fetch_add(weight * credit_bytes as u64, Relaxed);
                 let permit = self.acquire_permit(credit_bytes, get_chunk_bytes(&message));
-                term.send_input(Input::Peer { peer: peer.id, message }, Attachment::Permit(permit));
+                leader
+                    .send_input(Input::Peer { peer: peer.id, message }, Completion::Permit(permit));
             }
             LinkFrame::KeyRequest(request_id, query) => {
                 drop(state);
                 let permit = self.acquire_permit(0, size_of_val(&query.claim_devices[..]));
-                term.answer_key_request(peer.id, request_id, query, permit);
+                leader.answer_key_request(peer.id, request_id, query, permit);
             }
             LinkFrame::KeyResponse(request_id, result) => {
                 // The requester may have timed out.

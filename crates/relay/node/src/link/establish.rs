@@ -15,39 +15,41 @@ use super::budget::get_min_window_bytes;
 use super::connection::{Channel, Connection};
 use super::frame::{LinkFrame, PEER_PROTOCOL};
 use super::peer::{Peer, PeerState, SendCredit};
-use crate::{Relay, Term};
+use crate::{Leader, Relay};
 
-/// Hands each connection of an admitted relay to the current term. A node that is not serving
+/// Hands each connection of an admitted relay to the `Leader`. A node that is not serving
 /// closes it, so that the peer tries the relay's other nodes.
 pub(crate) async fn accept_links(relay: Arc<Relay>, mut listener: Listener) {
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
     loop {
         let accepted = listener.accept().await;
-        let (Ok(term), Ok(permit)) =
-            (relay.get_serving_term(), handshakes.clone().try_acquire_owned())
+        let (Ok(leader), Ok(permit)) =
+            (relay.get_serving_leader(), handshakes.clone().try_acquire_owned())
         else {
             continue;
         };
         let id = RelayId(accepted.peer_key);
-        term.clone().spawn_task(async move {
+        leader.clone().spawn_task(async move {
             let handshake = async {
-                ensure!(id != term.relay.id, "the peer has this relay's key");
-                term.authorize_peer(id).await?;
+                ensure!(id != leader.relay.id, "the peer has this relay's key");
+                leader.authorize_peer(id).await?;
                 Channel::negotiate(accepted.stream).await
             };
             let result = handshake.await;
             drop(permit);
             match result {
-                Ok(channel) => {
-                    term.install_connection(term.links.get_peer(id), channel, id < term.relay.id)
-                }
+                Ok(channel) => leader.install_connection(
+                    leader.links.get_peer(id),
+                    channel,
+                    id < leader.relay.id,
+                ),
                 Err(error) => tracing::debug!(peer = %id, "refused a link: {error:#}"),
             }
         });
     }
 }
 
-impl Term {
+impl Leader {
     /// Starts to dial `id`, unless the link is up or being dialed.
     pub(crate) fn open_link(self: &Arc<Self>, id: RelayId) {
         let peer = self.links.get_peer(id);
@@ -150,7 +152,7 @@ impl Term {
 
     /// Makes `channel` the link's connection, unless it has lost against a simultaneous dial.
     fn install_connection(self: &Arc<Self>, peer: Arc<Peer>, channel: Channel, is_preferred: bool) {
-        let window_bytes = get_min_window_bytes(self.inboxes.len());
+        let window_bytes = get_min_window_bytes(self.input_queues.len());
         let connection =
             Arc::new(Connection::new(is_preferred, peer.read_limits.clone(), window_bytes));
         {
@@ -174,12 +176,12 @@ impl Term {
             state.is_credit_awaited = true;
         }
         peer.retry_requested.notify_waiters();
-        let term = self.clone();
+        let leader = self.clone();
         self.spawn_task(async move {
-            let result = connection.run(&term, &peer, channel).await;
+            let result = connection.run(&leader, &peer, channel).await;
             let mut state = peer.state.lock();
             if !connection.closing.is_cancelled() {
-                term.close_connection(
+                leader.close_connection(
                     peer.id,
                     &mut state,
                     result.err().map(|error| format!("{error:#}")),

@@ -11,7 +11,7 @@ use super::budget::update_windows;
 use super::connection::Connection;
 use super::frame::LinkFrame;
 use super::peer::Peer;
-use crate::Term;
+use crate::Leader;
 
 /// The state of the link to one peer.
 #[derive(Clone, Debug)]
@@ -28,7 +28,7 @@ pub struct PeerStatus {
     pub retry_delay: Option<Duration>,
 }
 
-impl Term {
+impl Leader {
     /// Lists the peers that this term has dealt with.
     pub fn list_peers(&self) -> Vec<PeerStatus> {
         let get_status = |peer: Arc<Peer>| {
@@ -69,7 +69,7 @@ impl Term {
             self.links.remove_unused_peers();
             let peers = self.links.list_peers();
             let connections = peers.iter().filter_map(|peer| self.check_link(peer));
-            update_windows(&connections.collect::<Vec<_>>(), self.inboxes.len());
+            update_windows(&connections.collect::<Vec<_>>(), self.input_queues.len());
             sleep(CHECK_INTERVAL).await;
         }
     }

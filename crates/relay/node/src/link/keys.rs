@@ -9,9 +9,9 @@ use vireo_core::Input;
 use vireo_protocol::{AccountResponse, ApiError, ErrorCode, KeyBundle, KeyQuery, RelayId, Verify};
 
 use super::{LinkFrame, Permit};
-use crate::Term;
+use crate::Leader;
 
-impl Term {
+impl Leader {
     /// Asks the account's home, and follows redirects that raise the route version.
     pub(crate) async fn get_keys(self: &Arc<Self>, query: KeyQuery) -> Result<KeyBundle, ApiError> {
         let (relay, account) = (&self.relay, query.account);
@@ -62,14 +62,14 @@ impl Term {
     ) {
         let (reply, response) = Reply::channel();
         self.send_request(reply, |request_id| Input::GetKeys { request_id, query });
-        let term = self.clone();
+        let leader = self.clone();
         self.spawn_task(async move {
             let result = response.await.map(|response| match response {
                 AccountResponse::Keys(bundle) => bundle,
                 _ => unreachable!("a key query is answered with keys"),
             });
-            term.send_frame(
-                &term.links.get_peer(peer),
+            leader.send_frame(
+                &leader.links.get_peer(peer),
                 LinkFrame::KeyResponse(link_request_id, result),
             );
             drop(permit);

@@ -22,9 +22,9 @@ pub use self::frame::{LinkFrame, PEER_PROTOCOL, create_link_codec};
 pub use self::health::PeerStatus;
 use self::peer::Peer;
 pub(crate) use self::table::Links;
-use crate::Term;
+use crate::Leader;
 
-impl Term {
+impl Leader {
     /// Sends `message` to `peer`, opening the link if necessary. The message may be lost.
     pub fn send_peer_message(self: &Arc<Self>, peer: RelayId, message: PeerMessage) {
         self.send_frame(&self.links.get_peer(peer), LinkFrame::Message(message));

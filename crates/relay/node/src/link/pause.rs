@@ -6,9 +6,9 @@ use vireo_protocol::RelayId;
 use vireo_state::{Keyspace, ScanLimit, State};
 use vireo_storage::{Ticket, Urgency};
 
-use crate::Term;
+use crate::Leader;
 
-impl Term {
+impl Leader {
     /// Stops or resumes deliveries to `id` at once. The ticket resolves when that is durable.
     pub(crate) fn set_peer_paused(&self, id: RelayId, is_paused: bool) -> Ticket {
         let (key, mut writer) =

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use vireo_core::{Host, LinkState, Rule, TrafficClass};
 use vireo_protocol::{AccountId, FlowId, MessageKey, RelayId, Release, Route, Signed};
 
-use crate::Term;
+use crate::Leader;
 
-pub(super) struct TermHost(pub Arc<Term>);
+pub(super) struct LeaderHost(pub Arc<Leader>);
 
-impl Host for TermHost {
+impl Host for LeaderHost {
     fn get_route(&mut self, account: AccountId) -> Option<Route> {
         self.0.relay.routes.get_route(account)
     }

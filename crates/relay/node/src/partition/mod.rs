@@ -2,7 +2,7 @@
 
 mod held_outputs;
 mod host;
-mod inbox;
+mod input_queue;
 mod release;
 
 use std::collections::HashMap;
@@ -12,30 +12,34 @@ use std::time::{Duration, Instant};
 
 use crate::api::Reply;
 use tokio::sync::mpsc::UnboundedSender;
-use vireo_core::{AdminResponse, Conditions, Context, Input, Output, Partition, RequestId};
+use vireo_core::{AdminResponse, Context, Input, Output, Partition, RequestId, RuntimeStatus};
 use vireo_protocol::{AccountRequest, Timestamp, verify_batch};
 use vireo_storage::{Urgency, Writer};
 
 use self::held_outputs::HeldOutputs;
-use self::host::TermHost;
-use self::inbox::AdminReply;
-pub(crate) use self::inbox::{Attachment, Inbox};
+use self::host::LeaderHost;
+use self::input_queue::AdminReply;
+pub(crate) use self::input_queue::{Completion, InputQueue};
 pub(crate) use self::release::release_batches;
 use self::release::{Batch, release_batch};
-use crate::Term;
+use crate::Leader;
 use crate::link::Permit;
 
 /// Runs partition `index`. It does not wait for a commit before it starts the next batch.
 pub(crate) async fn run_partition(
-    term: Arc<Term>,
+    leader: Arc<Leader>,
     index: usize,
     writer: Writer,
     durable_batches: UnboundedSender<Batch>,
 ) {
-    let inbox = &term.inboxes[index];
+    let input_queue = &leader.input_queues[index];
     let mut runner = Runner {
-        partition: Partition::new(term.relay.core_config.clone(), index, term.inboxes.len()),
-        host: TermHost(term.clone()),
+        partition: Partition::new(
+            leader.relay.core_config.clone(),
+            index,
+            leader.input_queues.len(),
+        ),
+        host: LeaderHost(leader.clone()),
         writer,
         started_at: Instant::now(),
         replies: HashMap::new(),
@@ -44,8 +48,8 @@ pub(crate) async fn run_partition(
         durable_batches,
     };
     loop {
-        let (inputs, attachments) = inbox.take_batch();
-        let delay = runner.process_batch(inputs, attachments, inbox.has_waiting_inputs());
+        let (inputs, completions) = input_queue.take_batch();
+        let delay = runner.process_batch(inputs, completions, input_queue.has_waiting_inputs());
         let is_congested = runner.writer.is_congested() || runner.held_outputs.is_full();
         if is_congested && runner.writer.commit(Urgency::Immediate).await.is_err() {
             return;
@@ -53,14 +57,14 @@ pub(crate) async fn run_partition(
         // Lets the tasks that read sockets run, which also makes the next batch larger.
         tokio::task::yield_now().await;
         if !delay.is_zero() {
-            let _ = tokio::time::timeout(delay, inbox.input_queued.notified()).await;
+            let _ = tokio::time::timeout(delay, input_queue.input_queued.notified()).await;
         }
     }
 }
 
 struct Runner {
     partition: Partition,
-    host: TermHost,
+    host: LeaderHost,
     writer: Writer,
     started_at: Instant,
     /// The unanswered requests, each with whether its device waits for the answer.
@@ -75,16 +79,16 @@ impl Runner {
     fn process_batch(
         &mut self,
         inputs: Vec<Input>,
-        attachments: Vec<Attachment>,
+        completions: Vec<Completion>,
         has_waiting_inputs: bool,
     ) -> Duration {
         let mut batch =
-            Batch { permits: self.store_attachments(&inputs, attachments), ..Batch::default() };
+            Batch { permits: self.store_completions(&inputs, completions), ..Batch::default() };
         let relay = &self.host.0.relay;
         let inputs = verify_batch(relay.federation, inputs, &|route| {
             relay.routes.get_route(route.account) == Some(*route)
         });
-        let conditions = Conditions {
+        let runtime = RuntimeStatus {
             now: Timestamp::now(),
             uptime: self.started_at.elapsed(),
             is_clock_trusted: relay.lease.is_clock_synchronized(),
@@ -93,11 +97,11 @@ impl Runner {
             is_draining: relay.is_draining.load(Relaxed),
             has_waiting_inputs,
         };
-        batch.had_lease = conditions.has_lease;
+        batch.had_lease = runtime.has_lease;
         let mut context = Context {
             state: &mut self.writer,
             host: &mut self.host,
-            conditions,
+            runtime,
             outputs: &mut batch.outputs,
         };
         for input in inputs {
@@ -122,22 +126,22 @@ impl Runner {
     }
 
     /// Keeps each reply channel until its request is answered. Returns the link permits.
-    fn store_attachments(&mut self, inputs: &[Input], attachments: Vec<Attachment>) -> Vec<Permit> {
+    fn store_completions(&mut self, inputs: &[Input], completions: Vec<Completion>) -> Vec<Permit> {
         let mut permits = Vec::new();
-        for (input, attachment) in inputs.iter().zip(attachments) {
-            match attachment {
-                Attachment::None => {}
-                Attachment::Reply(request_id, reply) => {
+        for (input, completion) in inputs.iter().zip(completions) {
+            match completion {
+                Completion::None => {}
+                Completion::Reply(request_id, reply) => {
                     let is_urgent = !matches!(
                         input,
                         Input::Request { request: AccountRequest::Acknowledge(_), .. }
                     );
                     self.replies.insert(request_id, (reply, is_urgent));
                 }
-                Attachment::AdminReply(request_id, reply) => {
+                Completion::AdminReply(request_id, reply) => {
                     drop(self.admin_replies.insert(request_id, reply))
                 }
-                Attachment::Permit(permit) => permits.push(permit),
+                Completion::Permit(permit) => permits.push(permit),
             }
         }
         permits

@@ -10,8 +10,8 @@ use vireo_core::Output;
 use vireo_protocol::{Event, Timestamp};
 
 use super::held_outputs::Reservation;
-use super::inbox::AdminReply;
-use crate::Term;
+use super::input_queue::AdminReply;
+use crate::Leader;
 use crate::link::Permit;
 use crate::relay::create_no_lease_error;
 
@@ -31,31 +31,31 @@ pub(crate) struct Batch {
 }
 
 pub(crate) async fn release_batches(
-    term: Arc<Term>,
+    leader: Arc<Leader>,
     mut durable_batches: UnboundedReceiver<Batch>,
 ) {
     while let Some(batch) = durable_batches.recv().await {
         if let Some(committed_at) = batch.committed_at {
-            term.relay.metrics.commit_duration.observe(committed_at.elapsed().as_secs_f64());
+            leader.relay.metrics.commit_duration.observe(committed_at.elapsed().as_secs_f64());
         }
         // The process may have been paused past the end of its lease.
-        if !batch.had_lease || term.relay.lease.is_valid() {
-            release_batch(&term, batch);
+        if !batch.had_lease || leader.relay.lease.is_valid() {
+            release_batch(&leader, batch);
         } else {
-            discard_batch(&term, batch);
+            discard_batch(&leader, batch);
         }
     }
 }
 
 /// Returns the credit that the batch's deliveries reserved, and closes the sessions that would miss
 /// a push or their closure. Dropping the batch answers its requests with `unavailable`.
-fn discard_batch(term: &Term, batch: Batch) {
-    let sessions = &term.relay.sessions;
+fn discard_batch(leader: &Leader, batch: Batch) {
+    let sessions = &leader.relay.sessions;
     for output in batch.outputs {
         match output {
             Output::Send { peer, message } => {
                 let credit_bytes = message.get_credit_bytes() as u64;
-                term.links.get_peer(peer).state.lock().reserved_bytes -= credit_bytes;
+                leader.links.get_peer(peer).state.lock().reserved_bytes -= credit_bytes;
             }
             Output::Appended { account, .. } => {
                 sessions.close_sessions(account, None, &create_no_lease_error())
@@ -75,10 +75,10 @@ fn discard_batch(term: &Term, batch: Batch) {
     }
 }
 
-pub(super) fn release_batch(term: &Arc<Term>, batch: Batch) {
+pub(super) fn release_batch(leader: &Arc<Leader>, batch: Batch) {
     let (mut replies, mut admin_replies) =
         (batch.replies.into_iter(), batch.admin_replies.into_iter());
-    let (sessions, metrics) = (&term.relay.sessions, &term.relay.metrics);
+    let (sessions, metrics) = (&leader.relay.sessions, &leader.relay.metrics);
     let now = Timestamp::now();
     for output in batch.outputs {
         match output {
@@ -93,10 +93,10 @@ pub(super) fn release_batch(term: &Arc<Term>, batch: Batch) {
                     let _ = reply.send(result);
                 }
             }
-            Output::Send { peer, message } => term.send_peer_message(peer, message),
-            Output::Connect(peer) => term.open_link(peer),
-            Output::LookUp { lookup_id, account } => term.look_up_route(lookup_id, account),
-            Output::Directory(operation) => term.send_operation(operation),
+            Output::Send { peer, message } => leader.send_peer_message(peer, message),
+            Output::Connect(peer) => leader.open_link(peer),
+            Output::LookUp { lookup_id, account } => leader.look_up_route(lookup_id, account),
+            Output::Directory(operation) => leader.send_operation(operation),
             Output::Appended { account, entry } => {
                 if let Event::Message(envelope) = &entry.event {
                     metrics.delivery_duration.observe(

@@ -1,4 +1,4 @@
-//! The state of one leadership term, and the entry points of its partitions.
+//! The state of a node while it leads, and the entry points of its partitions.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -17,16 +17,16 @@ use vireo_storage::CommitQueue;
 use crate::Relay;
 use crate::drain::run_drain;
 use crate::link::Links;
-use crate::partition::{Attachment, Inbox, release_batches, run_partition};
+use crate::partition::{Completion, InputQueue, release_batches, run_partition};
 use crate::relay::create_not_leader_error;
 
 /// The partitions and links of a node while it leads.
-pub struct Term {
+pub struct Leader {
     pub(crate) relay: Arc<Relay>,
     pub(crate) links: Links,
     pub(crate) commit_queue: CommitQueue,
     pub(crate) invites: Arc<Invites>,
-    pub(crate) inboxes: Vec<Inbox>,
+    pub(crate) input_queues: Vec<InputQueue>,
     lookups: mpsc::Sender<(u64, AccountId)>,
     operations: mpsc::Sender<RegisterOperation>,
     next_request_id: AtomicU64,
@@ -34,19 +34,19 @@ pub struct Term {
     tracker: TaskTracker,
 }
 
-impl Term {
-    /// Returns the term and its permanent tasks, whose failure must stop the node.
+impl Leader {
+    /// Returns the leader and its permanent tasks, whose failure must stop the node.
     pub(crate) fn start(relay: Arc<Relay>, commit_queue: &CommitQueue) -> (Arc<Self>, JoinSet<()>) {
         // After a start, every flow that a partition has loaded waits for a lookup.
         let (lookups, lookup_receiver) =
             mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS * relay.partition_count);
         let (operations, operation_receiver) = mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS);
         let (own_id, descriptors) = (relay.id, relay.descriptors.clone());
-        let term = Arc::new(Self {
+        let leader = Arc::new(Self {
             links: Links::new(move |id| id == own_id || descriptors.get_cached(id).is_some()),
             commit_queue: commit_queue.clone(),
             invites: Arc::new(Invites::new(commit_queue.create_writer())),
-            inboxes: (0..relay.partition_count).map(|_| Inbox::default()).collect(),
+            input_queues: (0..relay.partition_count).map(|_| InputQueue::default()).collect(),
             relay,
             lookups,
             operations,
@@ -54,32 +54,32 @@ impl Term {
             ending: CancellationToken::new(),
             tracker: TaskTracker::new(),
         });
-        term.load_paused_peers();
-        term.send_claims();
+        leader.load_paused_peers();
+        leader.send_claims();
         let mut tasks = JoinSet::new();
-        for index in 0..term.inboxes.len() {
+        for index in 0..leader.input_queues.len() {
             // The congestion limit of the writer bounds this channel.
             let (sender, receiver) = mpsc::unbounded_channel();
-            tasks.spawn(term.bind_task(run_partition(
-                term.clone(),
+            tasks.spawn(leader.bind_task(run_partition(
+                leader.clone(),
                 index,
                 commit_queue.create_writer(),
                 sender,
             )));
-            tasks.spawn(term.bind_task(release_batches(term.clone(), receiver)));
+            tasks.spawn(leader.bind_task(release_batches(leader.clone(), receiver)));
         }
-        tasks.spawn(term.bind_task(term.clone().send_lookups(lookup_receiver)));
-        tasks.spawn(term.bind_task(term.clone().send_operations(operation_receiver)));
-        tasks.spawn(term.bind_task(term.clone().monitor_links()));
-        tasks.spawn(term.bind_task(term.clone().sample_statistics()));
-        tasks.spawn(term.bind_task(term.relay.clone().maintain_descriptor()));
-        tasks.spawn(term.bind_task(run_drain(term.clone(), commit_queue.create_writer())));
-        (term, tasks)
+        tasks.spawn(leader.bind_task(leader.clone().send_lookups(lookup_receiver)));
+        tasks.spawn(leader.bind_task(leader.clone().send_operations(operation_receiver)));
+        tasks.spawn(leader.bind_task(leader.clone().monitor_links()));
+        tasks.spawn(leader.bind_task(leader.clone().sample_statistics()));
+        tasks.spawn(leader.bind_task(leader.relay.clone().maintain_descriptor()));
+        tasks.spawn(leader.bind_task(run_drain(leader.clone(), commit_queue.create_writer())));
+        (leader, tasks)
     }
 
     pub(crate) async fn stop_tasks(&self) {
         self.ending.cancel();
-        self.inboxes.iter().for_each(Inbox::close);
+        self.input_queues.iter().for_each(InputQueue::close);
         self.tracker.close();
         self.tracker.wait().await;
     }
@@ -92,22 +92,22 @@ impl Term {
     /// Queues the input that `create_input` builds from a request id, and answers through `reply`.
     pub(crate) fn send_request(&self, reply: Reply, create_input: impl FnOnce(RequestId) -> Input) {
         let request_id = self.next_request_id.fetch_add(1, Relaxed);
-        self.send_input(create_input(request_id), Attachment::Reply(request_id, reply));
+        self.send_input(create_input(request_id), Completion::Reply(request_id, reply));
     }
 
     /// Queues an input that concerns one partition.
-    pub(crate) fn send_input(&self, input: Input, attachment: Attachment) {
+    pub(crate) fn send_input(&self, input: Input, completion: Completion) {
         let index = input
-            .get_partition_index(self.inboxes.len())
+            .get_partition_index(self.input_queues.len())
             .expect("the input concerns one partition");
-        if !self.inboxes[index].push_input(input, attachment) {
+        if !self.input_queues[index].push_input(input, completion) {
             self.relay.metrics.overload_refusals.inc();
         }
     }
 
     pub(crate) fn broadcast_input(&self, input: &Input) {
-        for inbox in &self.inboxes {
-            inbox.push_input(input.clone(), Attachment::None);
+        for input_queue in &self.input_queues {
+            input_queue.push_input(input.clone(), Completion::None);
         }
     }
 
@@ -123,7 +123,7 @@ impl Term {
 
     /// Returns the number of partitions.
     pub fn partition_count(&self) -> usize {
-        self.inboxes.len()
+        self.input_queues.len()
     }
 
     /// Runs `query` in partition `index`, and returns once everything before it is durable.
@@ -134,16 +134,16 @@ impl Term {
     ) -> Result<AdminResponse, ApiError> {
         let (request_id, (sender, receiver)) =
             (self.next_request_id.fetch_add(1, Relaxed), oneshot::channel());
-        self.inboxes[index].push_input(
+        self.input_queues[index].push_input(
             Input::Admin { request_id, query },
-            Attachment::AdminReply(request_id, sender),
+            Completion::AdminReply(request_id, sender),
         );
         receiver.await.map_err(|_| create_not_leader_error())?
     }
 
     /// Returns the totals of all partitions.
     pub async fn collect_statistics(&self) -> Result<Statistics, ApiError> {
-        let queries = (0..self.inboxes.len())
+        let queries = (0..self.input_queues.len())
             .map(|index| self.query_partition(index, AdminQuery::GetStatistics));
         let mut total = Statistics::default();
         for response in try_join_all(queries).await? {
@@ -167,7 +167,7 @@ impl Term {
 
     fn send_claims(&self) {
         for &claim in self.relay.last_claims.read().iter() {
-            self.send_input(Input::Claim(claim), Attachment::None);
+            self.send_input(Input::Claim(claim), Completion::None);
         }
     }
 

@@ -14,7 +14,7 @@ use crate::link::Permit;
 pub(crate) type AdminReply = oneshot::Sender<Result<AdminResponse, ApiError>>;
 
 /// What the runtime holds for an input until its batch is durable.
-pub(crate) enum Attachment {
+pub(crate) enum Completion {
     None,
     Reply(RequestId, Reply),
     AdminReply(RequestId, AdminReply),
@@ -24,7 +24,7 @@ pub(crate) enum Attachment {
 /// Requests are refused when they would wait too long. Other inputs complete work that has been
 /// accepted; link permits and the partition's own windows bound them.
 #[derive(Default)]
-pub(crate) struct Inbox {
+pub(crate) struct InputQueue {
     queues: Mutex<Queues>,
     pub(super) input_queued: Notify,
 }
@@ -33,26 +33,26 @@ pub(crate) struct Inbox {
 struct Queues {
     requests: VecDeque<QueuedRequest>,
     request_bytes: usize,
-    other_inputs: VecDeque<(Input, Attachment)>,
-    backlog_inputs: VecDeque<(Input, Attachment)>,
+    other_inputs: VecDeque<(Input, Completion)>,
+    backlog_inputs: VecDeque<(Input, Completion)>,
     is_closed: bool,
 }
 
 struct QueuedRequest {
     input: Input,
-    attachment: Attachment,
+    completion: Completion,
     queued_at: Instant,
     byte_count: usize,
 }
 
-impl Inbox {
+impl InputQueue {
     /// Returns false if the input was refused because of overload.
-    pub fn push_input(&self, input: Input, attachment: Attachment) -> bool {
+    pub fn push_input(&self, input: Input, completion: Completion) -> bool {
         let byte_count = get_request_bytes(&input);
         let mut queues = self.queues.lock();
-        match attachment {
+        match completion {
             _ if queues.is_closed => {}
-            Attachment::Reply(_, reply) if queues.is_overloaded(&input) => {
+            Completion::Reply(_, reply) if queues.is_overloaded(&input) => {
                 drop(queues);
                 let error = ApiError::new(
                     ErrorCode::Overloaded,
@@ -61,20 +61,20 @@ impl Inbox {
                 reply.send(Err(error.with_retry_after_ms(rand::random_range(250..1000))));
                 return false;
             }
-            Attachment::Reply(..) => {
+            Completion::Reply(..) => {
                 queues.request_bytes += byte_count;
                 let queued_at = Instant::now();
                 queues.requests.push_back(QueuedRequest {
                     input,
-                    attachment,
+                    completion,
                     queued_at,
                     byte_count,
                 });
             }
             _ if matches!(&input, Input::Peer { message, .. } if message.is_backlog()) => {
-                queues.backlog_inputs.push_back((input, attachment))
+                queues.backlog_inputs.push_back((input, completion))
             }
-            _ => queues.other_inputs.push_back((input, attachment)),
+            _ => queues.other_inputs.push_back((input, completion)),
         }
         drop(queues);
         self.input_queued.notify_one();
@@ -82,14 +82,14 @@ impl Inbox {
     }
 
     /// Takes a bounded number of inputs from each queue, so that none starves another.
-    pub(super) fn take_batch(&self) -> (Vec<Input>, Vec<Attachment>) {
+    pub(super) fn take_batch(&self) -> (Vec<Input>, Vec<Completion>) {
         let queues = &mut *self.queues.lock();
         let other_count = queues.other_inputs.len().min(MAX_BATCH_OTHER_INPUTS);
         let backlog_count = queues.backlog_inputs.len().min(MAX_BATCH_BACKLOG_INPUTS);
         let request_count = queues.requests.len().min(MAX_BATCH_REQUESTS);
         let requests = queues.requests.drain(..request_count).map(|request| {
             queues.request_bytes -= request.byte_count;
-            (request.input, request.attachment)
+            (request.input, request.completion)
         });
         let backlog_inputs = queues.backlog_inputs.drain(..backlog_count);
         let batch =

@@ -12,24 +12,24 @@ use vireo_protocol::{AccountId, DeviceId, FlowId, MessageKey, Timestamp};
 use vireo_storage::{Store, StoreConfig, Urgency};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::workload::{Aging, Workload};
+use crate::workload::{Preload, Workload};
 
 const COMMIT_BYTES: usize = 256 << 10;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Derives the aged records of any account, so that the audit needs no copy of them.
+/// Derives the preloaded records of any account, so that the audit needs no copy of them.
 #[derive(Clone, Copy)]
-pub struct AgedHistory {
-    aging: Aging,
+pub struct PreloadedHistory {
+    preload: Preload,
     delivery_window: Duration,
     end_time: Timestamp,
 }
 
-impl AgedHistory {
+impl PreloadedHistory {
     /// Returns the history that ends at `end_time`, if the workload has one.
     pub fn new(workload: &Workload, end_time: Timestamp) -> Option<Self> {
         let delivery_window = Duration::from_secs_f64(workload.relays.delivery_window_s);
-        workload.aging.map(|aging| Self { aging, delivery_window, end_time })
+        workload.aging.map(|preload| Self { preload, delivery_window, end_time })
     }
 
     /// Stops relay 0, writes the history of each of its accounts, and starts it again.
@@ -45,16 +45,16 @@ impl AgedHistory {
         node.wait_until_ready(START_TIMEOUT).await
     }
 
-    /// Returns one of the aged keys of `account`, if it has any.
+    /// Returns one of the preloaded keys of `account`, if it has any.
     pub fn choose_key(&self, account: AccountId) -> Option<MessageKey> {
-        let key_count = self.aging.key_count_per_account;
+        let key_count = self.preload.key_count_per_account;
         let index = xxh3_64_with_seed(&account.0, 0).checked_rem(key_count.into())?;
         Some(self.derive_key(account, index as u32, key_count).0)
     }
 
     fn write_records(&self, directory: &Path) -> Result<()> {
-        let Aging { key_count_per_account: key_count, flow_count_per_account: flow_count } =
-            self.aging;
+        let Preload { key_count_per_account: key_count, flow_count_per_account: flow_count } =
+            self.preload;
         let store = Store::open(directory, &StoreConfig::default())?;
         let mut writer = store.commit_queue().create_writer();
         let accounts = StoredAccount::list_all(&mut writer)?;
