@@ -151,7 +151,7 @@ impl Context {
             account: self.account,
             device_key: self.device_key.clone(),
             incarnation: state.login.as_ref()?.route.incarnation,
-            now: state.get_relay_time(),
+            now: state.get_relay_time()?,
         })
     }
 

@@ -95,9 +95,8 @@ impl Context {
 
     async fn refill_prekeys(&self, info: &AccountInfo) -> Result<()> {
         let missing_count = TARGET_PREKEY_COUNT.saturating_sub(info.prekey_count as usize);
-        let get_home_time = || self.session.state().borrow().get_relay_time();
         let home = HomeState {
-            now: get_home_time(),
+            now: self.session.wait_for_relay_time().await?,
             timeline_end: Cursor {
                 incarnation: info.route.incarnation,
                 position: info.last_position,
@@ -117,7 +116,7 @@ impl Context {
         });
         let upload = upload.await?;
         self.session.update_account(AccountRequest::AddPrekeys(upload.clone())).await?;
-        let now = get_home_time();
+        let now = self.session.wait_for_relay_time().await?;
         self.profile.write(move |database| record_publication(database, &upload, now)).await
     }
 

@@ -21,7 +21,7 @@ impl Client {
     /// Waits until a saved message is delivered, expired or unknown.
     pub async fn wait_for_outcome(&self, key: MessageKey) -> Result<MessageStatus> {
         let poll = async {
-            let now = self.context.session.state().borrow().get_relay_time();
+            let now = self.context.session.wait_for_relay_time().await?;
             let mut interval = INITIAL_POLL_INTERVAL;
             if let Some(delay) = interval.checked_sub(now.duration_since(key.timestamp())) {
                 sleep(delay).await;

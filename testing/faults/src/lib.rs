@@ -13,6 +13,7 @@ mod shared_counters;
 mod testbed;
 
 pub use disk::files::{copy_directory, flip_bit_in_pattern};
+pub use disk::wall_clock::WallClock;
 pub use fault::{ActiveFault, Fault, Target};
 pub use limits::ResourceLimits;
 pub use network::{NetworkSpec, ProxyPlacement, run_proxy_process};

@@ -6,6 +6,7 @@ mod interruptions;
 mod messaging;
 mod processes;
 mod recovered_devices;
+mod relay_time;
 
 use std::path::PathBuf;
 

@@ -19,11 +19,23 @@ pub struct UserProcess {
 
 impl UserProcess {
     pub fn start(federation: &TestFederation, profile_name: &str, arguments: &[&str]) -> Self {
+        Self::spawn(&mut Self::build_command(federation, profile_name, arguments))
+    }
+
+    pub fn build_command(
+        federation: &TestFederation,
+        profile_name: &str,
+        arguments: &[&str],
+    ) -> Command {
         let mut command = Command::new(BINARY);
         command
             .args(["--json", "--profile"])
             .arg(federation.get_profile_path(profile_name))
             .args(arguments);
+        command
+    }
+
+    pub fn spawn(command: &mut Command) -> Self {
         let mut child = command
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

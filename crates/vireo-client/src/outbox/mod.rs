@@ -3,6 +3,7 @@
 //! Each process submits every sealed row in key order, also those of other processes. A submit is
 //! idempotent, so the order holds with no lock between processes.
 
+mod future_keys;
 mod key_fetch;
 mod transaction;
 
@@ -179,6 +180,10 @@ impl Outbox {
 
     fn apply_output(&mut self, output: Output, waiters: Vec<Waiter>) {
         self.results.clear();
+        if self.submitted_cost == 0 {
+            // Every submitted row is finished, and the next key may be lower than a refused one.
+            self.submitted_through = MessageKey::MIN;
+        }
         self.has_backlog = output.is_budget_exhausted;
         for (row_id, waiter) in output.row_ids.into_iter().zip(waiters) {
             match row_id {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use rusqlite::Connection;
 use vireo_protocol::{AccountId, ApiError, Device, Envelope, KeyQuery, MessageKey};
 
+use super::future_keys::lower_future_last_key;
 use super::key_fetch::{FetchedKeys, KeyFetch};
 use crate::crypto::payload::Purpose;
 use crate::crypto::ratchets::Peer;
@@ -71,7 +72,9 @@ pub(super) fn run_transaction(
         output.finished.extend(table::load_result(database, id)?.map(|result| (id, result)));
     }
     let Some(sender) = sender else { return Ok(output) };
-    output.fetches = seal_queued_rows(database, &sender, keys, budget)?;
+    if lower_future_last_key(database, sender.now)? {
+        output.fetches = seal_queued_rows(database, &sender, keys, budget)?;
+    }
     let mut cost = 0;
     while cost < budget
         && let Some((id, Encoded(envelope), incarnation)) =

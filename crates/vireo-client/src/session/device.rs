@@ -13,6 +13,7 @@ use vireo_protocol::{
 
 use super::driver::{Command, Driver};
 use super::login::Connector;
+use super::relay_clock::RelayClock;
 use super::{Federation, Saved, Submission, SubmitCallback};
 use crate::{Error, Result};
 
@@ -70,8 +71,7 @@ pub struct SessionState {
     pub last_error: Option<Error>,
     /// The last receipt from the home.
     pub receipt: Option<Signed<Receipt>>,
-    /// The home's clock minus this machine's.
-    pub clock_offset_ms: i64,
+    pub(super) clock: Option<RelayClock>,
     /// The directory nodes that the home listed; empty before the first login.
     pub directory_addresses: Vec<String>,
 }
@@ -85,9 +85,10 @@ impl SessionState {
         }
     }
 
-    /// Returns the time on the home's clock.
-    pub fn get_relay_time(&self) -> Timestamp {
-        Timestamp(Timestamp::now().0.saturating_add_signed(self.clock_offset_ms))
+    /// Returns the time on the home's clock, or `None` before the first login. It can lead that
+    /// clock by one response time, and does not depend on the device's wall clock.
+    pub fn get_relay_time(&self) -> Option<Timestamp> {
+        Some(self.clock?.get_time(boot_time::Instant::now()))
     }
 }
 
@@ -128,7 +129,7 @@ impl DeviceSession {
             login: None,
             last_error: None,
             receipt,
-            clock_offset_ms: 0,
+            clock: None,
             directory_addresses: Vec::new(),
         });
         let (commands, receiver) = mpsc::unbounded_channel();
@@ -151,6 +152,14 @@ impl DeviceSession {
         let state = receiver.wait_for(|state| state.get_login_status() != Ok(false)).await;
         let state = state.map_err(|_| Error::Closed)?;
         state.get_login_status().and(state.login.clone().ok_or(Error::Closed))
+    }
+
+    /// Returns the time on the home's clock. Waits only if the device has not logged in yet.
+    pub async fn wait_for_relay_time(&self) -> Result<Timestamp> {
+        if self.state.borrow().clock.is_none() {
+            self.wait_for_login().await?;
+        }
+        self.state.borrow().get_relay_time().ok_or(Error::Closed)
     }
 
     /// Waits until the home refuses the device, for example because it has been revoked.

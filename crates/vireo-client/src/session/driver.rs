@@ -282,15 +282,17 @@ impl Driver {
     }
 
     fn transmit_requests(&mut self, socket: &mut Socket, now: Instant) {
-        if self.submits.has_unsent() {
-            let Connector { federation, account, device_key, state } = &*self.connector;
-            let state = state.borrow();
+        let Connector { federation, account, device_key, state } = &*self.connector;
+        if self.submits.has_unsent()
+            && let state = state.borrow()
+            && let Some(relay_time) = state.get_relay_time()
+        {
             let signer = Signer {
                 federation: federation.id(),
                 account: *account,
                 device_key,
                 incarnation: state.login.as_ref().map_or(1, |info| info.route.incarnation),
-                now: state.get_relay_time(),
+                now: relay_time,
             };
             self.submits.poll_transmit(now, &signer, |submit| {
                 socket.enqueue_request(Request::Account(AccountRequest::Submit(submit)))
@@ -360,7 +362,14 @@ impl Driver {
                 Response::Account(AccountResponse::Saved(status)) => Ok(status),
                 _ => Err(Error::new_unexpected_response("Saved")),
             });
-            self.submits.handle_response(id, status, now, self.connector.federation.options());
+            let relay_time = self.connector.state.borrow().get_relay_time().unwrap_or_default();
+            self.submits.handle_response(
+                id,
+                status,
+                now,
+                relay_time,
+                self.connector.federation.options(),
+            );
         } else if let Some((_, reply)) = self.unanswered_calls.remove(&id) {
             let _ = reply.send(result);
         } else if self.unanswered_acknowledgement.is_some_and(|(request_id, _)| request_id == id) {

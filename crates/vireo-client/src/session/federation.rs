@@ -9,7 +9,7 @@ use quick_cache::sync::Cache;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::{
     AccountId, CommittedRoute, DeviceList, FederationId, FederationInfo, RelayDescriptor, RelayId,
-    Request, Response, Signed, Verify,
+    Request, Response, Signed, Timestamp, Verify,
 };
 
 use super::connection::SharedConnection;
@@ -78,6 +78,11 @@ impl Federation {
             )));
         }
         self.add_descriptor(info.descriptor)
+    }
+
+    /// Asks `relay`, in one attempt, for the time on its clock.
+    pub async fn fetch_relay_time(&self, relay: RelayId) -> Result<Timestamp> {
+        Ok(self.connect(relay, None).await?.hello.clock.get_time(boot_time::Instant::now()))
     }
 
     /// Returns the federation's id.

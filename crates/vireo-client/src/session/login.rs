@@ -9,7 +9,6 @@ use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
     AccountId, AccountInfo, AccountRequest, AccountResponse, CommittedRoute, Cursor, ErrorCode,
     Login, ReadTimeline, Receipt, RelayId, Request, Response, SecretKey, Signed, TimelinePage,
-    Timestamp,
 };
 
 use super::federation::NodeConnection;
@@ -127,8 +126,6 @@ impl Connector {
     pub async fn attempt_login(&self, excluded_url: Option<&RelayUrl>) -> Result<NodeConnection> {
         let SessionState { home, receipt, .. } = *self.state.borrow();
         let mut connection = self.federation.connect(home, excluded_url).await?;
-        let relay_time = connection.hello.info.time;
-        let clock_offset_ms = relay_time.0.wrapping_sub(Timestamp::now().0).cast_signed();
         let info = self
             .federation
             .log_in(&mut connection, self.account, &self.device_key, receipt)
@@ -148,7 +145,7 @@ impl Connector {
         self.state.send_modify(|state| {
             state.login = Some(Arc::from(info));
             state.last_error = None;
-            state.clock_offset_ms = clock_offset_ms;
+            state.clock = Some(connection.hello.clock);
             state.directory_addresses = directory_addresses.clone();
         });
         Ok(connection)

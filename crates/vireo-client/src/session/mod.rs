@@ -11,6 +11,7 @@ mod liveness;
 mod login;
 mod options;
 mod placement;
+mod relay_clock;
 mod relay_url;
 mod socket;
 mod submit_queue;

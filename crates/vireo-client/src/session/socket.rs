@@ -26,6 +26,7 @@ use vireo_protocol::{
 };
 use vireo_transport::{ClientStream, build_device_client_config};
 
+use super::relay_clock::RelayClock;
 use super::{RelayUrl, SessionOptions};
 use crate::{Error, Result};
 
@@ -44,6 +45,7 @@ pub(super) struct Socket {
 pub(super) struct Hello {
     pub info: RelayInfo,
     pub nonce: Nonce,
+    pub clock: RelayClock,
 }
 
 /// What [`Socket::open`] does at a node that is not its relay's leader.
@@ -61,7 +63,7 @@ impl Socket {
         options: &SessionOptions,
         on_follower: OnFollower,
     ) -> Result<(Box<Self>, Hello)> {
-        let stream = open_stream(url, options, on_follower)
+        let (stream, requested_at) = open_stream(url, options, on_follower)
             .await
             .map_err(|error| Error::Unreachable(format!("cannot connect to {url}: {error}")))?;
         let mut socket = Box::new(Self {
@@ -76,7 +78,13 @@ impl Socket {
                 Some(expected) if expected != info.descriptor.relay => Err(Error::Unreachable(
                     format!("{url} is relay {}, expected {expected}", info.descriptor.relay),
                 )),
-                _ => Ok((socket, Hello { info, nonce })),
+                _ => {
+                    let clock = RelayClock::new(info.time, requested_at, boot_time::Instant::now())
+                        .ok_or_else(|| {
+                            Error::Unreachable(format!("the time of {url} arrived too late"))
+                        })?;
+                    Ok((socket, Hello { info, nonce, clock }))
+                }
             },
             _ => Err(Error::new_unexpected_response("Hello")),
         }
@@ -191,11 +199,12 @@ pub(super) async fn race_attempts<T, E>(
     Some(select_ok(staggered).await.map(|(value, _)| value))
 }
 
+/// Returns the stream, and when its upgrade was requested.
 async fn open_stream(
     url: &RelayUrl,
     options: &SessionOptions,
     on_follower: OnFollower,
-) -> io::Result<WebSocketStream<ClientStream>> {
+) -> io::Result<(WebSocketStream<ClientStream>, boot_time::Instant)> {
     let addresses = lookup_host((url.host_name(), url.port)).await?;
     let attempts = addresses.map(|address| connect_tcp(address, options)).collect();
     let stream = race_attempts(attempts).await.ok_or(io::ErrorKind::AddrNotAvailable)??;
@@ -212,8 +221,9 @@ async fn open_stream(
     if on_follower == OnFollower::Wait {
         request.headers_mut().insert(WAIT_FOR_LEADERSHIP_HEADER, 1.into());
     }
+    let requested_at = boot_time::Instant::now();
     let error = match Box::pin(client_async_with_config(request, stream, Some(config))).await {
-        Ok((stream, _)) => return Ok(stream),
+        Ok((stream, _)) => return Ok((stream, requested_at)),
         Err(error) => error,
     };
     match parse_leader_url(&error).filter(|_| on_follower == OnFollower::Redirect) {

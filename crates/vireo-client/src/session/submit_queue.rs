@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use tokio::time::Instant;
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
     AccountId, Blob, Envelope, ErrorCode, FederationId, FlowId, Message, MessageKey, MessageStatus,
     SecretKey, Submit, Timestamp,
@@ -136,6 +137,7 @@ impl SubmitQueue {
         request_id: u64,
         result: Result<MessageStatus>,
         now: Instant,
+        relay_time: Timestamp,
         options: &SessionOptions,
     ) {
         let Some(sequence) = self.unanswered.remove(&request_id) else { return };
@@ -144,8 +146,16 @@ impl SubmitQueue {
             Some((&oldest_id, _)) if request_id < oldest_id => self.waiting_since = Some(now),
             Some(_) => {}
         }
+        // Retrying a key that leads this session's clock too would delay every other message.
+        let has_future_key = || {
+            let submit = self.window.get(&sequence).map(|(submit, _)| submit);
+            submit.is_some_and(|submit| {
+                submit.envelope.message.key.timestamp() > relay_time + MAX_CLOCK_SKEW
+            })
+        };
         if let Err(error) = &result
             && error.is_retryable()
+            && !(error.is_refusal(ErrorCode::KeyInFuture) && has_future_key())
         {
             if error.is_refusal(ErrorCode::Overloaded) {
                 self.unanswered_limit = Some(1);
@@ -311,7 +321,7 @@ mod tests {
             });
             assert_eq!(request_count, expected_count);
             for request_id in 1..=request_count {
-                queue.handle_response(request_id, result.clone(), now, &options);
+                queue.handle_response(request_id, result.clone(), now, signer.now, &options);
             }
             (result, now) = (Ok(MessageStatus::Pending), now + Duration::from_secs(60));
         }
@@ -354,7 +364,7 @@ mod tests {
                 }
                 30..100 if !responses.is_empty() => {
                     let (id, result) = responses.remove(random.random_range(0..responses.len()));
-                    queue.handle_response(id, result, now, &options);
+                    queue.handle_response(id, result, now, signer.now, &options);
                 }
                 _ => now += Duration::from_millis(100),
             }
