@@ -25,7 +25,7 @@ async fn steps_of_the_device_clock_do_not_affect_keys() {
         let key: MessageKey = loop {
             let line = chat.read_line().await;
             if line["status"] == "delivered" {
-                break line["key"].as_str().unwrap().parse().unwrap();
+                break line["message_key"].as_str().unwrap().parse().unwrap();
             }
         };
         let expected = sent_at..Timestamp::now() + Duration::from_mins(2);

@@ -82,7 +82,9 @@ impl Federation {
                 Err(error) => Err(error),
             };
             let delay = match &progress {
-                Ok(PlacementStatus::Complete(committed)) => return Ok(*committed),
+                Ok(PlacementStatus::Complete(committed)) => {
+                    return self.verify_placement(route, *committed);
+                }
                 Ok(_) => (started_at.elapsed() / 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
                 Err(error) if error.is_retryable() => {
                     failure_count += 1;
@@ -93,6 +95,21 @@ impl Federation {
             on_progress(progress);
             sleep(delay).await;
         }
+    }
+
+    /// Checks that the directory committed `expected`, or the standby route that equals it.
+    fn verify_placement(
+        &self,
+        expected: Route,
+        committed: CommittedRoute,
+    ) -> Result<CommittedRoute> {
+        if expected != (Route { standby: expected.standby, ..committed.route }) {
+            return Err(Error::RelayMisbehaved(format!(
+                "the placement completed with {:?}, expected {expected:?}",
+                committed.route
+            )));
+        }
+        self.verify_record(committed)
     }
 }
 
