@@ -1,6 +1,7 @@
 //! The UniFFI interface of `vireo-client`, from which the Python package is generated. It converts
 //! types and has no logic of its own.
 
+mod process;
 mod records;
 
 use std::collections::HashMap;
@@ -9,6 +10,7 @@ use futures_util::future::try_join_all;
 use tokio::sync::Mutex;
 use vireo_client::{self as client, Cursor, PushSubscription};
 
+use crate::process::{ProcessLocal, check_process};
 use crate::records::{Device, Draft, Entry, Error, Outcome, Route, SendResult, parse_text};
 
 uniffi::setup_scaffolding!();
@@ -17,14 +19,14 @@ type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// One device of one account, with its keys, outbox and history in a profile directory.
 #[derive(uniffi::Object)]
-struct Client(client::Client);
+struct Client(ProcessLocal<client::Client>);
 
 #[uniffi::export(async_runtime = "tokio")]
 impl Client {
     /// Opens an existing profile without waiting for the network.
     #[uniffi::constructor]
     async fn open(directory: String) -> Result<Self> {
-        Ok(Self(client::Client::open(directory).await?))
+        ProcessLocal::create(client::Client::open(directory)).await.map(Self)
     }
 
     /// Opens a profile; if it has no account, creates one at `relay_url`.
@@ -34,13 +36,17 @@ impl Client {
         relay_url: String,
         invite: Option<String>,
     ) -> Result<Self> {
-        Ok(Self(client::Client::open_or_create(directory, &relay_url, invite).await?))
+        ProcessLocal::create(client::Client::open_or_create(directory, &relay_url, invite))
+            .await
+            .map(Self)
     }
 
     /// Creates a profile as a new device of the account that `export_key` exported.
     #[uniffi::constructor]
     async fn import_key(directory: String, export: String, passphrase: String) -> Result<Self> {
-        Ok(Self(client::Client::import_key(directory, &export, &passphrase).await?))
+        ProcessLocal::create(client::Client::import_key(directory, &export, &passphrase))
+            .await
+            .map(Self)
     }
 
     /// Creates a profile from an exported key and claims the account for `relay_url`, like
@@ -61,22 +67,22 @@ impl Client {
             invite,
             &drop,
         );
-        Ok(Self(recovery.await?))
+        ProcessLocal::create(recovery).await.map(Self)
     }
 
     /// Returns the account's id, which is its permanent address.
     fn get_account_id(&self) -> String {
-        self.0.account().to_string()
+        self.0.get_unchecked().account().to_string()
     }
 
     /// Returns this device's id.
     fn get_device_id(&self) -> String {
-        self.0.device().to_string()
+        self.0.get_unchecked().device().to_string()
     }
 
     /// Returns the last error that the client retried, to explain why a call has not returned.
-    fn get_last_error(&self) -> Option<String> {
-        self.0.last_error().map(|error| error.to_string())
+    fn get_last_error(&self) -> Result<Option<String>> {
+        Ok(self.0.get()?.last_error().map(|error| error.to_string()))
     }
 
     /// Sends a message and waits until the home has saved it. With an `idempotency_key`, it is safe
@@ -88,13 +94,14 @@ impl Client {
         content: Vec<u8>,
         idempotency_key: Option<String>,
     ) -> Result<Outcome> {
-        let saved = self.0.send(Draft { recipient, content, idempotency_key }.try_into()?).await?;
+        let saved =
+            self.0.get()?.send(Draft { recipient, content, idempotency_key }.try_into()?).await?;
         Ok(Outcome::new(saved.key, saved.status))
     }
 
     /// Sends `drafts`, to any recipients, pipelined and in order. Returns one result for each.
     async fn send_batch(&self, drafts: Vec<Draft>) -> Result<Vec<SendResult>> {
-        let outgoing = self.0.enqueue(convert_drafts(drafts)?).await?;
+        let outgoing = self.0.get()?.enqueue(convert_drafts(drafts)?).await?;
         run_task(async {
             let mut results = Vec::new();
             for outgoing in outgoing {
@@ -107,24 +114,24 @@ impl Client {
 
     /// Writes `drafts` to the profile's outbox. This process or the next one sends them.
     async fn enqueue(&self, drafts: Vec<Draft>) -> Result<()> {
-        Ok(self.0.enqueue(convert_drafts(drafts)?).await.map(drop)?)
+        Ok(self.0.get()?.enqueue(convert_drafts(drafts)?).await.map(drop)?)
     }
 
     /// Asks the home for the status of a saved message.
     async fn get_status(&self, key: String) -> Result<Outcome> {
         let key = parse_text(&key)?;
-        Ok(Outcome::new(key, self.0.get_status(key).await?))
+        Ok(Outcome::new(key, self.0.get()?.get_status(key).await?))
     }
 
     /// Waits until a saved message is delivered, expired or unknown.
     async fn wait_for_outcome(&self, key: String) -> Result<Outcome> {
         let key = parse_text(&key)?;
-        Ok(Outcome::new(key, self.0.wait_for_outcome(key).await?))
+        Ok(Outcome::new(key, self.0.get()?.wait_for_outcome(key).await?))
     }
 
     /// Waits for the outcome of each of `keys`.
     async fn wait_for_outcomes(&self, keys: Vec<String>) -> Result<Vec<Outcome>> {
-        let client = Self(self.0.clone());
+        let client = Self(self.0.get()?.clone().into());
         run_task(async move {
             try_join_all(keys.into_iter().map(|key| client.wait_for_outcome(key))).await
         })
@@ -133,59 +140,59 @@ impl Client {
 
     /// Starts reading the entries after `after`, or from the start.
     #[uniffi::method(default(after = None))]
-    async fn open_timeline(&self, after: Option<Cursor>) -> Timeline {
-        Timeline(Mutex::new(self.0.stream_timeline(after)))
+    async fn open_timeline(&self, after: Option<Cursor>) -> Result<Timeline> {
+        Ok(Timeline(Mutex::new(self.0.get()?.stream_timeline(after)).into()))
     }
 
     /// Stores every entry that the home has now, and returns the cursor of the last.
     async fn synchronize(&self) -> Result<Cursor> {
-        Ok(self.0.synchronize().await?)
+        Ok(self.0.get()?.synchronize().await?)
     }
 
     /// Reads one page of the stored entries after `after`, without the network. Empty at the end.
     #[uniffi::method(default(after = None))]
     async fn read_history(&self, after: Option<Cursor>) -> Result<Vec<Entry>> {
-        Ok(self.0.read_history(after).await?.into_iter().map(Entry::from).collect())
+        Ok(self.0.get()?.read_history(after).await?.into_iter().map(Entry::from).collect())
     }
 
     /// Deletes the stored entries up to `through` permanently.
     async fn delete_history(&self, through: Cursor) -> Result<()> {
-        Ok(self.0.delete_history(through).await.map(drop)?)
+        Ok(self.0.get()?.delete_history(through).await.map(drop)?)
     }
 
     /// Gets the account's current route.
     async fn get_route(&self) -> Result<Route> {
-        Ok(self.0.get_account().await?.route.into())
+        Ok(self.0.get()?.get_account().await?.route.into())
     }
 
     /// Moves the account, with its messages, to the relay at `relay_url`.
     #[uniffi::method(default(invite = None))]
     async fn move_to(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
-        Ok(self.0.move_to(&relay_url, invite, &drop).await?.into())
+        Ok(self.0.get()?.move_to(&relay_url, invite, &drop).await?.into())
     }
 
     /// Claims the account for `relay_url` without its home. Messages that only that home has are lost.
     #[uniffi::method(default(invite = None))]
     async fn recover_at(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
-        Ok(self.0.recover_at(&relay_url, invite, &drop).await?.into())
+        Ok(self.0.get()?.recover_at(&relay_url, invite, &drop).await?.into())
     }
 
     /// After a recovery, adds the unread entries that the former home at `relay_url` holds to the
     /// history at their old cursors. Returns their number.
     async fn fetch_archive(&self, relay_url: String) -> Result<u64> {
-        Ok(self.0.fetch_archive(&relay_url).await? as u64)
+        Ok(self.0.get()?.fetch_archive(&relay_url).await? as u64)
     }
 
     /// Adds the device whose `LinkRequest` has `code`, and returns its id. With
     /// `share_account_key` it can also move the account and manage devices.
     #[uniffi::method(default(share_account_key = false))]
     async fn approve_link(&self, code: String, share_account_key: bool) -> Result<String> {
-        Ok(self.0.approve_link(&code.parse()?, share_account_key).await?.to_string())
+        Ok(self.0.get()?.approve_link(&code.parse()?, share_account_key).await?.to_string())
     }
 
     /// Lists the account's devices.
     async fn list_devices(&self) -> Result<Vec<Device>> {
-        let devices = self.0.list_devices().await?.into_iter();
+        let devices = self.0.get()?.list_devices().await?.into_iter();
         Ok(devices
             .map(|device| Device { id: device.id.to_string(), revoked: device.revoked })
             .collect())
@@ -193,17 +200,17 @@ impl Client {
 
     /// Revokes another device of the account.
     async fn revoke_device(&self, device: String) -> Result<()> {
-        Ok(self.0.revoke_device(parse_text(&device)?).await?)
+        Ok(self.0.get()?.revoke_device(parse_text(&device)?).await?)
     }
 
     /// Returns the account key as one line of text, encrypted under `passphrase`.
     async fn export_key(&self, passphrase: String) -> Result<String> {
-        Ok(self.0.export_key(&passphrase).await?)
+        Ok(self.0.get()?.export_key(&passphrase).await?)
     }
 
     /// Blocks or unblocks `sender`.
     async fn set_blocked(&self, sender: String, blocked: bool) -> Result<()> {
-        Ok(self.0.set_blocked(parse_text(&sender)?, blocked).await?)
+        Ok(self.0.get()?.set_blocked(parse_text(&sender)?, blocked).await?)
     }
 
     /// Sets or removes the Web Push endpoint that wakes this device. `vapid_key` is the P-256 secret
@@ -216,45 +223,45 @@ impl Client {
     ) -> Result<()> {
         let vapid_key = vapid_key.map(Into::into);
         let subscription = endpoint.map(|endpoint| PushSubscription { endpoint, vapid_key });
-        Ok(self.0.set_push_subscription(subscription).await?)
+        Ok(self.0.get()?.set_push_subscription(subscription).await?)
     }
 
     /// Names `account` in this profile.
     async fn set_contact(&self, name: String, account: String) -> Result<()> {
-        Ok(self.0.set_contact(&name, parse_text(&account)?).await?)
+        Ok(self.0.get()?.set_contact(&name, parse_text(&account)?).await?)
     }
 
     /// Removes a contact and returns whether it existed.
     async fn remove_contact(&self, name: String) -> Result<bool> {
-        Ok(self.0.remove_contact(&name).await?)
+        Ok(self.0.get()?.remove_contact(&name).await?)
     }
 
     /// Returns the account id of each contact name.
     async fn list_contacts(&self) -> Result<HashMap<String, String>> {
-        let contacts = self.0.list_contacts().await?.into_iter();
+        let contacts = self.0.get()?.list_contacts().await?.into_iter();
         Ok(contacts.map(|(name, account)| (name, account.to_string())).collect())
     }
 
     /// Closes the account permanently.
     async fn close_account(&self) -> Result<()> {
-        Ok(self.0.close_account().await?)
+        Ok(self.0.get()?.close_account().await?)
     }
 
     /// Finishes refilling prekeys. A short-lived program calls this before it exits.
     async fn finish_maintenance(&self) -> Result<()> {
-        Ok(self.0.clone().close().await?)
+        Ok(self.0.get()?.clone().close().await?)
     }
 }
 
 /// Every entry after a cursor, once and in order.
 #[derive(uniffi::Object)]
-struct Timeline(Mutex<client::Timeline>);
+struct Timeline(ProcessLocal<Mutex<client::Timeline>>);
 
 #[uniffi::export(async_runtime = "tokio")]
 impl Timeline {
     /// Waits for the next entry, and returns it with those that are available at once.
     async fn next_entries(&self) -> Result<Vec<Entry>> {
-        Ok(self.0.lock().await.next_entries().await?.into_iter().map(Entry::from).collect())
+        Ok(self.0.get()?.lock().await.next_entries().await?.into_iter().map(Entry::from).collect())
     }
 }
 
@@ -262,7 +269,7 @@ impl Timeline {
 #[derive(uniffi::Object)]
 struct LinkRequest {
     code: String,
-    request: Mutex<Option<client::LinkRequest>>,
+    request: ProcessLocal<Mutex<Option<client::LinkRequest>>>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -270,10 +277,11 @@ impl LinkRequest {
     /// Creates a profile for a new device of `account`; `relay_url` is any relay of its federation.
     #[uniffi::constructor]
     async fn create(directory: String, relay_url: String, account: String) -> Result<Self> {
+        check_process()?;
         let request =
             client::Client::request_link(directory, &relay_url, parse_text(&account)?, &drop)
                 .await?;
-        Ok(Self { code: request.code().to_string(), request: Mutex::new(Some(request)) })
+        Ok(Self { code: request.code().to_string(), request: Mutex::new(Some(request)).into() })
     }
 
     /// Returns the code to approve within 10 minutes.
@@ -283,8 +291,8 @@ impl LinkRequest {
 
     /// Waits until the code has been approved, and returns the new device's client. Call it once.
     async fn wait_for_approval(&self) -> Result<Client> {
-        let request = self.request.lock().await.take().ok_or(client::Error::Closed)?;
-        Ok(Client(request.wait_for_approval().await?))
+        let request = self.request.get()?.lock().await.take().ok_or(client::Error::Closed)?;
+        Ok(Client(request.wait_for_approval().await?.into()))
     }
 }
 

@@ -97,6 +97,11 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         ids = [device.id for device in await laptop.list_devices()]
         self.assertEqual(ids, [phone.get_device_id(), laptop.get_device_id()])
 
+    async def test_forked_child_works_or_raises_an_error(self) -> None:
+        script_path = Path(__file__).with_name("fork_client.py")
+        process = await asyncio.create_subprocess_exec(sys.executable, script_path, self.directory, self.urls[0])
+        self.assertEqual(await process.wait(), 0)
+
     async def test_python_echo_bot(self) -> None:
         await self.check_echo_bot(sys.executable, str(EXAMPLE_DIRECTORY / "echo_bot.py"))
 
