@@ -92,7 +92,7 @@ impl Client {
 
     /// Deletes the stored entries up to `through` permanently, and returns their number.
     pub async fn delete_history(&self, through: Cursor) -> Result<usize> {
-        self.context.profile.write(move |database| delete_entries(database, through)).await
+        self.context.profile.erase(move |database| delete_entries(database, through)).await
     }
 
     fn start_inbox(&self) -> watch::Receiver<Option<Result<Cursor>>> {

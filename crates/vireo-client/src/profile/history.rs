@@ -58,11 +58,7 @@ pub(crate) fn load_entries(database: &Connection, after: Cursor) -> Result<Vec<E
 
 pub(crate) fn delete_entries(database: &Connection, through: Cursor) -> Result<usize> {
     let sql = "DELETE FROM history WHERE (incarnation, position) <= (?, ?)";
-    // `FAST` saves the outbox a write of each freed page, but leaves that page's content in the file.
-    database.pragma_update(None, "secure_delete", "ON")?;
-    let result = database.execute_cached(sql, convert_to_parameters(through));
-    database.pragma_update(None, "secure_delete", "FAST")?;
-    result
+    database.execute_cached(sql, convert_to_parameters(through))
 }
 
 fn convert_to_parameters(cursor: Cursor) -> [i64; 2] {

@@ -5,6 +5,7 @@
 
 pub(crate) mod contacts;
 pub(crate) mod device_lists;
+mod erasure;
 pub(crate) mod history;
 pub(crate) mod outbox;
 pub(crate) mod properties;
@@ -44,6 +45,7 @@ impl Profile {
             })?;
             let writer = open_connection(&path)?;
             initialize_schema(&writer, &path)?;
+            erasure::enable_shrinking(&writer)?;
             let reader = Arc::new(Mutex::new(open_connection(&path)?));
             Ok(Self { directory, writer: Arc::new(Mutex::new(writer)), reader })
         })
@@ -106,7 +108,7 @@ fn open_connection(path: &Path) -> Result<Connection> {
     let connection = Connection::open(path)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     connection.set_prepared_statement_cache_capacity(MAX_CACHED_STATEMENTS);
-    connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA secure_delete = FAST")?;
+    connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA secure_delete = ON")?;
     Ok(connection)
 }
 
@@ -115,7 +117,7 @@ fn initialize_schema(connection: &Connection, path: &Path) -> Result<()> {
     match MIGRATIONS.get(version..) {
         Some([]) => Ok(()),
         Some(migrations) => Ok(connection.execute_batch(&format!(
-            "PRAGMA journal_mode = WAL; BEGIN IMMEDIATE; {} \
+            "PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL; BEGIN IMMEDIATE; {} \
              PRAGMA user_version = {FORMAT_VERSION}; COMMIT",
             migrations.concat()
         ))?),
@@ -213,21 +215,18 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn deleted_history_leaves_no_plaintext_in_the_file() {
-        let (directory, path) = copy_fixture(VERSION_1);
-        let profile = Profile::open(directory.path(), false).await.unwrap();
-        let insert = profile.write(|database| {
-            let mut entry = history::load_entries(database, START_CURSOR)?.remove(0);
-            let EntryKind::Message { content, .. } = &mut entry.kind else { panic!("{entry:?}") };
-            *content = "plaintext".repeat(10_000).into();
-            entry.cursor.position += 1;
-            history::insert_entry(database, &entry).map(|()| entry.cursor)
-        });
-        let cursor = insert.await.unwrap();
-        let delete = profile.write(move |database| history::delete_entries(database, cursor));
-        assert_eq!(delete.await, Ok(2));
-        drop(profile);
-        assert!(!std::fs::read(path).unwrap().windows(9).any(|window| window == b"plaintext"));
+    async fn upgrade_discards_the_plaintext_in_free_pages() {
+        let (directory, path) = copy_fixture(VERSION_2);
+        let database = Connection::open(&path).unwrap();
+        let sql = "INSERT INTO outbox_queued VALUES (99, '', ?)";
+        database.execute(sql, ["plaintext".repeat(10_000)]).unwrap();
+        database.execute("DELETE FROM outbox_queued WHERE id = 99", []).unwrap();
+        drop(database);
+        let has_plaintext =
+            || std::fs::read(&path).unwrap().windows(9).any(|window| window == b"plaintext");
+        assert!(has_plaintext());
+        let _profile = Profile::open(directory.path(), false).await.unwrap();
+        assert!(!has_plaintext());
     }
 
     #[tokio::test]
