@@ -1,8 +1,11 @@
 //! The ordered key-value interface between the state machines and their storage.
 
+mod key;
 mod memory;
+pub mod prefixes;
 
 use bytes::Bytes;
+pub use key::{Key, MAX_KEY_BYTES, Page, RowSource, decode_row};
 pub use memory::MemoryState;
 
 /// One writer's view of the state. Reads observe the writer's own writes, durable or not.

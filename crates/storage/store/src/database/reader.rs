@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use vireo_state::{Keyspace, ReadError, ScanLimit};
+use vireo_state::{Keyspace, ReadError, RowSource, ScanLimit};
 
 use crate::engine::Engine;
 use crate::memtable::Memtable;
@@ -95,5 +95,21 @@ impl Reader {
 
     pub(crate) fn find_readable_version(&self, keyspace: Keyspace, key: &[u8]) -> Option<Bytes> {
         self.layers.load().engine.get_tree(keyspace).get_view().find_readable_version(key)
+    }
+}
+
+impl RowSource for Reader {
+    fn get_row(&mut self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.get(keyspace, key)
+    }
+
+    fn scan_rows(
+        &mut self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
+        self.scan(keyspace, start, end, limit)
     }
 }

@@ -1,0 +1,172 @@
+//! The registry of every storage key prefix. The values are part of the storage format.
+//!
+//! A [`Key`](crate::Key) can only be built from an entry of this file. Compilation fails if two
+//! prefixes of one module overlap.
+
+use strum::{FromRepr, VariantArray};
+
+use crate::Keyspace;
+
+macro_rules! register_prefixes {
+    ($($(#[doc = $doc:literal])+ $name:ident = $keyspace:ident, $bytes:expr;)+) => {
+        use super::{Keyspace, Prefix, are_disjoint};
+
+        $(
+            $(#[doc = $doc])+
+            pub const $name: Prefix = Prefix { keyspace: Keyspace::$keyspace, bytes: &$bytes };
+        )+
+        pub(super) const ALL: &[Prefix] = &[$($name),+];
+        const _: () = assert!(are_disjoint(ALL), "two key prefixes overlap");
+    };
+}
+
+/// A relay's rows that belong to no slot.
+pub mod relay {
+    register_prefixes! {
+        /// By invite id.
+        INVITES = Records, [0xf0];
+        /// By relay id.
+        PAUSED_PEERS = Records, [0xf1];
+        /// By big-endian boot id: the last receipt index of that boot.
+        BOOTS = Records, [0xf8, b'b'];
+        /// One row: the last known addresses of the directory.
+        DIRECTORY_ADDRESSES = Records, [0xf8, b'd'];
+        /// One row: a receipt that proves that the store was rolled back.
+        ROLLBACK_EVIDENCE = Records, [0xf8, b'e'];
+        /// One row: the latest receipt.
+        RECEIPT_HEAD = Records, [0xf8, b'h'];
+        /// One row, present while the relay drains.
+        DRAIN_SETTINGS = Records, [0xf9];
+    }
+}
+
+/// A relay's rows of one slot. The slot's number precedes the prefix.
+pub mod slot {
+    register_prefixes! {
+        /// One row: the slot's counters.
+        COUNTERS = Records, [0];
+        /// By account id.
+        ACCOUNT_ENTRIES = Records, [1];
+        /// By peer, storage id, recipient and device: the flows with unresolved messages.
+        PEER_QUEUES = Queues, [2];
+        /// By timer kind, due time, account id and storage id.
+        TIMERS = Queues, [3];
+        /// One row: the changes of the counters while their own row is unreadable.
+        COUNTER_DELTAS = Records, [4];
+    }
+}
+
+/// The directory's rows.
+pub mod directory {
+    register_prefixes! {
+        /// By account id.
+        REGISTERS = Records, *b"a";
+        /// By big-endian sequence number, from 1.
+        CHANGES = Queues, *b"c";
+        /// One row: the highest sequence number of [`CHANGES`].
+        CHANGE_SEQUENCE = Queues, *b"C";
+        /// One row: the longest duration, in milliseconds, of a lease that may not have ended.
+        LONGEST_LEASE = Queues, *b"l";
+        /// By the id of the claimed home, then account id.
+        CLAIM_NOTICES = Queues, *b"n";
+        /// By relay id.
+        RECEIPTS = Queues, *b"p";
+        /// By relay id.
+        RELAYS = Queues, *b"r";
+        /// One row: the number of rows of [`RELAYS`].
+        RELAY_COUNT = Queues, *b"R";
+    }
+}
+
+/// The tables of one copy of an account. The copy's storage id precedes the tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromRepr, VariantArray)]
+#[repr(u8)]
+pub enum AccountTable {
+    /// One row.
+    Header = 0,
+    /// One row.
+    Devices = 1,
+    /// One row.
+    StandbyRoutes = 2,
+    /// One row.
+    PushSubscriptions = 3,
+    /// By device id.
+    Cursors = 4,
+    /// By device id.
+    Prekeys = 5,
+    /// By account id.
+    BlockedSenders = 6,
+    /// By message key.
+    KeyRecords = 7,
+    /// By recipient and device id.
+    OutgoingFlows = 8,
+    /// By sender and device id.
+    FlowRecords = 9,
+    /// By recipient, device id and message key.
+    Outbox = 10,
+    /// By big-endian position.
+    Timeline = 11,
+}
+
+impl AccountTable {
+    /// Returns the keyspace of the table's rows.
+    pub const fn keyspace(self) -> Keyspace {
+        match self {
+            Self::KeyRecords => Keyspace::MessageKeys,
+            Self::Outbox => Keyspace::Queues,
+            Self::Timeline => Keyspace::Timelines,
+            _ => Keyspace::Records,
+        }
+    }
+}
+
+/// The keyspace and leading key bytes of one kind of row.
+#[derive(Clone, Copy, Debug)]
+pub struct Prefix {
+    pub(crate) keyspace: Keyspace,
+    pub(crate) bytes: &'static [u8],
+}
+
+/// A slot's number is below this value, and the second byte of a storage id is at least this value.
+const HIGH_BIT: u8 = 0x80;
+const _: () = assert!(have_high_bit(relay::ALL, HIGH_BIT), "a relay prefix overlaps a slot");
+const _: () = assert!(have_high_bit(slot::ALL, 0), "a slot prefix overlaps a storage id");
+
+const fn have_high_bit(prefixes: &[Prefix], expected: u8) -> bool {
+    let [first, others @ ..] = prefixes else { return true };
+    first.bytes[0] & HIGH_BIT == expected && have_high_bit(others, expected)
+}
+
+const fn are_disjoint(prefixes: &[Prefix]) -> bool {
+    let [first, others @ ..] = prefixes else { return true };
+    let mut index = 0;
+    while index < others.len() {
+        if is_either_a_prefix(first.bytes, others[index].bytes) {
+            return false;
+        }
+        index += 1;
+    }
+    are_disjoint(others)
+}
+
+const fn is_either_a_prefix(left: &[u8], right: &[u8]) -> bool {
+    match (left, right) {
+        ([left_byte, left @ ..], [right_byte, right @ ..]) => {
+            *left_byte == *right_byte && is_either_a_prefix(left, right)
+        }
+        _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_and_nested_prefixes_overlap() {
+        let outer = Prefix { keyspace: Keyspace::Records, bytes: &[0xf8] };
+        assert!(!are_disjoint(&[relay::INVITES, relay::BOOTS, relay::BOOTS]));
+        assert!(!are_disjoint(&[relay::BOOTS, relay::INVITES, outer]));
+        assert!(!are_disjoint(&[outer, relay::BOOTS]));
+    }
+}
