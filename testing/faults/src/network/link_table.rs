@@ -31,7 +31,8 @@ pub(crate) struct LinkTable {
 
 impl LinkTable {
     pub(crate) fn create(path: &Path, endpoint_count: usize) -> Result<Self> {
-        let count = endpoint_count * (ENDPOINT_FIELD_COUNT + endpoint_count * LINK_FIELD_COUNT);
+        // The last counter is the block generation.
+        let count = endpoint_count * (ENDPOINT_FIELD_COUNT + endpoint_count * LINK_FIELD_COUNT) + 1;
         Ok(Self { counters: SharedCounters::create(path, count)?, endpoint_count })
     }
 
@@ -42,6 +43,12 @@ impl LinkTable {
     /// Changes the count of active faults that block `link`.
     pub(crate) fn add_block_count(&self, link: Link, delta: i64) {
         self.get_link_field(link, LinkField::BlockCount).fetch_add(delta, SeqCst);
+        self.counters[self.counters.len() - 1].fetch_add(1, SeqCst);
+    }
+
+    /// Returns a number that changes after each change of a block count.
+    pub(crate) fn get_block_generation(&self) -> i64 {
+        self.counters[self.counters.len() - 1].load(SeqCst)
     }
 
     pub(crate) fn is_blocked(&self, link: Link) -> bool {
@@ -64,6 +71,16 @@ impl LinkTable {
     /// Changes the time that one byte occupies the interface of `endpoint`, in each direction.
     pub(crate) fn add_byte_time(&self, endpoint: usize, delta_ps: i64) {
         self.get_endpoint_field(endpoint, EndpointField::ByteTimePs).fetch_add(delta_ps, SeqCst);
+    }
+
+    /// Returns the number of bytes that the slower interface of `link` passes in `duration`.
+    pub(crate) fn get_capacity_bytes(&self, link: Link, duration: Duration) -> usize {
+        let byte_times_ps = [link.source, link.destination]
+            .map(|index| self.get_endpoint_field(index, EndpointField::ByteTimePs).load(SeqCst));
+        let is_metered = self.get_link_field(link, LinkField::Metered).load(SeqCst);
+        (duration.as_nanos() as i64 * 1000)
+            .checked_div(byte_times_ps[0].max(byte_times_ps[1]) * is_metered)
+            .map_or(usize::MAX, |byte_count| byte_count as usize)
     }
 
     /// Queues `byte_count` bytes on both interfaces of `link` and returns the time until they have passed.

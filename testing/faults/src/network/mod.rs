@@ -1,6 +1,7 @@
 //! Network delays and faults.
 
 mod link_table;
+mod link_watcher;
 mod proxy;
 mod proxy_pool;
 

@@ -6,31 +6,36 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
     path::PathBuf,
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncWriteExt, Interest},
     net::{
         TcpListener, TcpSocket, TcpStream,
         tcp::{ReadHalf, WriteHalf},
     },
     sync::{Semaphore, mpsc},
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::link_table::{Link, LinkTable};
+use super::link_watcher::LinkWatcher;
 
 /// Bytes in flight per direction, about the largest TCP window that Linux uses by default.
 const WINDOW_BYTES: usize = 4 << 20;
 const MAX_CHUNK_BYTES: usize = 32 << 10;
+/// A slow link passes single packets, so that the receiver sees its progress.
+const MIN_CHUNK_BYTES: usize = 1460;
+const CHUNK_DURATION: Duration = Duration::from_millis(10);
 const LISTEN_BACKLOG: u32 = 4096;
-const BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A connection attempt that is blocked for this long is closed, which bounds their count.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -49,18 +54,19 @@ pub(crate) struct Forward {
     pub(crate) node_address: SocketAddr,
 }
 
-/// Binds every listener and returns their tasks. A task ends only if accepting fails.
+/// Binds every listener and returns their tasks. A task ends only if the proxy itself fails.
 pub(crate) fn start_proxy(config: &ProxyConfig) -> Result<JoinSet<io::Error>> {
-    let table =
-        Arc::new(LinkTable::open(&config.link_table_path, config.source_addresses.len() + 1)?);
+    let table = LinkTable::open(&config.link_table_path, config.source_addresses.len() + 1)?;
+    let links = Arc::new(LinkWatcher::new(table));
     let source_addresses: Arc<[IpAddr]> = config.source_addresses.as_slice().into();
     let mut tasks = JoinSet::new();
     for &forward in &config.forwards {
         let listener = bind_listener(forward.proxy_address).with_context(|| {
             format!("the fault proxy cannot listen on {}", forward.proxy_address)
         })?;
-        tasks.spawn(accept_connections(listener, forward, source_addresses.clone(), table.clone()));
+        tasks.spawn(accept_connections(listener, forward, source_addresses.clone(), links.clone()));
     }
+    tasks.spawn(async move { links.poll_table().await });
     Ok(tasks)
 }
 
@@ -77,12 +83,19 @@ async fn accept_connections(
     listener: TcpListener,
     forward: Forward,
     source_addresses: Arc<[IpAddr]>,
-    table: Arc<LinkTable>,
+    links: Arc<LinkWatcher>,
 ) -> io::Error {
     // Bounded by the open-file limit.
     let mut connections = JoinSet::new();
     loop {
-        let (stream, peer_address) = match listener.accept().await {
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            Some(result) = connections.join_next() => match result {
+                Ok(Err(error)) if is_resource_exhaustion(&error) => Err(error),
+                _ => continue,
+            },
+        };
+        let (stream, peer_address) = match accepted {
             Ok(connection) => connection,
             Err(error) => return error,
         };
@@ -91,19 +104,29 @@ async fn accept_connections(
             source: source.unwrap_or(source_addresses.len()),
             destination: forward.node_index,
         };
-        connections.spawn(forward_connection(stream, forward.node_address, link, table.clone()));
-        while connections.try_join_next().is_some() {}
+        connections.spawn(forward_connection(stream, forward.node_address, link, links.clone()));
     }
+}
+
+/// Returns whether `error` is the proxy's own, which would otherwise look like a fault of the node.
+fn is_resource_exhaustion(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::ADDRNOTAVAIL))
 }
 
 async fn forward_connection(
     mut client: TcpStream,
     node_address: SocketAddr,
     link: Link,
-    table: Arc<LinkTable>,
+    links: Arc<LinkWatcher>,
 ) -> io::Result<()> {
     for direction in [link, link.reverse()] {
-        timeout(HANDSHAKE_TIMEOUT, wait_for_arrival(&table, direction, Instant::now())).await?;
+        sleep_if_future(Instant::now() + links.table.get_delay(direction)).await;
+        // A node never sees an attempt that its client abandons while the packets are dropped.
+        tokio::select! {
+            biased;
+            result = timeout(HANDSHAKE_TIMEOUT, links.wait_until_unblocked(direction)) => result?,
+            result = wait_for_close(&client) => return result,
+        }
     }
     let mut server = TcpStream::connect(node_address).await?;
     client.set_nodelay(true)?;
@@ -111,9 +134,21 @@ async fn forward_connection(
     let (client_reader, client_writer) = client.split();
     let (server_reader, server_writer) = server.split();
     tokio::join!(
-        forward_stream(client_reader, server_writer, link, &table),
-        forward_stream(server_reader, client_writer, link.reverse(), &table),
+        forward_stream(client_reader, server_writer, link, &links),
+        forward_stream(server_reader, client_writer, link.reverse(), &links),
     );
+    Ok(())
+}
+
+/// Waits until the client has closed `stream`, and leaves its data unread.
+async fn wait_for_close(stream: &TcpStream) -> io::Result<()> {
+    // A second descriptor has its own readiness, so clearing it does not hide the data from `stream`.
+    let descriptor = TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
+    while !descriptor.ready(Interest::READABLE).await?.is_read_closed() {
+        // `WouldBlock` clears the readiness.
+        let _ =
+            descriptor.try_io::<()>(Interest::READABLE, || Err(io::ErrorKind::WouldBlock.into()));
+    }
     Ok(())
 }
 
@@ -121,14 +156,18 @@ async fn forward_stream(
     reader: ReadHalf<'_>,
     mut writer: WriteHalf<'_>,
     link: Link,
-    table: &LinkTable,
+    links: &LinkWatcher,
 ) {
+    let table = &links.table;
     let window = &Semaphore::new(WINDOW_BYTES);
     // Bounded by `window`. An empty chunk is the end of the stream.
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let read_chunks = async move {
         loop {
-            let chunk = read_chunk(&reader).await.unwrap_or_default();
+            let max_bytes = table
+                .get_capacity_bytes(link, CHUNK_DURATION)
+                .clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+            let chunk = read_chunk(&reader, max_bytes).await.unwrap_or_default();
             let is_last = chunk.is_empty();
             let permit = window.acquire_many(chunk.len() as u32).await;
             sleep_if_future(Instant::now() + table.reserve_bandwidth(link, chunk.len())).await;
@@ -139,7 +178,8 @@ async fn forward_stream(
     };
     let write_chunks = async {
         while let Some((send_time, chunk, _permit)) = receiver.recv().await {
-            wait_for_arrival(table, link, send_time).await;
+            sleep_if_future(send_time + table.get_delay(link)).await;
+            links.wait_until_unblocked(link).await;
             if chunk.is_empty() {
                 break;
             }
@@ -156,22 +196,15 @@ async fn forward_stream(
 }
 
 /// Reads the available bytes. An idle connection holds no buffer.
-async fn read_chunk(reader: &ReadHalf<'_>) -> io::Result<Vec<u8>> {
+async fn read_chunk(reader: &ReadHalf<'_>, max_bytes: usize) -> io::Result<Vec<u8>> {
     loop {
         reader.readable().await?;
-        let mut chunk = Vec::with_capacity(MAX_CHUNK_BYTES);
+        let mut chunk = Vec::with_capacity(max_bytes);
         match reader.try_read_buf(&mut chunk) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             // The copy has no spare capacity.
             result => return result.map(|_| chunk.clone()),
         }
-    }
-}
-
-async fn wait_for_arrival(table: &LinkTable, link: Link, send_time: Instant) {
-    sleep_if_future(send_time + table.get_delay(link)).await;
-    while table.is_blocked(link) {
-        sleep(BLOCK_POLL_INTERVAL).await;
     }
 }
 
@@ -195,6 +228,7 @@ mod tests {
         table: LinkTable,
         client: TcpStream,
         server: TcpStream,
+        listener: TcpListener,
         _tasks: JoinSet<io::Error>,
     }
 
@@ -217,12 +251,12 @@ mod tests {
         let socket = TcpSocket::new_v4()?;
         socket.bind("127.1.0.1:0".parse()?)?;
         let client = socket.connect(forward.proxy_address).await?;
-        Ok(Fixture { table, client, server: listener.accept().await?.0, _tasks: tasks })
+        Ok(Fixture { table, client, server: listener.accept().await?.0, listener, _tasks: tasks })
     }
 
     #[tokio::test]
     async fn blocked_link_holds_data_and_close_in_one_direction() -> Result<()> {
-        let Fixture { table, mut client, mut server, _tasks } = connect_through_proxy().await?;
+        let Fixture { table, mut client, mut server, _tasks, .. } = connect_through_proxy().await?;
         table.add_block_count(CLIENT_TO_SERVER, 1);
         client.write_u8(1).await?;
         server.write_u8(2).await?;
@@ -233,6 +267,23 @@ mod tests {
         let mut received = Vec::new();
         server.read_to_end(&mut received).await?;
         assert_eq!(received, [1]);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn abandoned_attempt_on_a_blocked_link_is_closed_and_never_forwarded() -> Result<()> {
+        let fixture = connect_through_proxy().await?;
+        let device_to_server = Link { source: 2, destination: 1 };
+        fixture.table.add_block_count(device_to_server, 1);
+        let mut abandoned = TcpStream::connect(fixture.client.peer_addr()?).await?;
+        let mut waiting = TcpStream::connect(fixture.client.peer_addr()?).await?;
+        abandoned.write_u8(1).await?;
+        waiting.write_u8(2).await?;
+        sleep_until(Instant::now() + OBSERVATION_PERIOD).await;
+        abandoned.shutdown().await?;
+        assert!(timeout(HANDSHAKE_TIMEOUT / 2, abandoned.read_u8()).await?.is_err());
+        fixture.table.add_block_count(device_to_server, -1);
+        assert_eq!(fixture.listener.accept().await?.0.read_u8().await?, 2);
         Ok(())
     }
 
@@ -249,7 +300,7 @@ mod tests {
 
     #[tokio::test]
     async fn bandwidth_limit_bounds_the_rate_and_preserves_the_data() -> Result<()> {
-        let Fixture { table, mut client, mut server, _tasks } = connect_through_proxy().await?;
+        let Fixture { table, mut client, mut server, _tasks, .. } = connect_through_proxy().await?;
         table.set_metered(CLIENT_TO_SERVER);
         table.add_byte_time(1, 50_000);
         let expected: Vec<u8> = (0..10_000_000).map(|index| (index % 251) as u8).collect();
