@@ -3,6 +3,7 @@
 //! Nodes connect to each other through a [`Dialer`] and a [`Listener`], which authenticate both
 //! ends by key. Devices use [`build_device_client_config`].
 
+mod arrival;
 mod backoff;
 mod device;
 mod dialer;
@@ -14,6 +15,7 @@ mod open_files;
 mod socket;
 mod verifier;
 
+pub use arrival::{Arrival, ArrivalMonitor, MonitoredStream};
 pub use backoff::Backoff;
 pub use device::{build_device_client_config, build_device_server_config};
 pub use dialer::{ClientStream, DialError, DialPolicy, Dialer, is_private_address};
