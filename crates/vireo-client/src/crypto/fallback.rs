@@ -74,7 +74,7 @@ pub(super) fn store_fetched_key(
     peer: Peer,
     key: EncryptionKey,
 ) -> Result<()> {
-    let sql = "REPLACE INTO fallback_prekeys VALUES (?, ?, ?)";
+    let sql = "REPLACE INTO fallback_prekeys VALUES (?, ?, ?, 0)";
     database.execute_cached(sql, (Encoded(peer), key.0, Timestamp::now().0))?;
     Ok(())
 }

@@ -55,12 +55,12 @@ impl InheritedState {
         }
         for row in self.olm_sessions {
             database.execute_cached(
-                "INSERT OR IGNORE INTO olm_sessions VALUES (NULL, ?, ?, ?, ?, 0, ?)",
+                "INSERT OR IGNORE INTO olm_sessions VALUES (NULL, ?, ?, ?, ?, 0, ?, NULL)",
                 row,
             )?;
         }
         for row in self.incoming_flows {
-            database.execute_cached("REPLACE INTO incoming_flows VALUES (?, ?)", row)?;
+            database.execute_cached("REPLACE INTO incoming_flows VALUES (?, ?, NULL)", row)?;
         }
         for (name, account) in self.contacts {
             store_contact(database, &name, account)?;

@@ -91,7 +91,7 @@ impl<'a> Opener<'a> {
 
     pub fn store_changes(self) -> Result<()> {
         for (peer, key) in self.last_keys {
-            let sql = "REPLACE INTO incoming_flows VALUES (?, ?)";
+            let sql = "REPLACE INTO incoming_flows VALUES (?, ?, NULL)";
             self.database.execute_cached(sql, (Encoded(peer), key.0))?;
         }
         self.ratchets.store_changes()

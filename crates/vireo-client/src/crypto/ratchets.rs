@@ -150,7 +150,7 @@ impl<'a> Ratchets<'a> {
         for ((owner, peer, tag), loaded) in used {
             let pickle = encode_pickle(&loaded.session.pickle())?;
             self.database.execute_cached(
-                "REPLACE INTO olm_sessions VALUES (NULL, ?, ?, ?, ?, ?, ?)",
+                "REPLACE INTO olm_sessions VALUES (NULL, ?, ?, ?, ?, ?, ?, NULL)",
                 (owner.0, Encoded(peer), tag, pickle, loaded.can_send, Timestamp::now().0),
             )?;
         }

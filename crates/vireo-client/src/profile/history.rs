@@ -22,7 +22,7 @@ pub(crate) fn load_last_position(database: &Connection, incarnation: u64) -> Res
 
 pub(crate) fn store_cursor(database: &Connection, cursor: Cursor) -> Result<()> {
     database.execute_cached(
-        "REPLACE INTO cursors VALUES (?, ?)",
+        "INSERT INTO cursors VALUES (?1, ?2, 0) ON CONFLICT DO UPDATE SET position = ?2",
         (cursor.incarnation, cursor.position),
     )?;
     Ok(())

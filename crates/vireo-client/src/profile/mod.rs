@@ -6,6 +6,8 @@
 pub(crate) mod contacts;
 pub(crate) mod device_lists;
 mod erasure;
+#[cfg(test)]
+mod format_3_tests;
 pub(crate) mod history;
 pub(crate) mod outbox;
 pub(crate) mod properties;
@@ -128,16 +130,17 @@ fn initialize_schema(connection: &Connection, path: &Path) -> Result<()> {
 }
 
 /// The statements that raise a profile from each format version, starting with an empty file.
-pub(crate) const MIGRATIONS: [&str; 3] = [
+pub(crate) const MIGRATIONS: [&str; 4] = [
     include_str!("schema.sql"),
     "ALTER TABLE fallback_prekeys ADD COLUMN fetched_at INTEGER NOT NULL DEFAULT 0;",
     "ALTER TABLE device_lists ADD COLUMN revocations BLOB;",
+    include_str!("format_4.sql"),
 ];
 const FORMAT_VERSION: usize = MIGRATIONS.len();
 const DATABASE_FILE_NAME: &str = "profile.sqlite";
 /// Maximum wait for another process's transaction.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_CACHED_STATEMENTS: usize = 64;
+const MAX_CACHED_STATEMENTS: usize = 128;
 
 #[cfg(test)]
 mod tests {
@@ -218,7 +221,7 @@ mod tests {
     async fn upgrade_discards_the_plaintext_in_free_pages() {
         let (directory, path) = copy_fixture(VERSION_2);
         let database = Connection::open(&path).unwrap();
-        let sql = "INSERT INTO outbox_queued VALUES (99, '', ?)";
+        let sql = "INSERT INTO outbox_queued (id, recipient, content) VALUES (99, '', ?)";
         database.execute(sql, ["plaintext".repeat(10_000)]).unwrap();
         database.execute("DELETE FROM outbox_queued WHERE id = 99", []).unwrap();
         drop(database);

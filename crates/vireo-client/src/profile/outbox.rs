@@ -34,7 +34,7 @@ pub(crate) fn insert_draft(
     let sql = "INSERT INTO outbox (idempotency_key, digest) VALUES (?, ?)";
     database.execute_cached(sql, (&draft.idempotency_key, digest))?;
     let id = database.last_insert_rowid();
-    let sql = "INSERT INTO outbox_queued VALUES (?, ?, ?)";
+    let sql = "INSERT INTO outbox_queued (id, recipient, content) VALUES (?, ?, ?)";
     database.execute_cached(sql, (id, Encoded(draft.recipient), &draft.content[..]))?;
     Ok(Ok(id))
 }
