@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -24,8 +25,9 @@ use crate::time::{Clock, Time};
 const MAX_FRAME_BYTES: usize = 1 << 30;
 /// Participants advance in lockstep, so a queue holds a few messages from each source.
 const QUEUE_CAPACITY: usize = 16;
-/// A shard on another machine may start this long before the coordinator.
+/// A shard on another machine may start this long before or after the coordinator.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(300);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The clock offset is taken from the fastest of this many round trips.
 const CLOCK_SAMPLE_COUNT: usize = 16;
@@ -194,14 +196,25 @@ async fn route_messages(listener: TcpListener, expected_shard_count: usize) -> R
         .map(|(sender, receiver)| (sender, Some(receiver)))
         .unzip();
     let mut tasks = JoinSet::<Result<()>>::new();
+    let mut handshakes = JoinSet::new();
+    let deadline = tokio::time::Instant::now() + CONNECT_TIMEOUT;
     loop {
-        let (stream, _) = tokio::select! {
-            accepted = listener.accept() => accepted?,
+        let missing_indices =
+            Vec::from_iter((0..expected_shard_count).filter(|&index| receivers[index].is_some()));
+        let (hello, mut reader, mut writer) = tokio::select! {
+            accepted = listener.accept() => {
+                let (mut reader, writer) = split_stream(accepted?.0)?;
+                handshakes.spawn(async move { (reader.read_frame().await, reader, writer) });
+                continue;
+            }
+            Some(handshake) = handshakes.join_next() => handshake?,
             Some(result) = tasks.join_next() => return result?,
+            () = tokio::time::sleep_until(deadline), if !missing_indices.is_empty() => {
+                bail!("shards {missing_indices:?} did not connect within {CONNECT_TIMEOUT:?}")
+            }
         };
-        let (mut reader, mut writer) = split_stream(stream)?;
         // A connection without a `Hello`, such as a port check, is no participant.
-        let Ok(Frame::Hello { index, shard_count }) = reader.read_frame().await else { continue };
+        let Ok(Frame::Hello { index, shard_count }) = hello else { continue };
         ensure!(
             shard_count == expected_shard_count,
             "shard {index} has --shard-count {shard_count}, expected {expected_shard_count}"
@@ -270,7 +283,10 @@ impl FrameWriter {
 }
 
 fn split_stream(stream: TcpStream) -> Result<(FrameReader, FrameWriter)> {
-    stream.set_nodelay(true)?;
+    // Keepalive ends the connection of a machine that has vanished.
+    let keepalive =
+        TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
     let (reader, writer) = stream.into_split();
     let codec = *LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES);
     Ok((FrameReader(codec.new_read(reader)), FrameWriter(codec.new_write(writer))))
@@ -300,6 +316,14 @@ mod tests {
         drop(TcpStream::connect(address).await.unwrap());
         let mut shard = Exchange::connect(&address.to_string(), 0, 1).await.unwrap();
         assert_eq!(shard.exchange_values(vec![7]).await.unwrap(), [7]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn names_the_shards_that_never_connect_despite_a_silent_connection() {
+        let (address, router) = start_router("127.0.0.1:0", 2).await.unwrap();
+        let _silent = std::net::TcpStream::connect(address).unwrap();
+        let error = router.await.unwrap().unwrap_err();
+        assert_eq!(error.to_string(), "shards [0, 1] did not connect within 300s");
     }
 
     #[tokio::test]

@@ -25,6 +25,9 @@ pub struct Records {
     pub moves: Vec<MoveRecord>,
     /// Answered probes of former homes.
     pub probes: Vec<ProbeRecord>,
+    /// The accounts whose timeline or statuses the audit could not read; after the audit, those of
+    /// all shards.
+    pub unaudited_accounts: rustc_hash::FxHashSet<AccountIndex>,
     /// Operations that could not be applied, with their counts. They make the run incomplete.
     pub failures: BTreeMap<String, u64>,
     /// The end of the drain phase.

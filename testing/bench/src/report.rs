@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::check::{CriterionResult, Findings, Interruption, Violations};
 use crate::cli::RunArguments;
-use crate::coordinator::{FaultReport, NodeReport};
+use crate::coordinator::{CpuSteal, FaultReport, NodeReport};
 use crate::distribution::Summary;
 use crate::phases::ShardResult;
 use crate::workload::{FaultKind, Metric, Workload};
@@ -27,6 +27,7 @@ pub struct RunResults {
     pub drain_time_s: f64,
     pub is_drained: bool,
     pub node_error: Option<String>,
+    pub cpu_steal: CpuSteal,
     pub faults: Vec<FaultReport>,
     pub nodes: Vec<NodeReport>,
     pub shards: Vec<ShardResult>,
@@ -69,6 +70,8 @@ pub struct Report {
     pub relay_core_usage: f64,
     pub directory_core_usage: f64,
     pub shard_core_usages: Vec<f64>,
+    /// On the coordinator's machine.
+    pub cpu_steal: CpuSteal,
     pub scheduling_lag_ms: Summary,
     pub max_scheduling_lag_ms: u32,
     /// The length of the drain phase.
@@ -143,6 +146,7 @@ impl Report {
             relay_core_usage: relay_cpu_time_s / window_s,
             directory_core_usage: directory_cpu_time_s / window_s,
             shard_core_usages,
+            cpu_steal: results.cpu_steal,
             scheduling_lag_ms: measurements.scheduling_lag_ms.to_summary(),
             drain_time_s: results.drain_time_s,
             is_drained: results.is_drained,
@@ -277,6 +281,13 @@ impl Display for Report {
             formatter,
             "cores: relays {:.2}, directory {:.2}, driver {driver_core_usage:.2}",
             self.relay_core_usage, self.directory_core_usage
+        )?;
+        let CpuSteal { mean, worst_second } = self.cpu_steal;
+        writeln!(
+            formatter,
+            "CPU steal: {:.1}%, worst second {:.1}%",
+            mean * 100.0,
+            worst_second * 100.0
         )?;
         let peaks = self.get_relay_peaks_mib();
         writeln!(

@@ -18,6 +18,10 @@ const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A machine with at most this many cores cannot spare the one that handles disk interrupts.
 const MAX_CORES_WITHOUT_EXCLUSION: u32 = 8;
 
+/// More nodes than this run at a lower priority. When a partition ends, all are runnable at once,
+/// and would keep the driver and the proxy, which stand for other machines, waiting for a core.
+const MAX_NODES_AT_NORMAL_PRIORITY: usize = 64;
+
 /// Limits on each node of one relay. They are not reservations.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ResourceLimits {
@@ -101,9 +105,11 @@ fn format_cpu_list<'a>(cores: impl IntoIterator<Item = &'a Core>) -> String {
     cores.into_iter().map(|core| core.cpu.to_string()).collect::<Vec<_>>().join(",")
 }
 
-/// Returns the command prefix that confines a process to `cpu_list`.
-pub(crate) fn build_wrapper(cpu_list: String) -> Vec<OsString> {
-    vec!["taskset".into(), "--cpu-list".into(), cpu_list.into()]
+/// Returns the command prefix that confines one of `node_count` nodes to `cpu_list`.
+pub(crate) fn build_wrapper(cpu_list: Option<String>, node_count: usize) -> Vec<OsString> {
+    let priority = (node_count > MAX_NODES_AT_NORMAL_PRIORITY).then_some(["nice", "-n", "10"]);
+    let affinity = cpu_list.as_deref().map(|cpu_list| ["taskset", "--cpu-list", cpu_list]);
+    priority.into_iter().chain(affinity).flatten().map(OsString::from).collect()
 }
 
 /// Confines every thread of a running process to `cpu_list`.

@@ -124,9 +124,14 @@ impl Testbed {
 
     /// Fails if a node exceeded its memory limit or exited without a fault that explains it, or if the proxy failed.
     pub async fn check_health(&self) -> Result<()> {
-        self.network.iter().try_for_each(Network::check_health)?;
+        self.check_proxy()?;
         try_join_all(self.controls.iter().map(NodeControl::check_health)).await?;
         Ok(())
+    }
+
+    /// Fails if the proxy of the emulated network failed.
+    pub fn check_proxy(&self) -> Result<()> {
+        self.network.iter().try_for_each(Network::check_health)
     }
 
     async fn resolve_target(&self, target: Target) -> Result<&[Arc<Node>]> {
@@ -190,11 +195,12 @@ fn create_controls(
         let load_weight = limits.load_weight * FOLLOWER_LOAD_FRACTION;
         *cpu_list = core_allocator.allocate_cores(&ResourceLimits { load_weight, ..*limits })?;
     }
+    let local_node_count = nodes.iter().filter(|(node, ..)| node.is_local).count();
     let mut controls = Vec::new();
     for (node, limits, cpu_list) in nodes {
         let cpu_list = cpu_list.or_else(|| core_allocator.list_unreserved_cpus());
         let mut options = LaunchOptions {
-            wrapper: cpu_list.map(build_wrapper).unwrap_or_default(),
+            wrapper: build_wrapper(cpu_list, local_node_count),
             environment: Vec::new(),
         };
         let mut preload = None;

@@ -85,6 +85,9 @@ pub enum Invariant {
     /// The part of invariant 1 that a slow system violates: a message is still pending at the audit.
     #[strum(to_string = "1 (resolved by the audit)")]
     Resolution,
+    /// Invariant 1 is unverified: the audit could not read the account that has a message's outcome.
+    #[strum(to_string = "1 (readable by the audit)")]
+    Readability,
     #[strum(to_string = "2 (only submitted messages)")]
     Integrity,
     #[strum(to_string = "3 (resubmissions)")]

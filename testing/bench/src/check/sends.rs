@@ -98,6 +98,16 @@ impl SendCheck<'_> {
                     format_args!("{self} has status {status:?}"),
                 );
             }
+            let is_unread = |account| self.run.records.unaudited_accounts.contains(&account);
+            // The status `delivered` rules out an expiry report in the sender's unread timeline.
+            if is_unread(self.message.recipient)
+                || (is_unread(self.message.sender) && status != Some(Ok(MessageStatus::Delivered)))
+            {
+                return violations.add_violation(
+                    Invariant::Readability,
+                    format_args!("{self} has an outcome that the audit could not read"),
+                );
+            }
             "was saved, but is neither in the timeline nor reported as expired"
         } else if !self.is_status_consistent() {
             "has a status that contradicts the timelines"

@@ -194,6 +194,26 @@ fn detects_lost_repeated_and_doubly_resolved_messages() {
 }
 
 #[test]
+fn reports_messages_that_the_audit_could_not_read_apart_from_lost_ones() {
+    for (is_recipient_unread, status, expected) in [
+        (true, Some(Ok(MessageStatus::Delivered)), Invariant::Readability),
+        (false, None, Invariant::Readability),
+        (false, Some(Ok(MessageStatus::Delivered)), Invariant::ExactlyOnce),
+    ] {
+        assert_violates(&[expected], |fixture| {
+            let Message { sender, recipient, .. } = fixture.message;
+            fixture.remove_message();
+            fixture.get_send().status = status;
+            fixture.records.unaudited_accounts.insert(if is_recipient_unread {
+                recipient
+            } else {
+                sender
+            });
+        });
+    }
+}
+
+#[test]
 fn detects_altered_misaddressed_and_refused_messages() {
     assert_violates(&[Invariant::Integrity], |fixture| {
         fixture.get_send().summary.content_hash ^= 1

@@ -4,6 +4,7 @@ mod counters;
 mod faults;
 mod monitor;
 mod shards;
+mod steal;
 mod testbed;
 
 use std::path::Path;
@@ -13,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 pub use faults::FaultReport;
 pub use monitor::NodeReport;
 use shards::LocalShards;
+pub use steal::CpuSteal;
 use tokio_util::sync::CancellationToken;
 use vireo_faults::Testbed;
 
@@ -59,23 +61,30 @@ pub async fn run_workload(arguments: &RunArguments, history_path: Option<&Path>)
     let exchange = Exchange::connect(&address.to_string(), shard_count, shard_count).await?;
     let local_shard_count = if arguments.listen.is_some() { 0 } else { shard_count };
     let history_directory = history_path.and(Some(directory.path()));
-    let shards = LocalShards::start(
+    let mut shards = LocalShards::start(
         &arguments.workload,
         &address.to_string(),
         local_shard_count,
         history_directory,
     )?;
+    let shard_process_ids = Vec::from_iter(shards.list_process_ids());
     let run_phases = async {
         let testbed =
             testbed::start_testbed(&workload, &arguments.nodes, directory.path(), None).await?;
-        testbed.confine_processes(shards.list_process_ids())?;
+        testbed.confine_processes(shard_process_ids)?;
         let is_network_emulated = arguments.nodes.hosts.is_empty();
-        Coordinator { workload: &workload, testbed: &testbed, exchange, started_at }
-            .run_phases(is_network_emulated)
-            .await
+        let coordinator =
+            Coordinator { workload: &workload, testbed: &testbed, exchange, started_at };
+        // A failed node is a finding of the run, but a failed proxy makes all findings meaningless.
+        run_while_healthy(
+            async || testbed.check_proxy(),
+            coordinator.run_phases(is_network_emulated),
+        )
+        .await
     };
     let results = tokio::select! {
         biased;
+        Err(error) = shards.wait_for_failure() => Err(error),
         Ok(Err(error)) = router => Err(error),
         results = run_phases => results,
     }?;
@@ -99,19 +108,19 @@ pub async fn serve_nodes(
     for node in testbed.cluster().nodes().filter(|node| node.is_local) {
         println!("{} is ready: {}", node.name, node.config_path.display());
     }
-    run_while_healthy(&testbed, shutdown).await?;
+    run_while_healthy(async || testbed.check_health().await, shutdown).await?;
     testbed.cluster().stop().await
 }
 
 async fn run_while_healthy<T>(
-    testbed: &Testbed,
+    check_health: impl AsyncFn() -> Result<()>,
     future: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     // Both are polled together, because `future` may hold a lock that `check_health` waits for.
     let wait_for_failure = async {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
-            testbed.check_health().await?;
+            check_health().await?;
         }
     };
     tokio::select! {
@@ -131,7 +140,8 @@ impl Coordinator<'_> {
     /// The coordinator's side of [`crate::phases`].
     async fn run_phases(mut self, is_network_emulated: bool) -> Result<RunResults> {
         let Self { workload, testbed, .. } = self;
-        let schedule_hash = run_while_healthy(testbed, self.run_setup()).await?;
+        let schedule_hash =
+            run_while_healthy(async || testbed.check_health().await, self.run_setup()).await?;
         if is_network_emulated {
             testbed::apply_round_trips(testbed, &workload.network)?;
         }
@@ -143,9 +153,10 @@ impl Coordinator<'_> {
 
         let (clock, drain_ended) =
             (self.exchange.clock.with_origin(start_time), CancellationToken::new());
-        let (faults, nodes, drain) = tokio::join!(
+        let (faults, nodes, cpu_steal, drain) = tokio::join!(
             faults::run_faults(workload, testbed, clock, &drain_ended),
             monitor::monitor_nodes(workload, testbed.cluster(), clock, &drain_ended),
+            steal::measure_steal(clock, [from_seconds(workload.warmup_s), workload.get_duration()]),
             async {
                 let _guard = drain_ended.drop_guard_ref();
                 self.run_drain(clock).await
@@ -161,6 +172,7 @@ impl Coordinator<'_> {
             drain_time_s: to_seconds(drain_end - workload.get_duration()),
             is_drained,
             node_error: testbed.check_health().await.err().map(|error| format!("{error:#}")),
+            cpu_steal: cpu_steal?,
             faults,
             nodes,
             shards,

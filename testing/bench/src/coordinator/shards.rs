@@ -1,9 +1,11 @@
 //! The shard processes that a run starts on its own machine.
 
+use std::convert::Infallible;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::process::{Child, Command};
 
 use crate::cli::WorkloadArguments;
@@ -65,6 +67,15 @@ impl LocalShards {
 
     pub fn list_process_ids(&self) -> impl Iterator<Item = u32> {
         self.children.iter().filter_map(Child::id)
+    }
+
+    /// Fails when a shard exits, which none does before the end of the run.
+    pub async fn wait_for_failure(&mut self) -> Result<Infallible> {
+        let children = self.children.iter_mut().enumerate();
+        let mut exits: FuturesUnordered<_> =
+            children.map(|(index, child)| async move { (index, child.wait().await) }).collect();
+        let Some((index, status)) = exits.next().await else { return std::future::pending().await };
+        bail!("shard {index} exited with {}", status?)
     }
 
     /// Moves the histories of the finished shards to `output`.

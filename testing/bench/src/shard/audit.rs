@@ -77,6 +77,9 @@ pub async fn run_audit(driver: &Arc<Driver>, exchange: &mut Exchange) -> Result<
     };
     records.audit_end = driver.get_clock().now();
     records.moves = exchange.exchange_values(vec![moves; schedule.shard.count]).await?.concat();
+    let own_accounts = vec![records.unaudited_accounts; schedule.shard.count];
+    records.unaudited_accounts =
+        exchange.exchange_values(own_accounts).await?.into_iter().flatten().collect();
     join::resolve_expiries(schedule, &mut records);
     let summaries = exchange.exchange_values(join::export_summaries(schedule, &records)).await?;
     join::import_summaries(schedule, &mut records, summaries)?;
@@ -252,13 +255,12 @@ impl Audit<'_> {
         interleave_relays(&mut items);
         let visit_item = async |(account, item)| {
             let home = self.environment.get_home(account, Time::MAX);
-            if self.failed_relays.lock().contains(&home) {
-                return;
-            }
-            if let Err(error) = visit(account, item).await {
+            if !self.failed_relays.lock().contains(&home) {
+                let Err(error) = visit(account, item).await else { return };
                 self.failed_relays.lock().insert(home);
                 self.driver.records.lock().add_failure(format!("audit of relay {home}: {error}"));
             }
+            self.driver.records.lock().unaudited_accounts.insert(account);
         };
         stream::iter(items).for_each_concurrent(SESSION_CONCURRENCY, visit_item).await;
     }

@@ -35,6 +35,8 @@ impl Workload {
         for stream in workload.streams.iter_mut().filter(|stream| stream.scalable) {
             stream.rate_profile.iter_mut().for_each(|(_, rate)| *rate *= rate_multiplier);
         }
+        assign_default_names(workload.faults.iter_mut().map(|fault| &mut fault.name));
+        assign_default_names(workload.device_events.iter_mut().map(|event| &mut event.name));
         validation::validate_workload(&workload)?;
         Ok(workload)
     }
@@ -140,4 +142,11 @@ impl Workload {
 /// Returns the value for `relay` of a list whose last value applies to all remaining relays.
 pub fn get_relay_value<T: Copy>(values: &[T], relay: usize) -> Option<T> {
     values.get(relay).or(values.last()).copied()
+}
+
+/// Names each unnamed entry of an array by its number.
+fn assign_default_names<'a>(names: impl Iterator<Item = &'a mut String>) {
+    for (name, number) in names.zip(1..).filter(|(name, _)| name.is_empty()) {
+        *name = format!("#{number}");
+    }
 }

@@ -244,6 +244,7 @@ pub enum MovePattern {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeviceEvent {
+    #[serde(default)]
     pub name: String,
     pub cohort: String,
     pub account_fraction: f64,
@@ -264,6 +265,7 @@ pub enum DeviceEventKind {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
+    #[serde(default)]
     pub name: String,
     #[serde(default)]
     pub target: FaultTarget,

@@ -29,6 +29,16 @@ fn accepts_byte_order_mark_crlf_and_scale_up_table() {
 }
 
 #[test]
+fn faults_and_device_events_without_a_name_are_numbered() {
+    let fault =
+        "[[faults]]\nkind = 'partition'\nrelay_range = [0, 0]\nstart_s = 1\nduration_s = 1\n";
+    let text = format!("{SMOKE_WORKLOAD}\n{fault}{fault}").replace("name = \"reset\"", "");
+    let workload = Workload::parse(&text, 1.0).unwrap();
+    assert_eq!(workload.faults.last().unwrap().name, format!("#{}", workload.faults.len()));
+    assert!(workload.device_events.iter().any(|event| event.name.starts_with('#')));
+}
+
+#[test]
 fn errors_name_the_key_and_the_value() {
     let line_index = SMOKE_WORKLOAD.lines().position(|line| line.starts_with("activity_sigma"));
     let line = format!("line {},", line_index.unwrap() + 1);
