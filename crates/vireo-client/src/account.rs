@@ -5,7 +5,7 @@ use std::path::Path;
 use tokio::time::sleep;
 use vireo_protocol::{
     AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, DeviceList, ErrorCode,
-    PlacementStatus, PushSubscription, RelayId, Route, SecretKey,
+    PlacementStatus, PushSubscription, RelayId, Route, SecretKey, Signed,
 };
 
 use crate::client::IncompleteProfile;
@@ -75,7 +75,7 @@ impl Client {
                 code: ErrorCode::RouteConflict,
                 route: Some(route),
                 ..
-            })) => *route,
+            })) => verify_route(&federation, account, *route)?,
             result => result?,
         };
         let location = Location::new(&federation, route.home, 0);
@@ -130,6 +130,28 @@ impl Client {
     pub async fn close_account(&self) -> Result<()> {
         self.context.session.update_account(AccountRequest::CloseAccount).await
     }
+}
+
+/// Checks that the route and the device list in `info` are those of `account`, and returns the list.
+pub(crate) fn verify_account(
+    federation: &Federation,
+    account: AccountId,
+    info: &AccountInfo,
+) -> Result<Signed<DeviceList>> {
+    verify_route(federation, account, info.route)?;
+    federation.verify_device_list(account, info.devices.clone())
+}
+
+fn verify_route(
+    federation: &Federation,
+    account: AccountId,
+    route: CommittedRoute,
+) -> Result<CommittedRoute> {
+    if route.account != account {
+        let detail = format!("got the route of {}, expected that of {account}", route.account);
+        return Err(Error::RelayMisbehaved(detail));
+    }
+    federation.verify_record(route)
 }
 
 pub(crate) async fn discover_federation(

@@ -4,6 +4,7 @@ use vireo_protocol::{
     AccountInfo, AccountRequest, Device, DeviceId, DeviceList, ErrorCode, SecretKey, Signed,
 };
 
+use crate::account::verify_account;
 use crate::client::Context;
 use crate::profile::device_lists::remove_reinstated_devices;
 use crate::session::{DeviceSession, Federation};
@@ -39,6 +40,17 @@ impl Context {
             if device.id != self.device_key.to_id() {
                 self.revoke_device(device.id).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Signs the list again if a recovery gave it a version that an earlier incarnation can outrank.
+    pub async fn raise_list_version(&self, info: &AccountInfo) -> Result<()> {
+        if let Some(account_key) = &self.account_key
+            && info.devices.version < compute_first_version(info.route.incarnation)
+        {
+            update_devices(&self.federation, &self.session, account_key, |_| Ok(())).await?;
+            self.fetch_account().await?;
         }
         Ok(())
     }
@@ -91,10 +103,10 @@ async fn update_devices(
     change: impl Fn(&mut Vec<Device>) -> Result<()>,
 ) -> Result<Signed<DeviceList>> {
     loop {
-        let current = session.get_account().await?.devices;
-        let mut list = federation.verify_device_list(account_key.to_id(), current)?.record;
+        let info = session.get_account().await?;
+        let mut list = verify_account(federation, account_key.to_id(), &info)?.record;
         change(&mut list.devices)?;
-        list.version += 1;
+        list.version = compute_first_version(info.route.incarnation).max(list.version + 1);
         list.validate()?;
         let list = account_key.sign(federation.id(), list);
         match session.update_account(AccountRequest::SetDevices(list.clone())).await {
@@ -104,5 +116,18 @@ async fn update_devices(
     }
 }
 
+/// Returns a version above every list of the incarnations before `incarnation`. Senders may cache
+/// one that only a lost home had.
+pub(crate) fn compute_first_version(incarnation: u64) -> u64 {
+    match incarnation {
+        ..=1 => 1,
+        _ => MAX_TIMESTAMP_VERSION + incarnation * VERSIONS_PER_INCARNATION,
+    }
+}
+
+/// Above any wall time in milliseconds, which stored lists have as their version: the year 10889.
+const MAX_TIMESTAMP_VERSION: u64 = 1 << 48;
+/// Keeps the versions of 500 million incarnations below 2^53, so that they are exact in JSON.
+const VERSIONS_PER_INCARNATION: u64 = 1 << 24;
 /// Bounds the list that each message carries.
 pub(crate) const MAX_REVOKED_DEVICES: usize = 16;

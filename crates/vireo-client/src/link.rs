@@ -13,7 +13,7 @@ use vireo_protocol::{
     AccountId, Device, EncryptionKey, Event, Message, Prekey, Timestamp, decode, encode,
 };
 
-use crate::account::discover_federation;
+use crate::account::{discover_federation, retry_request};
 use crate::client::IncompleteProfile;
 use crate::crypto::inheritance::InheritedState;
 use crate::crypto::opener::{OpenError, Opener, Recipient};
@@ -59,10 +59,13 @@ impl Client {
         let url = relay_url.parse()?;
         let profile = IncompleteProfile::create(directory.as_ref(), Some(account), None).await?;
         let (federation, relay) = discover_federation(&url, on_progress).await?;
+        let now = retry_request(on_progress, || federation.fetch_relay_time(relay)).await?;
         let identity = profile.identity.clone();
         let config = DeviceConfig::new(account, identity.to_device_key(), relay, 0);
-        let code =
-            profile.profile.write(move |database| LinkCode::create(database, &identity)).await?;
+        let code = profile
+            .profile
+            .write(move |database| LinkCode::create(database, &identity, now))
+            .await?;
         Ok(LinkRequest {
             code,
             profile,
@@ -78,7 +81,7 @@ impl Client {
     pub async fn approve_link(&self, code: &LinkCode, share_account_key: bool) -> Result<DeviceId> {
         let context = &self.context;
         let account_key = context.get_account_key()?;
-        code.validate(context.account, Timestamp::now())?;
+        code.validate(context.account, context.session.wait_for_relay_time().await?)?;
         let devices =
             add_device(&context.federation, &context.session, account_key, code.device).await?;
         let sender = loop {
@@ -209,13 +212,18 @@ pub(crate) fn open_inherited_state(
 }
 
 impl LinkCode {
-    pub(crate) fn create(database: &Connection, identity: &Identity) -> Result<Self> {
+    /// `now` is a relay's time, as in [`Self::validate`].
+    pub(crate) fn create(
+        database: &Connection,
+        identity: &Identity,
+        now: Timestamp,
+    ) -> Result<Self> {
         let device = identity.to_device();
         Ok(Self {
             account_prefix: std::array::from_fn(|index| identity.account.0[index]),
             device,
             prekey: generate_one_time_keys(database, device.id, 1)?[0],
-            expires_at: Timestamp::now() + CODE_LIFETIME,
+            expires_at: now + CODE_LIFETIME,
         })
     }
 

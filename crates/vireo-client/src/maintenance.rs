@@ -7,6 +7,7 @@ use tokio::time::{interval, timeout};
 use vireo_protocol::limits::MAX_STANDBY_ROUTES;
 use vireo_protocol::{AccountInfo, AccountRequest, Cursor};
 
+use crate::account::verify_account;
 use crate::client::Context;
 use crate::crypto::fallback::{
     HomeState, is_fallback_upload_due, record_publication, rotate_fallback_key,
@@ -55,6 +56,7 @@ impl Context {
             self.store_location().await?;
             if !info.closed {
                 self.repeat_revocations(&info).await?;
+                self.raise_list_version(&info).await?;
                 self.refill_prekeys(&info).await?;
                 self.renew_standby_routes(&info).await?;
             }
@@ -66,8 +68,7 @@ impl Context {
     /// Gets the account from its home, verifies it and stores its device list.
     pub async fn fetch_account(&self) -> Result<AccountInfo> {
         let info = self.session.get_account().await?;
-        self.federation.verify_record(&info.route)?;
-        let devices = self.federation.verify_device_list(self.account, info.devices.clone())?;
+        let devices = verify_account(&self.federation, self.account, &info)?;
         self.profile.write(move |database| store_device_list(database, &devices)).await?;
         Ok(*info)
     }

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use vireo_protocol::{ApiError, CommittedRoute, Device, DeviceList, RelayId, SecretKey, Timestamp};
+use vireo_protocol::{ApiError, CommittedRoute, Device, DeviceList, RelayId, SecretKey};
 
 use crate::account::{discover_destination, retry_request};
+use crate::devices::compute_first_version;
 use crate::key_export::prepare_import;
 use crate::profile::Profile;
 use crate::profile::device_lists::{
@@ -68,7 +69,7 @@ impl Client {
             sole_device: Some(profile.identity.to_device()),
         };
         let home = claim.submit(relay_url, invite, on_progress).await?.home;
-        // After an interrupted call, the home has that call's list, whose version is lower.
+        // After an interrupted call, the home has that call's list.
         let info =
             retry_request(on_progress, || federation.probe_relay(home, account, &device_key))
                 .await?;
@@ -110,10 +111,9 @@ impl Claim<'_> {
             Some(device) => vec![device],
             None => self.collect_devices(current).await?,
         };
-        // The lost home may have had a later list than this device has seen, which senders cache.
-        let version = Timestamp::now().0;
-        let devices = DeviceList { account: current.account, version, devices };
         let route = current.recover_at(destination);
+        let version = compute_first_version(route.incarnation);
+        let devices = DeviceList { account: current.account, version, devices };
         let placement =
             self.federation.sign_initial_placement(self.account_key, route, devices, &[]);
         self.federation.place_account(placement, invite, on_progress).await

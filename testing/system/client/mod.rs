@@ -1,7 +1,9 @@
 //! The encrypted client library and the user commands.
 
 mod commands;
+mod device_clocks;
 mod devices;
+mod erasure;
 mod interruptions;
 mod messaging;
 mod processes;
@@ -11,6 +13,7 @@ mod relay_time;
 use std::path::PathBuf;
 
 use vireo_client::{AccountId, Client, Draft, EntryKind, MessageStatus};
+use vireo_protocol::{SecretKey, decode};
 
 use crate::support::{TestFederation, apply_timeout};
 
@@ -22,6 +25,16 @@ impl TestFederation {
     pub(crate) async fn create_client(&self, name: &str, relay_index: usize) -> Client {
         let url = &self.get_relay(relay_index).url;
         apply_timeout(Client::open_or_create(self.get_profile_path(name), url, None)).await.unwrap()
+    }
+
+    /// Reads the account key from a profile, for requests that the library does not make.
+    fn load_account_key(&self, name: &str) -> SecretKey {
+        let path = self.get_profile_path(name).join("profile.sqlite");
+        let sql = "SELECT value FROM properties WHERE name = 'identity'";
+        let database = rusqlite::Connection::open(path).unwrap();
+        let identity: Vec<u8> = database.query_row(sql, [], |row| row.get(0)).unwrap();
+        let (_, seed, _): (AccountId, Option<[u8; 32]>, [[u8; 32]; 2]) = decode(&identity).unwrap();
+        SecretKey::from_seed(seed.unwrap())
     }
 
     async fn move_client(&self, client: &Client, relay_index: usize) {

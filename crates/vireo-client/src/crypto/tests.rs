@@ -36,7 +36,7 @@ impl TestDevice {
         let mut list = load_own_device_list(&self.database, self.identity.account).unwrap().record;
         list.devices.push(linked.identity.to_device());
         self.set_devices(list.version + 1, list.devices);
-        let code = LinkCode::create(&linked.database, &linked.identity).unwrap();
+        let code = LinkCode::create(&linked.database, &linked.identity, Timestamp(0)).unwrap();
         seal_inherited_state(&self.database, &self.to_sender(), &code, None).unwrap();
         let parts = self.take_sealed_messages();
         assert_eq!(open_inherited_state(&linked.database, linked.to_recipient(), &parts), Ok(None));
@@ -179,9 +179,10 @@ fn largest_message_to_the_most_devices_fits_an_envelope() {
 #[test]
 fn link_code_detects_a_typo_another_account_and_expiry() {
     let TestDevice { database, identity, .. } = TestDevice::generate();
-    let text = LinkCode::create(&database, &identity).unwrap().to_string();
+    let now = Timestamp(1_000_000);
+    let text = LinkCode::create(&database, &identity, now).unwrap().to_string();
     assert!(text[..text.len() - 1].parse::<LinkCode>().is_err());
-    let (code, now): (LinkCode, _) = (text.parse().unwrap(), Timestamp::now());
+    let code: LinkCode = text.parse().unwrap();
     assert_eq!(code.validate(identity.account, now), Ok(()));
     assert!(code.validate(AccountId(identity.account.0.map(|byte| !byte)), now).is_err());
     assert!(code.validate(identity.account, Timestamp(now.0 + 601_000)).is_err());
