@@ -7,6 +7,7 @@ mod client_api;
 mod damage;
 mod delivery;
 mod dev;
+mod device_connections;
 mod device_guards;
 mod directory;
 mod disk_faults;

@@ -46,6 +46,8 @@ pub enum Request {
     SampleRelays,
     /// Presents the last receipt that this relay issued to the device. Answered with `Account(Done)`.
     PresentReceipt(Signed<Receipt>),
+    /// Reads the relay's clock, as in `Hello`; needs no login. Answered with `Time`.
+    GetTime,
 }
 
 /// The successful result of a [`Request`].
@@ -64,6 +66,8 @@ pub enum Response {
     },
     /// Relay descriptors.
     Relays(Vec<Signed<RelayDescriptor>>),
+    /// The time on the relay's clock.
+    Time(Timestamp),
 }
 
 /// A frame from a relay.

@@ -54,6 +54,7 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
         admission: config.admission.clone(),
         rate_limits: config.rate_limits.clone(),
         dial_policy: config.peers.to_dial_policy(),
+        data_directory: config.data_directory.clone(),
         relay_key: relay.key.clone(),
         directory: relay.directory.clone(),
         descriptors: relay.descriptors.clone(),

@@ -7,7 +7,7 @@ use futures_util::future::BoxFuture;
 use vireo_protocol::limits::{MAX_FRAME_BYTES, MAX_PAGE_ENTRIES};
 use vireo_protocol::{
     AccountRequest, AccountResponse, ApiError, ClientFrame, ErrorCode, Login, Nonce, ReadTimeline,
-    RelayFrame, RelayInfo, Request, Response, Signed, decode,
+    RelayFrame, RelayInfo, Request, Response, Signed, call, decode,
 };
 
 use crate::api::listener::Client;
@@ -89,7 +89,7 @@ impl Dispatcher {
         let now = Instant::now();
         if now >= self.next_receipt_at
             && matches!(self.login, LoginState::Accepted(_))
-            && self.session.has_output()
+            && self.session.get_output_length() > 0
         {
             self.next_receipt_at = now + RECEIPT_INTERVAL;
             if let Some(receipt) = self.service.backend.get_receipt() {
@@ -109,9 +109,9 @@ impl Dispatcher {
             verified_caller = Some(caller);
             // Registered first, so that a revocation or a move after the check closes the session.
             let registration = service.backend.sessions().register(caller, self.session.clone())?;
-            let account = service.call_partition(caller, AccountRequest::GetAccount).await?;
+            let account = service.call_partition(caller, call::get_account()).await?;
             self.login = LoginState::Accepted(registration);
-            Ok(account)
+            Ok(AccountResponse::Account(account))
         }
         .await;
         result.inspect_err(|error| {
@@ -186,6 +186,7 @@ async fn run_relay_request(service: &Service, request: Request) -> Result<Respon
         }
         Request::GetRelay(relay) => Response::Relays(vec![service.get_descriptor(relay).await?]),
         Request::SampleRelays => Response::Relays(service.sample_relays()),
+        Request::GetTime => Response::Time(service.backend.get_info()?.time),
         Request::PresentReceipt(receipt) => {
             service.check_receipt(receipt)?;
             Response::Account(AccountResponse::Done)

@@ -1,5 +1,6 @@
 //! Accepts the connections of devices, and bounds their number and their stalls.
 
+use std::io;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::pin::Pin;
@@ -15,14 +16,20 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
+use rustls::server::Acceptor;
+use rustls::{HandshakeKind, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::ErrorCode;
+use vireo_transport::{ArrivalMonitor, MonitoredStream};
 
 use crate::api::config::ApiConfig;
+use crate::api::handshakes::HandshakeQueue;
 use crate::api::metrics::ApiMetrics;
 use crate::api::rate_limit::get_prefix;
 
@@ -37,7 +44,8 @@ impl<T: AsyncRead + AsyncWrite + Send> Transport for T {}
 #[derive(Clone)]
 pub(crate) struct Client {
     pub address: IpAddr,
-    _permit: Arc<ConnectionPermit>,
+    pub arrivals: ArrivalMonitor,
+    permit: Arc<ConnectionPermit>,
 }
 
 /// Returns the number of connections at which the listener stops accepting.
@@ -49,7 +57,7 @@ pub fn get_connection_limit(config: &ApiConfig) -> usize {
 
 pub(crate) async fn accept_connections(
     mut listener: TcpListener,
-    acceptor: Option<TlsAcceptor>,
+    tls_config: Option<Arc<ServerConfig>>,
     router: Router,
     connection_limit: usize,
     address_limit: Option<NonZeroU32>,
@@ -57,6 +65,11 @@ pub(crate) async fn accept_connections(
 ) {
     let permits = Arc::new(Semaphore::new(connection_limit));
     let address_counts = Arc::new(DashMap::new());
+    let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
+    let handshakes = Arc::new(HandshakeQueue::new(worker_count as u32));
+    let queue = handshakes.clone();
+    let _admissions =
+        AbortOnDropHandle::new(tokio::spawn(async move { queue.admit_handshakes().await }));
     while let Ok(permit) = permits.clone().acquire_owned().await {
         let (stream, address) = Listener::accept(&mut listener).await;
         metrics.connections.inc();
@@ -68,10 +81,15 @@ pub(crate) async fn accept_connections(
             permit.metrics.count_refusal(ErrorCode::RateLimited);
             continue;
         }
-        let client = Client { address: address.ip(), _permit: Arc::new(permit) };
-        let (acceptor, router) = (acceptor.clone(), router.clone());
+        let (address, stream) = (address.ip(), MonitoredStream::new(stream));
+        let client =
+            Client { address, arrivals: stream.monitor().clone(), permit: Arc::new(permit) };
+        let (tls_config, handshakes, router) =
+            (tls_config.clone(), handshakes.clone(), router.clone());
         tokio::spawn(async move {
-            if let Err(error) = serve_connection(stream, client, acceptor, router).await {
+            if let Err(error) =
+                serve_connection(stream, client, tls_config, &handshakes, router).await
+            {
                 tracing::debug!(%error, "client connection failed");
             }
         });
@@ -79,20 +97,22 @@ pub(crate) async fn accept_connections(
 }
 
 async fn serve_connection(
-    stream: TcpStream,
+    stream: MonitoredStream<TcpStream>,
     client: Client,
-    acceptor: Option<TlsAcceptor>,
+    tls_config: Option<Arc<ServerConfig>>,
+    handshakes: &HandshakeQueue,
     router: Router,
-) -> anyhow::Result<()> {
-    stream.set_nodelay(true)?;
+) -> io::Result<()> {
+    stream.get_ref().set_nodelay(true)?;
+    // Otherwise a write shows progress only when a third of a send buffer of megabytes is free.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(stream.get_ref()).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
     let mut stream = TimeoutWriter::new(stream);
-    stream.set_timeout(Some(STALL_TIMEOUT));
+    stream.set_timeout(Some(WRITE_STALL_TIMEOUT));
     let stream = Box::pin(stream);
-    let is_proxied = acceptor.is_none();
-    let stream: Stream = match acceptor {
-        Some(acceptor) => {
-            Box::pin(tokio::time::timeout(STALL_TIMEOUT, acceptor.accept(stream)).await??)
-        }
+    let is_proxied = tls_config.is_none();
+    let stream: Stream = match tls_config {
+        Some(config) => accept_tls(stream, config, handshakes, &client.permit.metrics).await?,
         None => stream,
     };
     let router = TowerToHyperService::new(router);
@@ -110,8 +130,39 @@ async fn serve_connection(
         .max_buf_size(MAX_HEADER_BYTES)
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades()
-        .await?;
-    Ok(())
+        .await
+        .map_err(io::Error::other)
+}
+
+/// Reads the `ClientHello`, which is cheap, and answers it once `handshakes` admits it.
+async fn accept_tls(
+    stream: Pin<Box<TimeoutWriter<MonitoredStream<TcpStream>>>>,
+    config: Arc<ServerConfig>,
+    handshakes: &HandshakeQueue,
+    metrics: &ApiMetrics,
+) -> io::Result<Stream> {
+    let start =
+        timeout(STALL_TIMEOUT, LazyConfigAcceptor::new(Acceptor::default(), stream)).await??;
+    let socket = TimeoutWriter::get_ref(&start.io).get_ref();
+    let mut next_byte = [0];
+    metrics.waiting_handshakes.inc();
+    let is_admitted = tokio::select! {
+        biased;
+        Ok(0) | Err(_) = socket.peek(&mut next_byte) => false,
+        result = timeout(STALL_TIMEOUT, handshakes.wait_for_admission()) => result.is_ok(),
+    };
+    metrics.waiting_handshakes.dec();
+    if !is_admitted {
+        metrics.count_handshake("skipped");
+        return Err(io::Error::other("it closed or timed out before its handshake started"));
+    }
+    let stream = async { timeout(STALL_TIMEOUT, start.into_stream(config)).await? }
+        .await
+        .inspect_err(|_| metrics.count_handshake("failed"))?;
+    handshakes.record_completion();
+    let is_resumed = stream.get_ref().1.handshake_kind() == Some(HandshakeKind::Resumed);
+    metrics.count_handshake(if is_resumed { "resumed" } else { "full" });
+    Ok(Box::pin(stream))
 }
 
 /// Returns the last address of `X-Forwarded-For`, which is the only one that the proxy wrote.
@@ -137,8 +188,12 @@ impl Drop for ConnectionPermit {
     }
 }
 
-/// Bounds a TLS handshake, the wait for a request's headers or body, and a write without progress.
+/// Bounds each step of a TLS handshake, the wait for a request's headers, and a pause in its body.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A slow reader frees its receive window in steps: at 32 kbit/s, this allows steps of 360 kB.
+const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(90);
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_SOCKET_BYTES: u32 = 64 * 1024;
 /// File descriptors left for storage, peer links and the other listeners.
 const RESERVED_FILE_COUNT: u64 = 2000;
 const MAX_HEADER_BYTES: usize = 64 * 1024;

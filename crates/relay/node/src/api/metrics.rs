@@ -7,13 +7,15 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use vireo_protocol::{AccountResponse, ApiError, ErrorCode};
+use vireo_protocol::ErrorCode;
 
 /// [`Self::register`] describes each field.
 pub(crate) struct ApiMetrics {
     pub connections: Gauge,
+    pub waiting_handshakes: Gauge,
     pub wake_ups: Counter,
     pub failed_wake_ups: Counter,
+    handshakes: Family<[(&'static str, &'static str); 1], Counter>,
     refusals: Family<[(&'static str, &'static str); 1], Counter>,
     submit_duration: Histogram,
 }
@@ -22,6 +24,10 @@ impl ApiMetrics {
     pub(crate) fn register(&self, registry: &mut Registry) {
         let help = "Open connections to the client API";
         registry.register("api_connections", help, self.connections.clone());
+        let help = "Connections that wait to start their TLS handshake";
+        registry.register("api_waiting_handshakes", help, self.waiting_handshakes.clone());
+        let help = "TLS handshakes, by outcome: full, resumed, failed, or skipped before its start";
+        registry.register("api_handshakes", help, self.handshakes.clone());
         let help = "Requests that were answered with an error, by its code";
         registry.register("api_refusals", help, self.refusals.clone());
         let help = "Wake-ups that a push service accepted";
@@ -32,18 +38,16 @@ impl ApiMetrics {
         registry.register("submit_duration_seconds", help, self.submit_duration.clone());
     }
 
+    pub(crate) fn count_handshake(&self, outcome: &'static str) {
+        self.handshakes.get_or_create(&[("outcome", outcome)]).inc();
+    }
+
     pub(crate) fn count_refusal(&self, code: ErrorCode) {
         self.refusals.get_or_create(&[("code", code.name())]).inc();
     }
 
-    pub(crate) fn observe_response(
-        &self,
-        result: &Result<AccountResponse, ApiError>,
-        received_at: Instant,
-    ) {
-        if let Ok(AccountResponse::Saved(_)) = result {
-            self.submit_duration.observe(received_at.elapsed().as_secs_f64());
-        }
+    pub(crate) fn observe_submit(&self, received_at: Instant) {
+        self.submit_duration.observe(received_at.elapsed().as_secs_f64());
     }
 }
 
@@ -51,6 +55,8 @@ impl Default for ApiMetrics {
     fn default() -> Self {
         Self {
             connections: Gauge::default(),
+            waiting_handshakes: Gauge::default(),
+            handshakes: Family::default(),
             wake_ups: Counter::default(),
             failed_wake_ups: Counter::default(),
             refusals: Family::default(),

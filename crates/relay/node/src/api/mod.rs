@@ -3,10 +3,12 @@
 //! This module authenticates, admits and rate-limits requests, and passes them to a [`Backend`].
 //! The backend answers through a [`Reply`] and pushes through [`Sessions`].
 
+mod activity;
 mod backend;
 mod config;
 mod dispatcher;
 mod framing;
+mod handshakes;
 mod http;
 mod invites;
 mod listener;
@@ -18,10 +20,12 @@ mod service;
 mod session;
 mod sessions;
 mod socket;
+mod tickets;
 mod tls;
 mod wake_ups;
 mod web_push;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,6 +55,8 @@ pub struct ServerOptions {
     pub rate_limits: RateLimitConfig,
     /// The addresses to which wake-ups may be sent.
     pub dial_policy: DialPolicy,
+    /// Where the keys of TLS session tickets are stored.
+    pub data_directory: PathBuf,
     /// The relay's key.
     pub relay_key: SecretKey,
     /// The federation's directory.
@@ -62,11 +68,11 @@ pub struct ServerOptions {
 /// Accepts connections and sends wake-ups until the future is dropped.
 pub async fn serve(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow::Result<()> {
     let mut tasks = JoinSet::new();
-    let acceptor = tls::build_acceptor(&options.api, &options.relay_key, &mut tasks)?;
+    let tls_config = tls::build_server_config(&options, &mut tasks)?;
     let listener = bind_tcp_listener(options.api.listen).context("api.listen")?;
     let connection_limit = get_connection_limit(&options.api);
     // Behind a reverse proxy, every connection comes from one address.
-    let address_limit = (options.rate_limits.enabled && acceptor.is_some())
+    let address_limit = (options.rate_limits.enabled && tls_config.is_some())
         .then_some(options.rate_limits.address_connections);
     let service = Arc::new(Service::new(options, backend)?);
     tasks.spawn(wake_ups::send_wake_ups(service.clone()));
@@ -74,7 +80,7 @@ pub async fn serve(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow:
     let (metrics, router) = (service.metrics().clone(), http::build_router(service));
     listener::accept_connections(
         listener,
-        acceptor,
+        tls_config,
         router,
         connection_limit,
         address_limit,

@@ -64,24 +64,16 @@ impl Destination {
             // The receiver is gone if the requester has disconnected.
             Self::Channel(sender) => _ = sender.send(result),
             Self::Request { session, request_id, reserved_bytes, received_at } => {
-                session.metrics.observe_response(&result, received_at);
+                if let Ok(AccountResponse::Saved(_)) = result {
+                    session.metrics.observe_submit(received_at);
+                }
                 session.send_response(request_id, reserved_bytes, result.map(Response::Account));
             }
             Self::Subscription { session, request } => {
-                let page = result.map(|response| extract_response!(response, Timeline));
+                let page =
+                    result.and_then(|response| Ok(Response::Account(response).into_timeline()?));
                 session.push_page(request, page);
             }
         }
     }
 }
-
-/// Returns the content of the `AccountResponse` variant with which a partition answers a request.
-macro_rules! extract_response {
-    ($response:expr, $variant:ident) => {
-        match $response {
-            vireo_protocol::AccountResponse::$variant(content) => content,
-            other => unreachable!("expected a {} response, got {other:?}", stringify!($variant)),
-        }
-    };
-}
-pub(crate) use extract_response;

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use vireo_directory_client::{DescriptorCache, DirectoryClient};
+use vireo_protocol::call::AccountCall;
 use vireo_protocol::{
-    AccountId, AccountRequest, AccountResponse, ApiError, CommittedRoute, ErrorCode, FederationId,
-    Placement, PlacementStatus, Receipt, RelayDescriptor, RelayId, Signed, Verify,
+    AccountId, AccountRequest, ApiError, CommittedRoute, ErrorCode, FederationId, Placement,
+    PlacementStatus, Receipt, RelayDescriptor, RelayId, Response, Signed, Verify,
     check_standby_route_count,
 };
 
 use crate::api::login::{Authenticator, Caller};
 use crate::api::metrics::ApiMetrics;
 use crate::api::rate_limit::RateLimits;
-use crate::api::reply::extract_response;
 use crate::api::wake_ups::ExpiredEndpoints;
 use crate::api::web_push::PushClient;
 use crate::api::{AdmissionConfig, AdmissionPolicy, Backend, Reply, ServerOptions};
@@ -61,14 +61,14 @@ impl Service {
         self.backend.send_request(caller.account, caller.device, request, reply);
     }
 
-    pub(crate) async fn call_partition(
+    pub(crate) async fn call_partition<Output>(
         &self,
         caller: Caller,
-        request: AccountRequest,
-    ) -> Result<AccountResponse, ApiError> {
+        call: AccountCall<Output>,
+    ) -> Result<Output, ApiError> {
         let (reply, response) = Reply::channel();
-        self.send_request(caller, request, reply);
-        response.await
+        self.send_request(caller, call.request, reply);
+        Ok((call.parse_response)(Response::Account(response.await?))?)
     }
 
     pub(crate) async fn place_account(
@@ -83,7 +83,7 @@ impl Service {
         self.check_admission(&placement, invite).await?;
         let (reply, response) = Reply::channel();
         self.backend.send_placement(placement, reply);
-        Ok(extract_response!(response.await?, Placement))
+        Ok(Response::Account(response.await?).into_placement()?)
     }
 
     pub(crate) async fn get_route(&self, account: AccountId) -> Result<CommittedRoute, ApiError> {

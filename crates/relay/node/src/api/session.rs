@@ -90,8 +90,8 @@ impl Session {
         }
     }
 
-    pub(crate) fn has_output(&self) -> bool {
-        !self.queue.lock().output.is_empty()
+    pub(crate) fn get_output_length(&self) -> usize {
+        self.queue.lock().output.len()
     }
 
     pub(crate) fn is_subscribed(&self) -> bool {

@@ -8,24 +8,26 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::StreamExt;
 use parking_lot::RwLock;
+use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use tokio::task::JoinSet;
-use tokio_rustls::TlsAcceptor;
 use url::Url;
-use vireo_protocol::SecretKey;
+use vireo_protocol::Timestamp;
 use vireo_transport::{Identity, build_device_client_config, build_device_server_config};
 
-use crate::api::config::{AcmeConfig, ApiConfig, CertificateFiles, TlsConfig};
+use crate::api::ServerOptions;
+use crate::api::config::{AcmeConfig, CertificateFiles, TlsConfig};
+use crate::api::tickets::TicketKeys;
 
-/// Builds the acceptor, or `None` behind a reverse proxy. The renewal task is added to `tasks`.
-pub(crate) fn build_acceptor(
-    config: &ApiConfig,
-    relay_key: &SecretKey,
+/// Returns `None` behind a reverse proxy. The renewal and rotation tasks are added to `tasks`.
+pub(crate) fn build_server_config(
+    options: &ServerOptions,
     tasks: &mut JoinSet<()>,
-) -> anyhow::Result<Option<TlsAcceptor>> {
+) -> anyhow::Result<Option<Arc<ServerConfig>>> {
+    let ServerOptions { api: config, relay_key, data_directory, .. } = options;
     let mut alpn_protocols = vec![b"http/1.1".to_vec()];
     let resolver: Arc<dyn ResolvesServerCert> = match &config.tls {
         TlsConfig::Proxy => return Ok(None),
@@ -42,9 +44,12 @@ pub(crate) fn build_acceptor(
     };
     let mut server_config = build_device_server_config(resolver);
     server_config.alpn_protocols = alpn_protocols;
-    server_config.ticketer = rustls::crypto::ring::Ticketer::new()?;
-    server_config.send_tls13_tickets = 1;
-    Ok(Some(Arc::new(server_config).into()))
+    let ticket_keys = Arc::new(TicketKeys::load(data_directory, Timestamp::now()));
+    tasks.spawn(ticket_keys.clone().rotate_periodically());
+    server_config.ticketer = ticket_keys;
+    // A client uses a ticket once, also in an attempt that fails.
+    server_config.send_tls13_tickets = 2;
+    Ok(Some(Arc::new(server_config)))
 }
 
 #[derive(Debug)]

@@ -10,10 +10,9 @@ use quick_cache::sync::Cache;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use vireo_protocol::{AccountRequest, ApiError, ErrorCode, PushSubscription};
+use vireo_protocol::{ApiError, ErrorCode, PushSubscription, call};
 
 use crate::api::login::Caller;
-use crate::api::reply::extract_response;
 use crate::api::service::Service;
 use crate::api::web_push::PushError;
 
@@ -130,10 +129,10 @@ async fn wake_device(service: Arc<Service>, caller: Caller) {
 
 /// Returns whether the device acknowledges the newest entry within one interval.
 async fn wait_for_acknowledgement(service: &Service, caller: Caller) -> Result<bool, ApiError> {
-    let get_account = || service.call_partition(caller, AccountRequest::GetAccount);
-    let last_position = extract_response!(get_account().await?, Account).last_position;
+    let get_account = || service.call_partition(caller, call::get_account());
+    let last_position = get_account().await?.last_position;
     sleep(WAKE_UP_INTERVAL).await;
-    Ok(extract_response!(get_account().await?, Account).acknowledged_position >= last_position)
+    Ok(get_account().await?.acknowledged_position >= last_position)
 }
 
 /// The minimum time between two wake-ups of a device.

@@ -7,13 +7,12 @@ use utoipa::ToSchema;
 use utoipa_axum::routes;
 use vireo_protocol::{
     AccountId, AccountInfo, AccountRequest, DeviceList, KeyBundle, KeyQuery, PrekeyUpload,
-    PushSubscription, Route, Signed,
+    PushSubscription, Route, Signed, call,
 };
 
 use super::extract::{JsonBody, Path};
 use super::{Problem, Routes, ServiceState};
 use crate::api::login::Caller;
-use crate::api::reply::extract_response;
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -34,15 +33,14 @@ pub(super) async fn update_account(
     caller: Caller,
     request: AccountRequest,
 ) -> UpdateResult {
-    service.call_partition(caller, request).await?;
+    service.call_partition(caller, call::update_account(request)).await?;
     Ok(NoContent)
 }
 
 /// Describes the account.
 #[utoipa::path(get, path = "/v1/account", responses((status = OK, body = AccountInfo)))]
 async fn get_account(service: ServiceState, caller: Caller) -> Result<Json<AccountInfo>, Problem> {
-    let response = service.call_partition(caller, AccountRequest::GetAccount).await?;
-    Ok(Json(*extract_response!(response, Account)))
+    Ok(Json(*service.call_partition(caller, call::get_account()).await?))
 }
 
 /// Closes the account permanently. Its timeline stays readable.
@@ -139,7 +137,7 @@ async fn query_keys(
     JsonBody(query): JsonBody<KeyQuery>,
 ) -> Result<Json<KeyBundle>, Problem> {
     // The token can outlive the device's revocation, which only the partition knows of.
-    service.call_partition(caller, AccountRequest::GetAccount).await?;
+    service.call_partition(caller, call::get_account()).await?;
     service.rate_limits.check_key_query(caller)?;
     Ok(Json(service.backend.get_keys(query).await?))
 }

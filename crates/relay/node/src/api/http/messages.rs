@@ -8,14 +8,14 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
-    AccountRequest, ApiError, Cursor, MessageKey, MessageStatus, ReadTimeline, Submit, TimelinePage,
+    AccountRequest, ApiError, Cursor, MessageKey, MessageStatus, ReadTimeline, Submit,
+    TimelinePage, call,
 };
 
 use super::account::{UpdateResult, update_account};
 use super::extract::{JsonBody, Path, Query};
 use super::{Problem, Routes, ServiceState};
 use crate::api::login::Caller;
-use crate::api::reply::extract_response;
 use crate::api::service::Service;
 use crate::api::session::Session;
 
@@ -45,9 +45,9 @@ async fn submit_message(
     JsonBody(submit): JsonBody<Submit>,
 ) -> Result<Json<SavedMessage>, Problem> {
     let (key, received_at) = (submit.envelope.message.key, Instant::now());
-    let result = service.call_partition(caller, AccountRequest::Submit(submit)).await;
-    service.metrics().observe_response(&result, received_at);
-    Ok(Json(SavedMessage { key, status: extract_response!(result?, Saved) }))
+    let status = service.call_partition(caller, call::submit_message(submit)).await?;
+    service.metrics().observe_submit(received_at);
+    Ok(Json(SavedMessage { key, status }))
 }
 
 /// Gets the status of a message that the account has submitted.
@@ -58,8 +58,8 @@ async fn get_message_status(
     caller: Caller,
     Path(key): Path<MessageKey>,
 ) -> Result<Json<SavedMessage>, Problem> {
-    let response = service.call_partition(caller, AccountRequest::GetStatus(key)).await?;
-    Ok(Json(SavedMessage { key, status: extract_response!(response, Status) }))
+    let status = service.call_partition(caller, call::get_status(key)).await?;
+    Ok(Json(SavedMessage { key, status }))
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -110,8 +110,7 @@ async fn read_page(
     caller: Caller,
     read: ReadTimeline,
 ) -> Result<TimelinePage, ApiError> {
-    let response = service.call_partition(caller, AccountRequest::ReadTimeline(read)).await?;
-    Ok(extract_response!(response, Timeline))
+    service.call_partition(caller, call::read_timeline(read)).await
 }
 
 /// Confirms that this device has stored every entry up to a position, so the relay may drop them.

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 use vireo_protocol::{
-    AccountId, AccountRequest, CommittedRoute, Cursor, Login, Nonce, Placement, PlacementStatus,
-    ReadTimeline, Receipt, RelayDescriptor, RelayId, RelayInfo, Signed, Timestamp,
+    AccountId, CommittedRoute, Cursor, Login, Nonce, Placement, PlacementStatus, ReadTimeline,
+    Receipt, RelayDescriptor, RelayId, RelayInfo, Signed, Timestamp, call,
 };
 
 use super::extract::{JsonBody, Path};
@@ -119,10 +119,10 @@ async fn log_in(
     let authenticator = &service.authenticator;
     let caller =
         authenticator.verify_login(&login, authenticator.consume_challenge(login.nonce))?;
-    if let Err(refusal) = service.call_partition(caller, AccountRequest::GetAccount).await {
+    if let Err(refusal) = service.call_partition(caller, call::get_account()).await {
         // A former home admits the devices for which it keeps an archived timeline.
         let after = Cursor { incarnation: 0, position: 0 };
-        let read = AccountRequest::ReadTimeline(ReadTimeline { after, limit: 1, archived: true });
+        let read = call::read_timeline(ReadTimeline { after, limit: 1, archived: true });
         service.call_partition(caller, read).await.map_err(|_| refusal)?;
     }
     let expires_at = Timestamp::now() + TOKEN_LIFETIME;

@@ -32,8 +32,10 @@ pub(super) async fn upgrade_to_socket(
         let mut reader = MessageReader::default();
         reader.append_bytes(&parts.read_buf);
         let session = Session::new(service.metrics().clone());
+        let arrivals = client.arrivals.clone();
         let dispatcher = Dispatcher::new(service, session.clone(), client, info);
-        let mut socket = Socket { stream: parts.io.into_inner(), reader, session, dispatcher };
+        let mut socket =
+            Socket { stream: parts.io.into_inner(), arrivals, reader, session, dispatcher };
         // A new task, so that the memory of the handshake is freed.
         tokio::spawn(async move {
             if let Err(error) = socket.serve().await {

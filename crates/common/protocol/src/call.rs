@@ -1,0 +1,125 @@
+//! The requests of a device, each paired with the type of its result.
+
+use crate::{
+    AccountInfo, AccountRequest, AccountResponse, ApiError, ErrorCode, KeyBundle, KeyQuery, Login,
+    MessageKey, MessageStatus, Placement, PlacementStatus, ReadTimeline, RelayDescriptor, RelayId,
+    Request, Response, Signed, Submit, TimelinePage, Timestamp,
+};
+
+/// A request whose response holds an `Output`.
+#[derive(Clone, Debug)]
+pub struct Call<Output, Body = Request> {
+    /// What to send.
+    pub request: Body,
+    /// Converts the response.
+    pub parse_response: fn(Response) -> Result<Output, UnexpectedResponse>,
+}
+
+/// A [`Call`] for the logged-in account.
+pub type AccountCall<Output> = Call<Output, AccountRequest>;
+
+/// A response has another variant than its request specifies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the response is not `{expected}`")]
+pub struct UnexpectedResponse {
+    /// The specified variant.
+    pub expected: &'static str,
+}
+
+/// For a relay, whose partition has then answered with an unknown effect.
+impl From<UnexpectedResponse> for ApiError {
+    fn from(error: UnexpectedResponse) -> Self {
+        Self::new(ErrorCode::Unavailable, error.to_string())
+    }
+}
+
+impl<Output> From<AccountCall<Output>> for Call<Output> {
+    fn from(call: AccountCall<Output>) -> Self {
+        Self { request: Request::Account(call.request), parse_response: call.parse_response }
+    }
+}
+
+/// [`AccountRequest::Submit`].
+pub fn submit_message(submit: Submit) -> AccountCall<MessageStatus> {
+    Call { request: AccountRequest::Submit(submit), parse_response: Response::into_saved }
+}
+
+/// [`AccountRequest::GetStatus`].
+pub fn get_status(key: MessageKey) -> AccountCall<MessageStatus> {
+    Call { request: AccountRequest::GetStatus(key), parse_response: Response::into_status }
+}
+
+/// [`AccountRequest::ReadTimeline`].
+pub fn read_timeline(read: ReadTimeline) -> AccountCall<TimelinePage> {
+    Call { request: AccountRequest::ReadTimeline(read), parse_response: Response::into_timeline }
+}
+
+/// [`AccountRequest::GetAccount`].
+pub fn get_account() -> AccountCall<Box<AccountInfo>> {
+    Call { request: AccountRequest::GetAccount, parse_response: Response::into_account }
+}
+
+/// A `request` that is answered with `Done`.
+pub fn update_account(request: AccountRequest) -> AccountCall<()> {
+    Call { request, parse_response: Response::into_done }
+}
+
+/// [`Request::Login`].
+pub fn log_in(login: Signed<Login>) -> Call<Box<AccountInfo>> {
+    Call { request: Request::Login(login), parse_response: Response::into_account }
+}
+
+/// [`Request::GetKeys`].
+pub fn get_keys(query: KeyQuery) -> Call<KeyBundle> {
+    Call { request: Request::GetKeys(query), parse_response: Response::into_keys }
+}
+
+/// [`Request::Place`].
+pub fn place_account(placement: Placement, invite: Option<String>) -> Call<PlacementStatus> {
+    Call { request: Request::Place { placement, invite }, parse_response: Response::into_placement }
+}
+
+/// [`Request::GetRelay`].
+pub fn get_relay(relay: RelayId) -> Call<Vec<Signed<RelayDescriptor>>> {
+    Call { request: Request::GetRelay(relay), parse_response: Response::into_relays }
+}
+
+/// [`Request::SampleRelays`].
+pub fn sample_relays() -> Call<Vec<Signed<RelayDescriptor>>> {
+    Call { request: Request::SampleRelays, parse_response: Response::into_relays }
+}
+
+/// Defines one method of [`Response`] for each variant, which returns its content.
+macro_rules! define_parsers {
+    ($($name:ident -> $output:ty { $variant:literal, $pattern:pat => $content:expr })*) => {
+        impl Response {$(
+            #[doc = concat!("Returns the content of `", $variant, "`.")]
+            pub fn $name(self) -> Result<$output, UnexpectedResponse> {
+                match self {
+                    $pattern => Ok($content),
+                    _ => Err(UnexpectedResponse { expected: $variant }),
+                }
+            }
+        )*}
+    };
+}
+
+define_parsers! {
+    into_done -> () { "Done", Self::Account(AccountResponse::Done) => () }
+    into_saved -> MessageStatus { "Saved", Self::Account(AccountResponse::Saved(status)) => status }
+    into_status -> MessageStatus {
+        "Status", Self::Account(AccountResponse::Status(status)) => status
+    }
+    into_timeline -> TimelinePage {
+        "Timeline", Self::Account(AccountResponse::Timeline(page)) => page
+    }
+    into_account -> Box<AccountInfo> {
+        "Account", Self::Account(AccountResponse::Account(info)) => info
+    }
+    into_placement -> PlacementStatus {
+        "Placement", Self::Account(AccountResponse::Placement(status)) => status
+    }
+    into_keys -> KeyBundle { "Keys", Self::Account(AccountResponse::Keys(bundle)) => bundle }
+    into_relays -> Vec<Signed<RelayDescriptor>> { "Relays", Self::Relays(relays) => relays }
+    into_time -> Timestamp { "Time", Self::Time(time) => time }
+}
