@@ -6,10 +6,12 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use vireo_core::StoredAccount;
 use vireo_faults::{Fault, Target, Testbed};
-use vireo_protocol::{AccountId, DeviceId, FlowId, MessageKey, Timestamp};
-use vireo_storage::{Store, StoreConfig, Urgency};
+use vireo_protocol::account_rows::{FlowRecord, Header, KeyRecord};
+use vireo_protocol::{AccountId, CommittedRoute, MessageKey, MessageStatus, Timestamp};
+use vireo_state::prefixes::{self, AccountTable};
+use vireo_state::{Key, ScanLimit};
+use vireo_storage::{Store, StoreConfig, Urgency, Writer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::workload::{Preload, Workload};
@@ -57,19 +59,10 @@ impl PreloadedHistory {
             self.preload;
         let store = Store::open(directory, &StoreConfig::default())?;
         let mut writer = store.commit_queue().create_writer();
-        let accounts = StoredAccount::list_all(&mut writer)?;
+        let accounts = list_hosted_accounts(&mut writer)?;
         let mut tickets = std::collections::VecDeque::new();
-        for account in &accounts {
-            let sent_keys = (0..key_count).map(|index| {
-                let (key, mut random) = self.derive_key(account.id, index, key_count);
-                (key, random.random())
-            });
-            let incoming_flows = (0..flow_count).map(|index| {
-                let (key, mut random) = self.derive_key(account.id, index, flow_count);
-                let (sender, device) = (AccountId(random.random()), DeviceId(random.random()));
-                (FlowId { sender, device, recipient: account.id }, key)
-            });
-            account.add_history(&mut writer, self.delivery_window, sent_keys, incoming_flows)?;
+        for &(storage_id, account) in &accounts {
+            self.write_history(&mut writer, storage_id.to_be_bytes(), account)?;
             if writer.uncommitted_bytes() >= COMMIT_BYTES {
                 tickets.push_back(writer.commit(Urgency::Immediate));
                 // Two pending commits keep the log busy and the writer's overlay small.
@@ -89,6 +82,44 @@ impl PreloadedHistory {
         Ok(())
     }
 
+    /// Records the keys and flows of `account` as delivered. No collection timer is armed, because
+    /// the run ends before the first deadline.
+    fn write_history(
+        &self,
+        writer: &mut Writer,
+        storage_id: [u8; 8],
+        account: AccountId,
+    ) -> Result<()> {
+        let Preload { key_count_per_account: key_count, flow_count_per_account: flow_count } =
+            self.preload;
+        let header_key: Key<Header> = Key::for_account(storage_id, AccountTable::Header);
+        let mut header = header_key.read(writer)?.unwrap_or_default();
+        for index in 0..key_count {
+            let (key, mut random) = self.derive_key(account, index, key_count);
+            let record = KeyRecord {
+                digest: random.random(),
+                status: MessageStatus::Delivered,
+                retain_until: None,
+            };
+            Key::for_account(storage_id, AccountTable::KeyRecords)
+                .join(&key.0)
+                .write(writer, &record);
+            header.highest_key = header.highest_key.max(key);
+        }
+        for index in 0..flow_count {
+            let (delivered_through, mut random) = self.derive_key(account, index, flow_count);
+            let sender_and_device: [u8; 64] = random.random();
+            let record =
+                FlowRecord { delivered_through, sender_route_version: 1, ..FlowRecord::default() };
+            Key::for_account(storage_id, AccountTable::FlowRecords)
+                .join(&sender_and_device)
+                .write(writer, &record);
+            header.flow_record_count += 1;
+        }
+        header_key.write(writer, &header);
+        Ok(())
+    }
+
     /// Returns key `index` of `count` keys that span half a window, and a generator for its record.
     fn derive_key(&self, account: AccountId, index: u32, count: u32) -> (MessageKey, SmallRng) {
         let mut random = SmallRng::seed_from_u64(xxh3_64_with_seed(&account.0, index.into()));
@@ -96,4 +127,20 @@ impl PreloadedHistory {
         let timestamp = Timestamp(self.end_time.0.saturating_sub(age.as_millis() as u64));
         (MessageKey::new(timestamp, random.random()), random)
     }
+}
+
+/// Returns the storage id and the id of each hosted account, in the order of their rows.
+fn list_hosted_accounts(writer: &mut Writer) -> Result<Vec<(u64, AccountId)>> {
+    let mut accounts = Vec::new();
+    for slot in 0..=i8::MAX as u8 {
+        let entries: Key<()> = Key::for_slot(slot, prefixes::slot::ACCOUNT_ENTRIES);
+        for (_, value) in entries.scan(writer, &[], ScanLimit::from_row_count(usize::MAX))?.rows {
+            // An entry starts with the route and the storage id of the hosted copy.
+            let (hosting, _): (Option<(CommittedRoute, u64)>, _) =
+                postcard::take_from_bytes(&value)?;
+            accounts.extend(hosting.map(|(route, storage_id)| (storage_id, route.account)));
+        }
+    }
+    accounts.sort_unstable();
+    Ok(accounts)
 }

@@ -11,9 +11,9 @@ use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, DeviceId, RelayId, Release, Route,
     Signed, Verified,
 };
-use vireo_state::MemoryState;
+use vireo_state::{Keyspace, MemoryState};
 
-use crate::damage::{DamagedState, KeyRange};
+use crate::damage::{CacheMisses, DamagedState, KeyRange};
 use crate::fixtures::{START_TIME, create_device_id, is_relay_id, sign_record};
 
 /// How often each rule has fired, by discriminant.
@@ -25,7 +25,10 @@ pub struct Node {
     pub runtime: RuntimeStatus,
     pub disk: MemoryState,
     pub unreadable_ranges: Vec<KeyRange>,
+    pub cache_misses: CacheMisses,
     pub shared: SharedState,
+    /// The inputs that missed the cache, and the later inputs of their accounts.
+    parked_inputs: Vec<Input>,
     partitions: Vec<Partition>,
 }
 
@@ -57,11 +60,13 @@ pub struct Effect {
 pub struct Batch {
     pub effects: Vec<Effect>,
     pub rule_counts: RuleCounts,
+    /// The number of point reads, scans and scanned rows.
+    pub read_count: usize,
 }
 
 impl Default for Batch {
     fn default() -> Self {
-        Self { effects: Vec::new(), rule_counts: [0; Rule::ALL.len()] }
+        Self { effects: Vec::new(), rule_counts: [0; Rule::ALL.len()], read_count: 0 }
     }
 }
 
@@ -88,7 +93,9 @@ impl Node {
             runtime,
             disk: MemoryState::default(),
             unreadable_ranges: Vec::new(),
+            cache_misses: CacheMisses::default(),
             shared,
+            parked_inputs: Vec::new(),
             partitions: Vec::new(),
         };
         node.restart_process(partition_count);
@@ -99,11 +106,32 @@ impl Node {
     pub fn restart_process(&mut self, partition_count: usize) {
         self.disk.drop_unsynced_writes();
         self.shared.routes.clear();
+        self.parked_inputs.clear();
         let create_partition = |index| Partition::new(self.config.clone(), index, partition_count);
         self.partitions = (0..partition_count).map(create_partition).collect();
     }
 
     pub fn handle_input(&mut self, input: &Input, batch: &mut Batch) {
+        // A claim must take effect before the lease that carried it.
+        let is_same_account = |parked: &Input| parked.account() == input.account();
+        if !matches!(input, Input::Claim(_)) && self.parked_inputs.iter().any(is_same_account) {
+            return self.parked_inputs.push(input.clone());
+        }
+        self.apply_input(input, batch);
+    }
+
+    /// Repeats the work that cache misses have parked.
+    pub fn finish_load(&mut self, batch: &mut Batch) {
+        if std::mem::take(&mut self.cache_misses.needs_load) {
+            self.partitions.iter_mut().for_each(Partition::resume_parked_work);
+            for input in std::mem::take(&mut self.parked_inputs) {
+                self.handle_input(&input, batch);
+            }
+        }
+    }
+
+    /// Panics if a handler that misses the cache has any effect.
+    fn apply_input(&mut self, input: &Input, batch: &mut Batch) {
         let request = match input {
             Input::Request { account, device, request, .. } => {
                 Some((*account, *device, request.clone()))
@@ -114,11 +142,31 @@ impl Node {
         for index in (0..self.partitions.len())
             .filter(|index| target_index.is_none_or(|target| target == *index))
         {
-            let input = Verified::assume(input.clone());
-            self.call_partition(index, &request, batch, |partition, context| {
-                partition.handle(context, input)
+            let snapshot = self.cache_misses.seed.map(|_| self.take_snapshot(index, batch));
+            let verified_input = Verified::assume(input.clone());
+            let result = self.call_partition(index, &request, batch, |partition, context| {
+                partition.handle(context, &verified_input)
             });
+            if result.is_err() {
+                assert!(
+                    matches!(input, Input::Claim(_))
+                        || snapshot == Some(self.take_snapshot(index, batch)),
+                    "{input:?} had an effect although it missed the cache"
+                );
+                self.parked_inputs.push(input.clone());
+            }
         }
+    }
+
+    fn take_snapshot(&self, index: usize, batch: &Batch) -> impl PartialEq + use<> {
+        let rows = Keyspace::ALL.map(|keyspace| self.disk.rows(keyspace).clone());
+        (
+            self.partitions[index].clone(),
+            rows,
+            self.shared.credit,
+            batch.effects.len(),
+            batch.rule_counts,
+        )
     }
 
     /// Returns the delay until the next poll.
@@ -176,7 +224,7 @@ impl Node {
 
     pub fn run_query(&mut self, input: &Input) -> Vec<Output> {
         let mut batch = Batch::default();
-        self.handle_input(input, &mut batch);
+        self.apply_input(input, &mut batch);
         batch.effects.into_iter().map(|effect| effect.output).collect()
     }
 
@@ -191,6 +239,8 @@ impl Node {
         let mut host = NodeHost { shared: &mut self.shared, rule_counts: &mut batch.rule_counts };
         let mut state = DamagedState {
             state: &mut self.disk,
+            cache_misses: &mut self.cache_misses,
+            read_count: &mut batch.read_count,
             saved_ranges: self.unreadable_ranges.clone(),
             ranges: &mut self.unreadable_ranges,
             has_failed_read: false,

@@ -4,6 +4,7 @@
 //! variants is part of the binary form: add variants at the end. `docs/protocol.md` is the
 //! specification.
 
+pub mod account_rows;
 pub mod call;
 mod client;
 mod devices;

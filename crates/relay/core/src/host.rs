@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vireo_protocol::{AccountId, FlowId, MessageKey, RelayId, Release, Route, Signed, Timestamp};
 
-use crate::{Mutant, Rule};
+use crate::Rule;
 
 /// Non-blocking access to what all partitions of a relay share.
 pub trait Host {
@@ -43,7 +43,8 @@ pub trait Host {
     }
 
     /// Selects a deliberate defect, to test a checker. A release build never calls this.
-    fn get_mutant(&self) -> Option<Mutant> {
+    #[cfg(feature = "mutants")]
+    fn get_mutant(&self) -> Option<crate::Mutant> {
         None
     }
 }

@@ -124,20 +124,23 @@ impl Input {
     /// Returns the answer, if one is due, for an input that is not handled because of `error`,
     /// such as an invalid signature or overload.
     pub fn create_refusal(&self, error: ApiError) -> Option<Output> {
-        self.get_requester()?.create_refusal(error)
-    }
-
-    pub(crate) fn get_requester(&self) -> Option<Requester> {
-        match self {
+        let is_damaged = error.code == ErrorCode::DataDamaged;
+        match *self {
             Self::Request { request_id, .. }
             | Self::Place { request_id, .. }
-            | Self::GetKeys { request_id, .. } => Some(Requester::Device(*request_id)),
-            Self::Admin { request_id, .. } => Some(Requester::Operator(*request_id)),
-            Self::Peer { peer, message: PeerMessage::FlowRequest(request) } => {
-                ReplyAddress::new(*peer, request).map(Requester::Sender)
+            | Self::GetKeys { request_id, .. } => {
+                Some(Output::Reply { request_id, result: Err(error) })
             }
-            Self::Peer { peer, message: PeerMessage::Pull(pull) } => {
-                Some(Requester::Destination(*peer, *pull))
+            Self::Admin { request_id, .. } => {
+                Some(Output::AdminReply { request_id, result: Err(error) })
+            }
+            Self::Peer { peer, message: PeerMessage::FlowRequest(ref request) } => {
+                let is_retryable = is_damaged || error.code.is_retryable();
+                let verdict = if is_retryable { Verdict::RetryLater } else { Verdict::Refused };
+                Some(ReplyAddress::new(peer, request)?.create_reply(verdict))
+            }
+            Self::Peer { peer, message: PeerMessage::Pull(ref pull) } => {
+                is_damaged.then(|| Output::new_pull_reply(peer, pull, PullResult::Damaged))
             }
             _ => None,
         }
@@ -161,33 +164,6 @@ impl Verify for Input {
             | Self::LinkChanged(_)
             | Self::CreditAvailable(_)
             | Self::Admin { .. } => {}
-        }
-    }
-}
-
-/// The party that waits for the answer to an input.
-pub(crate) enum Requester {
-    Device(RequestId),
-    Operator(RequestId),
-    Sender(ReplyAddress),
-    Destination(RelayId, vireo_protocol::Pull),
-}
-
-impl Requester {
-    pub(crate) fn create_refusal(self, error: ApiError) -> Option<Output> {
-        let is_damaged = error.code == ErrorCode::DataDamaged;
-        match self {
-            Self::Device(request_id) => Some(Output::Reply { request_id, result: Err(error) }),
-            Self::Operator(request_id) => {
-                Some(Output::AdminReply { request_id, result: Err(error) })
-            }
-            Self::Sender(address) if is_damaged || error.code.is_retryable() => {
-                Some(address.create_reply(Verdict::RetryLater))
-            }
-            Self::Sender(address) => Some(address.create_reply(Verdict::Refused)),
-            Self::Destination(peer, pull) => {
-                is_damaged.then(|| Output::new_pull_reply(peer, &pull, PullResult::Damaged))
-            }
         }
     }
 }

@@ -10,12 +10,13 @@
 
 mod account;
 mod admin;
-mod aging;
 mod config;
 mod damage;
+mod dispatch;
 mod host;
 mod input;
 mod lookup;
+#[cfg(feature = "mutants")]
 mod mutant;
 mod output;
 mod partition;
@@ -26,16 +27,17 @@ mod rule;
 mod sender;
 mod store;
 mod timer;
+mod transaction;
 
 pub use admin::*;
-pub use aging::StoredAccount;
 pub use config::Config;
 pub use host::*;
 pub use input::*;
 pub use lookup::REFRESH_LOOKUP_ID;
+#[cfg(feature = "mutants")]
 pub use mutant::Mutant;
 pub use output::Output;
-pub use partition::{Context, Partition, SLOT_COUNT, get_partition_index};
+pub use partition::{CacheMiss, Context, Partition, SLOT_COUNT, get_partition_index};
 pub use register::apply_register_operation;
 pub use rule::Rule;
 

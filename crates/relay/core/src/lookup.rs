@@ -3,19 +3,25 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vireo_protocol::{AccountId, ApiError, ErrorCode, MessageKey, PeerMessage, Verdict};
+use vireo_protocol::{AccountId, ApiError, ErrorCode, MessageKey, PeerMessage, RelayId, Verdict};
 
 use crate::account::create_moving_error;
-use crate::partition::{SLOT_COUNT, Step};
+use crate::partition::SLOT_COUNT;
 use crate::recipient::ReplyAddress;
 use crate::store::OutboxId;
-use crate::{LookupResult, Output, RequestId, Result};
+use crate::transaction::Transaction;
+use crate::{LookupResult, Output, RequestId};
 
 /// The id of a lookup that only updates the route cache.
 pub const REFRESH_LOOKUP_ID: u64 = 0;
 
-/// The lookups in progress by account and random id, each with its timeout.
-pub(crate) type Lookups = BTreeMap<(AccountId, u64), (Purpose, Duration)>;
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Lookups {
+    /// The lookups in progress by account and random id, each with its timeout.
+    pending: BTreeMap<(AccountId, u64), (Purpose, Duration)>,
+    /// When a lookup last failed, unless one has been answered since.
+    failed_at: Option<Duration>,
+}
 
 /// What to do with the result of a lookup.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -30,86 +36,70 @@ pub(crate) enum Purpose {
     Send(Box<PeerMessage>),
 }
 
-impl Step<'_> {
-    pub fn start_lookup(&mut self, account: AccountId, purpose: Purpose) -> Result {
+impl Lookups {
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn has_recent_failure(&self, uptime: Duration) -> bool {
+        self.failed_at.is_some_and(|failed_at| uptime < failed_at + FAILURE_LIFETIME)
+    }
+
+    pub fn start_lookup(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        account: AccountId,
+        purpose: Purpose,
+    ) {
         // The scheduler's window bounds `RouteFlow` lookups, which others must not displace.
-        if self.memory.lookups.len() >= MAX_LOOKUPS && !matches!(purpose, Purpose::RouteFlow { .. })
-        {
-            return self.finish_lookup(account, purpose, LookupResult::Failed);
+        if self.pending.len() >= MAX_LOOKUPS && !matches!(purpose, Purpose::RouteFlow { .. }) {
+            let refusal =
+                purpose.create_output(transaction.config.relay, account, LookupResult::Failed);
+            return transaction.outputs.extend(refusal);
         }
         // The id ends with a slot of this partition. The rest is random, so that a `NotFound` from
         // before a restart matches no later lookup.
-        let slot = u64::from(self.memory.slots.start);
+        let slot = u64::from(transaction.slots.start);
         let lookup_id =
-            1 << 63 | self.host.generate_random().wrapping_mul(SLOT_COUNT as u64) | slot;
-        self.memory
-            .lookups
-            .insert((account, lookup_id), (purpose, self.runtime.uptime + LOOKUP_TIMEOUT));
-        self.outputs.push(Output::LookUp { lookup_id, account });
-        Ok(())
+            1 << 63 | transaction.host.generate_random().wrapping_mul(SLOT_COUNT as u64) | slot;
+        let timeout_at = transaction.runtime.uptime + LOOKUP_TIMEOUT;
+        self.pending.insert((account, lookup_id), (purpose, timeout_at));
+        transaction.outputs.push(Output::LookUp { lookup_id, account });
     }
 
-    /// Starts a lookup that only updates the route cache.
-    pub fn refresh_route(&mut self, account: AccountId) {
-        self.outputs.push(Output::LookUp { lookup_id: REFRESH_LOOKUP_ID, account });
+    pub fn get_purpose(&self, account: AccountId, lookup_id: u64) -> Option<&Purpose> {
+        self.pending.get(&(account, lookup_id)).map(|(purpose, _)| purpose)
     }
 
-    /// Returns whether a lookup would probably time out.
-    pub fn is_directory_unreachable(&self) -> bool {
-        self.memory
-            .lookup_failed_at
-            .is_some_and(|failed_at| self.runtime.uptime < failed_at + FAILURE_LIFETIME)
-    }
-
-    pub fn handle_lookup_result(
+    pub fn remove_lookup(
         &mut self,
+        account: AccountId,
         lookup_id: u64,
-        account: AccountId,
         result: LookupResult,
-    ) -> Result {
-        self.memory.lookup_failed_at =
-            matches!(result, LookupResult::Failed).then_some(self.runtime.uptime);
-        if let LookupResult::Found(route) = result {
-            if route.account != account {
-                return Ok(());
-            }
-            self.host.update_route(route.route);
-        }
-        match self.memory.lookups.remove(&(account, lookup_id)) {
-            Some((purpose, _)) => self.finish_lookup(account, purpose, result),
-            None => Ok(()),
-        }
+        uptime: Duration,
+    ) {
+        self.failed_at = matches!(result, LookupResult::Failed).then_some(uptime);
+        self.pending.remove(&(account, lookup_id));
     }
 
-    pub fn time_out_lookups(&mut self) {
-        let uptime = self.runtime.uptime;
-        let expired: Vec<_> = self
-            .memory
-            .lookups
-            .extract_if(.., |_, (_, timeout_at)| *timeout_at <= uptime)
-            .collect();
-        for ((account, _), (purpose, _)) in expired {
-            self.memory.lookup_failed_at = Some(uptime);
-            let _ = self
-                .run_atomically(|step| step.finish_lookup(account, purpose, LookupResult::Failed));
-        }
+    pub fn list_timed_out(&self, uptime: Duration) -> Vec<(AccountId, u64)> {
+        let lookups = self.pending.iter().filter(|(_, (_, timeout_at))| *timeout_at <= uptime);
+        lookups.map(|(id, _)| *id).collect()
     }
+}
 
-    fn finish_lookup(
-        &mut self,
+impl Purpose {
+    /// Returns what `relay` sends when its lookup of `account` ends with `result`.
+    pub fn create_output(
+        &self,
+        relay: RelayId,
         account: AccountId,
-        purpose: Purpose,
         result: LookupResult,
-    ) -> Result {
-        match (purpose, result) {
-            (Purpose::RouteFlow { id, last_key }, _) => {
-                self.handle_flow_lookup(id, last_key, result)?
-            }
-            (Purpose::RedirectDevice(request_id), _) => {
+    ) -> Option<Output> {
+        match (self, result) {
+            (&Self::RedirectDevice(request_id), _) => {
                 let error = match result {
-                    LookupResult::Found(route) if route.home == self.config.relay => {
-                        create_moving_error()
-                    }
+                    LookupResult::Found(route) if route.home == relay => create_moving_error(),
                     LookupResult::Found(route) => ApiError::new_moved(route),
                     LookupResult::NotFound => ApiError::new_not_registered(account),
                     LookupResult::Failed => ApiError::new(
@@ -117,20 +107,17 @@ impl Step<'_> {
                         format!("{account} is not at this relay, and the directory did not answer"),
                     ),
                 };
-                self.send_reply(request_id, Err(error));
+                Some(Output::Reply { request_id, result: Err(error) })
             }
-            (Purpose::RedirectPeer(address), LookupResult::Found(route)) => {
-                self.outputs.push(address.create_reply(Verdict::Moved(Box::new(route))));
+            (Self::RedirectPeer(address), LookupResult::Found(route)) => {
+                Some(address.create_reply(Verdict::Moved(Box::new(route))))
             }
-            (Purpose::RedirectPeer(address), _) => {
-                self.outputs.push(address.create_reply(Verdict::RetryLater))
+            (Self::RedirectPeer(address), _) => Some(address.create_reply(Verdict::RetryLater)),
+            (Self::Send(message), LookupResult::Found(route)) => {
+                Some(Output::Send { peer: route.home, message: (**message).clone() })
             }
-            (Purpose::Send(message), LookupResult::Found(route)) => {
-                self.send_message(route.home, *message)
-            }
-            (Purpose::Send(_), _) => {}
+            (Self::Send(_) | Self::RouteFlow { .. }, _) => None,
         }
-        Ok(())
     }
 }
 

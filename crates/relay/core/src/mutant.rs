@@ -1,8 +1,13 @@
-//! Deliberate defects, which show that the checkers can fail.
+//! Deliberate defects, which show that the checkers can fail. Only the `mutants` feature compiles
+//! this module and its callers.
 
+use bytes::Bytes;
 use strum::{Display, EnumString, VariantArray};
+use vireo_protocol::{MessageKey, Route, encode};
 
-use crate::partition::Step;
+use crate::account::AccountTransaction;
+use crate::store::{FlowRecord, OutgoingFlow, Table};
+use crate::transaction::Transaction;
 
 /// A deliberate defect. Only a build with debug assertions contains them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Display, EnumString, VariantArray)]
@@ -41,10 +46,57 @@ impl Mutant {
     pub const ALL: &'static [Self] = Self::VARIANTS;
     /// Whether this build contains the mutants.
     pub const ARE_AVAILABLE: bool = cfg!(debug_assertions);
+
+    /// A workspace build unifies features, so a release build must also exclude the mutants.
+    pub(crate) fn is_enabled(self, transaction: &Transaction<'_>) -> bool {
+        Self::ARE_AVAILABLE && transaction.host.get_mutant() == Some(self)
+    }
+
+    fn reset_if_enabled<T: Default>(self, transaction: &Transaction<'_>, value: T) -> T {
+        if self.is_enabled(transaction) { T::default() } else { value }
+    }
 }
 
-impl Step<'_> {
-    pub(crate) fn is_mutant(&self, mutant: Mutant) -> bool {
-        Mutant::ARE_AVAILABLE && self.host.get_mutant() == Some(mutant)
+pub(crate) fn mutate_delivery_bounds(
+    account: &AccountTransaction<'_>,
+    cancelled_through: MessageKey,
+    previous_key: Option<MessageKey>,
+    flow_floor: MessageKey,
+) -> (MessageKey, Option<MessageKey>, MessageKey) {
+    (
+        Mutant::NoCancelledCheck.reset_if_enabled(&account.transaction, cancelled_through),
+        Mutant::NoPreviousKeyCheck.reset_if_enabled(&account.transaction, previous_key),
+        Mutant::NoFlowFloorCheck.reset_if_enabled(&account.transaction, flow_floor),
+    )
+}
+
+pub(crate) fn cache_uncommitted_route(transaction: &mut Transaction<'_>, route: Route) {
+    if Mutant::CacheUncommittedRoute.is_enabled(transaction) {
+        transaction.host.update_route(route);
+    }
+}
+
+pub(crate) fn mutate_imported_value(
+    transaction: &Transaction<'_>,
+    table: Table,
+    value: Option<Bytes>,
+) -> Option<Bytes> {
+    match table {
+        Table::KeyRecords => Mutant::MoveOmitsKeyRecords.reset_if_enabled(transaction, value),
+        Table::FlowRecords if Mutant::MoveOmitsFlowRecords.is_enabled(transaction) => {
+            value.map(|_| encode(&FlowRecord::default()).into())
+        }
+        Table::OutgoingFlows => {
+            let mut flow: OutgoingFlow = vireo_protocol::decode(&value?).ok()?;
+            if Mutant::MoveOmitsLastKey.is_enabled(transaction) && flow.pending_count == 0 {
+                (flow.last_key, flow.resolved_through, flow.transmitted_through) =
+                    Default::default();
+            }
+            if Mutant::MoveOmitsTransmitted.is_enabled(transaction) {
+                flow.transmitted_through = MessageKey::MIN;
+            }
+            Some(encode(&flow).into())
+        }
+        _ => value,
     }
 }

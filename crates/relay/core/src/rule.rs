@@ -6,6 +6,8 @@ use strum::{IntoStaticStr, VariantArray};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum Rule {
+    /// A submit named another incarnation of its account.
+    SubmitStaleIncarnation,
     /// A submit repeated a saved key with the same content.
     SubmitRepeated,
     /// A submit repeated a saved key with different content.
@@ -18,6 +20,8 @@ pub enum Rule {
     SubmitOutOfOrder,
     /// A submit named a predecessor that was not saved.
     SubmitAfterNotSaved,
+    /// A submit found the account closed.
+    SubmitAccountClosed,
     /// A submit found the outbox full.
     SubmitOverQuota,
     /// A submit found the clock untrusted or the disk nearly full.

@@ -1,6 +1,5 @@
 //! Durable timers. An account has at most one of each kind, so a message rarely writes one.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,11 +7,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 use vireo_protocol::Timestamp;
+use vireo_state::ReadError;
 
-use crate::Result;
-use crate::account::Account;
-use crate::partition::{Step, get_slot};
-use crate::store::{Timer, build_timer_prefix, decode_value};
+use crate::account::AccountTransaction;
+use crate::partition::get_slot;
+use crate::store::{Timer, build_timer_prefix, decode_row};
+use crate::transaction::Transaction;
+use crate::{Result, RuntimeStatus};
 
 /// What a timer does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, VariantArray)]
@@ -26,7 +27,7 @@ pub(crate) enum TimerKind {
     /// Queues the unresolved flows of an account that has become active.
     Resume = 3,
     /// Repeats the next step of a registration, move or recovery.
-    Settle = 4,
+    RetryPlacement = 4,
     /// Deletes an obsolete copy of an account.
     Delete = 5,
 }
@@ -51,64 +52,58 @@ impl Default for TimerProgress {
     }
 }
 
-/// A lower bound of the due times in each timer queue, so that an idle queue is never read.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct TimerBounds {
-    first_slot: u8,
-    bounds: Vec<[Timestamp; TimerKind::VARIANTS.len()]>,
-    /// By slot and kind, the key of the last timer that failed. Its row stays, and reads start above it.
-    failed_keys: BTreeMap<(u8, TimerKind), Bytes>,
-}
-
-impl TimerBounds {
-    pub fn new(slots: Range<u8>) -> Self {
-        Self {
-            first_slot: slots.start,
-            bounds: vec![Default::default(); slots.len()],
-            failed_keys: BTreeMap::new(),
-        }
-    }
-
-    fn get_mut(&mut self, slot: u8, kind: TimerKind) -> &mut Timestamp {
-        &mut self.bounds[usize::from(slot - self.first_slot)][kind as usize]
-    }
-}
-
-impl Step<'_> {
+impl Transaction<'_> {
     pub fn write_timer(&mut self, timer: Timer, progress: &TimerProgress) {
         self.write_row(&timer.to_key(), progress);
-        let bound = self.memory.timer_bounds.get_mut(get_slot(timer.account), timer.kind);
-        *bound = timer.due_at.min(*bound);
+        self.deferred.timers.push(timer);
     }
 
-    /// Makes the account's timer of `kind` fire by `due_at`. The caller saves the header.
-    pub fn arm_timer(&mut self, account: &mut Account, kind: TimerKind, due_at: Timestamp) {
-        self.arm_timer_with(account, kind, due_at, &TimerProgress::default());
-    }
-
-    pub fn arm_timer_with(
+    /// Runs `handler` if `timer` is the one that its account's header names.
+    pub fn with_timer_account(
         &mut self,
-        account: &mut Account,
-        kind: TimerKind,
-        due_at: Timestamp,
-        progress: &TimerProgress,
-    ) {
-        if account.is_timer_due_by(kind, due_at) {
+        timer: Timer,
+        handler: impl FnOnce(&mut AccountTransaction<'_>) -> Result,
+    ) -> Result {
+        // The timers of an inactive account lapse; activation arms them all again.
+        let Some(hosting) = self.find_active_hosting(timer.account)? else { return Ok(()) };
+        self.with_account(hosting, |account| {
+            let due_at = &mut account.header.timers[timer.kind as usize];
+            if account.storage != timer.storage || *due_at != Some(timer.due_at) {
+                return Ok(());
+            }
+            *due_at = None;
+            handler(account)
+        })
+    }
+}
+
+impl AccountTransaction<'_> {
+    pub fn is_timer_due_by(&self, kind: TimerKind, due_at: Timestamp) -> bool {
+        self.header.timers[kind as usize].unwrap_or(Timestamp::MAX) <= due_at
+    }
+
+    /// Makes the account's timer of `kind` fire by `due_at`.
+    pub fn arm_timer(&mut self, kind: TimerKind, due_at: Timestamp) {
+        self.arm_timer_with(kind, due_at, &TimerProgress::default());
+    }
+
+    pub fn arm_timer_with(&mut self, kind: TimerKind, due_at: Timestamp, progress: &TimerProgress) {
+        if self.is_timer_due_by(kind, due_at) {
             return;
         }
-        self.cancel_timer(account, kind);
-        account.header.timers[kind as usize] = Some(due_at);
-        self.write_timer(
-            Timer { kind, due_at, account: account.id(), storage: account.storage },
+        self.cancel_timer(kind);
+        self.header.timers[kind as usize] = Some(due_at);
+        self.transaction.write_timer(
+            Timer { kind, due_at, account: self.id(), storage: self.storage },
             progress,
         );
     }
 
     /// Deletes the account's timer of `kind`, and returns when it was due.
-    pub fn cancel_timer(&mut self, account: &mut Account, kind: TimerKind) -> Option<Timestamp> {
-        let due_at = account.header.timers[kind as usize].take()?;
-        self.delete_row(
-            &Timer { kind, due_at, account: account.id(), storage: account.storage }.to_key(),
+    pub fn cancel_timer(&mut self, kind: TimerKind) -> Option<Timestamp> {
+        let due_at = self.header.timers[kind as usize].take()?;
+        self.transaction.delete_row(
+            &Timer { kind, due_at, account: self.id(), storage: self.storage }.to_key(),
         );
         Some(due_at)
     }
@@ -117,115 +112,141 @@ impl Step<'_> {
     /// sooner than `minimum_interval` from now.
     pub fn continue_scan(
         &mut self,
-        account: &mut Account,
         kind: TimerKind,
         cursor: Option<Bytes>,
         next_due_at: Timestamp,
         minimum_interval: Duration,
     ) {
-        let now = self.runtime.now;
+        let now = self.transaction.runtime.now;
         let Some(cursor) = cursor else {
-            return self.arm_timer(account, kind, next_due_at.max(now + minimum_interval));
+            return self.arm_timer(kind, next_due_at.max(now + minimum_interval));
         };
         // A row that is added behind the cursor between two steps does not lower `next_due_at`.
-        let next_due_at = next_due_at.min(now + self.config.delivery_window / 2);
-        self.arm_timer_with(account, kind, now, &TimerProgress { cursor, next_due_at });
+        let next_due_at = next_due_at.min(now + self.transaction.config.delivery_window / 2);
+        self.arm_timer_with(kind, now, &TimerProgress { cursor, next_due_at });
+    }
+}
+
+/// The read positions in the stored timer queues, of which each slot has one for each kind.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct TimerQueues {
+    queues: Vec<TimerQueue>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct TimerQueue {
+    slot: u8,
+    kind: TimerKind,
+    /// A lower bound of the due times, so that an idle queue is never read.
+    bound: Timestamp,
+    /// The key of the last timer whose read failed. Its row stays, and reads start above it.
+    failed_key: Option<Box<[u8]>>,
+    /// A lower bound of the due times of the timers that wait for their rows to be loaded.
+    parked_bound: Timestamp,
+}
+
+impl TimerQueues {
+    pub fn new(slots: Range<u8>) -> Self {
+        let create_queues = |slot| {
+            TimerKind::VARIANTS.iter().map(move |&kind| TimerQueue {
+                slot,
+                kind,
+                bound: Timestamp(0),
+                failed_key: None,
+                parked_bound: Timestamp::MAX,
+            })
+        };
+        Self { queues: slots.flat_map(create_queues).collect() }
     }
 
-    /// Fires a bounded number of due timers of each queue.
-    pub fn fire_timers(&mut self) {
-        for slot in self.memory.slots.clone() {
-            for &kind in TimerKind::VARIANTS {
-                let bound = *self.memory.timer_bounds.get_mut(slot, kind);
-                if self.get_delay_until(kind, bound).is_zero() {
-                    self.fire_queue(slot, kind, bound);
-                }
+    pub fn add_timer(&mut self, timer: Timer) {
+        let slot_index = usize::from(get_slot(timer.account) - self.queues[0].slot);
+        let queue = &mut self.queues[slot_index * TimerKind::VARIANTS.len() + timer.kind as usize];
+        queue.bound = queue.bound.min(timer.due_at);
+    }
+
+    /// Calls `handler` for a bounded number of due timers of each queue.
+    pub fn fire_due_timers(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        mut handler: impl FnMut(&mut Transaction<'_>, Timer, TimerProgress) -> Result,
+    ) {
+        for queue in &mut self.queues {
+            if get_delay_until(transaction.runtime, queue.kind, queue.bound).is_zero() {
+                queue.fire_timers(transaction, &mut handler);
             }
         }
     }
 
     /// Returns the time until a timer may be due.
-    pub fn get_timer_delay(&self) -> Duration {
-        let queues = self
-            .memory
-            .timer_bounds
-            .bounds
-            .iter()
-            .flat_map(|bounds| TimerKind::VARIANTS.iter().zip(bounds));
-        queues
-            .map(|(kind, bound)| self.get_delay_until(*kind, *bound))
-            .min()
-            .unwrap_or(Duration::MAX)
+    pub fn get_delay(&self, runtime: &RuntimeStatus) -> Duration {
+        let delays =
+            self.queues.iter().map(|queue| get_delay_until(runtime, queue.kind, queue.bound));
+        delays.min().unwrap_or(Duration::MAX)
     }
 
-    fn get_delay_until(&self, kind: TimerKind, due_at: Timestamp) -> Duration {
-        if due_at == Timestamp::MAX {
-            return Duration::MAX;
-        }
-        let delay = due_at.duration_since(self.runtime.now);
-        match kind {
-            TimerKind::Expiry | TimerKind::Collect | TimerKind::Trim => {
-                if self.runtime.is_clock_trusted && self.runtime.has_lease {
-                    delay
-                } else {
-                    Duration::MAX
-                }
-            }
-            // These are never set far ahead, so a long delay means that the clock stepped back.
-            TimerKind::Resume | TimerKind::Settle | TimerKind::Delete => {
-                if delay > MAX_RETRY_DELAY { Duration::ZERO } else { delay }
-            }
+    pub fn resume_parked_timers(&mut self) {
+        for queue in self.queues.iter_mut().filter(|queue| queue.parked_bound != Timestamp::MAX) {
+            queue.bound = queue.bound.min(queue.parked_bound);
+            (queue.parked_bound, queue.failed_key) = (Timestamp::MAX, None);
         }
     }
+}
 
-    fn fire_queue(&mut self, slot: u8, kind: TimerKind, bound: Timestamp) {
-        *self.memory.timer_bounds.get_mut(slot, kind) = Timestamp::MAX;
-        let prefix = build_timer_prefix(slot, kind);
-        let bound_key = build_timer_prefix(slot, kind).join(&bound.0.to_be_bytes());
-        let failed_key = self.memory.timer_bounds.failed_keys.get(&(slot, kind)).cloned();
-        let after = failed_key.as_deref().unwrap_or_default().max(&bound_key);
-        let page = self.scan_readable_rows(&prefix, after, MAX_TIMERS_PER_POLL + 1);
+impl TimerQueue {
+    fn fire_timers(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        handler: &mut impl FnMut(&mut Transaction<'_>, Timer, TimerProgress) -> Result,
+    ) {
+        let bound = std::mem::replace(&mut self.bound, Timestamp::MAX);
+        let prefix = build_timer_prefix(self.slot, self.kind);
+        let bound_key = prefix.join(&bound.0.to_be_bytes());
+        let after = self.failed_key.as_deref().unwrap_or_default().max(&bound_key);
+        let Ok(page) = transaction.scan_readable_rows(&prefix, after, MAX_TIMERS_PER_POLL + 1)
+        else {
+            self.parked_bound = self.parked_bound.min(bound);
+            return;
+        };
         for (index, (key, value)) in page.rows.into_iter().enumerate() {
-            let timer = Timer::parse_key(kind, &key);
+            let timer = Timer::parse_key(self.kind, &key);
             if let Ok(Timer { due_at, .. }) = timer
-                && (index == MAX_TIMERS_PER_POLL || !self.get_delay_until(kind, due_at).is_zero())
+                && (index == MAX_TIMERS_PER_POLL
+                    || !get_delay_until(transaction.runtime, self.kind, due_at).is_zero())
             {
-                let bound = self.memory.timer_bounds.get_mut(slot, kind);
-                *bound = due_at.min(*bound);
+                self.bound = due_at;
                 return;
             }
-            let result = self.run_atomically(|step| {
-                step.delete_raw_row(prefix.keyspace, &key);
-                step.fire_timer(timer?, decode_value(&value)?)
+            let result = transaction.run_atomically(|transaction| {
+                transaction.delete_raw_row(prefix.keyspace(), &key);
+                handler(transaction, timer?, decode_row(&value)?)
             });
-            if result.is_err() {
-                self.memory.timer_bounds.failed_keys.insert((slot, kind), key);
-                self.schedule_read_retry();
+            match result {
+                Ok(()) => continue,
+                Err(ReadError::NotCached) => self.parked_bound = self.parked_bound.min(bound),
+                Err(ReadError::Damaged(_)) => transaction.deferred.needs_read_retry = true,
             }
+            self.failed_key = Some(key[..].into());
         }
     }
+}
 
-    fn fire_timer(&mut self, timer: Timer, progress: TimerProgress) -> Result {
-        let handler = match timer.kind {
-            TimerKind::Settle => return self.retry_placement(timer.account),
-            TimerKind::Delete => return self.delete_copy(timer, &progress),
-            TimerKind::Expiry => Self::expire_messages,
-            TimerKind::Collect => Self::collect_records,
-            TimerKind::Trim => Self::trim_timeline,
-            TimerKind::Resume => Self::resume_flows,
-        };
-        // The timers of an inactive account lapse; activation arms them all again.
-        let Some(mut account) = self.find_active_account(timer.account)? else { return Ok(()) };
-        let due_at = &mut account.header.timers[timer.kind as usize];
-        if account.storage == timer.storage && *due_at == Some(timer.due_at) {
-            *due_at = None;
-            handler(self, &mut account, progress)?;
-            self.save_header(&account);
+fn get_delay_until(runtime: &RuntimeStatus, kind: TimerKind, due_at: Timestamp) -> Duration {
+    if due_at == Timestamp::MAX {
+        return Duration::MAX;
+    }
+    let delay = due_at.duration_since(runtime.now);
+    match kind {
+        TimerKind::Expiry | TimerKind::Collect | TimerKind::Trim => {
+            if runtime.is_clock_trusted && runtime.has_lease { delay } else { Duration::MAX }
         }
-        Ok(())
+        // These are never set far ahead, so a long delay means that the clock stepped back.
+        TimerKind::Resume | TimerKind::RetryPlacement | TimerKind::Delete => {
+            if delay > MAX_RETRY_DELAY { Duration::ZERO } else { delay }
+        }
     }
 }
 
 const MAX_TIMERS_PER_POLL: usize = 16;
-/// The longest delay of a `Resume`, `Settle` or `Delete` timer.
+/// The longest delay of a `Resume`, `RetryPlacement` or `Delete` timer.
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);

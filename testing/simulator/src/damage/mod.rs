@@ -1,4 +1,5 @@
-//! A disk on which ranges of keys are unreadable, like blocks that fail their checksums.
+//! A disk on which ranges of keys are unreadable, like blocks that fail their checksums, and whose
+//! reads can miss the cache.
 
 #[cfg(test)]
 mod tests;
@@ -6,8 +7,9 @@ mod tests;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use rand::Rng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::SplitMix64;
 use vireo_core::Output;
 use vireo_protocol::ErrorCode;
 use vireo_state::{Keyspace, MemoryState, ReadError, ScanLimit, State};
@@ -41,7 +43,30 @@ impl KeyRange {
     }
 }
 
+/// Makes about one read in `MISS_INTERVAL` fail with `ReadError::NotCached`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct CacheMisses {
+    /// Selects the reads that miss; none if every row is cached.
+    pub seed: Option<u64>,
+    /// Whether a read has missed since the last load.
+    pub needs_load: bool,
+}
+
+impl CacheMisses {
+    const MISS_INTERVAL: u64 = 16;
+
+    fn check_read(&mut self) -> Result<(), ReadError> {
+        self.seed = self.seed.map(|seed| SplitMix64::seed_from_u64(seed).random());
+        let is_miss = self.seed.is_some_and(|seed| seed % Self::MISS_INTERVAL == 0);
+        self.needs_load |= is_miss;
+        if is_miss { Err(ReadError::NotCached) } else { Ok(()) }
+    }
+}
+
 pub struct DamagedState<'a> {
+    pub cache_misses: &'a mut CacheMisses,
+    /// The number of point reads, scans and scanned rows.
+    pub read_count: &'a mut usize,
     pub state: &'a mut MemoryState,
     pub ranges: &'a mut [KeyRange],
     /// `ranges` at the last savepoint, because a write that is rolled back repairs no key.
@@ -80,6 +105,8 @@ impl DamagedState<'_> {
 
 impl State for DamagedState<'_> {
     fn get(&mut self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        self.cache_misses.check_read()?;
+        *self.read_count += 1;
         if self.is_unreadable(keyspace, key) {
             return self.fail_read();
         }
@@ -93,7 +120,9 @@ impl State for DamagedState<'_> {
         end: &[u8],
         limit: ScanLimit,
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
+        self.cache_misses.check_read()?;
         let rows = self.state.scan(keyspace, start, end, limit)?;
+        *self.read_count += 1 + rows.len();
         let byte_count = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         let last_row = rows.last().filter(|_| limit.is_reached(rows.len(), byte_count));
         let last_key = last_row.map_or(end, |(key, _)| key);

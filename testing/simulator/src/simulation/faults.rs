@@ -28,13 +28,15 @@ pub enum FaultKind {
     SlowDisk,
     /// Makes a few adjacent rows unreadable, different ones in each batch.
     ReadErrors,
+    /// Makes some reads miss the cache. Their work is repeated in the next batch.
+    CacheMisses,
     ClearRouteCache,
     StaleReplica,
     Drain,
 }
 
 /// Each kind with the probability that a seed enables it.
-pub const FAULT_KINDS: [(FaultKind, f64); 13] = [
+pub const FAULT_KINDS: [(FaultKind, f64); 14] = [
     (FaultKind::Crash, 0.5),
     (FaultKind::Destroy, 0.05),
     (FaultKind::Pause, 0.4),
@@ -45,6 +47,7 @@ pub const FAULT_KINDS: [(FaultKind, f64); 13] = [
     (FaultKind::FullDisk, 0.15),
     (FaultKind::SlowDisk, 0.3),
     (FaultKind::ReadErrors, 0.3),
+    (FaultKind::CacheMisses, 0.3),
     (FaultKind::ClearRouteCache, 0.3),
     (FaultKind::StaleReplica, 0.4),
     (FaultKind::Drain, 0.3),

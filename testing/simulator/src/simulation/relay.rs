@@ -67,6 +67,7 @@ impl Simulation {
         }
         let runtime = self.get_runtime_status(index);
         let has_read_errors = self.has_fault(FaultKind::ReadErrors, index);
+        let has_cache_misses = self.has_fault(FaultKind::CacheMisses, index);
         let relay = &mut self.relays[index];
         relay.node.runtime = runtime;
         if has_read_errors {
@@ -75,15 +76,19 @@ impl Simulation {
                 .unreadable_ranges
                 .extend(KeyRange::choose_rows(&relay.node.disk, &mut self.random));
         }
+        relay.node.cache_misses.seed = has_cache_misses.then(|| self.random.random());
+        relay.node.finish_load(&mut relay.batch);
         inputs.iter().for_each(|input| relay.node.handle_input(input, &mut relay.batch));
         let delay = relay.node.poll_partitions(&mut relay.batch).max(MIN_POLL_INTERVAL);
+        let delay = if relay.node.cache_misses.needs_load { delay.min(LOAD_DELAY) } else { delay };
+        relay.node.cache_misses.seed = None;
         relay.node.unreadable_ranges.clear();
         if has_read_errors {
             relay.batch.effects.retain(|effect| !is_damage_report(&effect.output));
         }
         self.checkers.submits.observe_clock(&relay.node);
         let has_writes = relay.node.disk.has_unsynced_writes();
-        if has_writes || has_read_errors {
+        if has_writes || has_read_errors || has_cache_misses {
             relay.update_served_routes();
         }
         let is_sync_due = (has_writes || !relay.batch.effects.is_empty())
@@ -180,3 +185,4 @@ impl Simulation {
 
 /// Lets time pass during continuous work, so that a busy loop ends as a liveness violation.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const LOAD_DELAY: Duration = Duration::from_millis(20);

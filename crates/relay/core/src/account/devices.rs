@@ -3,12 +3,12 @@
 use vireo_protocol::{AccountId, AccountResponse, ApiError, DeviceList, ErrorCode, Signed};
 use vireo_state::ReadError;
 
-use super::{Account, RequestResult, create_unauthorized_error};
-use crate::partition::Step;
+use super::{AccountTransaction, RequestResult, create_unauthorized_error};
 use crate::store::{DeviceCursor, StorageId};
+use crate::transaction::Transaction;
 use crate::{Output, Result};
 
-impl Step<'_> {
+impl Transaction<'_> {
     pub fn read_devices(&mut self, storage: StorageId) -> Result<Signed<DeviceList>> {
         self.read_row(&storage.devices_key())?
             .ok_or_else(|| ReadError::Damaged(format!("{storage:?} has no device list")))
@@ -29,14 +29,15 @@ impl Step<'_> {
             }
         }
     }
+}
 
+impl AccountTransaction<'_> {
     pub(super) fn set_devices(
         &mut self,
-        account: &mut Account,
         current: &DeviceList,
         devices: &Signed<DeviceList>,
     ) -> RequestResult {
-        validate_devices(account.id(), devices)?;
+        validate_devices(self.id(), devices)?;
         if devices.record == *current {
             return Ok(AccountResponse::Done);
         }
@@ -47,21 +48,21 @@ impl Step<'_> {
             );
             return Err(ApiError::new(ErrorCode::DeviceListConflict, detail).into());
         }
-        self.write_devices(account.storage, Some(current), devices);
+        self.transaction.write_devices(self.storage, Some(current), devices);
         for device in
             current.iter_active().map(|device| device.id).filter(|id| !devices.is_active(*id))
         {
-            self.delete_row(&account.storage.cursor_key(device));
-            self.delete_row(&account.storage.prekeys_key(device));
-            self.set_push_subscription(account, device, None)?;
-            let error = create_unauthorized_error(account.id(), device);
-            self.outputs.push(Output::CloseSessions {
-                account: account.id(),
+            self.transaction.delete_row(&self.storage.cursor_key(device));
+            self.transaction.delete_row(&self.storage.prekeys_key(device));
+            self.set_push_subscription(device, None)?;
+            let error = create_unauthorized_error(self.id(), device);
+            self.transaction.outputs.push(Output::CloseSessions {
+                account: self.id(),
                 device: Some(device),
                 error,
             });
         }
-        self.schedule_trim(account, self.config.timeline_retention)?;
+        self.schedule_trim(self.transaction.config.timeline_retention)?;
         Ok(AccountResponse::Done)
     }
 }

@@ -8,39 +8,37 @@ mod retention;
 mod settings;
 mod timeline;
 
-use vireo_protocol::{AccountId, ApiError, CommittedRoute, DeviceId, ErrorCode, Timestamp};
+use vireo_protocol::{AccountId, ApiError, CommittedRoute, DeviceId, ErrorCode};
 
 pub(crate) use self::devices::validate_devices;
-pub(crate) use self::request::{RequestError, RequestResult};
+pub(crate) use self::prekeys::handle_key_query;
+pub(crate) use self::request::{RequestError, RequestResult, handle_request, separate_refusal};
 pub(crate) use self::settings::{validate_push_subscription, validate_standby_routes};
-use crate::partition::{Step, get_slot};
+use crate::partition::get_slot;
 use crate::store::{
     AccountEntry, Header, Hosting, Stage, StorageId, build_counter_deltas_key, build_counters_key,
     build_entry_key,
 };
-use crate::timer::TimerKind;
+use crate::transaction::Transaction;
 use crate::{Result, Rule};
 
-/// A hosted account, loaded for one handler, which calls `save_header` if it changes the header.
-pub(crate) struct Account {
+/// One copy of an account, decoded once for one handler. See [`Transaction::with_account`].
+pub(crate) struct AccountTransaction<'a> {
+    pub transaction: Transaction<'a>,
     pub route: CommittedRoute,
     pub storage: StorageId,
     pub header: Header,
 }
 
-impl Account {
+impl AccountTransaction<'_> {
     pub fn id(&self) -> AccountId {
         self.route.account
-    }
-
-    pub fn is_timer_due_by(&self, kind: TimerKind, due_at: Timestamp) -> bool {
-        self.header.timers[kind as usize].unwrap_or(Timestamp::MAX) <= due_at
     }
 }
 
 /// Whether this relay serves an account.
-pub(crate) enum Presence {
-    Active(Account),
+pub(crate) enum HostingState {
+    Active(Hosting),
     Moving,
     Moved(Box<CommittedRoute>),
     /// The relay has never been the home.
@@ -64,50 +62,56 @@ impl AccountEntry {
     }
 }
 
-impl Step<'_> {
+impl Transaction<'_> {
     /// Applies the first rule of every request: only the active home answers for an account.
-    pub fn get_presence(&mut self, account: AccountId) -> Result<Presence> {
+    pub fn get_hosting_state(&mut self, account: AccountId) -> Result<HostingState> {
         let entry = self.read_entry(account)?;
         let may_be_committed =
             entry.pending.as_ref().is_some_and(|pending| pending.stage != Stage::Copy);
         let (rule, presence) = match (entry.get_active_hosting(), entry.tombstone) {
             (Some(hosting), _) if self.runtime.has_lease => {
-                return self.load_account(hosting).map(Presence::Active);
+                return Ok(HostingState::Active(hosting));
             }
-            (Some(_), _) => (Rule::LeaseMissing, Presence::LeaseMissing),
+            (Some(_), _) => (Rule::LeaseMissing, HostingState::LeaseMissing),
             _ if entry.hosting.is_some() || may_be_committed => {
-                (Rule::AccountMoving, Presence::Moving)
+                (Rule::AccountMoving, HostingState::Moving)
             }
-            (None, Some(route)) => (Rule::AccountMoved, Presence::Moved(route)),
-            (None, None) => (Rule::AccountUnknown, Presence::Unknown),
+            (None, Some(route)) => (Rule::AccountMoved, HostingState::Moved(route)),
+            (None, None) => (Rule::AccountUnknown, HostingState::Unknown),
         };
-        self.host.record_rule(rule);
+        self.record_rule(rule);
         Ok(presence)
     }
 
-    /// Loads an account that is neither fenced nor claimed, for work that no request waits for.
-    pub fn find_active_account(&mut self, account: AccountId) -> Result<Option<Account>> {
-        self.read_entry(account)?
-            .get_active_hosting()
-            .map(|hosting| self.load_account(hosting))
-            .transpose()
+    /// Returns the copy that is neither fenced nor claimed, for work that no request waits for.
+    pub fn find_active_hosting(&mut self, account: AccountId) -> Result<Option<Hosting>> {
+        Ok(self.read_entry(account)?.get_active_hosting())
     }
 
-    pub fn load_account(&mut self, hosting: Hosting) -> Result<Account> {
-        let header = self.read_or_default(&hosting.storage.header_key())?;
-        Ok(Account { route: hosting.route, storage: hosting.storage, header })
+    /// Runs `handler` on the copy `hosting`, and then saves its header if that has changed.
+    pub fn with_account<T>(
+        &mut self,
+        hosting: Hosting,
+        handler: impl FnOnce(&mut AccountTransaction<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let Hosting { route, storage, .. } = hosting;
+        let stored_header = self.read_or_default(&storage.header_key())?;
+        let header = stored_header.clone();
+        let mut account =
+            AccountTransaction { transaction: self.reborrow(), route, storage, header };
+        let result = handler(&mut account)?;
+        if account.header != stored_header {
+            account.transaction.write_row(&storage.header_key(), &account.header);
+        }
+        Ok(result)
     }
 
     pub fn read_entry(&mut self, account: AccountId) -> Result<AccountEntry> {
         let mut entry = self.read_or_default(&build_entry_key(account))?;
-        if let Some(&version) = self.memory.damage.unrecorded_claims.get(&account) {
+        if let Some(&version) = self.unrecorded_claims.get(&account) {
             entry.claimed_version = entry.claimed_version.max(version);
         }
         Ok(entry)
-    }
-
-    pub fn save_header(&mut self, account: &Account) {
-        self.write_row(&account.storage.header_key(), &account.header);
     }
 
     /// Adds to the totals of the account's slot, whose row all of the slot's accounts depend on.
@@ -119,7 +123,7 @@ impl Step<'_> {
     ) -> Result {
         let mut key = build_counters_key(get_slot(account));
         let mut counters = self.read_or_default(&key).or_else(|error| {
-            self.report_damage(error);
+            self.report_damage(error)?;
             key = build_counter_deltas_key(get_slot(account));
             self.read_or_default(&key)
         })?;
@@ -140,14 +144,8 @@ pub(crate) fn create_disk_full_error() -> ApiError {
         .with_retry_after_ms(5000)
 }
 
-pub(crate) fn check_not_closed(account: &Account) -> Result<(), ApiError> {
-    if account.header.is_closed {
-        return Err(ApiError::new(
-            ErrorCode::AccountClosed,
-            format!("{} has been closed", account.id()),
-        ));
-    }
-    Ok(())
+pub(crate) fn create_closed_error(account: AccountId) -> ApiError {
+    ApiError::new(ErrorCode::AccountClosed, format!("{account} has been closed"))
 }
 
 fn create_unauthorized_error(account: AccountId, device: DeviceId) -> ApiError {

@@ -6,15 +6,16 @@ use vireo_protocol::{
 };
 use vireo_state::ReadError;
 
-use super::{Account, Presence, create_moving_error, create_unauthorized_error};
+use super::{AccountTransaction, HostingState, create_moving_error, create_unauthorized_error};
 use crate::lookup::Purpose;
-use crate::partition::Step;
+use crate::sender::Scheduler;
+use crate::transaction::Transaction;
 use crate::{RequestId, Result};
 
 /// Why a device's request failed. A handler refuses before its first write.
 pub(crate) enum RequestError {
     Refused(ApiError),
-    Damaged(ReadError),
+    Read(ReadError),
 }
 
 impl From<ApiError> for RequestError {
@@ -25,117 +26,118 @@ impl From<ApiError> for RequestError {
 
 impl From<ReadError> for RequestError {
     fn from(error: ReadError) -> Self {
-        Self::Damaged(error)
+        Self::Read(error)
+    }
+}
+
+/// Returns a failed read as the outer error, and a refusal as the inner one.
+pub(crate) fn separate_refusal<T>(result: Result<T, RequestError>) -> Result<Result<T, ApiError>> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(RequestError::Refused(error)) => Ok(Err(error)),
+        Err(RequestError::Read(error)) => Err(error),
     }
 }
 
 pub(crate) type RequestResult = Result<AccountResponse, RequestError>;
 
-impl Step<'_> {
-    pub fn handle_request(
-        &mut self,
-        request_id: RequestId,
-        account: AccountId,
-        device: DeviceId,
-        request: AccountRequest,
-    ) -> Result {
-        if let AccountRequest::ReadTimeline(read) = request
-            && read.archived
-        {
-            let result = self.read_archive(account, device, read);
-            return self.send_result(request_id, result);
+pub(crate) fn handle_request(
+    transaction: &mut Transaction<'_>,
+    scheduler: &mut Scheduler,
+    request_id: RequestId,
+    account: AccountId,
+    device: DeviceId,
+    request: &AccountRequest,
+) -> Result {
+    if let AccountRequest::ReadTimeline(read) = *request
+        && read.archived
+    {
+        let result = transaction.read_archive(account, device, read);
+        return send_result(transaction, request_id, result);
+    }
+    serve_account(transaction, request_id, account, |account| {
+        let devices = account.transaction.read_devices(account.storage)?;
+        // The account key signs the device list, so it may also read and replace it.
+        let is_account_key = device.0 == account.id().0
+            && matches!(request, AccountRequest::GetAccount | AccountRequest::SetDevices(_));
+        if !devices.is_active(device) && !is_account_key {
+            return Err(create_unauthorized_error(account.id(), device).into());
         }
-        self.serve_account(request_id, account, |step, account| {
-            let devices = step.read_devices(account.storage)?;
-            // The account key signs the device list, so it may also read and replace it.
-            let is_account_key = device.0 == account.id().0
-                && matches!(request, AccountRequest::GetAccount | AccountRequest::SetDevices(_));
-            if !devices.is_active(device) && !is_account_key {
-                return Err(create_unauthorized_error(account.id(), device).into());
+        match *request {
+            AccountRequest::Submit(ref submit) => scheduler.submit_message(account, device, submit),
+            AccountRequest::GetStatus(key) => {
+                account.get_message_status(key).map(AccountResponse::Status)
             }
-            match request {
-                AccountRequest::Submit(submit) => step.submit_message(account, device, submit),
-                AccountRequest::GetStatus(key) => {
-                    step.get_message_status(account, key).map(AccountResponse::Status)
-                }
-                AccountRequest::ReadTimeline(read) => step.read_timeline(account, read),
-                AccountRequest::Acknowledge(cursor) => {
-                    step.acknowledge_entries(account, device, cursor)
-                }
-                AccountRequest::GetAccount => step.describe_account(account, device, devices),
-                AccountRequest::SetDevices(new_devices) => {
-                    step.set_devices(account, &devices, &new_devices)
-                }
-                AccountRequest::AddPrekeys(upload) => step.add_prekeys(account, device, upload),
-                AccountRequest::SetStandbyRoutes(routes) => {
-                    step.set_standby_routes(account, routes)
-                }
-                AccountRequest::SetBlocked { sender, blocked } => {
-                    step.set_blocked(account, sender, blocked)
-                }
-                AccountRequest::SetPushSubscription(subscription) => {
-                    step.set_push_subscription(account, device, subscription)
-                }
-                AccountRequest::CloseAccount => step.close_account(account),
+            AccountRequest::ReadTimeline(read) => account.read_timeline(read),
+            AccountRequest::Acknowledge(cursor) => account.acknowledge_entries(device, cursor),
+            AccountRequest::GetAccount => account.describe_account(device, devices),
+            AccountRequest::SetDevices(ref new_devices) => {
+                account.set_devices(&devices, new_devices)
             }
-        })
-    }
-
-    /// Replies with the result of `handler` if the account is active, and otherwise with the cause.
-    pub(super) fn serve_account(
-        &mut self,
-        request_id: RequestId,
-        account: AccountId,
-        handler: impl FnOnce(&mut Self, &mut Account) -> RequestResult,
-    ) -> Result {
-        let result = match self.get_presence(account)? {
-            Presence::Active(mut account) => handler(self, &mut account),
-            Presence::Moving => Err(create_moving_error().into()),
-            Presence::Moved(route) => Err(ApiError::new_moved(*route).into()),
-            Presence::Unknown => {
-                return self.start_lookup(account, Purpose::RedirectDevice(request_id));
+            AccountRequest::AddPrekeys(ref upload) => account.add_prekeys(device, upload),
+            AccountRequest::SetStandbyRoutes(ref routes) => {
+                account.set_standby_routes(routes.clone())
             }
-            Presence::LeaseMissing => Err(ApiError::new(
-                ErrorCode::Unavailable,
-                "the relay has no lease from the directory",
-            )
-            .into()),
-        };
-        self.send_result(request_id, result)
-    }
+            AccountRequest::SetBlocked { sender, blocked } => account.set_blocked(sender, blocked),
+            AccountRequest::SetPushSubscription(ref subscription) => {
+                account.set_push_subscription(device, subscription.clone())
+            }
+            AccountRequest::CloseAccount => account.close_account(),
+        }
+    })
+}
 
-    fn send_result(&mut self, request_id: RequestId, result: RequestResult) -> Result {
-        let result = match result {
-            Ok(response) => Ok(response),
-            Err(RequestError::Refused(error)) => Err(error),
-            Err(RequestError::Damaged(error)) => return Err(error),
-        };
-        self.send_reply(request_id, result);
-        Ok(())
-    }
+/// Replies with the result of `handler` if the account is active, and otherwise with the cause.
+pub(super) fn serve_account(
+    transaction: &mut Transaction<'_>,
+    request_id: RequestId,
+    account: AccountId,
+    handler: impl FnOnce(&mut AccountTransaction<'_>) -> RequestResult,
+) -> Result {
+    let result = match transaction.get_hosting_state(account)? {
+        HostingState::Active(hosting) => {
+            return transaction.with_account(hosting, |account| {
+                let result = handler(account);
+                send_result(&mut account.transaction, request_id, result)
+            });
+        }
+        HostingState::Moving => Err(create_moving_error().into()),
+        HostingState::Moved(route) => Err(ApiError::new_moved(*route).into()),
+        HostingState::Unknown => {
+            transaction.start_lookup(account, Purpose::RedirectDevice(request_id));
+            return Ok(());
+        }
+        HostingState::LeaseMissing => {
+            Err(ApiError::new(ErrorCode::Unavailable, "the relay has no lease from the directory")
+                .into())
+        }
+    };
+    send_result(transaction, request_id, result)
+}
 
-    fn describe_account(
-        &mut self,
-        account: &Account,
-        device: DeviceId,
-        devices: Signed<DeviceList>,
-    ) -> RequestResult {
-        let prekeys = self.read_or_default(&account.storage.prekeys_key(device))?;
+fn send_result(
+    transaction: &mut Transaction<'_>,
+    request_id: RequestId,
+    result: RequestResult,
+) -> Result {
+    transaction.send_reply(request_id, separate_refusal(result)?);
+    Ok(())
+}
+
+impl AccountTransaction<'_> {
+    fn describe_account(&mut self, device: DeviceId, devices: Signed<DeviceList>) -> RequestResult {
+        let prekeys = self.transaction.read_or_default(&self.storage.prekeys_key(device))?;
         Ok(AccountResponse::Account(Box::new(AccountInfo {
-            route: account.route,
+            route: self.route,
             devices,
-            last_position: account.header.last_position,
-            acknowledged_position: self.update_cursor(account.storage, device, 0)?,
-            pending_message_count: account.header.outbox_count,
-            timeline_bytes: account.header.timeline_bytes,
+            last_position: self.header.last_position,
+            acknowledged_position: self.update_cursor(device, 0)?,
+            pending_message_count: self.header.outbox_count,
+            timeline_bytes: self.header.timeline_bytes,
             prekey_count: prekeys.one_time_keys.len() as u32,
             has_fallback_prekey: prekeys.fallback_key.is_some(),
-            standby_homes: self
-                .read_standby_routes(account)?
-                .iter()
-                .map(|route| route.home)
-                .collect(),
-            closed: account.header.is_closed,
+            standby_homes: self.read_standby_routes()?.iter().map(|route| route.home).collect(),
+            closed: self.header.is_closed,
         })))
     }
 }

@@ -6,80 +6,66 @@ use vireo_protocol::{
     check_standby_route_count,
 };
 
-use super::{Account, RequestResult};
+use super::{AccountTransaction, RequestResult};
 use crate::Result;
-use crate::partition::Step;
 
-impl Step<'_> {
+impl AccountTransaction<'_> {
     /// Returns the standby routes that are valid for the account's current route.
-    pub fn read_standby_routes(&mut self, account: &Account) -> Result<Vec<Signed<Route>>> {
-        let mut routes = self.read_or_default(&account.storage.standby_routes_key())?;
-        routes.retain(|route| route.is_move_from(&account.route));
+    pub fn read_standby_routes(&mut self) -> Result<Vec<Signed<Route>>> {
+        let mut routes = self.transaction.read_or_default(&self.storage.standby_routes_key())?;
+        routes.retain(|route| route.is_move_from(&self.route));
         Ok(routes)
     }
 
-    pub(super) fn set_standby_routes(
-        &mut self,
-        account: &Account,
-        routes: Vec<Signed<Route>>,
-    ) -> RequestResult {
-        validate_standby_routes(&account.route, &routes)?;
-        self.write_row(&account.storage.standby_routes_key(), &routes);
+    pub(super) fn set_standby_routes(&mut self, routes: Vec<Signed<Route>>) -> RequestResult {
+        validate_standby_routes(&self.route, &routes)?;
+        self.transaction.write_row(&self.storage.standby_routes_key(), &routes);
         Ok(AccountResponse::Done)
     }
 
-    pub fn is_sender_blocked(&mut self, account: &Account, sender: AccountId) -> Result<bool> {
-        Ok(account.header.blocked_sender_count > 0
-            && self.read_row(&account.storage.blocked_sender_key(sender))?.is_some())
+    pub fn is_sender_blocked(&mut self, sender: AccountId) -> Result<bool> {
+        Ok(self.header.blocked_sender_count > 0
+            && self.transaction.read_row(&self.storage.blocked_sender_key(sender))?.is_some())
     }
 
-    pub(super) fn set_blocked(
-        &mut self,
-        account: &mut Account,
-        sender: AccountId,
-        blocked: bool,
-    ) -> RequestResult {
-        if self.is_sender_blocked(account, sender)? != blocked {
-            let key = account.storage.blocked_sender_key(sender);
+    pub(super) fn set_blocked(&mut self, sender: AccountId, blocked: bool) -> RequestResult {
+        if self.is_sender_blocked(sender)? != blocked {
+            let key = self.storage.blocked_sender_key(sender);
             if blocked {
-                let count = account.header.blocked_sender_count + 1;
+                let count = self.header.blocked_sender_count + 1;
                 ApiError::check_limit(
                     "blocked sender count",
                     count as usize,
                     MAX_BLOCKED_SENDERS as usize,
                 )?;
-                account.header.blocked_sender_count = count;
-                self.write_row(&key, &());
+                self.header.blocked_sender_count = count;
+                self.transaction.write_row(&key, &());
             } else {
-                account.header.blocked_sender_count -= 1;
-                self.delete_row(&key);
+                self.header.blocked_sender_count -= 1;
+                self.transaction.delete_row(&key);
             }
-            self.save_header(account);
         }
         Ok(AccountResponse::Done)
     }
 
     pub(super) fn set_push_subscription(
         &mut self,
-        account: &mut Account,
         device: DeviceId,
         subscription: Option<PushSubscription>,
     ) -> RequestResult {
         subscription.iter().try_for_each(validate_push_subscription)?;
-        let key = account.storage.push_subscriptions_key();
-        let mut subscriptions = self.read_or_default(&key)?;
+        let key = self.storage.push_subscriptions_key();
+        let mut subscriptions = self.transaction.read_or_default(&key)?;
         subscriptions.retain(|(subscribed_device, _)| *subscribed_device != device);
         subscriptions.extend(subscription.map(|subscription| (device, subscription)));
-        self.write_row(&key, &subscriptions);
-        account.header.has_push_subscriptions = !subscriptions.is_empty();
-        self.save_header(account);
+        self.transaction.write_row(&key, &subscriptions);
+        self.header.has_push_subscriptions = !subscriptions.is_empty();
         Ok(AccountResponse::Done)
     }
 
     /// A closed account still resolves its saved messages, and its devices can read to the end.
-    pub(super) fn close_account(&mut self, account: &mut Account) -> RequestResult {
-        account.header.is_closed = true;
-        self.save_header(account);
+    pub(super) fn close_account(&mut self) -> RequestResult {
+        self.header.is_closed = true;
         Ok(AccountResponse::Done)
     }
 }

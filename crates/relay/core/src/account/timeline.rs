@@ -7,39 +7,13 @@ use vireo_protocol::{
 };
 use vireo_state::{Keyspace, ReadError, ScanLimit};
 
-use super::{Account, RequestResult, create_moving_error, create_unauthorized_error};
-use crate::partition::Step;
-use crate::store::{Header, StorageId, decode_value};
+use super::{AccountTransaction, RequestResult, create_moving_error, create_unauthorized_error};
+use crate::damage::ignore_damage;
+use crate::store::{Header, StorageId, decode_row};
+use crate::transaction::Transaction;
 use crate::{Output, Result};
 
-impl Step<'_> {
-    /// Appends `event` at the next position. The caller saves the header.
-    pub fn append_event(&mut self, account: &mut Account, event: Event) -> Result {
-        account.header.last_position += 1;
-        account.header.timeline_bytes += get_event_bytes(&event);
-        let entry = TimelineEntry {
-            incarnation: account.route.incarnation,
-            position: account.header.last_position,
-            appended_at: self.runtime.now,
-            event,
-        };
-        self.insert_row(&account.storage.timeline_key(entry.position), &entry);
-        self.outputs.push(Output::Appended { account: account.id(), entry });
-        if account.header.has_push_subscriptions {
-            let subscriptions = self.read_or_default(&account.storage.push_subscriptions_key())?;
-            self.outputs.push(Output::Wake { account: account.id(), subscriptions });
-        }
-        Ok(())
-    }
-
-    pub(super) fn read_timeline(&mut self, account: &Account, read: ReadTimeline) -> RequestResult {
-        let after = Cursor {
-            incarnation: account.route.incarnation,
-            position: resolve_cursor(account, read.after)?,
-        };
-        self.read_page(account.storage, &account.header, after, read.limit)
-    }
-
+impl Transaction<'_> {
     pub(super) fn read_archive(
         &mut self,
         account: AccountId,
@@ -104,12 +78,12 @@ impl Step<'_> {
         }
         let (start, end) = (storage.timeline_key(after + 1), storage.timeline_key(through + 1));
         // A damaged entry must not hide the intact entries before it.
-        let rows = self
-            .state
-            .scan(Keyspace::Timelines, &start, &end, limit)
-            .or_else(|_| self.read_entry_row(storage, after + 1).map(|row| vec![row]))?;
+        let rows = match ignore_damage(self.state.scan(Keyspace::Timelines, &start, &end, limit))? {
+            Some(rows) => rows,
+            None => vec![self.read_entry_row(storage, after + 1)?],
+        };
         let entries: Vec<TimelineEntry> =
-            rows.iter().map(|(_, value)| decode_value(value)).collect::<Result<_>>()?;
+            rows.iter().map(|(_, value)| decode_row(value)).collect::<Result<_>>()?;
         if entries.last().is_none_or(|last| last.position != after + entries.len() as u64) {
             return Err(ReadError::Damaged(format!(
                 "the timeline of {storage:?} has a gap after position {after}"
@@ -117,31 +91,60 @@ impl Step<'_> {
         }
         Ok(entries)
     }
+}
+
+impl AccountTransaction<'_> {
+    /// Appends `event` at the next position.
+    pub fn append_event(&mut self, event: Event) -> Result {
+        self.header.last_position += 1;
+        self.header.timeline_bytes += get_event_bytes(&event);
+        let entry = TimelineEntry {
+            incarnation: self.route.incarnation,
+            position: self.header.last_position,
+            appended_at: self.transaction.runtime.now,
+            event,
+        };
+        self.transaction.insert_row(&self.storage.timeline_key(entry.position), &entry);
+        self.transaction.outputs.push(Output::Appended { account: self.id(), entry });
+        if self.header.has_push_subscriptions {
+            let subscriptions =
+                self.transaction.read_or_default(&self.storage.push_subscriptions_key())?;
+            self.transaction.outputs.push(Output::Wake { account: self.id(), subscriptions });
+        }
+        Ok(())
+    }
+
+    pub(super) fn read_timeline(&mut self, read: ReadTimeline) -> RequestResult {
+        let after = Cursor {
+            incarnation: self.route.incarnation,
+            position: self.resolve_cursor(read.after)?,
+        };
+        self.transaction.read_page(self.storage, &self.header, after, read.limit)
+    }
 
     pub(super) fn acknowledge_entries(
         &mut self,
-        account: &mut Account,
         device: DeviceId,
         cursor: Cursor,
     ) -> RequestResult {
-        self.update_cursor(account.storage, device, resolve_cursor(account, cursor)?)?;
-        self.schedule_trim(account, self.config.timeline_retention)?;
+        self.update_cursor(device, self.resolve_cursor(cursor)?)?;
+        self.schedule_trim(self.transaction.config.timeline_retention)?;
         Ok(AccountResponse::Done)
     }
-}
 
-/// Returns the position of `cursor` in the current incarnation; 0 if it names an earlier one.
-fn resolve_cursor(account: &Account, cursor: Cursor) -> Result<u64, ApiError> {
-    let end =
-        Cursor { incarnation: account.route.incarnation, position: account.header.last_position };
-    if cursor > end {
-        let detail = format!(
-            "position {} of incarnation {} is past the end of the timeline, position {} of incarnation {}",
-            cursor.position, cursor.incarnation, end.position, end.incarnation
-        );
-        return Err(ApiError::new(ErrorCode::InvalidRequest, detail));
+    /// Returns the position of `cursor` in the current incarnation; 0 if it names an earlier one.
+    fn resolve_cursor(&self, cursor: Cursor) -> Result<u64, ApiError> {
+        let end =
+            Cursor { incarnation: self.route.incarnation, position: self.header.last_position };
+        if cursor > end {
+            let detail = format!(
+                "position {} of incarnation {} is past the end of the timeline, position {} of incarnation {}",
+                cursor.position, cursor.incarnation, end.position, end.incarnation
+            );
+            return Err(ApiError::new(ErrorCode::InvalidRequest, detail));
+        }
+        Ok(if cursor.incarnation == end.incarnation { cursor.position } else { 0 })
     }
-    Ok(if cursor.incarnation == end.incarnation { cursor.position } else { 0 })
 }
 
 /// Returns the size of `event` that counts against the timeline's quota.

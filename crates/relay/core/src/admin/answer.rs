@@ -9,19 +9,28 @@ use super::{
     AccountState, AccountSummary, AdminQuery, AdminResponse, MAX_ADMIN_ROWS, QueuedFlow, Statistics,
 };
 use crate::Result;
-use crate::account::RequestError;
-use crate::partition::Step;
+use crate::account::separate_refusal;
+use crate::placement::Transfers;
+use crate::sender::{Outbox, Scheduler};
 use crate::store::{
     AccountEntry, OutboxId, Table, Timer, build_counter_deltas_key, build_counters_key,
     build_entry_key, build_entry_prefix, build_queue_prefix, build_timer_prefix, parse_field,
 };
 use crate::timer::TimerKind;
+use crate::transaction::Transaction;
 
-impl Step<'_> {
-    pub(crate) fn answer_admin_query(&mut self, query: AdminQuery) -> Result<AdminResponse> {
-        let accounts = match query {
-            AdminQuery::GetStatistics => return Ok(self.collect_statistics()),
-            AdminQuery::ListQueue { peer, cursor } => return self.list_queue(peer, &cursor),
+/// The state that an operator's query reads.
+pub(crate) struct QueryHandler<'a> {
+    pub transaction: Transaction<'a>,
+    pub scheduler: &'a Scheduler,
+    pub transfers: &'a mut Transfers,
+}
+
+impl QueryHandler<'_> {
+    pub fn answer_query(&mut self, query: &AdminQuery) -> Result<AdminResponse> {
+        let accounts = match *query {
+            AdminQuery::GetStatistics => return self.collect_statistics(),
+            AdminQuery::ListQueue { peer, ref cursor } => return self.list_queue(peer, cursor),
             AdminQuery::LocateMessage { sender, key } => return self.locate_message(sender, key),
             AdminQuery::DiscardEntries { account, position } => {
                 return self
@@ -34,20 +43,33 @@ impl Step<'_> {
             }
             AdminQuery::ListMoves => self.list_moving_accounts()?,
         };
-        let summaries = accounts.into_iter().filter_map(|account| {
-            self.summarize_account(account)
-                .unwrap_or_else(|error| Some(self.summarize_unreadable_account(account, error)))
-        });
-        Ok(AdminResponse::Accounts(summaries.collect()))
+        let mut summaries = Vec::new();
+        for account in accounts {
+            match self.summarize_account(account) {
+                Ok(summary) => summaries.extend(summary),
+                Err(error) => summaries.push(self.summarize_unreadable_account(account, error)?),
+            }
+        }
+        Ok(AdminResponse::Accounts(summaries))
     }
 
-    /// Cannot fail, because lease renewals and drains wait for it.
-    fn collect_statistics(&mut self) -> AdminResponse {
-        let loaded_flow_count = self.memory.scheduler.count_loaded_flows() as u64;
+    fn discard_entries(&mut self, account: AccountId, position: u64) -> Result<u64> {
+        let Some(hosting) = self.transaction.find_active_hosting(account)? else { return Ok(0) };
+        let entry_count =
+            self.transaction.with_account(hosting, |account| account.discard_entries(position))?;
+        if entry_count > 0 {
+            self.transfers.remove_export_failure(account);
+        }
+        Ok(entry_count)
+    }
+
+    /// Succeeds despite damage, because lease renewals and drains wait for it.
+    fn collect_statistics(&mut self) -> Result<AdminResponse> {
+        let loaded_flow_count = self.scheduler.count_loaded_flows() as u64;
         let mut statistics = Statistics { loaded_flow_count, ..Statistics::default() };
-        for slot in self.memory.slots.clone() {
+        for slot in self.transaction.slots.clone() {
             let rows = [build_counters_key(slot), build_counter_deltas_key(slot)]
-                .map(|key| self.read_or_default(&key));
+                .map(|key| self.transaction.read_or_default(&key));
             match rows {
                 [Ok(counters), Ok(deltas)] => {
                     statistics.account_count +=
@@ -56,12 +78,12 @@ impl Step<'_> {
                         counters.pending_message_count.wrapping_add(deltas.pending_message_count);
                 }
                 [Err(error), _] | [_, Err(error)] => {
-                    self.report_damage(error);
+                    self.transaction.report_damage(error)?;
                     statistics.unreadable_slot_count += 1;
                 }
             }
         }
-        AdminResponse::Statistics(statistics)
+        Ok(AdminResponse::Statistics(statistics))
     }
 
     fn list_accounts(
@@ -71,9 +93,10 @@ impl Step<'_> {
     ) -> Result<BTreeSet<AccountId>> {
         let after = after.map_or(Vec::new(), |account| build_entry_key(account).to_vec());
         let mut accounts = BTreeSet::new();
-        for slot in self.memory.slots.clone() {
+        for slot in self.transaction.slots.clone() {
             let prefix = build_entry_prefix(slot);
-            let page = self.scan_readable_rows(&prefix, &after, limit - accounts.len());
+            let page =
+                self.transaction.scan_readable_rows(&prefix, &after, limit - accounts.len())?;
             for (key, _) in &page.rows {
                 accounts.insert(AccountId(parse_field(key, prefix.len())?));
             }
@@ -85,46 +108,52 @@ impl Step<'_> {
     }
 
     fn list_moving_accounts(&mut self) -> Result<BTreeSet<AccountId>> {
-        let mut accounts: BTreeSet<AccountId> =
-            self.memory.transfers.iter_exported_accounts().collect();
-        let limit = MAX_ADMIN_ROWS / self.memory.slots.len();
-        for slot in self.memory.slots.clone() {
+        let mut accounts: BTreeSet<AccountId> = self.transfers.iter_exported_accounts().collect();
+        let limit = MAX_ADMIN_ROWS / self.transaction.slots.len();
+        for slot in self.transaction.slots.clone() {
             for (key, _) in self
-                .scan_readable_rows(&build_timer_prefix(slot, TimerKind::Settle), &[], limit)
+                .transaction
+                .scan_readable_rows(
+                    &build_timer_prefix(slot, TimerKind::RetryPlacement),
+                    &[],
+                    limit,
+                )?
                 .rows
             {
-                accounts.insert(Timer::parse_key(TimerKind::Settle, &key)?.account);
+                accounts.insert(Timer::parse_key(TimerKind::RetryPlacement, &key)?.account);
             }
         }
         Ok(accounts)
     }
 
     fn summarize_account(&mut self, id: AccountId) -> Result<Option<AccountSummary>> {
-        let entry = self.read_entry(id)?;
+        let entry = self.transaction.read_entry(id)?;
         if entry == AccountEntry::default() {
             return Ok(None);
         }
-        let damage = entry.get_active_hosting().and(self.memory.damage.get_export_failure(id));
+        let damage = entry.get_active_hosting().and(self.transfers.get_export_failure(id));
         let state = match entry.hosting {
             _ if damage.is_some() => AccountState::Damaged,
             Some(_) if entry.is_claimed() => AccountState::Claimed,
             Some(hosting) if hosting.fence_epoch.is_some() => AccountState::Fenced,
-            Some(hosting) if self.memory.transfers.is_exporting(hosting.storage) => {
+            Some(hosting) if self.transfers.is_exporting(hosting.storage) => {
                 AccountState::Exporting
             }
             Some(_) => AccountState::Active,
             None if entry.pending.is_some() => AccountState::Arriving,
             None => AccountState::Departed,
         };
-        let account = entry.hosting.map(|hosting| self.load_account(hosting)).transpose()?;
-        let standby_routes =
-            account.as_ref().map_or(Ok(Vec::new()), |account| self.read_standby_routes(account))?;
-        let header = account.map(|account| account.header).unwrap_or_default();
+        let (standby_routes, header) = match entry.hosting {
+            Some(hosting) => self.transaction.with_account(hosting, |account| {
+                Ok((account.read_standby_routes()?, account.header.clone()))
+            })?,
+            None => Default::default(),
+        };
         Ok(Some(AccountSummary {
             account: id,
             state,
             route: entry.get_newest_route().map(|route| route.route),
-            progress: entry.pending.is_some().then(|| self.get_placement_progress(&entry)),
+            progress: self.transfers.get_progress(self.transaction.host, &entry),
             timeline_bytes: header.timeline_bytes,
             pending_message_count: header.outbox_count,
             flow_record_count: header.flow_record_count,
@@ -137,9 +166,10 @@ impl Step<'_> {
         &mut self,
         account: AccountId,
         error: ReadError,
-    ) -> AccountSummary {
-        self.report_damage(error.clone());
-        AccountSummary {
+    ) -> Result<AccountSummary> {
+        let ReadError::Damaged(cause) = error.clone() else { return Err(error) };
+        self.transaction.report_damage(error)?;
+        Ok(AccountSummary {
             account,
             state: AccountState::Damaged,
             route: None,
@@ -148,20 +178,20 @@ impl Step<'_> {
             pending_message_count: 0,
             flow_record_count: 0,
             standby_routes: Vec::new(),
-            damage: Some(error.to_string()),
-        }
+            damage: Some(cause),
+        })
     }
 
     fn list_queue(&mut self, peer: Option<RelayId>, cursor: &[u8]) -> Result<AdminResponse> {
         let mut flows = Vec::new();
-        let limit = MAX_ADMIN_ROWS / self.memory.slots.len();
-        for slot in self.memory.slots.clone() {
+        let limit = MAX_ADMIN_ROWS / self.transaction.slots.len();
+        for slot in self.transaction.slots.clone() {
             let prefix = build_queue_prefix(slot).join(peer.as_ref().map_or(&[], |peer| &peer.0));
-            let page = self.scan_readable_rows(&prefix, cursor, limit);
+            let page = self.transaction.scan_readable_rows(&prefix, cursor, limit)?;
             for (key, value) in &page.rows {
                 match self.describe_flow(OutboxId::parse_queue_row(key, value)?.1) {
                     Ok(flow) => flows.extend(flow),
-                    Err(error) => self.report_damage(error),
+                    Err(error) => self.transaction.report_damage(error)?,
                 }
             }
             if page.cursor.is_some() {
@@ -172,38 +202,40 @@ impl Step<'_> {
     }
 
     fn describe_flow(&mut self, id: OutboxId) -> Result<Option<QueuedFlow>> {
-        let hosting = self.read_entry(id.flow.sender)?.hosting;
+        let hosting = self.transaction.read_entry(id.flow.sender)?.hosting;
         let Some(hosting) = hosting.filter(|hosting| hosting.storage == id.storage) else {
             return Ok(None);
         };
-        let mut account = self.load_account(hosting)?;
-        let outbox = self.open_outbox(&mut account, id.flow)?;
-        Ok(self.find_pending_key(&outbox, MessageKey::MIN)?.map(|oldest_key| QueuedFlow {
+        let (oldest_key, flow) = self.transaction.with_account(hosting, |account| {
+            let mut outbox = Outbox::open(account, id.flow)?;
+            Ok((outbox.find_pending_key(MessageKey::MIN)?, outbox.flow))
+        })?;
+        Ok(oldest_key.map(|oldest_key| QueuedFlow {
             flow: id.flow,
-            peer: outbox.flow.destination.map(|destination| destination.home),
-            pending_count: outbox.flow.pending_count,
+            peer: flow.destination.map(|destination| destination.home),
+            pending_count: flow.pending_count,
             oldest_key,
-            transmitted_through: outbox.flow.transmitted_through,
+            transmitted_through: flow.transmitted_through,
         }))
     }
 
     fn locate_message(&mut self, sender: AccountId, key: MessageKey) -> Result<AdminResponse> {
-        let Some(hosting) = self.read_entry(sender)?.hosting else {
+        let Some(hosting) = self.transaction.read_entry(sender)?.hosting else {
             return Ok(AdminResponse::Message { status: None, flow: None });
         };
-        let account = self.load_account(hosting)?;
-        let status = match self.get_message_status(&account, key) {
-            Err(RequestError::Damaged(error)) => return Err(error),
-            result => result.ok(),
-        };
+        let status = self
+            .transaction
+            .with_account(hosting, |account| separate_refusal(account.get_message_status(key)))?
+            .ok();
         // A key record does not name its flow, so each flow with unresolved messages is tried.
-        let prefix = account.storage.table_prefix::<()>(Table::Outbox);
+        let prefix = hosting.storage.table_prefix::<()>(Table::Outbox);
         let mut after = Vec::new();
         for _ in 0..MAX_ADMIN_ROWS {
-            let page = self.scan_prefix(&prefix, &after, ScanLimit::from_row_count(1))?;
+            let page =
+                self.transaction.scan_prefix(&prefix, &after, ScanLimit::from_row_count(1))?;
             let Some((row_key, _)) = page.rows.first() else { break };
             let id = OutboxId::parse_row_key(sender, row_key)?;
-            if self.read_row(&id.outbox_key(key))?.is_some() {
+            if self.transaction.read_row(&id.outbox_key(key))?.is_some() {
                 return Ok(AdminResponse::Message { status, flow: self.describe_flow(id)? });
             }
             after = id.outbox_key(MessageKey::MAX).to_vec();

@@ -7,6 +7,8 @@ use vireo_protocol::{
     AccountId, Blob, FlowId, MessageKey, MessageStatus, PlacementStatus, RelayId, Route, Signed,
 };
 
+pub(crate) use self::answer::QueryHandler;
+
 /// The maximum number of rows that one query reads.
 pub const MAX_ADMIN_ROWS: usize = 512;
 

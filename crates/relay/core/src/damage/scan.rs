@@ -1,25 +1,23 @@
 //! Scans of a key range that contains unreadable data.
 
-use std::convert::Infallible;
-
 use vireo_state::ScanLimit;
 
 use crate::Result;
-use crate::partition::Step;
 use crate::store::{Key, Page};
+use crate::transaction::Transaction;
 
-impl Step<'_> {
-    /// Like `scan_prefix`, but reports a failed read and returns every readable row.
+impl Transaction<'_> {
+    /// Like `scan_prefix`, but reports damage and returns every readable row.
     pub fn scan_readable_rows<T>(
         &mut self,
         prefix: &Key<T>,
         after: &[u8],
         row_count: usize,
-    ) -> Page {
+    ) -> Result<Page<T>> {
         let limit = ScanLimit::from_row_count(row_count);
-        self.scan_prefix(prefix, after, limit).unwrap_or_else(|error| {
-            self.report_damage(error);
-            self.scan_without_unreadable_rows(prefix, after, limit)
+        self.scan_prefix(prefix, after, limit).or_else(|error| {
+            self.report_damage(error)?;
+            Ok(prefix.scan_readable(self.state, after, limit))
         })
     }
 
@@ -32,31 +30,19 @@ impl Step<'_> {
         total_row_count: u64,
         after: &[u8],
         limit: ScanLimit,
-    ) -> Result<Page> {
+    ) -> Result<Page<T>> {
         if total_row_count == 0 {
             return Ok(Page::new(Vec::new(), limit));
         }
         self.scan_prefix(prefix, after, limit).or_else(|error| {
-            let rows = self.scan_without_unreadable_rows(prefix, &[], RECOUNT_LIMIT).rows;
+            let rows = prefix.scan_readable(self.state, &[], RECOUNT_LIMIT).rows;
             if rows.len() as u64 != total_row_count {
                 return Err(error);
             }
-            self.report_damage(error);
+            self.report_damage(error)?;
             let rows = rows.into_iter().filter(|(key, _)| &key[..] > after);
             Ok(Page::new(limit.collect_rows(rows), limit))
         })
-    }
-
-    fn scan_without_unreadable_rows<T>(
-        &mut self,
-        prefix: &Key<T>,
-        after: &[u8],
-        limit: ScanLimit,
-    ) -> Page {
-        let Ok(page) = Page::from_scan::<_, Infallible>(prefix, after, limit, |start, end| {
-            Ok(self.state.scan_readable(prefix.keyspace, start, end, limit))
-        });
-        page
     }
 }
 

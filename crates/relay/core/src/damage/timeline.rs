@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use vireo_protocol::{AccountId, Event, TimelineEntry};
+use vireo_protocol::{Event, TimelineEntry};
 use vireo_state::{ReadError, ScanLimit};
 
-use crate::account::Account;
-use crate::partition::Step;
+use super::ignore_damage;
+use crate::account::AccountTransaction;
 use crate::store::{Page, StorageId, Table, parse_position};
+use crate::transaction::Transaction;
 use crate::{MAX_ADMIN_ROWS, Result};
 
 /// A failed read of one of an account's rows.
@@ -24,36 +25,36 @@ impl From<ReadError> for UnreadableRow {
     }
 }
 
-impl Step<'_> {
+impl Transaction<'_> {
     /// Returns the row of the entry at `position`, which the timeline retains.
     pub fn read_entry_row(&mut self, storage: StorageId, position: u64) -> Result<(Bytes, Bytes)> {
         let key = storage.timeline_key(position);
-        let value = self.state.get_immutable(key.keyspace, &key)?.ok_or_else(|| {
+        let value = self.state.get_immutable(key.keyspace(), &key)?.ok_or_else(|| {
             ReadError::Damaged(format!(
                 "the timeline of {storage:?} has no entry at position {position}"
             ))
         })?;
         Ok((Bytes::copy_from_slice(&key), value))
     }
+}
 
+impl AccountTransaction<'_> {
     /// Like `scan_prefix` on the timeline, but fails only if one of the page's entries is unreadable.
     pub fn scan_timeline(
         &mut self,
-        account: &Account,
         after: &[u8],
         limit: ScanLimit,
-    ) -> Result<Page, UnreadableRow> {
-        let prefix = account.storage.table_prefix::<()>(Table::Timeline);
-        match self.scan_prefix(&prefix, after, limit) {
+    ) -> Result<Page<()>, UnreadableRow> {
+        let prefix = self.storage.table_prefix::<()>(Table::Timeline);
+        match self.transaction.scan_prefix(&prefix, after, limit) {
             Ok(page) => return Ok(page),
-            Err(error) => self.report_damage(error),
+            Err(error) => self.transaction.report_damage(error)?,
         }
         let after = parse_position(after.strip_prefix(&*prefix).unwrap_or_default());
         let mut failure = None;
-        let positions =
-            after.max(account.header.trimmed_position) + 1..=account.header.last_position;
+        let positions = after.max(self.header.trimmed_position) + 1..=self.header.last_position;
         let rows = limit.collect_rows(positions.map_while(|position| {
-            let result = self.read_entry_row(account.storage, position);
+            let result = self.transaction.read_entry_row(self.storage, position);
             result
                 .map_err(|error| failure = Some(UnreadableRow { error, position: Some(position) }))
                 .ok()
@@ -62,31 +63,29 @@ impl Step<'_> {
     }
 
     /// Returns up to [`MAX_ADMIN_ROWS`] consecutive unreadable positions from `first_position`.
-    pub fn find_unreadable_positions(
-        &mut self,
-        account: &Account,
-        first_position: u64,
-    ) -> Range<u64> {
-        let positions = (first_position..=account.header.last_position).take(MAX_ADMIN_ROWS);
-        let unreadable_positions = positions.take_while(|&position| {
-            position > account.header.trimmed_position
-                && self.read_entry_row(account.storage, position).is_err()
-        });
-        first_position..first_position + unreadable_positions.count() as u64
+    pub fn find_unreadable_positions(&mut self, first_position: u64) -> Result<Range<u64>> {
+        let mut positions = first_position..first_position;
+        for position in (first_position..=self.header.last_position).take(MAX_ADMIN_ROWS) {
+            if position <= self.header.trimmed_position
+                || ignore_damage(self.transaction.read_entry_row(self.storage, position))?.is_some()
+            {
+                break;
+            }
+            positions.end += 1;
+        }
+        Ok(positions)
     }
 
     /// Replaces the consecutive unreadable entries from `first_position` with `Reset` entries, which
     /// tell the devices that messages were lost. Returns their number.
     ///
     /// Only an operator can decide this, because a failed read may be transient.
-    pub fn discard_entries(&mut self, account: AccountId, first_position: u64) -> Result<u64> {
-        let Some(account) = self.find_active_account(account)? else { return Ok(0) };
-        let positions = self.find_unreadable_positions(&account, first_position);
-        let (incarnation, appended_at) = (account.route.incarnation, self.runtime.now);
+    pub fn discard_entries(&mut self, first_position: u64) -> Result<u64> {
+        let positions = self.find_unreadable_positions(first_position)?;
+        let (incarnation, appended_at) = (self.route.incarnation, self.transaction.runtime.now);
         for position in positions.clone() {
             let entry = TimelineEntry { incarnation, position, appended_at, event: Event::Reset };
-            self.write_row(&account.storage.timeline_key(position), &entry);
-            self.memory.damage.remove_failed_export(account.id());
+            self.transaction.write_row(&self.storage.timeline_key(position), &entry);
         }
         Ok(positions.end - positions.start)
     }

@@ -12,11 +12,11 @@ use strum::VariantArray;
 use vireo_protocol::{AccountId, Digest, MessageKey};
 use vireo_state::ScanLimit;
 
+use super::PlacementHandler;
 use super::rows::ImportedRow;
 use crate::Result;
-use crate::partition::Step;
 use crate::store::{
-    Header, OutboxId, OutgoingFlow, TABLE_PREFIX_BYTES, Table, decode_value, parse_field,
+    Header, OutboxId, OutgoingFlow, TABLE_PREFIX_BYTES, Table, count_rows, decode_row, parse_field,
     parse_position,
 };
 
@@ -50,7 +50,7 @@ impl RowSummary {
     pub fn find_contradiction(&self, header: &Header) -> Option<String> {
         for &table in Table::VARIANTS {
             let row_count = self.row_counts[table as usize].0;
-            if let Some(expected) = header.count_rows(table)
+            if let Some(expected) = count_rows(header, table)
                 && row_count != expected.into()
             {
                 return Some(format!(
@@ -90,7 +90,7 @@ impl RowSummary {
                 self.highest_message_key = self.highest_message_key.max(key);
             }
             Table::OutgoingFlows => {
-                let pending_count = decode_value::<OutgoingFlow>(value)?.pending_count;
+                let pending_count = decode_row::<OutgoingFlow>(value)?.pending_count;
                 self.flow_balance += sign * self.hash_flow(key)? * Wrapping(pending_count.into());
             }
             Table::Outbox => self.flow_balance -= sign * self.hash_flow(key)?,
@@ -111,7 +111,7 @@ impl RowSummary {
     }
 }
 
-impl Step<'_> {
+impl PlacementHandler<'_> {
     /// Stores one chunk of the rows of `account`, and updates `summary`.
     pub(super) fn import_rows(
         &mut self,
@@ -124,7 +124,9 @@ impl Step<'_> {
         for row in rows {
             if row.key[..] > summary.highest_row_key[..] {
                 row.key[..].clone_into(&mut summary.highest_row_key);
-            } else if let Some(replaced_value) = self.state.get(row.key.keyspace, &row.key)? {
+            } else if let Some(replaced_value) =
+                self.transaction.state.get(row.key.keyspace(), &row.key)?
+            {
                 summary.count_row(&row, &replaced_value, Wrapping(-1))?;
             }
             if let Some(value) = &row.value {
@@ -153,7 +155,7 @@ impl Step<'_> {
             let id = OutboxId::parse_row_key(account, &row.key)?;
             let bound = match flows.entry(id) {
                 Entry::Vacant(entry) if are_rows_in_range => {
-                    let flow = self.read_or_default(&id.flow_key())?;
+                    let flow = self.transaction.read_or_default(&id.flow_key())?;
                     entry.insert(id.outbox_key(flow.resolved_through).to_vec())
                 }
                 entry => entry.or_default(),
@@ -179,15 +181,18 @@ impl Step<'_> {
 
     fn has_out_of_range_row(&mut self, id: &OutboxId, after: &[u8]) -> Result<bool> {
         let Some(first_key) = self.find_outbox_row(id, after)? else { return Ok(false) };
-        let flow = self.read_or_default(&id.flow_key())?;
+        let flow = self.transaction.read_or_default(&id.flow_key())?;
         Ok(first_key[..] <= id.outbox_key(flow.resolved_through)[..]
             || self.find_outbox_row(id, &id.outbox_key(flow.last_key))?.is_some())
     }
 
     /// Returns the key of the flow's first outbox row above the row key `after`.
     fn find_outbox_row(&mut self, id: &OutboxId, after: &[u8]) -> Result<Option<Bytes>> {
-        let mut page =
-            self.scan_prefix(&id.outbox_prefix(), after, ScanLimit::from_row_count(1))?;
+        let mut page = self.transaction.scan_prefix(
+            &id.outbox_prefix(),
+            after,
+            ScanLimit::from_row_count(1),
+        )?;
         Ok(page.rows.pop().map(|(key, _)| key))
     }
 }

@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use vireo_protocol::{
-    AccountId, ApiError, Chunk, Digest, ErrorCode, PeerMessage, PlacementStatus, Pull, PullReply,
-    PullResult, RelayId, Release, Signed,
+    ApiError, Chunk, Digest, ErrorCode, PeerMessage, PlacementStatus, Pull, PullReply, PullResult,
+    RelayId, Release, Signed,
 };
+use vireo_reliability::Backoff;
 
+use super::PlacementHandler;
 use super::consistency::RowSummary;
-use super::rows::{INITIAL_DIGEST, extend_digest, parse_rows};
+use super::rows::parse_rows;
 use crate::account::create_disk_full_error;
-use crate::partition::{Step, compute_backoff};
-use crate::store::{PendingRoute, Stage, StorageId};
-use crate::{LinkState, Result, Rule};
+use crate::store::{AccountEntry, INITIAL_DIGEST, PendingRoute, Stage, StorageId, extend_digest};
+use crate::{Host, LinkState, Result, Rule};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Import {
@@ -28,6 +29,12 @@ pub(super) struct Import {
 }
 
 impl Import {
+    pub fn get_progress(&self, host: &mut dyn Host) -> PlacementStatus {
+        let Self { source, copied_bytes, estimated_bytes, .. } = *self;
+        let source_reachable = host.get_link_state(source) == LinkState::Up;
+        PlacementStatus::Copying { source, source_reachable, copied_bytes, estimated_bytes }
+    }
+
     fn refuse_export(&self, cause: &str) -> Result<(), ApiError> {
         let (account, source) = (self.pull.route.account, self.source);
         let detail = format!("the export of {account} from {source} is invalid: {cause}");
@@ -35,19 +42,22 @@ impl Import {
     }
 }
 
-impl Step<'_> {
+impl PlacementHandler<'_> {
     /// Starts to copy the account from `source`, unless a copy is in progress or too many are.
     pub(super) fn start_import(&mut self, pending: &mut PendingRoute, source: RelayId) {
-        let account = pending.route.account;
-        let imports = &self.memory.transfers.imports;
-        let source_count = imports.values().filter(|import| import.source == source).count();
+        let imports =
+            self.transfers.imports.iter().filter(|(account, _)| **account != self.account);
+        let source_count = imports.clone().filter(|(_, import)| import.source == source).count();
         // Each source may have one import, so that unreachable ones cannot exclude the others.
-        if imports.contains_key(&account) || (source_count > 0 && imports.len() >= MAX_IMPORTS) {
+        if self.import.is_some() || (source_count > 0 && imports.count() >= MAX_IMPORTS) {
             return;
         }
-        self.discard_import(account, pending.storage.take());
-        let pull =
-            Pull { route: pending.route, transfer_id: self.host.generate_random(), chunk_index: 0 };
+        self.discard_import(pending.storage.take());
+        let pull = Pull {
+            route: pending.route,
+            transfer_id: self.transaction.host.generate_random(),
+            chunk_index: 0,
+        };
         let import = Import {
             source,
             pull,
@@ -56,63 +66,50 @@ impl Step<'_> {
             digest: INITIAL_DIGEST,
             copied_bytes: 0,
             estimated_bytes: 0,
-            summary: RowSummary::new(self.host.generate_random()),
+            summary: RowSummary::new(self.transaction.host.generate_random()),
         };
-        self.memory.transfers.imports.insert(account, import);
-        self.repeat_pull(account);
+        self.import = Some(import);
+        self.repeat_pull();
     }
 
-    pub(super) fn discard_import(&mut self, account: AccountId, storage: Option<StorageId>) {
-        self.memory.transfers.imports.remove(&account);
+    pub(super) fn discard_import(&mut self, storage: Option<StorageId>) {
+        self.import = None;
         if let Some(storage) = storage {
-            self.schedule_deletion(account, storage);
+            self.schedule_deletion(storage);
         }
     }
 
     /// Sends the outstanding request of the account's import, if it is due.
-    pub(super) fn repeat_pull(&mut self, account: AccountId) {
-        let uptime = self.runtime.uptime;
-        let Some(import) = self
-            .memory
-            .transfers
-            .imports
-            .get_mut(&account)
-            .filter(|import| import.repeat_at <= uptime)
-        else {
+    pub(super) fn repeat_pull(&mut self) {
+        let uptime = self.transaction.runtime.uptime;
+        let Some(import) = self.import.as_mut().filter(|import| import.repeat_at <= uptime) else {
             return;
         };
         // After a full chunk the next may take seconds to arrive, and a repeat would double it.
-        let is_large = import.copied_bytes >= self.config.chunk_bytes as u64 / 2;
+        let is_large = import.copied_bytes >= self.transaction.config.chunk_bytes as u64 / 2;
         let initial_interval = if is_large { MAX_PULL_INTERVAL / 2 } else { MIN_PULL_INTERVAL };
-        import.repeat_at =
-            uptime + compute_backoff(initial_interval, import.repeat_count, MAX_PULL_INTERVAL);
+        import.repeat_at = uptime
+            + Backoff::new(initial_interval, MAX_PULL_INTERVAL).compute_delay(import.repeat_count);
         import.repeat_count = import.repeat_count.saturating_add(1);
         let (source, pull) = (import.source, import.pull);
-        self.send_message(source, PeerMessage::Pull(pull));
+        self.transaction.send_message(source, PeerMessage::Pull(pull));
     }
 
-    pub(super) fn get_import_progress(&mut self, account: AccountId) -> Option<PlacementStatus> {
-        let &Import { source, copied_bytes, estimated_bytes, .. } =
-            self.memory.transfers.imports.get(&account)?;
-        let source_reachable = self.host.get_link_state(source) == LinkState::Up;
-        Some(PlacementStatus::Copying { source, source_reachable, copied_bytes, estimated_bytes })
-    }
-
-    pub fn handle_pull_reply(&mut self, peer: RelayId, reply: PullReply) -> Result {
-        let account = reply.account;
-        let is_expected = |import: &Import| {
+    pub fn handle_pull_reply(
+        &mut self,
+        mut entry: AccountEntry,
+        peer: RelayId,
+        reply: &PullReply,
+    ) -> Result {
+        let is_expected = |import: &mut Import| {
             (import.source, import.pull.transfer_id, import.pull.chunk_index)
                 == (peer, reply.transfer_id, reply.chunk_index)
         };
-        if !self.memory.transfers.imports.get(&account).is_some_and(is_expected) {
-            return Ok(());
-        }
-        let mut entry = self.read_entry(account)?;
-        let import = self.memory.transfers.imports.remove(&account);
+        let import = self.import.take_if(is_expected);
         let (Some(import), Some(pending)) = (import, entry.pending.as_deref_mut()) else {
             return Ok(());
         };
-        let result = match reply.result {
+        let result = match &reply.result {
             PullResult::Chunk(chunk) => self.apply_chunk(pending, import, chunk)?,
             PullResult::Restart => {
                 self.start_import(pending, peer);
@@ -136,8 +133,8 @@ impl Step<'_> {
             Ok(()) => self.send_pending_operation(&entry),
             Err(error) => self.fail_placement(&mut entry, &error),
         }
-        self.save_entry(account, &mut entry);
-        self.answer_waiters(account, &entry, false);
+        self.save_entry(&mut entry);
+        self.answer_waiters(&entry, false);
         Ok(())
     }
 
@@ -146,15 +143,15 @@ impl Step<'_> {
         &mut self,
         pending: &mut PendingRoute,
         mut import: Import,
-        chunk: Chunk,
+        chunk: &Chunk,
     ) -> Result<Result<(), ApiError>> {
         let route = pending.route.record;
-        if !self.runtime.has_disk_space {
+        if !self.transaction.runtime.has_disk_space {
             return Ok(Err(create_disk_full_error()));
         }
         let storage = match pending.storage {
             Some(storage) => storage,
-            None => *pending.storage.insert(self.allocate_storage(route.account)?),
+            None => *pending.storage.insert(self.allocate_storage()?),
         };
         import.digest = extend_digest(import.digest, &chunk.rows);
         for row in &chunk.rows {
@@ -164,7 +161,7 @@ impl Step<'_> {
         if import.copied_bytes > MAX_IMPORT_BYTES {
             return Ok(import.refuse_export(&format!("it exceeds {MAX_IMPORT_BYTES} bytes")));
         }
-        match parse_rows(&route, storage, chunk.rows) {
+        match parse_rows(&route, storage, &chunk.rows) {
             Ok(rows) => self.import_rows(route.account, rows, &mut import.summary)?,
             Err(cause) => return Ok(import.refuse_export(&cause)),
         }
@@ -172,8 +169,8 @@ impl Step<'_> {
             import.pull.chunk_index += 1;
             (import.repeat_at, import.repeat_count, import.estimated_bytes) =
                 (Duration::ZERO, 0, chunk.estimated_bytes);
-            self.memory.transfers.imports.insert(route.account, import);
-            self.repeat_pull(route.account);
+            self.import = Some(import);
+            self.repeat_pull();
             return Ok(Ok(()));
         };
         self.finish_import(pending, storage, &import, release)
@@ -203,15 +200,16 @@ impl Step<'_> {
             // The chunks come from two exports. The next read of the register starts the copy again.
             return Ok(Ok(()));
         }
-        let (Some(header), Some(_)) =
-            (self.read_row(&storage.header_key())?, self.read_row(&storage.devices_key())?)
-        else {
+        let (Some(header), Some(_)) = (
+            self.transaction.read_row(&storage.header_key())?,
+            self.transaction.read_row(&storage.devices_key())?,
+        ) else {
             return Ok(import.refuse_export("the header or the device list is missing"));
         };
         if let Some(cause) = import.summary.find_contradiction(&header) {
             return Ok(import.refuse_export(&cause));
         }
-        self.host.record_rule(Rule::Imported);
+        self.transaction.record_rule(Rule::Imported);
         pending.stage = Stage::Imported(release);
         Ok(Ok(()))
     }

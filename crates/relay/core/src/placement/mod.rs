@@ -4,21 +4,25 @@ mod consistency;
 mod copy;
 mod export;
 mod import;
+mod reconcile;
 mod request;
 mod rows;
-mod settle;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vireo_protocol::{AccountId, Route};
+use bytes::Bytes;
+use vireo_protocol::{AccountId, PlacementStatus, Route};
+use vireo_state::ReadError;
 
+pub(crate) use self::copy::delete_copy;
 use self::export::Export;
 use self::import::Import;
+use self::request::describe_progress;
 pub(crate) use self::rows::add_row_checks;
-use crate::RequestId;
-use crate::partition::Step;
-use crate::store::StorageId;
+use crate::store::{AccountEntry, StorageId};
+use crate::transaction::Transaction;
+use crate::{Host, RequestId, Result};
 
 /// The volatile state of the placements in progress. After a crash, a copy starts again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -29,11 +33,71 @@ pub(crate) struct Transfers {
     cooldowns: BTreeMap<AccountId, Duration>,
     /// The requests that wait, for at most a second, for the outcome of a route.
     waiters: BTreeMap<AccountId, Vec<(RequestId, Route)>>,
+    /// The cause of each recently failed export, and the uptime until which it is reported.
+    export_failures: BTreeMap<AccountId, (String, Duration)>,
+}
+
+/// A handler's working copy of one account's part of [`Transfers`].
+pub(crate) struct PlacementHandler<'a> {
+    transaction: Transaction<'a>,
+    /// The state before this handler, for the limits that all accounts share.
+    transfers: &'a Transfers,
+    account: AccountId,
+    export: Option<Export>,
+    import: Option<Import>,
+    cooldown_until: Option<Duration>,
+    waiters: Vec<(RequestId, Route)>,
+    export_failure: Option<(String, Duration)>,
 }
 
 impl Transfers {
-    pub fn is_empty(&self) -> bool {
+    /// Calls `run` with the entry of `account`, and keeps the handler's state if it succeeds.
+    ///
+    /// Damage ends the account's export and import, as a crash would. A cache miss changes nothing.
+    pub fn with_placement(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        account: AccountId,
+        run: impl FnOnce(&mut PlacementHandler<'_>, AccountEntry) -> Result,
+    ) -> Result {
+        let entry = transaction.read_entry(account)?;
+        // Only the hosted copy is exported, and no copy has the default id.
+        let storage = entry.hosting.map(|hosting| hosting.storage).unwrap_or_default();
+        let mut handler = PlacementHandler {
+            transaction: transaction.reborrow(),
+            transfers: self,
+            account,
+            export: self.exports.get(&storage).cloned(),
+            import: self.imports.get(&account).cloned(),
+            cooldown_until: self.cooldowns.get(&account).copied(),
+            waiters: self.waiters.get(&account).cloned().unwrap_or_default(),
+            export_failure: self.export_failures.get(&account).cloned(),
+        };
+        let result = run(&mut handler, entry);
+        let PlacementHandler { export, import, cooldown_until, waiters, export_failure, .. } =
+            handler;
+        if result == Err(ReadError::NotCached) {
+            return result;
+        }
+        set_value(&mut self.export_failures, account, export_failure);
+        set_value(&mut self.exports, storage, export.filter(|_| result.is_ok()));
+        set_value(&mut self.imports, account, import.filter(|_| result.is_ok()));
+        result?;
+        set_value(&mut self.cooldowns, account, cooldown_until);
+        set_value(&mut self.waiters, account, (!waiters.is_empty()).then_some(waiters));
+        if let Some(export) = self.exports.get_mut(&storage) {
+            export.remove_sent_keys();
+        }
+        Ok(())
+    }
+
+    /// Returns whether no timeout needs the partition's tick.
+    pub fn is_idle(&self) -> bool {
         self.exports.is_empty() && self.cooldowns.is_empty()
+    }
+
+    pub fn has_exports(&self) -> bool {
+        !self.exports.is_empty()
     }
 
     pub fn is_exporting(&self, storage: StorageId) -> bool {
@@ -44,20 +108,43 @@ impl Transfers {
         self.exports.values().map(Export::account)
     }
 
+    /// Returns the progress of the pending route of `entry`, if it has one.
+    pub fn get_progress(
+        &self,
+        host: &mut dyn Host,
+        entry: &AccountEntry,
+    ) -> Option<PlacementStatus> {
+        let import = self.imports.get(&entry.pending.as_ref()?.route.account);
+        Some(describe_progress(host, entry, import))
+    }
+
+    pub fn get_export_failure(&self, account: AccountId) -> Option<String> {
+        self.export_failures.get(&account).map(|(cause, _)| cause.clone())
+    }
+
+    pub fn remove_export_failure(&mut self, account: AccountId) {
+        self.export_failures.remove(&account);
+    }
+
     /// Tells the export of the row's account, if there is one, that the row has changed.
-    pub fn mark_dirty(&mut self, key: &[u8]) {
+    pub fn mark_dirty(&mut self, key: Bytes) {
         if let Some(prefix) = key.first_chunk()
             && let Some(export) = self.exports.get_mut(&StorageId::from_bytes(*prefix))
         {
             export.mark_dirty(key);
         }
     }
+
+    pub fn remove_timed_out(&mut self, uptime: Duration) {
+        self.exports.retain(|_, export| !export.is_abandoned(uptime));
+        self.cooldowns.retain(|_, until| uptime < *until);
+        self.export_failures.retain(|_, (_, until)| uptime < *until);
+    }
 }
 
-impl Step<'_> {
-    pub fn time_out_transfers(&mut self) {
-        let uptime = self.runtime.uptime;
-        self.memory.transfers.exports.retain(|_, export| !export.is_abandoned(uptime));
-        self.memory.transfers.cooldowns.retain(|_, until| uptime < *until);
-    }
+fn set_value<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    };
 }

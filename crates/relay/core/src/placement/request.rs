@@ -1,84 +1,74 @@
 //! Requests to become an account's home, and their answers.
 
 use vireo_protocol::{
-    AccountId, AccountResponse, ApiError, CommittedRoute, ErrorCode, Placement, PlacementStatus,
-    Route, Signed,
+    AccountResponse, ApiError, CommittedRoute, ErrorCode, Placement, PlacementStatus, Route, Signed,
 };
 
+use super::PlacementHandler;
+use super::import::Import;
 use crate::account::{
-    create_disk_full_error, create_moving_error, validate_devices, validate_standby_routes,
+    RequestError, create_disk_full_error, create_moving_error, separate_refusal, validate_devices,
+    validate_standby_routes,
 };
-use crate::partition::Step;
+use crate::damage::ignore_damage;
 use crate::store::{AccountEntry, PendingRoute, Stage};
-use crate::{Mutant, RequestId, Result};
+use crate::{Host, RequestId, Result};
 
-impl Step<'_> {
-    pub fn handle_placement(&mut self, request_id: RequestId, placement: &Placement) -> Result {
+impl PlacementHandler<'_> {
+    pub fn handle_placement(
+        &mut self,
+        mut entry: AccountEntry,
+        request_id: RequestId,
+        placement: &Placement,
+    ) -> Result {
         let route = placement.route.record;
-        let mut entry = self.read_entry(route.account)?;
-        if let Err(error) = self.admit_placement(&entry, placement) {
-            self.send_reply(request_id, Err(error));
+        if let Err(error) = separate_refusal(self.admit_placement(&entry, placement))? {
+            self.transaction.send_reply(request_id, Err(error));
             return Ok(());
         }
         self.start_placement(&mut entry, placement)?;
-        let waiter_count = self.memory.transfers.waiters.get(&route.account).map_or(0, Vec::len);
         if find_outcome(&entry, &route).is_none()
-            && entry.settle_at.is_some()
-            && waiter_count < MAX_WAITERS_PER_ACCOUNT
+            && entry.retry_at.is_some()
+            && self.waiters.len() < MAX_WAITERS_PER_ACCOUNT
         {
-            self.memory
-                .transfers
-                .waiters
-                .entry(route.account)
-                .or_default()
-                .push((request_id, route));
+            self.waiters.push((request_id, route));
         } else {
             self.send_placement_status(request_id, &entry, &route);
         }
         Ok(())
     }
 
-    pub fn handle_move_offer(&mut self, route: Signed<Route>) -> Result {
+    pub fn handle_move_offer(&mut self, mut entry: AccountEntry, route: Signed<Route>) -> Result {
         let placement = Placement { route, initial_state: None };
-        let mut entry = self.read_entry(route.account)?;
-        if self.admit_placement(&entry, &placement).is_ok() {
+        if separate_refusal(self.admit_placement(&entry, &placement))?.is_ok() {
             self.start_placement(&mut entry, &placement)?;
         }
         Ok(())
     }
 
     /// Answers the waiting requests whose route is decided, or all of them if `is_timeout`.
-    pub(super) fn answer_waiters(
-        &mut self,
-        account: AccountId,
-        entry: &AccountEntry,
-        is_timeout: bool,
-    ) {
+    pub(super) fn answer_waiters(&mut self, entry: &AccountEntry, is_timeout: bool) {
         let is_due = |route: &Route| {
-            is_timeout || entry.settle_at.is_none() || find_outcome(entry, route).is_some()
+            is_timeout || entry.retry_at.is_none() || find_outcome(entry, route).is_some()
         };
-        for (request_id, route) in self.take_waiters(account, is_due) {
+        for (request_id, route) in self.take_waiters(is_due) {
             self.send_placement_status(request_id, entry, &route);
         }
     }
 
     /// Answers the requests that wait behind another pending route although `current` has decided them.
     pub(super) fn refuse_superseded_waiters(&mut self, current: CommittedRoute) {
-        for (request_id, route) in
-            self.take_waiters(current.account, |route| route.version <= current.version)
-        {
-            self.send_reply(request_id, Err(create_conflict_error(&route, current)));
+        for (request_id, route) in self.take_waiters(|route| route.version <= current.version) {
+            self.transaction.send_reply(request_id, Err(create_conflict_error(&route, current)));
         }
     }
 
     /// Aborts the pending route, and answers the requests that wait for it with `error`.
     pub(super) fn fail_placement(&mut self, entry: &mut AccountEntry, error: &ApiError) {
         let Some(pending) = entry.pending.take() else { return };
-        self.discard_import(pending.route.account, pending.storage);
-        for (request_id, _) in
-            self.take_waiters(pending.route.account, |route| *route == *pending.route)
-        {
-            self.send_reply(request_id, Err(error.clone()));
+        self.discard_import(pending.storage);
+        for (request_id, _) in self.take_waiters(|route| *route == *pending.route) {
+            self.transaction.send_reply(request_id, Err(error.clone()));
         }
     }
 
@@ -87,33 +77,41 @@ impl Step<'_> {
         &mut self,
         entry: &AccountEntry,
         placement: &Placement,
-    ) -> Result<(), ApiError> {
+    ) -> Result<(), RequestError> {
         self.validate_placement(placement)?;
         let route = &placement.route.record;
         let is_pending = entry.pending.as_ref().is_some_and(|pending| *pending.route == *route);
         if is_pending || find_outcome(entry, route).is_some() {
             return Ok(());
         }
-        if self.runtime.is_draining {
+        if self.transaction.runtime.is_draining {
             let detail = "the relay is draining and admits no account";
-            return Err(ApiError::new(ErrorCode::NotAdmitted, detail));
+            return Err(ApiError::new(ErrorCode::NotAdmitted, detail).into());
         }
         if !is_renewal(entry, route) {
-            self.check_archives(route.account, entry)?;
+            self.check_archives(entry)?;
         }
-        if self.runtime.has_disk_space { Ok(()) } else { Err(create_disk_full_error()) }
+        if self.transaction.runtime.has_disk_space {
+            Ok(())
+        } else {
+            Err(create_disk_full_error().into())
+        }
     }
 
     /// A recovery leaves a permanent archive, so repeated recoveries would evade the account's quotas.
-    fn check_archives(&mut self, account: AccountId, entry: &AccountEntry) -> Result<(), ApiError> {
+    fn check_archives(&mut self, entry: &AccountEntry) -> Result<(), RequestError> {
         // A damaged archive must not prevent the recovery from that damage.
-        let headers = entry
-            .archives
-            .iter()
-            .filter_map(|(_, storage)| self.read_row(&storage.header_key()).ok()?);
-        let byte_count: u64 =
-            headers.map(|header| header.timeline_bytes + header.outbox_bytes).sum();
-        let max_byte_count = self.config.max_timeline_bytes.saturating_mul(MAX_FULL_ARCHIVES);
+        let mut byte_count = 0;
+        for (_, storage) in &entry.archives {
+            if let Some(header) =
+                ignore_damage(self.transaction.read_row(&storage.header_key()))?.flatten()
+            {
+                byte_count += header.timeline_bytes + header.outbox_bytes;
+            }
+        }
+        let account = self.account;
+        let max_byte_count =
+            self.transaction.config.max_timeline_bytes.saturating_mul(MAX_FULL_ARCHIVES);
         let archive_count = entry.archives.len();
         if archive_count < MAX_ARCHIVES && byte_count < max_byte_count {
             return Ok(());
@@ -122,16 +120,16 @@ impl Step<'_> {
             "this relay keeps {archive_count} archives of {account} with {byte_count} bytes; the \
              limits are {MAX_ARCHIVES} archives and {max_byte_count} bytes; choose another relay"
         );
-        Err(ApiError::new(ErrorCode::NotAdmitted, detail))
+        Err(ApiError::new(ErrorCode::NotAdmitted, detail).into())
     }
 
     fn validate_placement(&self, placement: &Placement) -> Result<(), ApiError> {
         let route = &placement.route.record;
         let refuse_route = |detail: String| Err(ApiError::new(ErrorCode::InvalidRequest, detail));
-        if route.home != self.config.relay {
+        if route.home != self.transaction.config.relay {
             return refuse_route(format!(
                 "the route names {}; this relay is {}",
-                route.home, self.config.relay
+                route.home, self.transaction.config.relay
             ));
         }
         let is_registration = *route == Route::new(route.account, route.home);
@@ -173,19 +171,14 @@ impl Step<'_> {
             None => PendingRoute { route, storage: None, stage: Stage::Copy },
             Some(initial_state) => {
                 let stage = if route.version == 1 { Stage::Create } else { Stage::Claim(None) };
-                PendingRoute {
-                    route,
-                    storage: Some(self.create_copy(route.account, initial_state)?),
-                    stage,
-                }
+                PendingRoute { route, storage: Some(self.create_copy(initial_state)?), stage }
             }
         };
         self.fail_placement(entry, &create_moving_error());
         entry.pending = Some(Box::new(pending));
-        if self.is_mutant(Mutant::CacheUncommittedRoute) {
-            self.host.update_route(route.record);
-        }
-        self.save_entry(route.account, entry);
+        #[cfg(feature = "mutants")]
+        crate::mutant::cache_uncommitted_route(&mut self.transaction, route.record);
+        self.save_entry(entry);
         self.send_pending_operation(entry);
         Ok(())
     }
@@ -196,32 +189,26 @@ impl Step<'_> {
         entry: &AccountEntry,
         route: &Route,
     ) {
-        let result =
-            find_outcome(entry, route).unwrap_or_else(|| Ok(self.get_placement_progress(entry)));
-        self.send_reply(request_id, result.map(AccountResponse::Placement));
-    }
-
-    pub fn get_placement_progress(&mut self, entry: &AccountEntry) -> PlacementStatus {
-        let progress = entry.pending.as_ref().and_then(|pending| match pending.stage {
-            Stage::Claim(Some(source)) => Some(PlacementStatus::Claiming { source }),
-            Stage::Copy => self.get_import_progress(pending.route.account),
-            _ => None,
+        let result = find_outcome(entry, route).unwrap_or_else(|| {
+            Ok(describe_progress(self.transaction.host, entry, self.import.as_ref()))
         });
-        progress.unwrap_or(PlacementStatus::AwaitingDirectory)
+        self.transaction.send_reply(request_id, result.map(AccountResponse::Placement));
     }
 
-    fn take_waiters(
-        &mut self,
-        account: AccountId,
-        is_due: impl Fn(&Route) -> bool,
-    ) -> Vec<(RequestId, Route)> {
-        let waiters = self.memory.transfers.waiters.remove(&account).unwrap_or_default();
-        let (due, remaining): (Vec<_>, Vec<_>) =
-            waiters.into_iter().partition(|(_, route)| is_due(route));
-        if !remaining.is_empty() {
-            self.memory.transfers.waiters.insert(account, remaining);
-        }
-        due
+    fn take_waiters(&mut self, is_due: impl Fn(&Route) -> bool) -> Vec<(RequestId, Route)> {
+        self.waiters.extract_if(.., |(_, route)| is_due(route)).collect()
+    }
+}
+
+pub(super) fn describe_progress(
+    host: &mut dyn Host,
+    entry: &AccountEntry,
+    import: Option<&Import>,
+) -> PlacementStatus {
+    match (entry.pending.as_ref().map(|pending| pending.stage), import) {
+        (Some(Stage::Claim(Some(source))), _) => PlacementStatus::Claiming { source },
+        (Some(Stage::Copy), Some(import)) => import.get_progress(host),
+        _ => PlacementStatus::AwaitingDirectory,
     }
 }
 

@@ -1,26 +1,30 @@
-//! The rows that a move transfers: their digest, validation and storage.
+//! The rows that a move transfers: their validation, and their conversion from and
+//! to stored rows.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use vireo_protocol::limits::MAX_ACTIVE_DEVICES;
 use vireo_protocol::{
-    AccountId, DeviceId, DeviceList, Digest, Envelope, Event, MessageKey, PeerMessage, PullReply,
-    PullResult, PushSubscription, Route, Row, SignatureChecks, Signed, TimelineEntry, Verify,
-    decode, encode,
+    AccountId, Blob, DeviceId, DeviceList, Envelope, Event, PeerMessage, PullReply, PullResult,
+    PushSubscription, Route, Row, SignatureChecks, Signed, TimelineEntry, Verify, decode, encode,
 };
 
+use super::PlacementHandler;
+use crate::Result;
 use crate::account::{validate_devices, validate_push_subscription};
-use crate::partition::Step;
 use crate::store::{
-    DeviceCursor, DevicePrekeys, FlowRecord, Header, Key, KeyRecord, OutgoingFlow, StorageId,
-    Table, decode_value,
+    DeviceCursor, DevicePrekeys, FlowRecord, Header, Key, KeyRecord, OutgoingFlow, RowKind,
+    StorageId, TABLE_PREFIX_BYTES, Table, decode_row,
 };
-use crate::{Mutant, Result};
 
-pub(super) const INITIAL_DIGEST: Digest = Digest([0; 32]);
-
-pub(super) fn extend_digest(digest: Digest, rows: &[Row]) -> Digest {
-    Digest::compute(&[&digest.0, &encode(rows)])
+/// Converts the stored row `key` of an account to its form in the protocol.
+pub(super) fn export_row(key: &[u8], value: Option<Bytes>) -> Row {
+    let mut tables = TRANSFERRED_TABLES.into_iter();
+    let (kind, _) = tables
+        .find(|(_, table)| *table as u8 == key[StorageId::BYTE_COUNT])
+        .expect("the key is an account's row");
+    let key = [&[kind as u8], &key[TABLE_PREFIX_BYTES..]].concat();
+    Row { key: Blob(key.into()), value: value.map(Blob) }
 }
 
 /// Adds the signature of a transferred device list, so that a former home cannot add a device.
@@ -37,7 +41,7 @@ pub(crate) fn add_row_checks(message: &PeerMessage, checks: &mut SignatureChecks
 }
 
 fn select_device_lists(rows: &[Row]) -> impl Iterator<Item = &Row> {
-    rows.iter().filter(|row| row.key[..] == [Table::Devices as u8])
+    rows.iter().filter(|row| row.key[..] == [RowKind::Devices as u8])
 }
 
 /// A validated row, with its key at the destination.
@@ -52,68 +56,69 @@ pub(super) struct ImportedRow {
 pub(super) fn parse_rows(
     route: &Route,
     storage: StorageId,
-    rows: Vec<Row>,
+    rows: &[Row],
 ) -> Result<Vec<ImportedRow>, String> {
-    let list_count = select_device_lists(&rows).count();
+    let list_count = select_device_lists(rows).count();
     if list_count > MAX_DEVICE_LISTS_PER_CHUNK {
         return Err(format!(
             "a chunk has {list_count} device lists; the maximum is {MAX_DEVICE_LISTS_PER_CHUNK}"
         ));
     }
-    let parse_row = |(index, row): (usize, Row)| {
-        let table = validate_row(route, &row).ok_or_else(|| {
+    let parse_row = |(index, row): (usize, &Row)| {
+        let table = validate_row(route, row).ok_or_else(|| {
             format!("row {index} of a chunk is malformed or belongs to another account")
         })?;
         let key = storage.table_prefix(table).join(&row.key[1..]);
-        Ok(ImportedRow { table, key, value: row.value.map(|value| value.0) })
+        Ok(ImportedRow { table, key, value: row.value.clone().map(|value| value.0) })
     };
-    rows.into_iter().enumerate().map(parse_row).collect()
+    rows.iter().enumerate().map(parse_row).collect()
 }
 
 /// Returns the row's table if the row is well-formed and can belong to the account of `route`.
 fn validate_row(route: &Route, row: &Row) -> Option<Table> {
     let (&tag, key) = row.key.split_first()?;
-    let table = Table::from_repr(tag)?;
+    let kind = RowKind::from_repr(tag)?;
+    let (_, table) = TRANSFERRED_TABLES.into_iter().find(|(other, _)| *other == kind)?;
     let account = route.account;
-    let (key_length, is_value_valid) = match table {
-        Table::Header => (0, check_value(row, is_valid_header)),
-        Table::Devices => (
+    let (key_length, is_value_valid) = match kind {
+        RowKind::Header => (0, check_value(row, is_valid_header)),
+        RowKind::Devices => (
             0,
             check_value(row, |devices: Signed<DeviceList>| {
                 validate_devices(account, &devices).is_ok()
             }),
         ),
-        Table::StandbyRoutes => (0, is_decodable::<Vec<Signed<Route>>>(row)),
-        Table::PushSubscriptions => (0, check_value(row, is_valid_subscription_list)),
-        Table::Cursors => (
+        RowKind::StandbyRoutes => (0, is_decodable::<Vec<Signed<Route>>>(row)),
+        RowKind::PushSubscriptions => (0, check_value(row, is_valid_subscription_list)),
+        RowKind::Cursors => (
             32,
             check_value(row, |cursor: DeviceCursor| cursor.acknowledged_position <= MAX_COUNTER),
         ),
-        Table::Prekeys => (32, is_decodable::<DevicePrekeys>(row)),
-        Table::BlockedSenders => (32, is_decodable::<()>(row)),
-        Table::KeyRecords => (16, is_decodable::<KeyRecord>(row)),
-        Table::OutgoingFlows => (64, check_value(row, is_valid_flow)),
-        Table::FlowRecords => (64, is_decodable::<FlowRecord>(row)),
-        Table::Outbox => (80, check_value(row, |value| is_valid_outbox_row(account, key, value))),
-        Table::Timeline => (8, check_value(row, |value| is_valid_timeline_row(route, key, value))),
+        RowKind::Prekeys => (32, is_decodable::<DevicePrekeys>(row)),
+        RowKind::BlockedSenders => (32, is_decodable::<()>(row)),
+        RowKind::KeyRecords => (16, is_decodable::<KeyRecord>(row)),
+        RowKind::OutgoingFlows => (64, check_value(row, is_valid_flow)),
+        RowKind::FlowRecords => (64, is_decodable::<FlowRecord>(row)),
+        RowKind::Outbox => (80, check_value(row, |value| is_valid_outbox_row(account, key, value))),
+        RowKind::Timeline => {
+            (8, check_value(row, |value| is_valid_timeline_row(route, key, value)))
+        }
     };
     (key.len() == key_length && is_value_valid).then_some(table)
 }
 
-impl Step<'_> {
+impl PlacementHandler<'_> {
     pub(super) fn write_imported_row(&mut self, row: ImportedRow) -> Result {
-        let key = row.key;
-        match (row.table, row.value) {
-            (_, None) => self.state.delete(key.keyspace, &key),
-            (Table::KeyRecords, _) if self.is_mutant(Mutant::MoveOmitsKeyRecords) => {}
-            (Table::FlowRecords, _) if self.is_mutant(Mutant::MoveOmitsFlowRecords) => {
-                self.state.put(key.keyspace, &key, encode(&FlowRecord::default()).into());
-            }
+        let ImportedRow { table, key, value } = row;
+        #[cfg(feature = "mutants")]
+        let value = crate::mutant::mutate_imported_value(&self.transaction, table, value);
+        match (table, value) {
+            (_, None) => self.transaction.state.delete(key.keyspace(), &key),
             (Table::OutgoingFlows, Some(value)) => {
-                let flow = self.adapt_imported_flow(decode_value(&value)?);
-                self.state.put(key.keyspace, &key, encode(&flow).into());
+                let flow = self.adapt_imported_flow(decode_row(&value)?);
+                self.transaction.state.put(key.keyspace(), &key, encode(&flow).into());
             }
-            (_, Some(value)) => self.state.put(key.keyspace, &key, value),
+            (_, Some(value)) => self.transaction.state.put(key.keyspace(), &key, value),
         }
         Ok(())
     }
@@ -121,16 +126,11 @@ impl Step<'_> {
     /// A stored destination is unsigned, so a source could name any number of invented relays.
     fn adapt_imported_flow(&mut self, mut flow: OutgoingFlow) -> OutgoingFlow {
         if let Some(destination) = &mut flow.destination
-            && !self.host.is_known_relay(destination.home)
+            && !self.transaction.host.is_known_relay(destination.home)
         {
             destination.home = OutgoingFlow::UNKNOWN_PEER;
         }
-        if self.is_mutant(Mutant::MoveOmitsLastKey) && flow.pending_count == 0 {
-            (flow.last_key, flow.resolved_through, flow.transmitted_through) = Default::default();
-        }
-        if self.is_mutant(Mutant::MoveOmitsTransmitted) {
-            flow.transmitted_through = MessageKey::MIN;
-        }
+
         flow
     }
 }
@@ -187,6 +187,21 @@ fn check_value<T: DeserializeOwned>(row: &Row, is_valid: impl FnOnce(T) -> bool)
         .is_none_or(|value| value.len() <= MAX_VALUE_BYTES && decode(value).is_ok_and(is_valid))
 }
 
+/// The table that stores each kind of row.
+const TRANSFERRED_TABLES: [(RowKind, Table); 12] = [
+    (RowKind::Header, Table::Header),
+    (RowKind::Devices, Table::Devices),
+    (RowKind::StandbyRoutes, Table::StandbyRoutes),
+    (RowKind::PushSubscriptions, Table::PushSubscriptions),
+    (RowKind::Cursors, Table::Cursors),
+    (RowKind::Prekeys, Table::Prekeys),
+    (RowKind::BlockedSenders, Table::BlockedSenders),
+    (RowKind::KeyRecords, Table::KeyRecords),
+    (RowKind::OutgoingFlows, Table::OutgoingFlows),
+    (RowKind::FlowRecords, Table::FlowRecords),
+    (RowKind::Outbox, Table::Outbox),
+    (RowKind::Timeline, Table::Timeline),
+];
 /// A chunk has a row at most once from the scan and once as a changed row.
 const MAX_DEVICE_LISTS_PER_CHUNK: usize = 2;
 /// Keeps imported counters far from overflow.

@@ -6,50 +6,51 @@
 use vireo_protocol::{FlowId, MessageKey, PeerMessage};
 
 use super::IncomingFlow;
-use crate::account::Account;
+use crate::Rule;
+use crate::account::AccountTransaction;
 use crate::lookup::Purpose;
-use crate::partition::Step;
-use crate::{Mutant, Result, Rule};
 
-impl Step<'_> {
+impl AccountTransaction<'_> {
     /// Asks the sender's home to confirm. The next collection repeats an unanswered request.
-    pub fn request_retirement(
-        &mut self,
-        account: &mut Account,
-        flow: FlowId,
-        highest_key: MessageKey,
-    ) -> Result {
-        if self.is_mutant(Mutant::RetireOnTimer) {
-            self.delete_flow_record(account, flow, highest_key);
-            return Ok(());
+    pub fn request_retirement(&mut self, flow: FlowId, highest_key: MessageKey) {
+        #[cfg(feature = "mutants")]
+        if crate::Mutant::RetireOnTimer.is_enabled(&self.transaction) {
+            self.delete_flow_record(flow, highest_key);
+            return;
         }
-        self.host.record_rule(Rule::RetireRequested);
+        self.transaction.record_rule(Rule::RetireRequested);
         let message =
-            PeerMessage::Retire { flow, incarnation: account.route.incarnation, highest_key };
+            PeerMessage::Retire { flow, incarnation: self.route.incarnation, highest_key };
         // After unanswered requests, the cached home may be gone or no longer know the sender.
-        let cache_timeout = self.config.delivery_window + 2 * self.config.collection_interval();
-        match self.host.get_route(flow.sender) {
-            Some(route) if self.runtime.now < highest_key.timestamp() + cache_timeout => {
-                self.send_message(route.home, message);
-                Ok(())
+        let cache_timeout = self.transaction.config.delivery_window
+            + 2 * self.transaction.config.collection_interval();
+        match self.transaction.host.get_route(flow.sender) {
+            Some(route)
+                if self.transaction.runtime.now < highest_key.timestamp() + cache_timeout =>
+            {
+                self.transaction.send_message(route.home, message)
             }
-            _ => self.start_lookup(flow.sender, Purpose::Send(Box::new(message))),
+            _ => self.transaction.start_lookup(flow.sender, Purpose::Send(Box::new(message))),
         }
     }
 
-    pub(super) fn confirm_retirement(&mut self, mut flow: IncomingFlow, key: MessageKey) {
+    fn delete_flow_record(&mut self, flow: FlowId, highest_key: MessageKey) {
+        self.transaction.delete_row(&self.storage.flow_record_key(flow));
+        self.transaction.record_rule(Rule::FlowRetired);
+        self.header.flow_floor = self.header.flow_floor.max(highest_key);
+        self.header.flow_record_count = self.header.flow_record_count.saturating_sub(1);
+    }
+}
+
+impl IncomingFlow<'_, '_> {
+    pub(super) fn confirm_retirement(&mut self, key: MessageKey) {
         // Without the deadline check, an unsolicited confirmation could raise the flow floor over
         // other senders' messages.
-        if flow.is_stored && key == flow.record.highest_key() && self.is_overdue(key) {
-            self.delete_flow_record(&mut flow.account, flow.id, key);
-            self.save_header(&flow.account);
+        if self.is_stored
+            && key == self.record.highest_key()
+            && self.account.transaction.is_overdue(key)
+        {
+            self.account.delete_flow_record(self.id, key);
         }
-    }
-
-    fn delete_flow_record(&mut self, account: &mut Account, flow: FlowId, highest_key: MessageKey) {
-        self.delete_row(&account.storage.flow_record_key(flow));
-        self.host.record_rule(Rule::FlowRetired);
-        account.header.flow_floor = account.header.flow_floor.max(highest_key);
-        account.header.flow_record_count = account.header.flow_record_count.saturating_sub(1);
     }
 }

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vireo_protocol::RelayId;
+use vireo_reliability::Backoff;
+use vireo_state::ReadError;
 
-use crate::partition::{Step, compute_backoff};
+use super::scheduler::Scheduler;
 use crate::store::{OutboxId, build_queue_prefix};
+use crate::transaction::Transaction;
 use crate::{LinkState, Result, TrafficClass};
 
 /// The progress of the scans of one peer's queue.
@@ -46,25 +49,29 @@ impl Backlog {
     }
 }
 
-impl Step<'_> {
-    /// Finds each peer with queue rows, at one read for each slot and peer, however long its queue.
-    pub(super) fn discover_peers(&mut self, slot: u8) -> Result {
-        let mut after = Vec::new();
-        loop {
-            let page = self.scan_readable_rows(&build_queue_prefix(slot), &after, 1);
-            let Some((key, value)) = page.rows.first() else { return Ok(()) };
-            let (peer, _) = OutboxId::parse_queue_row(key, value)?;
-            self.memory.scheduler.request_scan(peer);
-            after = build_queue_prefix(slot).join(&peer.0).join(&[0xff]).to_vec();
+impl Scheduler {
+    /// Requests a scan of each peer that has queue rows in an undiscovered slot.
+    pub(super) fn discover_peers(&mut self, transaction: &mut Transaction<'_>) {
+        for slot in std::mem::take(&mut self.undiscovered_slots) {
+            match transaction.run_atomically(|transaction| list_queued_peers(transaction, slot)) {
+                Ok(peers) => peers.into_iter().for_each(|peer| self.request_scan(peer)),
+                Err(ReadError::NotCached) => self.parked_slots.push(slot),
+                Err(ReadError::Damaged(_)) => {}
+            }
         }
     }
 
     /// Loads the next page of the peer's queue if one is due and fits. Returns whether it read one.
     ///
     /// The queue of an unreachable peer is scanned too, slowly, because its accounts may have moved.
-    pub(super) fn load_backlog(&mut self, peer: RelayId, link_state: LinkState) -> bool {
-        let uptime = self.runtime.uptime;
-        let free_count = self.memory.scheduler.count_free_entries(peer, TrafficClass::Backlog);
+    pub(super) fn load_backlog(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        peer: RelayId,
+        link_state: LinkState,
+    ) -> bool {
+        let uptime = transaction.runtime.uptime;
+        let free_count = self.count_free_entries(peer, TrafficClass::Backlog);
         let backlog = self.get_backlog(peer);
         let is_unreachable = link_state == LinkState::Unreachable;
         if std::mem::replace(&mut backlog.was_unreachable, is_unreachable) && !is_unreachable {
@@ -73,18 +80,24 @@ impl Step<'_> {
         if backlog.is_idle() || uptime < backlog.resume_at || free_count < MIN_PAGE_FLOWS {
             return false;
         }
-        if backlog.cursor.is_none() {
-            backlog.is_scan_needed = false;
+        let after = backlog.cursor.clone().unwrap_or_default();
+        let result = transaction.run_atomically(|transaction| {
+            read_queue_page(transaction, peer, &after, free_count.min(MAX_PAGE_FLOWS))
+        });
+        if result == Err(ReadError::NotCached) {
+            self.parked_peers.insert(peer);
+            return false;
         }
-        let after = backlog.cursor.take().unwrap_or_default();
-        let result = self
-            .run_atomically(|step| step.load_page(peer, &after, free_count.min(MAX_PAGE_FLOWS)));
+        backlog.is_scan_needed =
+            result.is_err() || (backlog.is_scan_needed && backlog.cursor.is_some());
+        let (ids, cursor) = result.unwrap_or_default();
+        ids.iter().for_each(|id| self.load_flow(*id, peer, TrafficClass::Backlog, false));
         let backlog = self.get_backlog(peer);
-        backlog.is_scan_needed |= result.is_err();
-        backlog.cursor = result.ok().flatten();
+        backlog.cursor = cursor;
         if backlog.cursor.is_none() {
-            backlog.resume_at =
-                uptime + compute_backoff(MIN_SCAN_INTERVAL, backlog.scan_count, MAX_SCAN_INTERVAL);
+            backlog.resume_at = uptime
+                + Backoff::new(MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL)
+                    .compute_delay(backlog.scan_count);
             backlog.scan_count = backlog.scan_count.saturating_add(1);
         } else if is_unreachable {
             backlog.resume_at = uptime + UNREACHABLE_PAGE_INTERVAL;
@@ -92,31 +105,42 @@ impl Step<'_> {
         true
     }
 
-    /// Loads up to `flow_count` flows after the key `after`; returns the cursor if more may follow.
-    fn load_page(
-        &mut self,
-        peer: RelayId,
-        after: &[u8],
-        mut flow_count: usize,
-    ) -> Result<Option<Bytes>> {
-        for slot in self.memory.slots.clone() {
-            let prefix = build_queue_prefix(slot).join(&peer.0);
-            let page = self.scan_readable_rows(&prefix, after, flow_count);
-            for (key, value) in &page.rows {
-                let (_, id) = OutboxId::parse_queue_row(key, value)?;
-                self.memory.scheduler.load_flow(id, peer, TrafficClass::Backlog, false);
-            }
-            if page.cursor.is_some() {
-                return Ok(page.cursor);
-            }
-            flow_count -= page.rows.len();
-        }
-        Ok(None)
-    }
-
     pub(super) fn get_backlog(&mut self, peer: RelayId) -> &mut Backlog {
-        &mut self.memory.scheduler.peers.entry(peer).or_default().backlog
+        &mut self.peers.entry(peer).or_default().backlog
     }
+}
+
+/// Takes one read for each peer, however long its queue.
+fn list_queued_peers(transaction: &mut Transaction<'_>, slot: u8) -> Result<Vec<RelayId>> {
+    let (mut peers, mut after) = (Vec::new(), Vec::new());
+    loop {
+        let page = transaction.scan_readable_rows(&build_queue_prefix(slot), &after, 1)?;
+        let Some((key, value)) = page.rows.first() else { return Ok(peers) };
+        let (peer, _) = OutboxId::parse_queue_row(key, value)?;
+        peers.push(peer);
+        after = build_queue_prefix(slot).join(&peer.0).join(&[0xff]).to_vec();
+    }
+}
+
+/// Returns up to `flow_count` flows of `peer` after the key `after`, and the cursor if more may follow.
+fn read_queue_page(
+    transaction: &mut Transaction<'_>,
+    peer: RelayId,
+    after: &[u8],
+    flow_count: usize,
+) -> Result<(Vec<OutboxId>, Option<Bytes>)> {
+    let mut ids = Vec::new();
+    for slot in transaction.slots.clone() {
+        let prefix = build_queue_prefix(slot).join(&peer.0);
+        let page = transaction.scan_readable_rows(&prefix, after, flow_count - ids.len())?;
+        for (key, value) in &page.rows {
+            ids.push(OutboxId::parse_queue_row(key, value)?.1);
+        }
+        if page.cursor.is_some() {
+            return Ok((ids, page.cursor));
+        }
+    }
+    Ok((ids, None))
 }
 
 const MIN_PAGE_FLOWS: usize = 32;

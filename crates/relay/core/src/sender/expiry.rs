@@ -10,60 +10,70 @@ use vireo_protocol::{ExpiryReason, FlowOperation, MessageKey, MessageStatus, Tim
 use vireo_state::ScanLimit;
 
 use super::outbox::Outbox;
-use super::scheduler::Phase;
-use crate::account::Account;
-use crate::partition::Step;
+use super::scheduler::{Phase, Scheduler};
+use crate::account::AccountTransaction;
 use crate::store::{Destination, OutboxId, Table, WORK_LIMIT};
 use crate::timer::{TimerKind, TimerProgress};
-use crate::{Mutant, Result, Rule, TrafficClass};
+use crate::{Result, Rule, TrafficClass};
 
-impl Step<'_> {
+impl Scheduler {
     /// Expires the account's overdue messages that were never transmitted, and loads the flows
     /// that must cancel the others.
-    pub fn expire_messages(&mut self, account: &mut Account, progress: TimerProgress) -> Result {
+    pub fn expire_messages(
+        &mut self,
+        account: &mut AccountTransaction<'_>,
+        progress: TimerProgress,
+    ) -> Result {
         let mut next_due_at = progress.next_due_at;
-        let cursor = self.visit_pending_flows(account, progress.cursor, |step, outbox| {
-            if step.expire_untransmitted(outbox)? > 0 {
+        let mut flows = Vec::new();
+        let cursor = visit_pending_flows(account, progress.cursor, |outbox| {
+            if outbox.expire_untransmitted()? > 0 {
                 return Ok(Visit::Repeat);
             }
-            if step
-                .find_pending_key(outbox, MessageKey::MIN)?
-                .is_some_and(|key| step.is_overdue(key))
+            if outbox
+                .find_pending_key(MessageKey::MIN)?
+                .is_some_and(|key| outbox.account.transaction.is_overdue(key))
             {
-                step.memory.scheduler.load_flow(
-                    outbox.id,
-                    outbox.flow.peer(),
-                    TrafficClass::Backlog,
-                    false,
-                );
+                flows.push((outbox.id, outbox.flow.peer()));
             }
-            if let Some(key) = step.find_pending_key(outbox, step.get_highest_overdue_key())? {
-                next_due_at = next_due_at.min(key.deadline(step.config.delivery_window));
+            if let Some(key) = outbox.find_pending_key(outbox.get_highest_overdue_key())? {
+                next_due_at = next_due_at
+                    .min(key.deadline(outbox.account.transaction.config.delivery_window));
             }
             Ok(Visit::Next)
         })?;
-        let minimum_interval = (self.config.delivery_window / 10_000).max(MIN_EXPIRY_INTERVAL);
-        self.continue_scan(account, TimerKind::Expiry, cursor, next_due_at, minimum_interval);
+        for (id, peer) in flows {
+            self.load_flow(id, peer, TrafficClass::Backlog, false);
+        }
+        let minimum_interval =
+            (account.transaction.config.delivery_window / 10_000).max(MIN_EXPIRY_INTERVAL);
+        account.continue_scan(TimerKind::Expiry, cursor, next_due_at, minimum_interval);
         Ok(())
     }
 
     /// Lists each unresolved flow of a newly active account in its peer's queue, and loads it.
-    pub fn resume_flows(&mut self, account: &mut Account, progress: TimerProgress) -> Result {
-        let cursor = self.visit_pending_flows(account, progress.cursor, |step, outbox| {
-            step.write_row(&outbox.id.queue_key(outbox.flow.peer()), &outbox.id.flow.sender);
-            step.memory.scheduler.load_flow(
-                outbox.id,
-                outbox.flow.peer(),
-                TrafficClass::Live,
-                true,
-            );
-            // Replies that arrived while the account was fenced were ignored.
-            step.memory.scheduler.restart_flow(outbox.id, None);
+    pub fn resume_flows(
+        &mut self,
+        account: &mut AccountTransaction<'_>,
+        progress: TimerProgress,
+    ) -> Result {
+        let mut flows = Vec::new();
+        let cursor = visit_pending_flows(account, progress.cursor, |outbox| {
+            outbox
+                .account
+                .transaction
+                .write_row(&outbox.id.queue_key(outbox.flow.peer()), &outbox.id.flow.sender);
+            flows.push((outbox.id, outbox.flow.peer()));
             Ok(Visit::Next)
         })?;
+        for (id, peer) in flows {
+            self.load_flow(id, peer, TrafficClass::Live, true);
+            // Replies that arrived while the account was fenced were ignored.
+            self.restart_flow(id, None);
+        }
         if let Some(cursor) = cursor {
             let progress = TimerProgress { cursor, next_due_at: Timestamp::MAX };
-            self.arm_timer_with(account, TimerKind::Resume, self.runtime.now, &progress);
+            account.arm_timer_with(TimerKind::Resume, account.transaction.runtime.now, &progress);
         }
         Ok(())
     }
@@ -71,19 +81,19 @@ impl Step<'_> {
     /// Resolves the start of a loaded flow whose first unresolved message, `first_key`, is overdue.
     pub(super) fn cancel_overdue_prefix(
         &mut self,
-        outbox: &mut Outbox<'_>,
+        outbox: &mut Outbox<'_, '_>,
         destination: Destination,
         first_key: MessageKey,
     ) -> Result {
-        let transmitted_through = self.get_transmitted_through(outbox);
+        let transmitted_through = outbox.get_transmitted_through();
         if first_key > transmitted_through {
-            self.expire_untransmitted(outbox)?;
-            self.memory.scheduler.mark_ready(outbox.id);
+            outbox.expire_untransmitted()?;
+            self.mark_ready(outbox.id);
             return Ok(());
         }
-        let key = transmitted_through.min(self.get_highest_overdue_key());
+        let key = transmitted_through.min(outbox.get_highest_overdue_key());
         // The key of a message, not a bound derived from this clock, is overdue soonest at the peer.
-        let envelopes = self.read_envelopes(outbox, MessageKey::MIN, WORK_LIMIT)?;
+        let envelopes = outbox.read_envelopes(MessageKey::MIN, WORK_LIMIT)?;
         let key = envelopes
             .iter()
             .map(|envelope| envelope.message.key)
@@ -100,12 +110,12 @@ impl Step<'_> {
 
     pub(super) fn finish_cancellation(
         &mut self,
-        outbox: &mut Outbox<'_>,
+        outbox: &mut Outbox<'_, '_>,
         cancelled_through: MessageKey,
         delivered_through: MessageKey,
     ) -> Result {
         let through = cancelled_through.min(outbox.flow.transmitted_through);
-        self.resolve_range(outbox, MessageKey::MIN, |key| {
+        outbox.resolve_range(MessageKey::MIN, |key| {
             (key <= through).then_some(if key <= delivered_through {
                 MessageStatus::Delivered
             } else {
@@ -113,54 +123,54 @@ impl Step<'_> {
             })
         })?;
         self.get_loaded_flow(outbox.id).failure_count = 0;
-        self.memory.scheduler.restart_flow(outbox.id, None);
+        self.restart_flow(outbox.id, None);
         Ok(())
     }
+}
 
-    fn expire_untransmitted(&mut self, outbox: &mut Outbox<'_>) -> Result<usize> {
-        let highest_overdue_key = self.get_highest_overdue_key();
-        let after = self.get_transmitted_through(outbox);
-        let expired_count = self
-            .resolve_range(outbox, after, |key| (key <= highest_overdue_key).then_some(EXPIRED))?;
+impl Outbox<'_, '_> {
+    fn expire_untransmitted(&mut self) -> Result<usize> {
+        let (after, through) = (self.get_transmitted_through(), self.get_highest_overdue_key());
+        let expired_count = self.resolve_range(after, |key| (key <= through).then_some(EXPIRED))?;
         if expired_count > 0 {
-            self.host.record_rule(Rule::ExpiredLocally);
+            self.account.transaction.record_rule(Rule::ExpiredLocally);
         }
         Ok(expired_count)
     }
 
-    fn get_transmitted_through(&self, outbox: &Outbox<'_>) -> MessageKey {
-        if self.is_mutant(Mutant::ExpireTransmitted) {
-            MessageKey::MIN
-        } else {
-            outbox.flow.transmitted_through
+    fn get_transmitted_through(&self) -> MessageKey {
+        #[cfg(feature = "mutants")]
+        if crate::Mutant::ExpireTransmitted.is_enabled(&self.account.transaction) {
+            return MessageKey::MIN;
         }
+        self.flow.transmitted_through
     }
 
     fn get_highest_overdue_key(&self) -> MessageKey {
-        MessageKey::new(self.runtime.now - self.config.delivery_window, [0xff; 10])
+        let transaction = &self.account.transaction;
+        MessageKey::new(transaction.runtime.now - transaction.config.delivery_window, [0xff; 10])
     }
+}
 
-    /// Visits a bounded number of flows with unresolved messages after `cursor`. Returns the cursor
-    /// if more may follow.
-    fn visit_pending_flows(
-        &mut self,
-        account: &mut Account,
-        mut cursor: Bytes,
-        mut visit: impl FnMut(&mut Self, &mut Outbox<'_>) -> Result<Visit>,
-    ) -> Result<Option<Bytes>> {
-        let prefix = account.storage.table_prefix::<()>(Table::Outbox);
-        for _ in 0..MAX_VISITS_PER_STEP {
-            let (row_count, limit) = (account.header.outbox_count, ScanLimit::from_row_count(1));
-            let page = self.scan_counted_rows(&prefix, row_count, &cursor, limit)?;
-            let Some((key, _)) = page.rows.first() else { return Ok(None) };
-            let id = OutboxId::parse_row_key(account.id(), key)?;
-            let mut outbox = self.open_outbox(account, id.flow)?;
-            if let Visit::Next = visit(self, &mut outbox)? {
-                cursor = Bytes::copy_from_slice(&id.outbox_key(MessageKey::MAX));
-            }
+/// Visits a bounded number of flows with unresolved messages after `cursor`. Returns the cursor
+/// if more may follow.
+fn visit_pending_flows(
+    account: &mut AccountTransaction<'_>,
+    mut cursor: Bytes,
+    mut visit: impl FnMut(&mut Outbox<'_, '_>) -> Result<Visit>,
+) -> Result<Option<Bytes>> {
+    let prefix = account.storage.table_prefix::<()>(Table::Outbox);
+    for _ in 0..MAX_VISITS_PER_STEP {
+        let (row_count, limit) = (account.header.outbox_count, ScanLimit::from_row_count(1));
+        let page = account.transaction.scan_counted_rows(&prefix, row_count, &cursor, limit)?;
+        let Some((key, _)) = page.rows.first() else { return Ok(None) };
+        let id = OutboxId::parse_row_key(account.id(), key)?;
+        let mut outbox = Outbox::open(account, id.flow)?;
+        if let Visit::Next = visit(&mut outbox)? {
+            cursor = Bytes::copy_from_slice(&id.outbox_key(MessageKey::MAX));
         }
-        Ok(Some(cursor))
     }
+    Ok(Some(cursor))
 }
 
 enum Visit {

@@ -9,4 +9,6 @@ mod submit;
 mod transmit;
 mod verdict;
 
+pub(crate) use outbox::Outbox;
 pub(crate) use scheduler::Scheduler;
+pub(crate) use verdict::handle_retire;

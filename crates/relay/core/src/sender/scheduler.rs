@@ -3,7 +3,8 @@
 //! Every flow with unresolved messages has a queue row under its peer. A flow is either loaded
 //! here, or its peer's [`Backlog`] is marked to find it again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::backlog::Backlog;
@@ -20,8 +21,12 @@ pub(crate) struct Scheduler {
     pub(super) peers: BTreeMap<RelayId, PeerQueue>,
     /// For each traffic class, the peers that may have work, in round-robin order.
     runnable_peers: [VecDeque<RelayId>; 2],
-    /// Whether the peers with queue rows from before this start have been found.
-    pub has_discovered_peers: bool,
+    /// The slots whose queue rows may name peers that `peers` lacks.
+    pub(super) undiscovered_slots: Vec<u8>,
+    /// The peers' queue scans, the undiscovered slots and the flows that wait after a cache miss.
+    pub(super) parked_peers: BTreeSet<RelayId>,
+    pub(super) parked_slots: Vec<u8>,
+    pub(super) parked_flows: BTreeSet<OutboxId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +73,24 @@ struct ClassQueue {
 }
 
 impl Scheduler {
+    pub fn new(slots: Range<u8>) -> Self {
+        Self { undiscovered_slots: slots.collect(), ..Self::default() }
+    }
+
+    /// Makes the next poll find the peers with queue rows in `slots` again.
+    pub fn request_discovery(&mut self, slots: Range<u8>) {
+        self.undiscovered_slots = slots.collect();
+        self.parked_slots.clear();
+    }
+
+    pub fn resume_parked_work(&mut self) {
+        self.undiscovered_slots.append(&mut self.parked_slots);
+        std::mem::take(&mut self.parked_flows).into_iter().for_each(|id| self.mark_ready(id));
+        std::mem::take(&mut self.parked_peers)
+            .into_iter()
+            .for_each(|peer| self.schedule_peer(peer));
+    }
+
     pub fn is_idle(&self) -> bool {
         self.flows.is_empty() && self.peers.values().all(|queue| queue.backlog.is_idle())
     }
@@ -214,7 +237,7 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn has_runnable_peers(&self) -> bool {
+    pub fn has_runnable_peers(&self) -> bool {
         self.runnable_peers.iter().any(|peers| !peers.is_empty())
     }
 

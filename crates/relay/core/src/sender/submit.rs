@@ -4,85 +4,130 @@ use std::time::Duration;
 
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
-    AccountResponse, ApiError, DeviceId, ErrorCode, MessageKey, MessageStatus, Submit,
+    AccountId, AccountResponse, ApiError, DeviceId, Envelope, ErrorCode, MessageKey, MessageStatus,
+    Submit,
 };
 
+use super::outbox::Outbox;
+use super::scheduler::Scheduler;
 use crate::account::{
-    Account, RequestError, RequestResult, check_not_closed, create_disk_full_error,
+    AccountTransaction, RequestError, RequestResult, create_closed_error, create_disk_full_error,
 };
-use crate::partition::Step;
-use crate::store::{KeyRecord, OutboxId, OutgoingFlow, parse_field};
+use crate::store::{KeyRecord, parse_field};
 use crate::timer::TimerKind;
+use crate::transaction::Transaction;
 use crate::{Result, Rule, TrafficClass};
 
-impl Step<'_> {
+impl Scheduler {
+    /// Applies the first matching rule of Submit. The numbers are those of `docs/protocol.md`.
     pub fn submit_message(
         &mut self,
-        account: &mut Account,
+        account: &mut AccountTransaction<'_>,
         device: DeviceId,
-        submit: Submit,
+        submit: &Submit,
     ) -> RequestResult {
-        validate_submit(account, device, &submit)?;
-        let Submit { envelope, after, .. } = submit;
+        let &Submit { ref envelope, after, incarnation } = submit;
+        validate_envelope(account.id(), device, envelope)?;
         let key = envelope.message.key;
         let digest = parse_field(&envelope.message.compute_digest().0, 0)?;
-        if let Some(record) = self.find_key_record(account, key)? {
+
+        // 1. An earlier incarnation may have saved and resolved the key, and its records are lost.
+        if incarnation != account.route.incarnation {
+            return account.refuse_submit(key, Refusal::StaleIncarnation(incarnation));
+        }
+        // 2.
+        if let Some(record) = account.find_key_record(key)? {
             if record.digest != digest {
-                let detail = format!("message key {key} was saved with different content");
-                return self.refuse_submit(
-                    Rule::SubmitConflict,
-                    ApiError::new(ErrorCode::KeyConflict, detail),
-                );
+                return account.refuse_submit(key, Refusal::Conflict);
             }
-            self.host.record_rule(Rule::SubmitRepeated);
-            return Ok(AccountResponse::Saved(self.derive_status(key, record)));
+            account.transaction.record_rule(Rule::SubmitRepeated);
+            return Ok(AccountResponse::Saved(account.derive_status(key, record)));
         }
-        let id = OutboxId { storage: account.storage, flow: envelope.message.flow };
-        let mut flow = self.read_or_default(&id.flow_key())?;
-        self.check_key_order(account, &flow, key, after)?;
-        self.check_capacity(account)?;
-        self.adjust_counters(account.id(), 0, 1)?;
-
-        let record = KeyRecord { digest, status: MessageStatus::Pending, retain_until: None };
-        self.insert_row(&account.storage.key_record_key(key), &record);
-        self.insert_row(&id.outbox_key(key), &envelope);
-        if flow.pending_count == 0 {
-            self.adopt_cached_route(&mut flow, id.flow.recipient);
-            self.insert_row(&id.queue_key(flow.peer()), &account.id());
+        // 3.
+        if key <= account.header.key_floor {
+            return account.refuse_submit(key, Refusal::TooOld);
         }
-        self.memory.scheduler.record_earlier_key(id, flow.last_key);
-        flow.last_key = key;
-        flow.pending_count += 1;
-        self.write_row(&id.flow_key(), &flow);
-
-        account.header.highest_key = account.header.highest_key.max(key);
-        account.header.outbox_count += 1;
-        account.header.outbox_bytes += envelope.byte_count() as u64;
-        let deadline = key.deadline(self.config.delivery_window);
-        self.arm_timer(account, TimerKind::Expiry, deadline);
-        self.arm_timer(account, TimerKind::Collect, deadline);
-        self.save_header(account);
-
-        self.memory.scheduler.load_flow(
-            id,
-            flow.peer(),
-            TrafficClass::Live,
-            flow.pending_count == 1,
-        );
-        self.host.record_rule(Rule::SubmitSaved);
+        // 4.
+        if account.transaction.is_in_future(key) {
+            return account.refuse_submit(key, Refusal::InFuture);
+        }
+        // 5.
+        let mut outbox = Outbox::open(account, envelope.message.flow)?;
+        let (account, last_key) = (&mut *outbox.account, outbox.flow.last_key);
+        if key <= last_key {
+            return account.refuse_submit(key, Refusal::OutOfOrder { last_key });
+        }
+        // 6.
+        if let Some(after) = after
+            && after != last_key
+            && after > account.header.key_floor
+            && account.find_key_record(after)?.is_none()
+        {
+            return account.refuse_submit(key, Refusal::AfterNotSaved(after));
+        }
+        // 7.
+        if let Some(refusal) = account.check_capacity()? {
+            return account.refuse_submit(key, refusal);
+        }
+        // 8.
+        outbox.save_message(envelope, digest)?;
+        outbox.account.transaction.record_rule(Rule::SubmitSaved);
+        self.record_earlier_key(outbox.id, last_key);
+        let is_new = outbox.flow.pending_count == 1;
+        self.load_flow(outbox.id, outbox.flow.peer(), TrafficClass::Live, is_new);
         Ok(AccountResponse::Saved(MessageStatus::Pending))
     }
+}
 
-    pub fn get_message_status(
-        &mut self,
-        account: &Account,
-        key: MessageKey,
-    ) -> Result<MessageStatus, RequestError> {
-        match self.find_key_record(account, key)? {
+impl Outbox<'_, '_> {
+    fn save_message(&mut self, envelope: &Envelope, digest: [u8; 12]) -> Result {
+        let (id, key) = (self.id, envelope.message.key);
+        if self.flow.pending_count == 0 {
+            self.adopt_cached_route();
+            self.account.transaction.insert_row(&id.queue_key(self.flow.peer()), &id.flow.sender);
+        }
+        self.flow.last_key = key;
+        self.flow.pending_count += 1;
+
+        let AccountTransaction { transaction, header, .. } = self.account;
+        let record = KeyRecord { digest, status: MessageStatus::Pending, retain_until: None };
+        transaction.insert_row(&id.storage.key_record_key(key), &record);
+        transaction.insert_row(&id.outbox_key(key), envelope);
+        transaction.write_row(&id.flow_key(), &self.flow);
+        transaction.adjust_counters(id.flow.sender, 0, 1)?;
+        header.highest_key = header.highest_key.max(key);
+        header.outbox_count += 1;
+        header.outbox_bytes += envelope.byte_count() as u64;
+
+        let deadline = key.deadline(transaction.config.delivery_window);
+        self.account.arm_timer(TimerKind::Expiry, deadline);
+        self.account.arm_timer(TimerKind::Collect, deadline);
+        Ok(())
+    }
+}
+
+/// Why a submit is not saved.
+enum Refusal {
+    StaleIncarnation(u64),
+    Conflict,
+    TooOld,
+    InFuture,
+    OutOfOrder { last_key: MessageKey },
+    AfterNotSaved(MessageKey),
+    AccountClosed,
+    ClockUntrusted,
+    DiskFull,
+    OutboxFull,
+    TimelineFull,
+}
+
+impl AccountTransaction<'_> {
+    pub fn get_message_status(&mut self, key: MessageKey) -> Result<MessageStatus, RequestError> {
+        match self.find_key_record(key)? {
             Some(record) => Ok(self.derive_status(key, record)),
-            None if key <= account.header.key_floor => Err(create_too_old_error(key).into()),
+            None if key <= self.header.key_floor => Err(create_too_old_error(key).into()),
             // The key may have been saved by an earlier incarnation.
-            None if account.route.incarnation > 1 => Ok(MessageStatus::Unknown),
+            None if self.route.incarnation > 1 => Ok(MessageStatus::Unknown),
             None => Err(ApiError::new(
                 ErrorCode::NotFound,
                 format!("message key {key} has not been saved"),
@@ -91,121 +136,114 @@ impl Step<'_> {
         }
     }
 
-    fn check_key_order(
-        &mut self,
-        account: &Account,
-        flow: &OutgoingFlow,
-        key: MessageKey,
-        after: Option<MessageKey>,
-    ) -> Result<(), RequestError> {
-        if key <= account.header.key_floor {
-            return self.refuse_submit(Rule::SubmitTooOld, create_too_old_error(key));
-        }
-        if self.is_in_future(key) {
-            let lead_seconds = key.timestamp().duration_since(self.runtime.now).as_secs();
-            let detail = format!(
-                "message key {key} is {lead_seconds} s ahead of the relay's clock; the maximum is {} s",
-                MAX_CLOCK_SKEW.as_secs()
-            );
-            return self.refuse_submit(
-                Rule::SubmitInFuture,
-                ApiError::new(ErrorCode::KeyInFuture, detail),
-            );
-        }
-        if key <= flow.last_key {
-            let detail =
-                format!("message key {key} is not above the flow's last key {}", flow.last_key);
-            return self.refuse_submit(
-                Rule::SubmitOutOfOrder,
-                ApiError::new(ErrorCode::KeyOutOfOrder, detail),
-            );
-        }
-        if let Some(after) = after
-            && after != flow.last_key
-            && after > account.header.key_floor
-            && self.find_key_record(account, after)?.is_none()
-        {
-            let detail = format!("message key {after}, which `after` names, has not been saved");
-            return self.refuse_submit(
-                Rule::SubmitAfterNotSaved,
-                ApiError::new(ErrorCode::AfterNotSaved, detail),
-            );
-        }
-        Ok(())
-    }
-
-    fn check_capacity(&mut self, account: &mut Account) -> Result<(), RequestError> {
-        check_not_closed(account)?;
-        if !self.runtime.is_clock_trusted {
-            let detail = "the relay's clock is over 5 minutes from the directory's";
-            let error = ApiError::new(ErrorCode::Unavailable, detail).with_retry_after_ms(1000);
-            return self.refuse_submit(Rule::SubmitSuspended, error);
-        }
-        if !self.runtime.has_disk_space {
-            return self.refuse_submit(Rule::SubmitSuspended, create_disk_full_error());
-        }
-        if account.header.outbox_bytes >= self.config.max_outbox_bytes {
-            let detail = format!(
-                "the outbox holds {} bytes of unresolved messages; the maximum is {}",
-                account.header.outbox_bytes, self.config.max_outbox_bytes
-            );
-            let error = ApiError::new(ErrorCode::QuotaExceeded, detail).with_retry_after_ms(1000);
-            return self.refuse_submit(Rule::SubmitOverQuota, error);
-        }
-        // Expiry reports are appended even to a full timeline, so only this bounds them.
-        if account.header.timeline_bytes
-            >= self.config.max_timeline_bytes.saturating_add(self.config.max_outbox_bytes)
-        {
-            self.schedule_trim(account, Duration::ZERO)?;
-            let detail =
-                "the timeline is full of unacknowledged entries; read and acknowledge them";
-            let error = ApiError::new(ErrorCode::QuotaExceeded, detail).with_retry_after_ms(1000);
-            return self.refuse_submit(Rule::SubmitOverQuota, error);
-        }
-        Ok(())
-    }
-
-    fn refuse_submit<T>(&mut self, rule: Rule, error: ApiError) -> Result<T, RequestError> {
-        self.host.record_rule(rule);
-        Err(error.into())
-    }
-
-    fn find_key_record(&mut self, account: &Account, key: MessageKey) -> Result<Option<KeyRecord>> {
-        if key > account.header.highest_key {
+    fn find_key_record(&mut self, key: MessageKey) -> Result<Option<KeyRecord>> {
+        if key > self.header.highest_key {
             Ok(None)
         } else {
-            self.read_row(&account.storage.key_record_key(key))
+            self.transaction.read_row(&self.storage.key_record_key(key))
         }
     }
 
     fn derive_status(&self, key: MessageKey, record: KeyRecord) -> MessageStatus {
-        if !record.status.is_resolved() && self.is_overdue(key) {
+        if !record.status.is_resolved() && self.transaction.is_overdue(key) {
             MessageStatus::Overdue
         } else {
             record.status
         }
     }
+
+    fn check_capacity(&mut self) -> Result<Option<Refusal>> {
+        let Transaction { config, runtime, .. } = self.transaction;
+        Ok(if self.header.is_closed {
+            Some(Refusal::AccountClosed)
+        } else if !runtime.is_clock_trusted {
+            Some(Refusal::ClockUntrusted)
+        } else if !runtime.has_disk_space {
+            Some(Refusal::DiskFull)
+        } else if self.header.outbox_bytes >= config.max_outbox_bytes {
+            Some(Refusal::OutboxFull)
+        } else if self.header.timeline_bytes
+            >= config.max_timeline_bytes.saturating_add(config.max_outbox_bytes)
+        {
+            // Expiry reports are appended even to a full timeline, so only this bounds them.
+            self.schedule_trim(Duration::ZERO)?;
+            Some(Refusal::TimelineFull)
+        } else {
+            None
+        })
+    }
+
+    fn refuse_submit(&mut self, key: MessageKey, refusal: Refusal) -> RequestResult {
+        let create_retryable_error =
+            |code, detail: &str| ApiError::new(code, detail).with_retry_after_ms(1000);
+        let (rule, error) = match refusal {
+            Refusal::StaleIncarnation(incarnation) => {
+                let detail = format!(
+                    "the submit names incarnation {incarnation}; the account's is {}",
+                    self.route.incarnation
+                );
+                (Rule::SubmitStaleIncarnation, ApiError::new(ErrorCode::StaleIncarnation, detail))
+            }
+            Refusal::Conflict => {
+                let detail = format!("message key {key} was saved with different content");
+                (Rule::SubmitConflict, ApiError::new(ErrorCode::KeyConflict, detail))
+            }
+            Refusal::TooOld => (Rule::SubmitTooOld, create_too_old_error(key)),
+            Refusal::InFuture => {
+                let detail = format!(
+                    "message key {key} is {} s ahead of the relay's clock; the maximum is {} s",
+                    key.timestamp().duration_since(self.transaction.runtime.now).as_secs(),
+                    MAX_CLOCK_SKEW.as_secs()
+                );
+                (Rule::SubmitInFuture, ApiError::new(ErrorCode::KeyInFuture, detail))
+            }
+            Refusal::OutOfOrder { last_key } => {
+                let detail =
+                    format!("message key {key} is not above the flow's last key {last_key}");
+                (Rule::SubmitOutOfOrder, ApiError::new(ErrorCode::KeyOutOfOrder, detail))
+            }
+            Refusal::AfterNotSaved(after) => {
+                let detail =
+                    format!("message key {after}, which `after` names, has not been saved");
+                (Rule::SubmitAfterNotSaved, ApiError::new(ErrorCode::AfterNotSaved, detail))
+            }
+            Refusal::AccountClosed => (Rule::SubmitAccountClosed, create_closed_error(self.id())),
+            Refusal::ClockUntrusted => {
+                let detail = "the relay's clock is over 5 minutes from the directory's";
+                (Rule::SubmitSuspended, create_retryable_error(ErrorCode::Unavailable, detail))
+            }
+            Refusal::DiskFull => (Rule::SubmitSuspended, create_disk_full_error()),
+            Refusal::OutboxFull => {
+                let detail = format!(
+                    "the outbox holds {} bytes of unresolved messages; the maximum is {}",
+                    self.header.outbox_bytes, self.transaction.config.max_outbox_bytes
+                );
+                (Rule::SubmitOverQuota, create_retryable_error(ErrorCode::QuotaExceeded, &detail))
+            }
+            Refusal::TimelineFull => {
+                let detail =
+                    "the timeline is full of unacknowledged entries; read and acknowledge them";
+                (Rule::SubmitOverQuota, create_retryable_error(ErrorCode::QuotaExceeded, detail))
+            }
+        };
+        self.transaction.record_rule(rule);
+        Err(error.into())
+    }
 }
 
-fn validate_submit(account: &Account, device: DeviceId, submit: &Submit) -> Result<(), ApiError> {
-    submit.envelope.validate()?;
-    let flow = submit.envelope.message.flow;
-    if (flow.sender, flow.device) != (account.id(), device) {
+fn validate_envelope(
+    account: AccountId,
+    device: DeviceId,
+    envelope: &Envelope,
+) -> Result<(), ApiError> {
+    envelope.validate()?;
+    let flow = envelope.message.flow;
+    if (flow.sender, flow.device) != (account, device) {
         let detail = format!(
-            "the envelope is from {} of {}; expected {device} of {}",
-            flow.device,
-            flow.sender,
-            account.id()
+            "the envelope is from {} of {}; expected {device} of {account}",
+            flow.device, flow.sender
         );
         return Err(ApiError::new(ErrorCode::Unauthorized, detail));
-    }
-    // An earlier incarnation may have saved and resolved the key, and its records are lost.
-    if submit.incarnation != account.route.incarnation {
-        let detail = format!(
-            "the submit names incarnation {}; the account's is {}",
-            submit.incarnation, account.route.incarnation
-        );
-        return Err(ApiError::new(ErrorCode::StaleIncarnation, detail));
     }
     Ok(())
 }

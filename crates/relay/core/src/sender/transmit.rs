@@ -6,105 +6,139 @@ use vireo_protocol::{Envelope, FlowOperation, FlowRequest, MessageKey, PeerMessa
 use vireo_state::{ReadError, ScanLimit};
 
 use super::outbox::Outbox;
-use super::scheduler::{LoadedFlow, Phase};
-use crate::partition::Step;
+use super::scheduler::{LoadedFlow, Phase, Scheduler};
 use crate::store::{Destination, OutboxId, OutgoingFlow};
-use crate::{LinkState, Mutant, Output, Result, Rule, TrafficClass};
+use crate::transaction::Transaction;
+use crate::{LinkState, Output, Result, Rule, TrafficClass};
 
-impl Step<'_> {
-    /// Serves a bounded number of flows of each class. Returns whether work remains.
-    pub fn run_scheduler(&mut self) -> bool {
-        if !std::mem::replace(&mut self.memory.scheduler.has_discovered_peers, true) {
-            for slot in self.memory.slots.clone() {
-                let _ = self.run_atomically(|step| step.discover_peers(slot));
-            }
-        }
-        let backlog_budget =
-            if self.runtime.has_waiting_inputs { MIN_BACKLOG_BUDGET } else { BACKLOG_BUDGET };
+impl Scheduler {
+    /// Serves a bounded number of flows of each class.
+    pub fn serve_peers(&mut self, transaction: &mut Transaction<'_>) {
+        self.discover_peers(transaction);
+        let backlog_budget = if transaction.runtime.has_waiting_inputs {
+            MIN_BACKLOG_BUDGET
+        } else {
+            BACKLOG_BUDGET
+        };
         for (class, budget) in
             [(TrafficClass::Live, LIVE_BUDGET), (TrafficClass::Backlog, backlog_budget)]
         {
             let mut work_count = 0;
             while work_count < budget
-                && let Some(peer) = self.memory.scheduler.pop_runnable_peer(class)
+                && let Some(peer) = self.pop_runnable_peer(class)
             {
-                let output_count = self.outputs.len();
-                let flow_count = self.serve_peer(peer, class);
-                work_count += flow_count.max(self.outputs.len() - output_count).max(1);
+                let output_count = transaction.outputs.len();
+                let flow_count = self.serve_peer(transaction, peer, class);
+                work_count += flow_count.max(transaction.outputs.len() - output_count).max(1);
             }
         }
-        self.memory.scheduler.has_runnable_peers()
     }
 
     /// Gives `peer` one turn. Returns the number of flows served.
-    fn serve_peer(&mut self, peer: RelayId, class: TrafficClass) -> usize {
+    fn serve_peer(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        peer: RelayId,
+        class: TrafficClass,
+    ) -> usize {
         let is_routed = OutgoingFlow::is_relay(peer);
         let link_state =
-            if is_routed { self.host.get_link_state(peer) } else { LinkState::Unreachable };
+            if is_routed { transaction.host.get_link_state(peer) } else { LinkState::Unreachable };
         if is_routed && link_state != LinkState::Up {
-            self.outputs.push(Output::Connect(peer));
+            transaction.outputs.push(Output::Connect(peer));
         }
         if link_state == LinkState::Connecting {
             return 0;
         }
-        let max_output_count = self.outputs.len() + OUTPUTS_PER_TURN;
+        let max_output_count = transaction.outputs.len() + OUTPUTS_PER_TURN;
         let mut flow_count = 0;
-        while flow_count < FLOWS_PER_TURN && self.outputs.len() < max_output_count {
-            let has_flows = self.memory.scheduler.has_ready_flows(peer, class)
-                || (class == TrafficClass::Backlog && self.load_backlog(peer, link_state));
-            if !has_flows || (link_state == LinkState::Up && !self.host.has_credit(peer, class)) {
+        while flow_count < FLOWS_PER_TURN && transaction.outputs.len() < max_output_count {
+            let has_flows = self.has_ready_flows(peer, class)
+                || (class == TrafficClass::Backlog
+                    && self.load_backlog(transaction, peer, link_state));
+            if !has_flows
+                || (link_state == LinkState::Up && !transaction.host.has_credit(peer, class))
+            {
                 return flow_count;
             }
-            if let Some(id) = self.memory.scheduler.pop_ready_flow(peer, class)
-                && self.run_atomically(|step| step.serve_flow(id, peer, link_state)).is_err()
-            {
-                self.memory.scheduler.evict_flow(id);
+            if let Some(id) = self.pop_ready_flow(peer, class) {
+                match transaction.run_atomically(|transaction| {
+                    self.serve_flow(transaction, id, peer, link_state)
+                }) {
+                    Ok(()) => {}
+                    Err(ReadError::NotCached) => drop(self.parked_flows.insert(id)),
+                    Err(ReadError::Damaged(_)) => self.evict_flow(id),
+                }
             }
             flow_count += 1;
         }
-        self.memory.scheduler.mark_runnable(peer, class);
+        self.mark_runnable(peer, class);
         flow_count
     }
 
-    fn serve_flow(&mut self, id: OutboxId, peer: RelayId, link_state: LinkState) -> Result {
-        let entry = self.read_entry(id.flow.sender)?;
+    fn serve_flow(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        id: OutboxId,
+        peer: RelayId,
+        link_state: LinkState,
+    ) -> Result {
+        let entry = transaction.read_entry(id.flow.sender)?;
         let Some(hosting) = entry.hosting.filter(|hosting| hosting.storage == id.storage) else {
-            self.delete_row(&id.queue_key(peer));
-            self.memory.scheduler.unload_flow(id);
+            transaction.delete_row(&id.queue_key(peer));
+            self.unload_flow(id);
             return Ok(());
         };
-        let mut account = self.load_account(hosting)?;
-        let mut outbox = self.open_outbox(&mut account, id.flow)?;
-        let is_active =
-            entry.get_active_hosting().is_some() || self.is_mutant(Mutant::TransmitWhileFenced);
-        if !is_active || outbox.flow.pending_count == 0 {
-            self.memory.scheduler.unload_flow(id);
+        let is_active = entry.get_active_hosting().is_some();
+        #[cfg(feature = "mutants")]
+        let is_active = is_active || crate::Mutant::TransmitWhileFenced.is_enabled(transaction);
+        if !is_active {
+            self.unload_flow(id);
             return Ok(());
         }
-        let cached_route = self.host.get_route(id.flow.recipient);
+        transaction.with_account(hosting, |account| {
+            self.serve_outbox(&mut Outbox::open(account, id.flow)?, link_state)
+        })
+    }
+
+    fn serve_outbox(&mut self, outbox: &mut Outbox<'_, '_>, link_state: LinkState) -> Result {
+        let id = outbox.id;
+        if outbox.flow.pending_count == 0 {
+            self.unload_flow(id);
+            return Ok(());
+        }
+        let cached_route = outbox.account.transaction.host.get_route(id.flow.recipient);
         if let Some(route) = cached_route
-            && self.redirect_flow(&mut outbox, route)?
+            && self.redirect_flow(outbox, route)?
         {
             return Ok(());
         }
         let Some(destination) = outbox.flow.destination.filter(|_| link_state == LinkState::Up)
         else {
-            return self.look_up_recipient(&outbox);
+            self.look_up_recipient(outbox);
+            return Ok(());
         };
         // Only a cached route follows the change feed. The stored destination may be an earlier
         // incarnation, and a message transmitted to one becomes `unknown`.
-        if cached_route.is_none()
-            && !std::mem::replace(&mut self.get_loaded_flow(id).has_refreshed_route, true)
-        {
-            if !self.is_directory_unreachable() {
-                return self.look_up_recipient(&outbox);
-            }
-            self.refresh_route(id.flow.recipient);
+        let needs_refresh = cached_route.is_none() && !self.get_loaded_flow(id).has_refreshed_route;
+        if !needs_refresh {
+            return self.transmit_messages(outbox, destination);
         }
-        self.transmit_messages(&mut outbox, destination)
+        if outbox.account.transaction.is_directory_unreachable {
+            outbox.account.transaction.refresh_route(id.flow.recipient);
+            self.transmit_messages(outbox, destination)?;
+        } else {
+            self.look_up_recipient(outbox);
+        }
+        self.get_loaded_flow(id).has_refreshed_route = true;
+        Ok(())
     }
 
-    fn transmit_messages(&mut self, outbox: &mut Outbox<'_>, destination: Destination) -> Result {
+    fn transmit_messages(
+        &mut self,
+        outbox: &mut Outbox<'_, '_>,
+        destination: Destination,
+    ) -> Result {
         let id = outbox.id;
         let loaded = self.get_loaded_flow(id);
         let (class, in_flight_count) = (loaded.class, loaded.in_flight.len());
@@ -125,7 +159,7 @@ impl Step<'_> {
                 "the outbox of {id:?} lacks {unsent_count} rows"
             )));
         };
-        if self.is_overdue(first_key) {
+        if outbox.account.transaction.is_overdue(first_key) {
             return if in_flight_count == 0 {
                 self.cancel_overdue_prefix(outbox, destination, first_key)
             } else {
@@ -133,17 +167,20 @@ impl Step<'_> {
             };
         }
 
+        self.get_loaded_flow(id).earlier_keys.clear();
         let transmitted_through = outbox.flow.transmitted_through;
         let mut sent_count = 0;
         for envelope in envelopes {
-            if sent_count > 0 && !self.host.has_credit(destination.home, class) {
+            if sent_count > 0
+                && !outbox.account.transaction.host.has_credit(destination.home, class)
+            {
                 break;
             }
             let key = envelope.message.key;
-            self.host.consume_credit(destination.home, envelope.byte_count());
-            self.host.record_rule(Rule::Transmitted);
+            outbox.account.transaction.host.consume_credit(destination.home, envelope.byte_count());
+            outbox.account.transaction.record_rule(Rule::Transmitted);
             if key <= transmitted_through {
-                self.host.record_rule(Rule::Retransmitted);
+                outbox.account.transaction.record_rule(Rule::Retransmitted);
             }
             outbox.flow.transmitted_through = transmitted_through.max(key);
             self.get_loaded_flow(id).in_flight.push_back((&envelope).into());
@@ -156,10 +193,10 @@ impl Step<'_> {
             sent_count += 1;
         }
         if outbox.flow.transmitted_through != transmitted_through {
-            self.write_row(&id.flow_key(), &outbox.flow);
+            outbox.account.transaction.write_row(&id.flow_key(), &outbox.flow);
         }
         if sent_count < allowed_count {
-            self.memory.scheduler.mark_ready(id);
+            self.mark_ready(id);
         }
         Ok(())
     }
@@ -167,27 +204,27 @@ impl Step<'_> {
     /// Reads up to `allowed_count` of the `unsent_count` messages above `after`.
     fn read_unsent(
         &mut self,
-        outbox: &Outbox<'_>,
+        outbox: &mut Outbox<'_, '_>,
         after: MessageKey,
         unsent_count: usize,
         allowed_count: usize,
     ) -> Result<Vec<Envelope>> {
         let limit = ScanLimit { row_count: allowed_count.min(TURN_LIMIT.row_count), ..TURN_LIMIT };
         // Point reads cost far less than a scan, and usually only the newest messages are unsent.
-        let earlier_keys = std::mem::take(&mut self.get_loaded_flow(outbox.id).earlier_keys);
+        let earlier_keys = &self.get_loaded_flow(outbox.id).earlier_keys;
         let first_index = earlier_keys.len().checked_sub(unsent_count - 1);
         let Some(first_index) = first_index.filter(|_| unsent_count <= limit.row_count) else {
-            return self.read_envelopes(outbox, after, limit);
+            return outbox.read_envelopes(after, limit);
         };
         let (mut envelopes, mut byte_count) = (Vec::with_capacity(unsent_count), 0);
-        for &key in earlier_keys[first_index..].iter().chain([&outbox.flow.last_key]) {
-            match self.read_row(&outbox.id.outbox_key(key))? {
+        for key in earlier_keys[first_index..].iter().copied().chain([outbox.flow.last_key]) {
+            match outbox.account.transaction.read_row(&outbox.id.outbox_key(key))? {
                 Some(envelope) if !limit.is_reached(envelopes.len(), byte_count) => {
                     byte_count += envelope.byte_count();
                     envelopes.push(envelope);
                 }
                 // Only if all of the newest messages are unresolved are they the unsent ones.
-                _ => return self.read_envelopes(outbox, after, limit),
+                _ => return outbox.read_envelopes(after, limit),
             }
         }
         Ok(envelopes)
@@ -195,11 +232,11 @@ impl Step<'_> {
 
     pub(super) fn send_flow_request(
         &mut self,
-        outbox: &Outbox<'_>,
+        outbox: &mut Outbox<'_, '_>,
         destination: Destination,
         operation: FlowOperation,
     ) {
-        let timeout_at = self.runtime.uptime + REPLY_TIMEOUT;
+        let timeout_at = outbox.account.transaction.runtime.uptime + REPLY_TIMEOUT;
         let loaded = self.get_loaded_flow(outbox.id);
         loaded.timeout_at.get_or_insert(timeout_at);
         let request = FlowRequest {
@@ -209,32 +246,35 @@ impl Step<'_> {
             backlog: loaded.class == TrafficClass::Backlog,
             operation,
         };
-        self.send_message(destination.home, PeerMessage::FlowRequest(request));
+        outbox
+            .account
+            .transaction
+            .send_message(destination.home, PeerMessage::FlowRequest(request));
     }
 
     /// Ends the delays that are over, and retries the flows whose peer has not answered.
-    pub fn time_out_flows(&mut self) {
-        let uptime = self.runtime.uptime;
-        let flows = self.memory.scheduler.flows.iter();
+    pub fn time_out_flows(&mut self, transaction: &mut Transaction<'_>) {
+        let uptime = transaction.runtime.uptime;
+        let flows = self.flows.iter();
         let due_flows = flows
             .filter(|(_, flow)| flow.timeout_at.is_some_and(|timeout_at| timeout_at <= uptime));
         let due_flows: Vec<(OutboxId, Phase)> =
             due_flows.map(|(id, flow)| (*id, flow.phase)).collect();
         for (id, phase) in due_flows {
             if phase == Phase::Delayed {
-                self.memory.scheduler.restart_flow(id, None);
+                self.restart_flow(id, None);
             } else {
-                self.host.record_rule(Rule::FlowTimedOut);
-                self.refresh_route(id.flow.recipient);
-                self.memory.scheduler.evict_flow(id);
+                transaction.record_rule(Rule::FlowTimedOut);
+                transaction.refresh_route(id.flow.recipient);
+                self.evict_flow(id);
             }
         }
-        self.memory.scheduler.schedule_all_peers(uptime);
+        self.schedule_all_peers(uptime);
     }
 
     /// Returns a flow that the caller has found in the scheduler and has not unloaded since.
     pub(super) fn get_loaded_flow(&mut self, id: OutboxId) -> &mut LoadedFlow {
-        self.memory.scheduler.flows.get_mut(&id).expect("the flow is loaded")
+        self.flows.get_mut(&id).expect("the flow is loaded")
     }
 }
 

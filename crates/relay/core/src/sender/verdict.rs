@@ -6,32 +6,43 @@ use vireo_protocol::{
     FlowId, FlowOperation, FlowReply, FlowRequest, MessageKey, MessageStatus, PeerMessage, RelayId,
     Verdict,
 };
+use vireo_reliability::Backoff;
 
 use super::outbox::{Outbox, OutboxEntry};
-use super::scheduler::Phase;
+use super::scheduler::{Phase, Scheduler};
 use super::transmit::REPLY_TIMEOUT;
-use crate::account::Presence;
-use crate::partition::{Step, compute_backoff};
-use crate::store::OutboxId;
+use crate::account::HostingState;
+use crate::transaction::Transaction;
 use crate::{Result, Rule, TrafficClass};
 
-impl Step<'_> {
+impl Scheduler {
     /// Ignores a reply that the flow does not wait for: a repeated request gets the same verdict.
-    pub fn handle_flow_reply(&mut self, peer: RelayId, reply: FlowReply) -> Result {
-        let account = self.find_active_account(reply.flow.sender)?;
-        let Some(mut account) = account.filter(|_| self.runtime.has_lease) else {
+    pub fn handle_flow_reply(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        peer: RelayId,
+        reply: &FlowReply,
+    ) -> Result {
+        let hosting = transaction.find_active_hosting(reply.flow.sender)?;
+        let Some(hosting) = hosting.filter(|_| transaction.runtime.has_lease) else {
             return Ok(());
         };
-        let mut outbox = self.open_outbox(&mut account, reply.flow)?;
+        transaction.with_account(hosting, |account| {
+            self.apply_verdict(&mut Outbox::open(account, reply.flow)?, peer, reply)
+        })
+    }
+
+    fn apply_verdict(
+        &mut self,
+        outbox: &mut Outbox<'_, '_>,
+        peer: RelayId,
+        reply: &FlowReply,
+    ) -> Result {
         let id = outbox.id;
         let origin =
             outbox.flow.destination.map(|destination| (destination.home, destination.incarnation));
-        let Some(loaded) = self
-            .memory
-            .scheduler
-            .flows
-            .get(&id)
-            .filter(|_| origin == Some((peer, reply.incarnation)))
+        let Some(loaded) =
+            self.flows.get(&id).filter(|_| origin == Some((peer, reply.incarnation)))
         else {
             return Ok(());
         };
@@ -40,95 +51,67 @@ impl Step<'_> {
         let is_cancelling = loaded.phase == Phase::Cancelling;
         let is_current =
             reply.attempt == loaded.attempt && (is_cancelling || in_flight_index.is_some());
-        match (reply.verdict, in_flight_index) {
+        match (&reply.verdict, in_flight_index) {
             (Verdict::Delivered, Some(index)) => {
-                self.resolve_in_flight(&mut outbox, index + 1, MessageStatus::Delivered)?
+                self.resolve_in_flight(outbox, index + 1, MessageStatus::Delivered)?
             }
-            (Verdict::Expired(reason), Some(0)) => {
-                self.resolve_in_flight(&mut outbox, 1, MessageStatus::Expired(reason))?
+            (&Verdict::Expired(reason), Some(0)) => {
+                self.resolve_in_flight(outbox, 1, MessageStatus::Expired(reason))?
             }
-            (Verdict::Cancelled { delivered_through }, _) if is_cancelling => {
-                self.finish_cancellation(&mut outbox, reply.key, delivered_through)?;
+            (&Verdict::Cancelled { delivered_through }, _) if is_cancelling => {
+                self.finish_cancellation(outbox, reply.key, delivered_through)?;
             }
             (Verdict::Moved(route), _) if route.account == id.flow.recipient => {
-                self.host.update_route(route.route);
-                if self.redirect_flow(&mut outbox, route.route)? {
-                    self.host.record_redirect(reply.flow, reply.key, route.version);
+                outbox.account.transaction.host.update_route(route.route);
+                if self.redirect_flow(outbox, route.route)? {
+                    outbox.account.transaction.host.record_redirect(
+                        reply.flow,
+                        reply.key,
+                        route.version,
+                    );
                 } else if is_current {
-                    self.retry_flow(id, TRANSIENT_REFUSAL);
+                    self.retry_flow(outbox, TRANSIENT_REFUSAL);
                 }
             }
             _ if !is_current => {}
-            (Verdict::Moving, _) => self.retry_flow(id, TRANSIENT_REFUSAL),
-            (Verdict::OutOfOrder | Verdict::Expired(_), _) => self.retry_flow(id, BROKEN_PIPELINE),
-            _ => self.retry_flow(id, PERSISTENT_REFUSAL),
-        }
-        Ok(())
-    }
-
-    /// Confirms that no message of `flow` up to `highest_key` is unresolved, if that is so.
-    pub fn handle_retire(
-        &mut self,
-        peer: RelayId,
-        flow: FlowId,
-        incarnation: u64,
-        highest_key: MessageKey,
-    ) -> Result {
-        match self.get_presence(flow.sender)? {
-            Presence::Active(mut account) => {
-                let outbox = self.open_outbox(&mut account, flow)?;
-                if self
-                    .find_pending_key(&outbox, MessageKey::MIN)?
-                    .is_some_and(|key| key <= highest_key)
-                {
-                    self.host.record_rule(Rule::RetireWithheld);
-                    return Ok(());
-                }
-                self.host.record_rule(Rule::RetireConfirmed);
-                let operation = FlowOperation::ConfirmRetire { flow, key: highest_key };
-                let request = FlowRequest {
-                    sender_route: account.route,
-                    incarnation,
-                    attempt: 0,
-                    backlog: true,
-                    operation,
-                };
-                self.send_message(peer, PeerMessage::FlowRequest(request));
+            (Verdict::Moving, _) => self.retry_flow(outbox, TRANSIENT_REFUSAL),
+            (Verdict::OutOfOrder | Verdict::Expired(_), _) => {
+                self.retry_flow(outbox, BROKEN_PIPELINE)
             }
-            Presence::Moved(route) => self.send_message(peer, PeerMessage::RouteUpdate(*route)),
-            Presence::Moving | Presence::Unknown | Presence::LeaseMissing => {}
+            _ => self.retry_flow(outbox, PERSISTENT_REFUSAL),
         }
         Ok(())
     }
 
     fn resolve_in_flight(
         &mut self,
-        outbox: &mut Outbox<'_>,
+        outbox: &mut Outbox<'_, '_>,
         entry_count: usize,
         status: MessageStatus,
     ) -> Result {
         let entries = self.get_loaded_flow(outbox.id).in_flight.range(..entry_count);
         let verdicts: Vec<(OutboxEntry, MessageStatus)> =
             entries.map(|entry| (*entry, status)).collect();
-        self.resolve_entries(outbox, &verdicts, true)?;
+        outbox.resolve_entries(&verdicts, true)?;
         if outbox.flow.pending_count == 0 {
-            self.memory.scheduler.unload_flow(outbox.id);
+            self.unload_flow(outbox.id);
             return Ok(());
         }
-        let timeout_at = self.runtime.uptime + REPLY_TIMEOUT;
+        let timeout_at = outbox.account.transaction.runtime.uptime + REPLY_TIMEOUT;
         let loaded = self.get_loaded_flow(outbox.id);
         loaded.in_flight.drain(..entry_count);
         loaded.window = (loaded.window + WINDOW_GROWTH * entry_count).min(MAX_WINDOW);
         loaded.failure_count = 0;
         loaded.timeout_at = (!loaded.in_flight.is_empty()).then_some(timeout_at);
         if outbox.flow.pending_count > loaded.in_flight.len() as u64 {
-            self.memory.scheduler.mark_ready(outbox.id);
+            self.mark_ready(outbox.id);
         }
         Ok(())
     }
 
-    fn retry_flow(&mut self, id: OutboxId, policy: RetryPolicy) {
-        let uptime = self.runtime.uptime;
+    fn retry_flow(&mut self, outbox: &mut Outbox<'_, '_>, policy: RetryPolicy) {
+        let id = outbox.id;
+        let uptime = outbox.account.transaction.runtime.uptime;
         let loaded = self.get_loaded_flow(id);
         let (class, failure_count) = (loaded.class, loaded.failure_count);
         loaded.failure_count += 1;
@@ -137,17 +120,53 @@ impl Step<'_> {
             || (class == TrafficClass::Backlog && !policy.is_transient);
         if is_evicted || failure_count >= 2 {
             // A home that is cut off from the directory cannot tell that the account has left.
-            self.refresh_route(id.flow.recipient);
+            outbox.account.transaction.refresh_route(id.flow.recipient);
         }
         if is_evicted {
-            return self.memory.scheduler.evict_flow(id);
+            return self.evict_flow(id);
         }
         let exponent = failure_count.checked_sub(policy.immediate_retry_count);
         let retry_at = exponent.map(|exponent| {
-            uptime + compute_backoff(policy.initial_delay, exponent, MAX_FLOW_DELAY)
+            uptime + Backoff::new(policy.initial_delay, MAX_FLOW_DELAY).compute_delay(exponent)
         });
-        self.memory.scheduler.restart_flow(id, retry_at);
+        self.restart_flow(id, retry_at);
     }
+}
+
+/// Confirms that no message of `flow` up to `highest_key` is unresolved, if that is so.
+pub(crate) fn handle_retire(
+    transaction: &mut Transaction<'_>,
+    peer: RelayId,
+    flow: FlowId,
+    incarnation: u64,
+    highest_key: MessageKey,
+) -> Result {
+    match transaction.get_hosting_state(flow.sender)? {
+        HostingState::Active(hosting) => {
+            let first_key = transaction.with_account(hosting, |account| {
+                Outbox::open(account, flow)?.find_pending_key(MessageKey::MIN)
+            })?;
+            if first_key.is_some_and(|key| key <= highest_key) {
+                transaction.record_rule(Rule::RetireWithheld);
+                return Ok(());
+            }
+            transaction.record_rule(Rule::RetireConfirmed);
+            let operation = FlowOperation::ConfirmRetire { flow, key: highest_key };
+            let request = FlowRequest {
+                sender_route: hosting.route,
+                incarnation,
+                attempt: 0,
+                backlog: true,
+                operation,
+            };
+            transaction.send_message(peer, PeerMessage::FlowRequest(request));
+        }
+        HostingState::Moved(route) => {
+            transaction.send_message(peer, PeerMessage::RouteUpdate(*route))
+        }
+        HostingState::Moving | HostingState::Unknown | HostingState::LeaseMissing => {}
+    }
+    Ok(())
 }
 
 /// How a loaded flow reacts to a refusal. After `max_failure_count` it returns to the backlog.

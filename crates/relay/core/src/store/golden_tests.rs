@@ -5,7 +5,7 @@
 
 use vireo_protocol::*;
 
-use super::{keys::*, records::*};
+use super::*;
 use crate::timer::TimerKind;
 
 #[test]
@@ -44,7 +44,7 @@ fn format_relay_rows() -> Vec<String> {
         tombstone: Some(Box::new(route)),
         claimed_version: 6,
         archives: vec![(1, storage)],
-        settle_at: Some(TIME),
+        retry_at: Some(TIME),
     };
     let mut rows = vec![
         format_row(
@@ -203,7 +203,7 @@ fn format_account_rows() -> Vec<String> {
 fn format_row<T: serde::Serialize>(name: &str, key: Key<T>, value: T) -> String {
     let (key_bytes, value_bytes) =
         (bytes::Bytes::copy_from_slice(&key), bytes::Bytes::from(encode(&value)));
-    format!("{name} {:?} key={key_bytes:x} value={value_bytes:x}\n", key.keyspace)
+    format!("{name} {:?} key={key_bytes:x} value={value_bytes:x}\n", key.keyspace())
 }
 
 fn attach_signature<T>(record: T) -> Signed<T> {

@@ -3,57 +3,19 @@
 //! Every key starts with a slot. Rows of the relay continue with a tag below 0x80. Rows of an
 //! account continue with the rest of a [`StorageId`] and a [`Table`].
 
-use std::marker::PhantomData;
-use std::ops::Deref;
-
-use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
-use strum::{FromRepr, VariantArray};
+use vireo_protocol::account_rows::*;
 use vireo_protocol::{
     AccountId, DeviceId, DeviceList, Envelope, FlowId, MessageKey, PushSubscription, RelayId,
     Route, Signed, TimelineEntry, Timestamp,
 };
-use vireo_state::{Keyspace, ReadError};
+use vireo_state::{Key, ReadError, prefixes};
 
+use super::Table;
 use super::records::*;
 use crate::Result;
 use crate::partition::get_slot;
 use crate::timer::{TimerKind, TimerProgress};
-
-/// The key, or key prefix, of rows whose values have type `T`.
-pub(crate) struct Key<T> {
-    pub keyspace: Keyspace,
-    bytes: ArrayVec<u8, MAX_KEY_BYTES>,
-    value_type: PhantomData<T>,
-}
-
-impl<T> Key<T> {
-    fn new(keyspace: Keyspace, prefix: &[u8]) -> Self {
-        Self { keyspace, bytes: ArrayVec::new(), value_type: PhantomData }.join(prefix)
-    }
-
-    pub fn join(mut self, suffix: &[u8]) -> Self {
-        self.bytes.try_extend_from_slice(suffix).expect("every key layout fits MAX_KEY_BYTES");
-        self
-    }
-
-    /// Returns the lowest key above every key with this prefix.
-    pub fn get_prefix_end(&self) -> ArrayVec<u8, MAX_KEY_BYTES> {
-        let mut end = self.bytes.clone();
-        let last_index = end.iter().rposition(|byte| *byte != 0xff).expect("a slot is below 0xff");
-        end.truncate(last_index + 1);
-        end[last_index] += 1;
-        end
-    }
-}
-
-impl<T> Deref for Key<T> {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
 
 /// Names one copy of one account's data at this relay. It is never reused, so the clean-up of an
 /// old copy cannot delete a newer one.
@@ -78,7 +40,7 @@ impl StorageId {
     }
 
     pub fn table_prefix<T>(self, table: Table) -> Key<T> {
-        Key::new(table.keyspace(), &self.to_bytes()).join(&[table as u8])
+        Key::for_account(self.to_bytes(), table)
     }
 
     pub fn header_key(self) -> Key<Header> {
@@ -119,35 +81,6 @@ impl StorageId {
 
     pub fn timeline_key(self, position: u64) -> Key<TimelineEntry> {
         self.table_prefix(Table::Timeline).join(&position.to_be_bytes())
-    }
-}
-
-/// The tables of an account. Their tags are part of the storage format and of the move protocol.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, FromRepr, VariantArray)]
-#[repr(u8)]
-pub(crate) enum Table {
-    Header = 0,
-    Devices = 1,
-    StandbyRoutes = 2,
-    PushSubscriptions = 3,
-    Cursors = 4,
-    Prekeys = 5,
-    BlockedSenders = 6,
-    KeyRecords = 7,
-    OutgoingFlows = 8,
-    FlowRecords = 9,
-    Outbox = 10,
-    Timeline = 11,
-}
-
-impl Table {
-    pub fn keyspace(self) -> Keyspace {
-        match self {
-            Self::KeyRecords => Keyspace::MessageKeys,
-            Self::Outbox => Keyspace::Queues,
-            Self::Timeline => Keyspace::Timelines,
-            _ => Keyspace::Records,
-        }
     }
 }
 
@@ -212,16 +145,16 @@ impl OutboxId {
 }
 
 pub(crate) fn build_counters_key(slot: u8) -> Key<SlotCounters> {
-    Key::new(Keyspace::Records, &[slot, 0])
+    Key::for_slot(slot, prefixes::slot::COUNTERS)
 }
 
 /// The row that takes the changes, modulo 2^64, of counters whose own row is unreadable.
 pub(crate) fn build_counter_deltas_key(slot: u8) -> Key<SlotCounters> {
-    Key::new(Keyspace::Records, &[slot, 4])
+    Key::for_slot(slot, prefixes::slot::COUNTER_DELTAS)
 }
 
 pub(crate) fn build_entry_prefix(slot: u8) -> Key<AccountEntry> {
-    Key::new(Keyspace::Records, &[slot, 1])
+    Key::for_slot(slot, prefixes::slot::ACCOUNT_ENTRIES)
 }
 
 pub(crate) fn build_entry_key(account: AccountId) -> Key<AccountEntry> {
@@ -229,20 +162,20 @@ pub(crate) fn build_entry_key(account: AccountId) -> Key<AccountEntry> {
 }
 
 pub(crate) fn build_queue_prefix(slot: u8) -> Key<AccountId> {
-    Key::new(Keyspace::Queues, &[slot, 2])
+    Key::for_slot(slot, prefixes::slot::PEER_QUEUES)
 }
 
 pub(crate) fn build_timer_prefix(slot: u8, kind: TimerKind) -> Key<TimerProgress> {
-    Key::new(Keyspace::Queues, &[slot, 3, kind as u8])
+    Key::for_slot(slot, prefixes::slot::TIMERS).join(&[kind as u8])
 }
 
 /// A durable timer.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Timer {
     pub kind: TimerKind,
     pub due_at: Timestamp,
     pub account: AccountId,
-    /// The default value for a `Settle` timer, which concerns every copy of the account.
+    /// The default value for a `RetryPlacement` timer, which concerns every copy of the account.
     pub storage: StorageId,
 }
 
@@ -283,5 +216,3 @@ pub(crate) fn parse_position(bytes: &[u8]) -> u64 {
 
 /// The length of a storage id and a table tag.
 pub(crate) const TABLE_PREFIX_BYTES: usize = StorageId::BYTE_COUNT + 1;
-/// The length of a queue key, which is the longest.
-const MAX_KEY_BYTES: usize = 106;

@@ -10,15 +10,17 @@ pub(crate) use keys::*;
 pub(crate) use records::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use vireo_protocol::{decode, encode};
-use vireo_state::{Keyspace, ReadError, ScanLimit};
+pub(crate) use vireo_protocol::account_rows::*;
+pub(crate) use vireo_state::prefixes::AccountTable as Table;
+pub(crate) use vireo_state::{Key, Page, decode_row};
+use vireo_state::{Keyspace, ScanLimit};
 
 use crate::Result;
-use crate::partition::Step;
+use crate::transaction::Transaction;
 
-impl Step<'_> {
+impl Transaction<'_> {
     pub fn read_row<T: DeserializeOwned>(&mut self, key: &Key<T>) -> Result<Option<T>> {
-        self.state.get(key.keyspace, key)?.map(|value| decode_value(&value)).transpose()
+        key.read(self.state)
     }
 
     pub fn read_or_default<T: DeserializeOwned + Default>(&mut self, key: &Key<T>) -> Result<T> {
@@ -26,23 +28,29 @@ impl Step<'_> {
     }
 
     pub fn write_row<T: Serialize>(&mut self, key: &Key<T>, value: &T) {
-        self.memory.transfers.mark_dirty(key);
-        self.state.put(key.keyspace, key, encode(value).into());
+        self.record_write(key);
+        key.write(self.state, value);
     }
 
     /// Writes a row that is known to be absent.
     pub fn insert_row<T: Serialize>(&mut self, key: &Key<T>, value: &T) {
-        self.memory.transfers.mark_dirty(key);
-        self.state.insert(key.keyspace, key, encode(value).into());
+        self.record_write(key);
+        key.insert(self.state, value);
     }
 
     pub fn delete_row<T>(&mut self, key: &Key<T>) {
-        self.delete_raw_row(key.keyspace, key);
+        self.delete_raw_row(key.keyspace(), key);
     }
 
     pub fn delete_raw_row(&mut self, keyspace: Keyspace, key: &[u8]) {
-        self.memory.transfers.mark_dirty(key);
+        self.record_write(key);
         self.state.delete(keyspace, key);
+    }
+
+    fn record_write(&mut self, key: &[u8]) {
+        if let Some(keys) = &mut self.deferred.written_keys {
+            keys.push(Bytes::copy_from_slice(key));
+        }
     }
 
     /// Returns the rows whose keys start with `prefix` and are above the full key `after`, which
@@ -52,48 +60,9 @@ impl Step<'_> {
         prefix: &Key<T>,
         after: &[u8],
         limit: ScanLimit,
-    ) -> Result<Page> {
-        Page::from_scan(prefix, after, limit, |start, end| {
-            self.state.scan(prefix.keyspace, start, end, limit)
-        })
+    ) -> Result<Page<T>> {
+        prefix.scan(self.state, after, limit)
     }
-}
-
-/// The result of a scan.
-pub(crate) struct Page {
-    pub rows: Vec<(Bytes, Bytes)>,
-    /// The key after which to continue, if the scan reached its limit.
-    pub cursor: Option<Bytes>,
-}
-
-impl Page {
-    /// Calls `scan` with the start and end of the keys that have `prefix` and are above `after`.
-    pub fn from_scan<T, E>(
-        prefix: &Key<T>,
-        after: &[u8],
-        limit: ScanLimit,
-        scan: impl FnOnce(&[u8], &[u8]) -> Result<Vec<(Bytes, Bytes)>, E>,
-    ) -> Result<Self, E> {
-        let successor = [after, &[0]].concat();
-        let start = successor.as_slice().max(prefix);
-        let end = prefix.get_prefix_end();
-        let rows = if start < &end[..] { scan(start, &end)? } else { Vec::new() };
-        Ok(Self::new(rows, limit))
-    }
-
-    /// Wraps the `rows` that a scan with `limit` has returned.
-    pub fn new(rows: Vec<(Bytes, Bytes)>, limit: ScanLimit) -> Self {
-        let byte_count = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-        let cursor = rows
-            .last()
-            .filter(|_| limit.is_reached(rows.len(), byte_count))
-            .map(|(key, _)| key.clone());
-        Self { rows, cursor }
-    }
-}
-
-pub(crate) fn decode_value<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
-    decode(value).map_err(|error| ReadError::Damaged(error.to_string()))
 }
 
 /// Bounds the rows that one handler reads, and so the delay that it causes to other accounts.

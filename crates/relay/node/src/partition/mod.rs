@@ -106,7 +106,9 @@ impl Runner {
         };
         for input in inputs {
             match input {
-                Ok(input) => self.partition.handle(&mut context, input),
+                Ok(input) => {
+                    self.partition.handle(&mut context, &input).expect("the writer's reads block")
+                }
                 Err((input, error)) => context.outputs.extend(input.create_refusal(error.into())),
             }
         }

@@ -6,30 +6,33 @@
 use std::time::Duration;
 
 use vireo_protocol::{
-    AccountId, ApiError, CommittedRoute, ErrorCode, PeerMessage, Register, RegisterOperation, Route,
+    ApiError, CommittedRoute, ErrorCode, PeerMessage, Register, RegisterOperation, Route,
 };
 
+use super::PlacementHandler;
 use super::request::create_conflict_error;
-use crate::partition::Step;
 use crate::store::{AccountEntry, Hosting, PendingRoute, Stage, StorageId, Timer, build_entry_key};
 use crate::timer::{MAX_RETRY_DELAY, TimerKind, TimerProgress};
-use crate::{Mutant, Output, Result, Rule};
+use crate::{Output, Result, Rule};
 
-impl Step<'_> {
-    pub fn handle_register(&mut self, account: AccountId, register: Option<Register>) -> Result {
-        let original = self.read_entry(account)?;
-        let mut entry = original.clone();
+impl PlacementHandler<'_> {
+    pub fn handle_register(
+        &mut self,
+        mut entry: AccountEntry,
+        register: Option<Register>,
+    ) -> Result {
+        let (account, original) = (self.account, entry.clone());
         match register {
             Some(register) if register.route.account == account => {
-                self.host.update_route(register.route.route);
+                self.transaction.host.update_route(register.route.route);
                 if let Some(claim) =
-                    register.claim.filter(|_| register.route.home == self.config.relay)
+                    register.claim.filter(|_| register.route.home == self.transaction.config.relay)
                     && claim.version > entry.claimed_version
                 {
                     self.record_claim(&mut entry, &claim);
                 }
-                self.settle_hosting(&mut entry, &register)?;
-                self.settle_pending_route(&mut entry, &register)?;
+                self.reconcile_hosting(&mut entry, &register)?;
+                self.reconcile_pending_route(&mut entry, &register)?;
             }
             None if entry.pending.as_ref().is_some_and(|pending| is_unconfirmed(pending)) => {
                 self.fail_placement(&mut entry, &ApiError::new_not_registered(account));
@@ -37,8 +40,8 @@ impl Step<'_> {
             _ => {}
         }
         if entry != original {
-            self.save_entry(account, &mut entry);
-            self.answer_waiters(account, &entry, false);
+            self.save_entry(&mut entry);
+            self.answer_waiters(&entry, false);
         }
         if let Some(register) = register {
             self.refuse_superseded_waiters(register.route);
@@ -47,40 +50,42 @@ impl Step<'_> {
     }
 
     /// A committed route proves that the register once held it, which ends a fence without a read.
-    pub fn handle_route_update(&mut self, route: CommittedRoute) -> Result {
-        self.host.update_route(route.route);
-        let mut entry = self.read_entry(route.account)?;
+    pub fn handle_route_update(
+        &mut self,
+        mut entry: AccountEntry,
+        route: CommittedRoute,
+    ) -> Result {
+        self.transaction.host.update_route(route.route);
         if entry.hosting.is_some_and(|hosting| {
             hosting.fence_epoch.is_some() && route.version > hosting.route.version
         }) {
-            self.settle_hosting(&mut entry, &Register { route, fence_epoch: 0, claim: None })?;
-            self.save_entry(route.account, &mut entry);
-            self.answer_waiters(route.account, &entry, false);
+            self.reconcile_hosting(&mut entry, &Register { route, fence_epoch: 0, claim: None })?;
+            self.save_entry(&mut entry);
+            self.answer_waiters(&entry, false);
         }
         Ok(())
     }
 
-    pub fn handle_claim(&mut self, claim: &Route) -> Result {
-        // The lease is renewed even if this read fails, and a later read may succeed.
-        let version = self.memory.damage.unrecorded_claims.entry(claim.account).or_default();
-        *version = claim.version.max(*version);
-        let mut entry = self.read_entry(claim.account)?;
-        self.memory.damage.unrecorded_claims.remove(&claim.account);
+    pub fn handle_claim(&mut self, mut entry: AccountEntry, claim: &Route) {
         self.record_claim(&mut entry, claim);
-        self.save_entry(claim.account, &mut entry);
-        Ok(())
+        self.save_entry(&mut entry);
     }
 
-    /// Repeats whatever the account's unsettled state waits for.
-    pub fn retry_placement(&mut self, account: AccountId) -> Result {
-        let mut entry = self.read_entry(account)?;
-        if let Some(Hosting { route, storage, fence_epoch: Some(fence_epoch) }) = entry.hosting {
-            if !self.is_fence_timed_out(storage) {
-                self.send_operation(RegisterOperation::Read(account));
-            } else if self.is_mutant(Mutant::UnfenceOnTimeout) {
-                self.unfence_account(&mut entry)?;
-            } else {
+    /// Repeats whatever the account's undecided state waits for.
+    pub fn retry_placement(&mut self, mut entry: AccountEntry) -> Result {
+        #[cfg(feature = "mutants")]
+        if crate::Mutant::UnfenceOnTimeout.is_enabled(&self.transaction)
+            && entry.hosting.is_some_and(|hosting| hosting.fence_epoch.is_some())
+            && self.is_fence_timed_out()
+        {
+            self.unfence_account(&mut entry)?;
+        }
+        let account = self.account;
+        if let Some(Hosting { route, fence_epoch: Some(fence_epoch), .. }) = entry.hosting {
+            if self.is_fence_timed_out() {
                 self.abort_move(&route, fence_epoch);
+            } else {
+                self.send_operation(RegisterOperation::Read(account));
             }
         }
         if entry.is_claimed() {
@@ -90,33 +95,34 @@ impl Step<'_> {
             });
         }
         self.send_pending_operation(&entry);
-        self.repeat_pull(account);
-        entry.settle_at = None;
-        self.save_entry(account, &mut entry);
-        self.answer_waiters(account, &entry, true);
+        self.repeat_pull();
+        entry.retry_at = None;
+        self.save_entry(&mut entry);
+        self.answer_waiters(&entry, true);
         Ok(())
     }
 
-    /// Stores `entry`, with a `Settle` timer for as long as it waits for the register.
-    pub(super) fn save_entry(&mut self, account: AccountId, entry: &mut AccountEntry) {
+    /// Stores `entry`, with a `RetryPlacement` timer for as long as it waits for the register.
+    pub(super) fn save_entry(&mut self, entry: &mut AccountEntry) {
+        let account = self.account;
         let create_timer = |due_at| Timer {
-            kind: TimerKind::Settle,
+            kind: TimerKind::RetryPlacement,
             due_at,
             account,
             storage: StorageId::default(),
         };
         if entry.pending.is_none() && entry.hosting == entry.get_active_hosting() {
-            if let Some(due_at) = entry.settle_at.take() {
-                self.delete_row(&create_timer(due_at).to_key());
+            if let Some(due_at) = entry.retry_at.take() {
+                self.transaction.delete_row(&create_timer(due_at).to_key());
             }
-        } else if entry.settle_at.is_none() {
-            let due_at = *entry.settle_at.insert(self.runtime.now + MAX_RETRY_DELAY);
-            self.write_timer(create_timer(due_at), &TimerProgress::default());
+        } else if entry.retry_at.is_none() {
+            let due_at = *entry.retry_at.insert(self.transaction.runtime.now + MAX_RETRY_DELAY);
+            self.transaction.write_timer(create_timer(due_at), &TimerProgress::default());
         }
         if *entry == AccountEntry::default() {
-            self.delete_row(&build_entry_key(account));
+            self.transaction.delete_row(&build_entry_key(account));
         } else {
-            self.write_row(&build_entry_key(account), entry);
+            self.transaction.write_row(&build_entry_key(account), entry);
         }
     }
 
@@ -133,7 +139,7 @@ impl Step<'_> {
     }
 
     pub(super) fn abort_move(&mut self, route: &Route, fence_epoch: u64) {
-        self.host.record_rule(Rule::MoveAborting);
+        self.transaction.record_rule(Rule::MoveAborting);
         self.send_operation(RegisterOperation::AbortMove {
             account: route.account,
             version: route.version,
@@ -142,20 +148,20 @@ impl Step<'_> {
     }
 
     pub(super) fn send_operation(&mut self, operation: RegisterOperation) {
-        self.outputs.push(Output::Directory(operation));
+        self.transaction.outputs.push(Output::Directory(operation));
     }
 
     /// The claim is recorded in every state, because an import may yet turn out to be committed.
     fn record_claim(&mut self, entry: &mut AccountEntry, claim: &Route) {
         entry.claimed_version = entry.claimed_version.max(claim.version);
-        self.host.record_rule(Rule::ClaimRecorded);
+        self.transaction.record_rule(Rule::ClaimRecorded);
         self.send_operation(RegisterOperation::AcknowledgeClaim {
             account: claim.account,
             version: claim.version,
         });
     }
 
-    fn settle_hosting(&mut self, entry: &mut AccountEntry, register: &Register) -> Result {
+    fn reconcile_hosting(&mut self, entry: &mut AccountEntry, register: &Register) -> Result {
         let Some(hosting) = entry.hosting else { return Ok(()) };
         let route = register.route;
         if route.version < hosting.route.version {
@@ -173,13 +179,10 @@ impl Step<'_> {
             .take_if(|pending| pending.stage == Stage::Renew && *pending.route == route.route)
             .is_some()
         {
-            self.host.record_rule(Rule::Renewed);
-            self.memory.transfers.exports.remove(&hosting.storage);
-            let mut account =
-                self.load_account(*entry.hosting.insert(Hosting { route, ..hosting }))?;
+            self.transaction.record_rule(Rule::Renewed);
+            self.export = None;
             // The renewal may have won against a claim, during which the timers lapsed.
-            self.restart_timers(&mut account);
-            Ok(())
+            self.restart_timers(*entry.hosting.insert(Hosting { route, ..hosting }))
         } else {
             // Any other successor has not necessarily received this data.
             let is_moved =
@@ -191,23 +194,17 @@ impl Step<'_> {
     fn unfence_account(&mut self, entry: &mut AccountEntry) -> Result {
         let Some(hosting) = &mut entry.hosting else { return Ok(()) };
         hosting.fence_epoch = None;
-        let mut account = self.load_account(*hosting)?;
-        self.restart_timers(&mut account);
-        self.host.record_rule(Rule::Unfenced);
+        self.restart_timers(*hosting)?;
+        self.transaction.record_rule(Rule::Unfenced);
         // A fence that ended early, after a restart of either side, delayed little.
-        if self.memory.transfers.is_exporting(account.storage)
-            && self.is_fence_timed_out(account.storage)
-        {
-            self.memory
-                .transfers
-                .cooldowns
-                .insert(account.id(), self.runtime.uptime + FENCE_COOLDOWN);
+        if self.export.is_some() && self.is_fence_timed_out() {
+            self.cooldown_until = Some(self.transaction.runtime.uptime + FENCE_COOLDOWN);
         }
-        self.memory.transfers.exports.remove(&account.storage);
+        self.export = None;
         Ok(())
     }
 
-    fn settle_pending_route(&mut self, entry: &mut AccountEntry, register: &Register) -> Result {
+    fn reconcile_pending_route(&mut self, entry: &mut AccountEntry, register: &Register) -> Result {
         let Some(pending) = entry.pending.as_deref_mut() else { return Ok(()) };
         let (requested, current) = (pending.route.record, register.route);
         let is_predecessor = match pending.stage {
@@ -221,13 +218,13 @@ impl Step<'_> {
             entry.pending = None;
             self.activate_copy(entry, current, storage, stage)?;
             if let Stage::Imported(release) = stage {
-                self.send_message(release.source, PeerMessage::RouteUpdate(current));
+                self.transaction.send_message(release.source, PeerMessage::RouteUpdate(current));
             }
         } else if is_predecessor {
             self.advance_pending_route(pending, register);
         } else if current.version + 1 >= requested.version {
             if let Stage::Imported(_) = pending.stage {
-                self.host.record_rule(Rule::ImportDiscarded);
+                self.transaction.record_rule(Rule::ImportDiscarded);
                 if current.incarnation > requested.incarnation {
                     // The move may have been committed before the recovery, making this the only copy.
                     entry.archives.extend(
@@ -255,8 +252,8 @@ impl Step<'_> {
                 self.send_operation(RegisterOperation::Claim(pending.route));
             }
             Stage::Imported(release) if register.fence_epoch > release.fence_epoch => {
-                self.host.record_rule(Rule::ImportDiscarded);
-                self.discard_import(pending.route.account, pending.storage.take());
+                self.transaction.record_rule(Rule::ImportDiscarded);
+                self.discard_import(pending.storage.take());
                 pending.stage = Stage::Copy;
             }
             _ => {}
