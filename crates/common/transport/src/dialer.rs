@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use rustls::client::Resumption;
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
+use crate::MonitoredStream;
 use crate::identity::{Identity, PublicKey, start_client_config};
 use crate::socket::{configure_stream, create_socket};
 use crate::verifier::ServerVerifier;
 
 /// The dialing end of a connection.
-pub type ClientStream = tokio_rustls::client::TlsStream<TcpStream>;
+pub type ClientStream = tokio_rustls::client::TlsStream<MonitoredStream<TcpStream>>;
 
 /// Opens mutually authenticated connections. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -43,27 +45,25 @@ impl Dialer {
             .with_client_cert_resolver(self.identity.to_resolver());
         config.alpn_protocols = vec![protocol.to_vec()];
         config.resumption = Resumption::disabled();
-        let connect = async {
-            let targets = self.policy.resolve_address(address).await?;
-            let handshake = async {
-                let stream = self.connect_first(&targets).await?;
-                let server_name = stream.peer_addr()?.ip().into();
-                TlsConnector::from(Arc::new(config)).connect(server_name, stream).await
-            };
-            handshake.await.map_err(|cause| DialError::Io { address: address.to_owned(), cause })
-        };
-        let timeout = self.policy.timeout;
-        tokio::time::timeout(timeout, connect)
-            .await
-            .map_err(|_| DialError::Timeout { address: address.to_owned(), timeout })?
+        let limit = self.policy.timeout;
+        let create_timeout_error =
+            |_| DialError::Timeout { address: address.to_owned(), timeout: limit };
+        let convert_error = |cause| DialError::from_io(cause, address, protocol, limit);
+        let targets = timeout(limit, self.policy.resolve_address(address)).await;
+        let targets = targets.map_err(create_timeout_error)??;
+        let stream = self.connect_first(&targets).await.map_err(convert_error)?;
+        let server_name = stream.peer_addr().map_err(convert_error)?.ip().into();
+        let handshake =
+            TlsConnector::from(Arc::new(config)).connect(server_name, MonitoredStream::new(stream));
+        timeout(limit, handshake).await.map_err(create_timeout_error)?.map_err(convert_error)
     }
 
     /// Tries `targets` in order, each for an equal share of the timeout.
     async fn connect_first(&self, targets: &[SocketAddr]) -> io::Result<TcpStream> {
         let mut last_error = io::Error::other("the host name has no address");
         for &target in targets {
-            let timeout = self.policy.timeout / targets.len() as u32;
-            match tokio::time::timeout(timeout, self.connect_tcp(target)).await {
+            let limit = self.policy.timeout / targets.len() as u32;
+            match timeout(limit, self.connect_tcp(target)).await {
                 Ok(Ok(stream)) => return Ok(stream),
                 Ok(Err(error)) => last_error = error,
                 Err(elapsed) => last_error = elapsed.into(),
@@ -91,7 +91,8 @@ pub struct DialPolicy {
     /// Whether to connect to addresses for which [`is_private_address`] holds. `false` by default,
     /// because other operators choose the addresses in relay descriptors.
     pub allow_private_addresses: bool,
-    /// Bound on name resolution, TCP connection and TLS handshake together.
+    /// Bound on each of name resolution, TCP connection and TLS handshake. Each is one round trip
+    /// of one packet, so there is no progress to observe within it.
     pub timeout: Duration,
 }
 
@@ -126,8 +127,25 @@ pub enum DialError {
     PrivateAddress { address: String },
     #[error("connecting to {address:?} timed out after {timeout:?}")]
     Timeout { address: String, timeout: Duration },
+    #[error(
+        "{address:?} does not support {protocol}: it is another service, or one side needs an upgrade"
+    )]
+    UnsupportedProtocol { address: String, protocol: String },
     #[error("cannot connect to {address:?}: {cause}")]
     Io { address: String, cause: io::Error },
+}
+
+impl DialError {
+    fn from_io(cause: io::Error, address: &str, protocol: &[u8], timeout: Duration) -> Self {
+        let address = address.to_owned();
+        match cause.get_ref().and_then(|source| source.downcast_ref()) {
+            Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
+                Self::UnsupportedProtocol { address, protocol: protocol.escape_ascii().to_string() }
+            }
+            _ if cause.kind() == io::ErrorKind::TimedOut => Self::Timeout { address, timeout },
+            _ => Self::Io { address, cause },
+        }
+    }
 }
 
 /// Returns whether `address` is loopback, private, link-local, multicast or reserved.

@@ -4,6 +4,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use futures_util::{SinkExt, StreamExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::codec::Framed;
@@ -36,7 +38,7 @@ async fn only_the_pinned_key_and_protocol_connect() {
     let error = dialer.dial(&address, &client.public_key(), PROTOCOL).await.unwrap_err();
     assert!(error.to_string().contains("not the expected key"), "{error}");
     let error = dialer.dial(&address, &server_key, b"other").await.unwrap_err();
-    assert!(error.to_string().contains("NoApplicationProtocol"), "{error}");
+    assert!(error.to_string().contains("does not support other"), "{error}");
 
     let stream = dialer.dial(&address, &server_key, PROTOCOL).await.unwrap();
     assert_eq!(
@@ -51,6 +53,45 @@ async fn only_the_pinned_key_and_protocol_connect() {
     assert_eq!(accepted.peer_address.ip(), source_address);
     let mut receiver = Framed::new(accepted.stream, FrameCodec::<u64>::new(16));
     assert_eq!(receiver.next().await.unwrap().unwrap(), 42);
+}
+
+#[tokio::test]
+async fn stalled_handshakes_do_not_block_a_peer() {
+    raise_open_file_limit().unwrap();
+    let client_hello = create_client_hello();
+    for sent_bytes in [&[], &client_hello[..1], &client_hello] {
+        let (address, server_key, server) = start_server();
+        let mut idle_sockets = Vec::new();
+        for _ in 0..1100 {
+            let mut socket = TcpStream::connect(&address).await.unwrap();
+            socket.write_all(sent_bytes).await.unwrap();
+            idle_sockets.push(socket);
+        }
+        let policy = DialPolicy { allow_private_addresses: true, ..DialPolicy::default() };
+        let dialer = Dialer::new(create_identity(2), policy);
+        let _stream = dialer.dial(&address, &server_key, PROTOCOL).await.unwrap();
+        assert_eq!(server.await.unwrap().peer_key, create_identity(2).public_key());
+    }
+}
+
+#[tokio::test]
+async fn abandoned_handshake_is_not_answered() {
+    let (address, _, _server) = start_server();
+    // The listener runs on this thread, so it accepts the socket only after the shutdown.
+    let mut socket = std::net::TcpStream::connect(address).unwrap();
+    std::io::Write::write_all(&mut socket, &create_client_hello()).unwrap();
+    socket.shutdown(std::net::Shutdown::Write).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    TcpStream::from_std(socket).unwrap().read_u8().await.unwrap_err();
+}
+
+fn create_client_hello() -> Vec<u8> {
+    let mut config = build_device_client_config(Some([0; 32]));
+    config.alpn_protocols = vec![PROTOCOL.to_vec()];
+    let connection = rustls::ClientConnection::new(config.into(), "localhost".try_into().unwrap());
+    let mut bytes = Vec::new();
+    connection.unwrap().write_tls(&mut bytes).unwrap();
+    bytes
 }
 
 #[tokio::test]

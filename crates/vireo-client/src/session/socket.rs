@@ -24,7 +24,7 @@ use vireo_protocol::{
     ClientFrame, LEADER_HEADER, Nonce, RelayFrame, RelayId, RelayInfo, Request, Response,
     WAIT_FOR_LEADERSHIP_HEADER, decode, encode,
 };
-use vireo_transport::{ClientStream, build_device_client_config};
+use vireo_transport::{ClientStream, MonitoredStream, build_device_client_config};
 
 use super::relay_clock::RelayClock;
 use super::{RelayUrl, SessionOptions};
@@ -210,7 +210,7 @@ async fn open_stream(
     let stream = race_attempts(attempts).await.ok_or(io::ErrorKind::AddrNotAvailable)??;
     let server_name = ServerName::try_from(url.host_name().to_owned()).map_err(io::Error::other)?;
     let stream = TlsConnector::from(get_tls_config(url.relay))
-        .connect(server_name, stream)
+        .connect(server_name, MonitoredStream::new(stream))
         .await
         .map_err(explain_tls_error)?;
     let config = WebSocketConfig::default()

@@ -1,14 +1,20 @@
 //! The requesting end of a replication connection.
 
-use std::collections::VecDeque;
+use std::collections::HashMap;
+use std::future::poll_fn;
 use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::stream::{self, Fuse};
-use futures_util::{SinkExt, Stream, StreamExt, TryStreamExt};
-use tokio::time::{Instant, timeout, timeout_at};
+use futures_util::{SinkExt, Stream, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
 use tokio_util::codec::Framed;
-use vireo_transport::{ClientStream, DialPolicy, Dialer, FrameCodec, Identity, PublicKey};
+use vireo_reliability::{PendingRequests, StallTimer};
+use vireo_transport::{Arrival, ClientStream, DialPolicy, Dialer, FrameCodec, Identity, PublicKey};
 
 use super::message::{LeaderRequest, Report, Request, Response};
 use super::{MAX_FRAME_BYTES, PROTOCOL};
@@ -22,20 +28,36 @@ pub(crate) struct Connector {
     dialer: Dialer,
     group_key: PublicKey,
     own_address: String,
-    /// The timeout of a connection attempt, and of a request without a payload.
+    /// The round trip and the failed attempts of each address, which extend its next attempt.
+    dial_timers: Arc<Mutex<HashMap<String, StallTimer<Instant>>>>,
+    /// The silence, beyond a round trip, that ends a connection attempt or a small request.
     pub timeout: Duration,
 }
 
 impl Connector {
     pub fn new(options: &ReplicaOptions, config: &ReplicationConfig) -> Self {
-        let identity = Identity::from_seed(&options.seed);
-        let (source_address, timeout) = (options.source_address, config.election_timeout() * 4);
+        let timeout = config.election_timeout() * 4;
+        Self::with_timeout(&options.seed, options.source_address, config.address.clone(), timeout)
+    }
+
+    pub(super) fn with_timeout(
+        seed: &[u8; 32],
+        source_address: Option<IpAddr>,
+        own_address: String,
+        timeout: Duration,
+    ) -> Self {
+        let identity = Identity::from_seed(seed);
         // The addresses come from the operator's own configuration files.
-        let policy = DialPolicy { source_address, allow_private_addresses: true, timeout };
+        let policy = DialPolicy {
+            source_address,
+            allow_private_addresses: true,
+            timeout: timeout.max(DialPolicy::default().timeout),
+        };
         Self {
             group_key: identity.public_key(),
             dialer: Dialer::new(identity, policy),
-            own_address: config.address.clone(),
+            own_address,
+            dial_timers: Arc::default(),
             timeout,
         }
     }
@@ -65,9 +87,36 @@ impl Connector {
             connector: self.clone(),
             address: address.to_owned(),
             connection: None,
-            timeouts: VecDeque::new(),
-            wait_start_time: Instant::now(),
+            base_timeouts: PendingRequests::default(),
+            timer: StallTimer::new(self.timeout),
         }
+    }
+
+    /// Returns a connection to `address` and its round-trip time.
+    async fn connect(&self, address: &str) -> io::Result<(Connection, Duration)> {
+        let stored_timer = self.dial_timers.lock().get(address).copied();
+        let mut timer = stored_timer.unwrap_or(StallTimer::new(self.timeout));
+        let started_at = Instant::now();
+        let dial = self.dialer.dial(address, &self.group_key, PROTOCOL);
+        let result = timeout_at(started_at + timer.get_timeout(), dial).await;
+        if result.is_ok() {
+            timer.set_round_trip(started_at.elapsed());
+            timer.record_response(Instant::now());
+        } else {
+            timer.record_expiry();
+        }
+        {
+            let mut timers = self.dial_timers.lock();
+            if timers.len() >= MAX_DIAL_TIMER_COUNT {
+                timers.clear();
+            }
+            timers.insert(address.to_owned(), timer);
+        }
+        let stream = result?.map_err(io::Error::other)?;
+        let mut connection = Framed::new(stream, FrameCodec::new(MAX_FRAME_BYTES));
+        connection.start_send_unpin(Request::Hello(self.own_address.clone()))?;
+        // TCP and TLS take one round trip each.
+        Ok((connection, started_at.elapsed() / 2))
     }
 }
 
@@ -75,14 +124,14 @@ impl Connector {
 pub(super) struct Client {
     pub connector: Connector,
     pub address: String,
-    connection: Option<Framed<ClientStream, FrameCodec<Response, Request>>>,
-    /// The timeout of each unanswered request, oldest first.
-    timeouts: VecDeque<Duration>,
-    /// When the oldest unanswered request became the oldest.
-    wait_start_time: Instant,
+    connection: Option<Connection>,
+    base_timeouts: PendingRequests<Duration>,
+    timer: StallTimer<Instant>,
 }
 
-/// A request, and the time that the other node may take to receive or to answer it.
+type Connection = Framed<ClientStream, FrameCodec<Response, Request>>;
+
+/// A request, and the time that the other node may take to answer it once it has arrived.
 pub(super) type TimedRequest = (Request, Duration);
 
 impl Client {
@@ -97,7 +146,7 @@ impl Client {
         requests: impl Stream<Item = TimedRequest> + Unpin,
     ) -> impl Stream<Item = io::Result<Response>> {
         // After an error or a cancellation, a late response must not be misread.
-        if !std::mem::take(&mut self.timeouts).is_empty() {
+        if self.base_timeouts.drain().count() > 0 {
             self.connection = None;
         }
         stream::try_unfold((self, requests.fuse()), |(client, mut requests)| async move {
@@ -112,48 +161,66 @@ impl Client {
         requests: &mut Fuse<impl Stream<Item = TimedRequest> + Unpin>,
     ) -> io::Result<Option<Response>> {
         loop {
-            let unanswered_count = self.timeouts.len();
+            let unanswered_count = self.base_timeouts.len();
             tokio::select! {
                 biased;
                 response = self.read_response(), if unanswered_count > 0 => return response.map(Some),
                 Some(request) = requests.next(), if unanswered_count < MAX_UNANSWERED_COUNT => {
-                    self.write_request(request).await?;
+                    self.queue_request(request).await?;
                 }
                 else => return Ok(None),
             }
         }
     }
 
-    async fn write_request(&mut self, (request, limit): TimedRequest) -> io::Result<()> {
+    /// Queues a request, which [`Self::read_response`] writes while it reads.
+    async fn queue_request(&mut self, (request, base_timeout): TimedRequest) -> io::Result<()> {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => {
-                let Connector { dialer, group_key, own_address, .. } = &self.connector;
-                let stream = dialer.dial(&self.address, group_key, PROTOCOL).await;
-                let codec = FrameCodec::new(MAX_FRAME_BYTES);
-                let mut connection = Framed::new(stream.map_err(io::Error::other)?, codec);
-                connection.feed(Request::Hello(own_address.clone())).await?;
+                let (connection, round_trip) = self.connector.connect(&self.address).await?;
+                self.timer.set_round_trip(round_trip);
                 connection
             }
         };
-        timeout(limit, connection.send(request)).await??;
+        connection.start_send_unpin(request)?;
         self.connection = Some(connection);
-        if self.timeouts.is_empty() {
-            self.wait_start_time = Instant::now();
+        if self.base_timeouts.is_empty() {
+            self.timer.stop();
         }
-        self.timeouts.push_back(limit);
+        self.timer.start(Instant::now());
+        self.base_timeouts.insert(base_timeout);
         Ok(())
     }
 
     /// Cancel safe.
     async fn read_response(&mut self) -> io::Result<Response> {
         let connection = self.connection.as_mut().ok_or(io::ErrorKind::NotConnected)?;
-        let deadline = self.wait_start_time + self.timeouts[0];
-        let response = timeout_at(deadline, connection.try_next()).await??;
-        let response = response.ok_or(io::ErrorKind::UnexpectedEof)?;
-        self.timeouts.pop_front();
-        self.wait_start_time = Instant::now();
-        Ok(response)
+        if let Some((_, &base_timeout)) = self.base_timeouts.iter().next() {
+            self.timer.set_base_timeout(base_timeout);
+        }
+        loop {
+            let arrival = poll_fn(|context| {
+                if let Poll::Ready(Err(error)) = connection.poll_flush_unpin(context) {
+                    return Poll::Ready(Arrival::Complete(Some(Err(error))));
+                }
+                let response = connection.poll_next_unpin(context);
+                connection.get_ref().get_ref().0.monitor().classify_poll(response)
+            });
+            let deadline = self.timer.get_deadline().ok_or(io::ErrorKind::TimedOut)?;
+            let arrival = timeout_at(deadline, arrival).await;
+            match arrival.inspect_err(|_| self.timer.record_expiry())? {
+                Arrival::Partial | Arrival::Complete(Some(Ok(Response::Receiving))) => {
+                    self.timer.record_progress(Instant::now())
+                }
+                Arrival::Complete(response) => {
+                    let response = response.ok_or(io::ErrorKind::UnexpectedEof)??;
+                    self.base_timeouts.remove_oldest();
+                    self.timer.record_response(Instant::now());
+                    return Ok(response);
+                }
+            }
+        }
     }
 }
 
@@ -170,3 +237,5 @@ impl Response {
 /// Overlaps transfer with the follower's fsync. A full window makes later requests larger, so a slow
 /// follower syncs less often.
 const MAX_UNANSWERED_COUNT: usize = 4;
+/// Far above the members of a group. Forgetting an address costs it one failed attempt.
+const MAX_DIAL_TIMER_COUNT: usize = 1024;

@@ -61,6 +61,8 @@ pub(crate) enum Response {
     TransferLeader(TransferLeaderResponse<Types>),
     ReadyForChunk,
     Snapshot(SnapshotResponse<Types>),
+    /// Answers no request: bytes of a slowly arriving one have been received.
+    Receiving,
 }
 
 /// A node's state, including what it has not made durable yet.

@@ -5,6 +5,8 @@ mod message;
 mod raft_client;
 mod server;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use client::Connector;
 pub(crate) use message::{LeaderRequest, Report};

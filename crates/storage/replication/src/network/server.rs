@@ -4,12 +4,15 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures_util::{SinkExt, TryStreamExt};
 use openraft::LogIdOptionExt;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 use tokio_util::codec::Framed;
-use vireo_transport::{FrameCodec, Listener, PublicKey, ServerStream};
+use vireo_reliability::ProgressReporter;
+use vireo_transport::{Arrival, FrameCodec, Listener, PublicKey, ServerStream};
 
 use super::message::{RaftRequest, Request, Response};
 use super::{MAX_FRAME_BYTES, ReceivedSnapshot};
@@ -40,14 +43,33 @@ pub(crate) async fn serve_connections(
 
 async fn serve_connection(node: Arc<Node>, stream: ServerStream) -> io::Result<()> {
     let mut connection = Framed::new(stream, FrameCodec::new(MAX_FRAME_BYTES));
+    let report_delay = node.connector.timeout / 8;
     let mut handler = Handler { node, snapshot: None };
-    while let Some(request) = connection.try_next().await? {
+    while let Some(request) = read_request(&mut connection, report_delay).await? {
         if let Some(result) = handler.handle_request(request).await.transpose() {
             let response = result.unwrap_or_else(|error| Response::Refused(error.to_string()));
             connection.send(response).await?;
         }
     }
     Ok(())
+}
+
+/// Reports the progress of a request that takes longer than `report_delay` to arrive.
+pub(super) async fn read_request(
+    connection: &mut Framed<ServerStream, FrameCodec<Request, Response>>,
+    report_delay: Duration,
+) -> io::Result<Option<Request>> {
+    let monitor = connection.get_ref().get_ref().0.monitor().clone();
+    let (mut reporter, mut started_at) = (ProgressReporter::default(), None);
+    loop {
+        if let Arrival::Complete(request) = monitor.wait_for_arrival(connection.try_next()).await {
+            return Ok(request?);
+        }
+        let now = Instant::now();
+        if now >= *started_at.get_or_insert(now) + report_delay && reporter.record_arrival(now) {
+            connection.send(Response::Receiving).await?;
+        }
+    }
 }
 
 type Refusal = Box<dyn std::error::Error + Send + Sync>;
@@ -97,7 +119,7 @@ impl Handler {
                 }
                 let result = raft.append_entries(request).await?;
                 if result.is_ok() {
-                    *running.last_append_time.lock() = tokio::time::Instant::now();
+                    *running.last_append_time.lock() = Instant::now();
                 }
                 Response::Append(result.map_err(Into::into))
             }
