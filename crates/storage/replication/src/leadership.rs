@@ -10,6 +10,7 @@ use vireo_storage::{CommitError, CommitQueue};
 use crate::ReplicationError;
 use crate::commit::{RETRY_DELAY, commit_groups};
 use crate::membership::{commit_barrier, leave_joint_consensus};
+use crate::migration::run_migrations;
 use crate::node::Node;
 use crate::running::RunningNode;
 use crate::types::{Metrics, Vote};
@@ -85,8 +86,16 @@ async fn serve_term(
     }
     let queue = QueueGuard(CommitQueue::new(&node.database));
     tracing::info!(term = vote.leader_id.term, "this node is the leader");
-    node.signals.start_term(Term::new(queue.0.clone()));
-    commit_groups(running, vote, &queue.0).await
+    let start_term = async {
+        if run_migrations(&queue.0, node.migrations).await?.is_ok() {
+            node.signals.start_term(Term::new(queue.0.clone()));
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = commit_groups(running, vote, &queue.0) => result,
+        Err(error) = start_term => Err(error),
+    }
 }
 
 async fn complete_membership_changes(running: &RunningNode) -> Infallible {

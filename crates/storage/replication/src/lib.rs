@@ -11,6 +11,7 @@ mod error;
 mod leadership;
 mod log;
 mod membership;
+mod migration;
 mod network;
 mod node;
 mod node_thread;

@@ -9,6 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use vireo_state::Migration;
 use vireo_storage::Database;
 use vireo_transport::{Listener, PublicKey};
 
@@ -20,6 +21,7 @@ use crate::election::run_early_elections;
 use crate::leadership::run_terms;
 use crate::log::{NodeState, RaftLog};
 use crate::membership::{join_group, resign_leadership};
+use crate::migration::wait_for_migrations;
 use crate::network::{Connector, RaftClientFactory, Report, serve_connections};
 use crate::peers::{Callers, record_voters};
 use crate::retention::{SnapshotActivity, run_purges};
@@ -36,6 +38,7 @@ pub(crate) struct Node {
     pub data_directory: PathBuf,
     pub service_addresses: Vec<String>,
     pub database: Database,
+    pub migrations: &'static [Migration],
     pub connector: Connector,
     pub callers: Callers,
     pub signals: Arc<Signals>,
@@ -136,6 +139,7 @@ impl Node {
         let running = self.start_raft(floor, snapshot_activity.clone()).await?;
         let become_ready = async {
             tokio::try_join!(enable_elections(self, running), join_group(self, running))?;
+            wait_for_migrations(&self.database, self.migrations).await?;
             tracing::info!(node_id = running.key.node_id, "this node has caught up");
             self.signals.update_status(|status| status.is_ready = true);
             Ok(())

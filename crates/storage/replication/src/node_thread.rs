@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
+use vireo_state::Migration;
 use vireo_storage::Database;
 use vireo_transport::{Identity, Listener};
 
@@ -32,6 +33,7 @@ impl NodeThread {
         options: &ReplicaOptions,
         config: ReplicationConfig,
         database: Database,
+        migrations: &'static [Migration],
         signals: Arc<Signals>,
     ) -> Result<Self, ReplicationError> {
         config.validate_values()?;
@@ -44,6 +46,7 @@ impl NodeThread {
             data_directory: options.data_directory.clone(),
             service_addresses: options.service_addresses.clone(),
             database,
+            migrations,
             signals: signals.clone(),
             callers: Callers::default(),
             storage: OnceLock::new(),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tokio::sync::{Mutex, watch};
+use vireo_state::Migration;
 use vireo_storage::{Database, Store, StoreError};
 
 use crate::bootstrap::{
@@ -10,6 +11,7 @@ use crate::bootstrap::{
 };
 use crate::log::NodeState;
 use crate::membership::send_to_leader;
+use crate::migration::run_migrations;
 use crate::network::LeaderRequest;
 use crate::node_thread::NodeThread;
 use crate::signals::Signals;
@@ -24,6 +26,7 @@ struct Shared {
     backend: Mutex<Option<Backend>>,
     database: Database,
     options: ReplicaOptions,
+    migrations: &'static [Migration],
     signals: Arc<Signals>,
 }
 
@@ -35,6 +38,14 @@ enum Backend {
 impl Replica {
     /// Opens the data directory. A replicated node then catches up in the background.
     pub async fn open(options: ReplicaOptions) -> Result<Self, ReplicationError> {
+        Self::open_with_migrations(options, &[]).await
+    }
+
+    /// Like [`Self::open`]. No term starts, and the node is not ready, before `migrations` are complete.
+    pub async fn open_with_migrations(
+        options: ReplicaOptions,
+        migrations: &'static [Migration],
+    ) -> Result<Self, ReplicationError> {
         let signals = Arc::<Signals>::default();
         let (directory, store_config) = (options.data_directory.clone(), options.store.clone());
         let (database, backend) = match options.replication.clone() {
@@ -45,6 +56,8 @@ impl Replica {
             }
             None => {
                 let store = run_blocking(move || Store::open(&directory, &store_config)).await?;
+                let result = run_migrations(store.commit_queue(), migrations).await?;
+                result.map_err(ReplicationError::from_failure)?;
                 signals.start_term(Term::new(store.commit_queue().clone()));
                 (store.database().clone(), Backend::SingleNode(store))
             }
@@ -56,8 +69,14 @@ impl Replica {
                     false => Database::open(&directory, &store_config),
                 })
                 .await?;
-                let mut thread =
-                    NodeThread::bind(&options, config, database.clone(), signals.clone()).await?;
+                let mut thread = NodeThread::bind(
+                    &options,
+                    config,
+                    database.clone(),
+                    migrations,
+                    signals.clone(),
+                )
+                .await?;
                 thread.start_node().await?;
                 (database, Backend::Replicated(thread))
             }
@@ -66,6 +85,7 @@ impl Replica {
             backend: Mutex::new(Some(backend)),
             database,
             options,
+            migrations,
             signals,
         })))
     }
@@ -146,7 +166,7 @@ impl Replica {
     }
 
     async fn convert_backend(self, config: ReplicationConfig) -> Result<(), ReplicationError> {
-        let Shared { backend, database, options, signals } = &*self.0;
+        let Shared { backend, database, options, migrations, signals } = &*self.0;
         let mut backend = backend.lock().await;
         if !matches!(*backend, Some(Backend::SingleNode(_))) {
             return Err(ReplicationError::from_refusal("replication is already enabled"));
@@ -156,7 +176,8 @@ impl Replica {
             return Err(ReplicationError::Refused(reason));
         }
         let mut thread =
-            NodeThread::bind(options, config, database.clone(), signals.clone()).await?;
+            NodeThread::bind(options, config, database.clone(), migrations, signals.clone())
+                .await?;
         // This checkpoint runs while the node still serves, which shortens the one that does not.
         let database = database.clone();
         run_blocking(move || database.write_checkpoint()).await?;

@@ -2,11 +2,13 @@
 
 mod key;
 mod memory;
+mod migration;
 pub mod prefixes;
 
 use bytes::Bytes;
 pub use key::{Key, MAX_KEY_BYTES, Page, RowSource, decode_row};
 pub use memory::MemoryState;
+pub use migration::{Migration, RowSet, are_migrations_complete, convert_rows, run_migration_step};
 
 /// One writer's view of the state. Reads observe the writer's own writes, durable or not.
 ///

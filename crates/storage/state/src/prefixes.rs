@@ -20,6 +20,14 @@ macro_rules! register_prefixes {
     };
 }
 
+/// The rows of every store.
+pub(crate) mod common {
+    register_prefixes! {
+        /// By name: the progress of a [`Migration`](crate::Migration).
+        MIGRATIONS = Records, [0xfe];
+    }
+}
+
 /// A relay's rows that belong to no slot.
 pub mod relay {
     register_prefixes! {
@@ -128,7 +136,10 @@ pub struct Prefix {
 }
 
 /// A slot's number is below this value, and the second byte of a storage id is at least this value.
-const HIGH_BIT: u8 = 0x80;
+pub(crate) const HIGH_BIT: u8 = 0x80;
+const _: () = assert!(have_high_bit(common::ALL, HIGH_BIT), "a common prefix overlaps a slot");
+const _: () = assert!(have_high_bit(directory::ALL, 0), "a directory prefix is not ASCII");
+const _: () = assert!(!do_overlap(common::ALL, relay::ALL), "a relay prefix is a common one");
 const _: () = assert!(have_high_bit(relay::ALL, HIGH_BIT), "a relay prefix overlaps a slot");
 const _: () = assert!(have_high_bit(slot::ALL, 0), "a slot prefix overlaps a storage id");
 
@@ -139,14 +150,19 @@ const fn have_high_bit(prefixes: &[Prefix], expected: u8) -> bool {
 
 const fn are_disjoint(prefixes: &[Prefix]) -> bool {
     let [first, others @ ..] = prefixes else { return true };
+    !do_overlap(std::slice::from_ref(first), others) && are_disjoint(others)
+}
+
+const fn do_overlap(left: &[Prefix], right: &[Prefix]) -> bool {
+    let [first, others @ ..] = left else { return false };
     let mut index = 0;
-    while index < others.len() {
-        if is_either_a_prefix(first.bytes, others[index].bytes) {
-            return false;
+    while index < right.len() {
+        if is_either_a_prefix(first.bytes, right[index].bytes) {
+            return true;
         }
         index += 1;
     }
-    are_disjoint(others)
+    do_overlap(others, right)
 }
 
 const fn is_either_a_prefix(left: &[u8], right: &[u8]) -> bool {

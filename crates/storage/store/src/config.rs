@@ -7,6 +7,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub(crate) const MIB: u64 = 1 << 20;
 /// Start-up replays about two write buffers at most, so this bounds its duration.
 const MAX_WRITE_BUFFER_BYTES: u64 = 128 * MIB;
+/// Each commit takes at least 4 KiB of the log, so this allows 4,096 between checkpoints.
+const MIN_LOG_BYTES: u64 = 16 * MIB;
 const MAX_DEFAULT_MEMORY_MIB: u64 = 1024;
 
 /// Storage settings. Every value may change between restarts.
@@ -25,6 +27,8 @@ pub struct StoreConfig {
 pub(crate) struct MemoryBudget {
     /// Size of a memtable. Two exist while a checkpoint is written.
     pub write_buffer_bytes: u64,
+    /// Length of the log at which a checkpoint starts although the memtable is not full.
+    pub log_bytes: u64,
     pub block_cache_bytes: u64,
     /// Total of all writers.
     pub row_cache_bytes: u64,
@@ -44,6 +48,7 @@ impl StoreConfig {
         let cache_bytes = total_bytes - 2 * write_buffer_bytes;
         MemoryBudget {
             write_buffer_bytes,
+            log_bytes: write_buffer_bytes.max(MIN_LOG_BYTES),
             block_cache_bytes: cache_bytes / 4,
             row_cache_bytes: cache_bytes / 4 * 3,
         }

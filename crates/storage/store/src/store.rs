@@ -20,7 +20,7 @@ impl Store {
         let database = Database::open(directory, config)?;
         let log = Log::open(
             &directory.join("log"),
-            database.shared.budget.write_buffer_bytes / 8,
+            database.shared.budget.log_bytes / 8,
             database.last_checkpoint().index + 1,
             |location, payload| database.apply(location.index, &payload, Bytes::new()),
         )?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tempfile::TempDir;
 use vireo_replication::*;
-use vireo_state::{Keyspace, State};
+use vireo_state::{Keyspace, Migration, State};
 use vireo_storage::{StoreConfig, Urgency};
 
 /// Only a hung test reaches this.
@@ -19,9 +19,10 @@ const OBSERVATION_PERIOD: Duration = Duration::from_millis(2500);
 
 pub struct Group {
     pub options: Vec<ReplicaOptions>,
+    pub migrations: &'static [Migration],
     pub replicas: BTreeMap<usize, Replica>,
     /// The value of each acknowledged row. Its key is its index.
-    values: Vec<Bytes>,
+    pub values: Vec<Bytes>,
     directory: TempDir,
 }
 
@@ -50,7 +51,7 @@ impl Group {
             service_addresses: vec![format!("service-{index}")],
         };
         let options = (0..node_count).map(create_options).collect();
-        Self { options, replicas: BTreeMap::new(), values: Vec::new(), directory }
+        Self { options, migrations: &[], replicas: BTreeMap::new(), values: Vec::new(), directory }
     }
 
     /// Starts `node_count` voters, and writes some rows.
@@ -81,7 +82,9 @@ impl Group {
 
     pub async fn start_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
         for index in indexes {
-            self.replicas.insert(index, Replica::open(self.options[index].clone()).await.unwrap());
+            let replica =
+                Replica::open_with_migrations(self.options[index].clone(), self.migrations);
+            self.replicas.insert(index, replica.await.unwrap());
         }
     }
 

@@ -4,4 +4,5 @@ mod disks;
 mod failover;
 mod fixture;
 mod membership;
+mod migrations;
 mod peers;

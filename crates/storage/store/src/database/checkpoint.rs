@@ -20,7 +20,7 @@ pub(super) fn run_checkpoints(shared: &Shared) -> Result<(), StoreError> {
         let mut progress = shared.progress.lock();
         shared.progress_changed.wait_while_for(
             &mut progress,
-            |progress| !progress.is_stopping && !shared.is_write_buffer_full(progress),
+            |progress| !progress.is_stopping && !shared.is_checkpoint_due(progress),
             MAX_CHECKPOINT_INTERVAL,
         );
         if progress.is_stopping {
@@ -48,7 +48,7 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     let (position, mut manifest) = (progress.applied.clone(), progress.manifest.clone());
     let (memtable, engine) = (shared.layers.load().active.clone(), shared.get_engine());
     shared.layers.store(Layers::new(Some(memtable.clone()), engine.clone()));
-    progress.active_bytes = 0;
+    (progress.active_bytes, progress.active_log_bytes) = (0, 0);
     shared.progress_changed.notify_all();
     drop(progress);
 

@@ -10,7 +10,7 @@ use crate::files::list_numbered_entries;
 use crate::{StoreError, read_checked_file, write_checked_file};
 
 /// The version of the data directory's layout and encodings that this release writes.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 const FILE_NAME: &str = "manifest";
 const ENGINE_PREFIX: &str = "tables-";
 
@@ -35,7 +35,8 @@ pub(super) struct Manifest {
 }
 
 impl Manifest {
-    pub fn read_from(directory: &Path) -> Result<Option<Self>, StoreError> {
+    /// Returns the stored format version and the manifest.
+    pub fn read_from(directory: &Path) -> Result<Option<(u32, Self)>, StoreError> {
         let path = directory.join(FILE_NAME);
         if let Some(found) = read_checked_file::<u32>(&path)?
             && found > FORMAT_VERSION
@@ -43,7 +44,7 @@ impl Manifest {
             let path = directory.to_owned();
             return Err(StoreError::NewerFormat { path, found, supported: FORMAT_VERSION });
         }
-        Ok(read_checked_file::<(u32, Self)>(&path)?.map(|(_, manifest)| manifest))
+        read_checked_file(&path)
     }
 
     pub fn write_to(&self, directory: &Path) -> Result<(), StoreError> {

@@ -22,6 +22,7 @@ use vireo_state::Keyspace;
 
 use crate::engine::Engine;
 use crate::files::{create_directory, get_available_bytes};
+use crate::log::get_encoded_length;
 use crate::{DirectoryLock, StoreConfig, StoreError};
 
 /// The state that results from the commits of a log.
@@ -69,7 +70,7 @@ impl Database {
         let directory_lock = DirectoryLock::acquire(directory)?;
         let stored_manifest = Manifest::read_from(directory)?;
         let is_new = stored_manifest.is_none();
-        let manifest = stored_manifest.unwrap_or_default();
+        let (format_version, manifest) = stored_manifest.unwrap_or_default();
         let engine_path = manifest.get_engine_path(directory);
         if !is_new {
             Engine::verify_table_lists(&engine_path)?;
@@ -77,13 +78,12 @@ impl Database {
         }
         let budget = config.compute_budget();
         let engine = Engine::open(&engine_path, budget)?;
-        if is_new {
-            if Keyspace::ALL
-                .into_iter()
-                .any(|keyspace| engine.get_tree(keyspace).get_disk_bytes() > 0)
-            {
-                return Err(StoreError::from_damage(directory, "file `manifest` is missing"));
-            }
+        let has_rows = |keyspace| engine.get_tree(keyspace).get_disk_bytes() > 0;
+        if is_new && Keyspace::ALL.into_iter().any(has_rows) {
+            return Err(StoreError::from_damage(directory, "file `manifest` is missing"));
+        }
+        // An earlier release must refuse the directory before it holds anything in this format.
+        if format_version < FORMAT_VERSION {
             manifest.write_to(directory)?;
         }
 
@@ -124,16 +124,17 @@ impl Database {
         shared.check_failure()?;
         let trusts_inserts = index > progress.manifest.max_written_index;
         let result = shared.layers.load().active.apply_batch(payload, trusts_inserts);
-        let was_full = shared.is_write_buffer_full(&progress);
+        let was_due = shared.is_checkpoint_due(&progress);
         let added_bytes = result.map_err(|error| {
             let detail = format!("commit {index} cannot be decoded: {error}");
             shared.record_failure(&mut progress, StoreError::from_damage(&shared.directory, detail))
         })?;
         progress.active_bytes += added_bytes;
+        progress.active_log_bytes += get_encoded_length(payload.len());
         progress.applied = Position { index, metadata };
         progress.statistics.commit_count += u64::from(!payload.is_empty());
         progress.statistics.commit_bytes += payload.len() as u64;
-        if !was_full && shared.is_write_buffer_full(&progress) {
+        if !was_due && shared.is_checkpoint_due(&progress) {
             shared.progress_changed.notify_all();
         }
         Ok(())

@@ -42,6 +42,8 @@ pub(super) struct Progress {
     pub applied: Position,
     /// Memory of the active memtable.
     pub active_bytes: u64,
+    /// The space that the commits of the active memtable take in the log.
+    pub active_log_bytes: u64,
     pub statistics: Statistics,
     pub is_stopping: bool,
     /// When a write last failed for lack of disk space.
@@ -141,8 +143,9 @@ impl Shared {
         self.failure.get().cloned().map_or(Ok(()), Err)
     }
 
-    pub(super) fn is_write_buffer_full(&self, progress: &Progress) -> bool {
+    pub(super) fn is_checkpoint_due(&self, progress: &Progress) -> bool {
         progress.active_bytes >= self.budget.write_buffer_bytes
+            || progress.active_log_bytes >= self.budget.log_bytes
     }
 
     pub(super) fn get_engine(&self) -> Arc<Engine> {

@@ -122,7 +122,7 @@ impl Database {
         shared.layers.store(Layers::new(None, Arc::new(engine)));
         progress.applied = manifest.checkpoint.clone();
         progress.manifest = manifest.clone();
-        progress.active_bytes = 0;
+        (progress.active_bytes, progress.active_log_bytes) = (0, 0);
         shared.progress_changed.notify_all();
         drop(progress);
         manifest.remove_other_generations(&shared.directory)

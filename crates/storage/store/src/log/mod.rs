@@ -1,5 +1,7 @@
 //! A write-ahead log of consecutively numbered records.
 //!
+//! No write touches a block that holds a confirmed record, so a power loss cannot damage one.
+//!
 //! An fdatasync is cheapest when it changes no file metadata. Segment files are therefore extended
 //! with zeros ahead of the writes, and purged segments are renamed and overwritten.
 
@@ -14,8 +16,9 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 pub use reader::LogReader;
 use reader::create_missing_record_error;
-use record::get_encoded_length;
-use segment::SegmentFile;
+use record::BLOCK_BYTES;
+pub(crate) use record::get_encoded_length;
+use segment::{SegmentFile, sync_and_evict};
 
 use crate::StoreError;
 use crate::files::{create_directory, list_numbered_entries};
@@ -69,28 +72,20 @@ impl Log {
             next_location: RecordLocation::from_segment(first_index),
             first_index,
         };
-        let mut visit_needed = |record: Option<(RecordLocation, Bytes)>| match record {
-            Some((location, payload)) if location.index >= first_index => visit(location, payload),
-            _ => Ok(()),
-        };
-        let mut last_record = None;
+        if let Some(&segment) = segments.last() {
+            sync_and_evict(&reader.get_segment_path(segment))?;
+        }
         for &segment in &segments[log.count_spare_segments()..] {
             if segment > log.next_index() {
                 return Err(create_missing_record_error(directory, log.next_index()));
             }
             log.next_location = reader.replay_segment(segment, |location, payload| {
-                visit_needed(last_record.replace((location, payload)))
+                if location.index >= first_index { visit(location, payload) } else { Ok(()) }
             })?;
         }
         if log.next_index() < first_index {
             return Err(create_missing_record_error(directory, log.next_index()));
         }
-        // The last record may be in the page cache only, and after a failed fsync not even dirty.
-        if let Some((location, payload)) = &last_record {
-            SegmentFile::open(reader.get_segment_path(location.segment), location.offset)?
-                .append_record(location.index, payload)?;
-        }
-        visit_needed(last_record)?;
         Ok(log)
     }
 
@@ -98,7 +93,9 @@ impl Log {
     ///
     /// After an error other than a full disk, the caller must stop using the log.
     pub fn append(&mut self, payload: &[u8]) -> Result<RecordLocation, StoreError> {
-        if self.next_location.offset >= self.segment_bytes {
+        let offset = self.next_location.offset;
+        // Only a record of format 1 ends within a block.
+        if offset >= self.segment_bytes || !offset.is_multiple_of(BLOCK_BYTES as u64) {
             self.next_location = RecordLocation::from_segment(self.next_index());
             self.output = None;
         }
@@ -108,7 +105,7 @@ impl Log {
             None => self.open_segment(location)?,
         };
         self.output.insert(output).append_record(location.index, payload)?;
-        self.next_location = location.skip_record(payload.len());
+        self.next_location = location.skip_record(get_encoded_length(payload.len()));
         Ok(location)
     }
 
@@ -176,11 +173,7 @@ impl RecordLocation {
         Self { index: segment, segment, offset: 0 }
     }
 
-    fn skip_record(self, payload_length: usize) -> Self {
-        Self {
-            index: self.index + 1,
-            offset: self.offset + get_encoded_length(payload_length),
-            ..self
-        }
+    fn skip_record(self, encoded_length: u64) -> Self {
+        Self { index: self.index + 1, offset: self.offset + encoded_length, ..self }
     }
 }

@@ -22,8 +22,8 @@ impl LogReader {
     /// Returns the payload of the record at `location`. Fails if the record was purged.
     pub fn read_record(&self, location: RecordLocation) -> Result<Bytes, StoreError> {
         let (path, mut input) = self.open_at(location)?;
-        let payload = decode_record(&mut input, location.index).map_err(convert_error(&path))?;
-        payload.ok_or_else(|| create_missing_record_error(&path, location.index))
+        let record = decode_record(&mut input, location.index).map_err(convert_error(&path))?;
+        Ok(record.ok_or_else(|| create_missing_record_error(&path, location.index))?.0)
     }
 
     /// Passes each complete record of `segment` to `visit`, and returns the location after them.
@@ -34,12 +34,11 @@ impl LogReader {
     ) -> Result<RecordLocation, StoreError> {
         let mut location = RecordLocation::from_segment(segment);
         let (path, mut input) = self.open_at(location)?;
-        while let Some(payload) =
+        while let Some((payload, encoded_length)) =
             decode_record(&mut input, location.index).map_err(convert_error(&path))?
         {
-            let next_location = location.skip_record(payload.len());
             visit(location, payload)?;
-            location = next_location;
+            location = location.skip_record(encoded_length);
         }
         // A record is written only after its predecessor is durable.
         let (_, mut tail) = self.open_at(location)?;

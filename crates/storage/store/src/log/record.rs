@@ -6,6 +6,9 @@
 //!
 //! A sector is `checksum: u64, record index: u64, body`, little-endian. The bodies of a record's
 //! sectors hold `payload length: u64, payload checksum: u64, payload`, padded with zeros.
+//!
+//! Zero sectors fill the record's last block, so that the next append shares no block with it.
+//! Format 1 did not do that, and its sectors lack [`PADDED_FLAG`].
 
 use std::io::{self, ErrorKind, Read};
 
@@ -13,6 +16,11 @@ use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) const SECTOR_BYTES: usize = 512;
+/// The largest physical sector: the unit that an interrupted write can damage, and the alignment
+/// of a direct write's address, offset and length.
+pub(super) const BLOCK_BYTES: usize = 4096;
+/// Set in the index field of each sector of a record that is padded to whole blocks.
+const PADDED_FLAG: u64 = 1 << 63;
 const CHECKSUM_BYTES: usize = 8;
 const BODY_BYTES: usize = SECTOR_BYTES - 16;
 const RECORD_HEADER_BYTES: usize = 16;
@@ -20,17 +28,22 @@ const RECORD_HEADER_BYTES: usize = 16;
 const MAX_RESERVED_BYTES: usize = 4 << 20;
 
 /// Returns the length on disk of a record with `payload_length` bytes.
-pub(super) fn get_encoded_length(payload_length: usize) -> u64 {
+pub(crate) fn get_encoded_length(payload_length: usize) -> u64 {
+    get_unpadded_length(payload_length).next_multiple_of(BLOCK_BYTES as u64)
+}
+
+fn get_unpadded_length(payload_length: usize) -> u64 {
     ((RECORD_HEADER_BYTES + payload_length).div_ceil(BODY_BYTES) * SECTOR_BYTES) as u64
 }
 
+/// Appends the sectors of a record, without the padding.
 pub(super) fn encode_record(index: u64, payload: &[u8], output: &mut Vec<u8>) {
     let header = [payload.len() as u64, xxh3_64(payload)].map(u64::to_le_bytes);
     let mut content = Buf::chain(header.as_flattened(), payload);
     while content.has_remaining() {
         let start = output.len();
         output.put_bytes(0, CHECKSUM_BYTES);
-        output.put_u64_le(index);
+        output.put_u64_le(index | PADDED_FLAG);
         output.put((&mut content).take(BODY_BYTES));
         output.resize(start + SECTOR_BYTES, 0);
         let (checksum, checked) = output[start..].split_at_mut(CHECKSUM_BYTES);
@@ -38,22 +51,32 @@ pub(super) fn encode_record(index: u64, payload: &[u8], output: &mut Vec<u8>) {
     }
 }
 
-/// Reads record `index`. Returns `None` if it was not written completely.
+/// Returns the payload and the length on disk of record `index`, or `None` if it is incomplete.
 ///
 /// Damage is an error of kind `InvalidData`.
-pub(super) fn decode_record(input: &mut impl Read, index: u64) -> io::Result<Option<Bytes>> {
+pub(super) fn decode_record(input: &mut impl Read, index: u64) -> io::Result<Option<(Bytes, u64)>> {
     let mut sector = [0; SECTOR_BYTES];
-    let Some(mut body) = read_body(input, index, &mut sector)? else { return Ok(None) };
+    let Some(Sector { mut body, is_padded, .. }) = read_record_sector(input, index, &mut sector)?
+    else {
+        return Ok(None);
+    };
     let (length, checksum) = (body.get_u64_le() as usize, body.get_u64_le());
     let mut payload = Vec::with_capacity(length.min(MAX_RESERVED_BYTES));
     loop {
         payload.extend_from_slice(&body[..body.len().min(length - payload.len())]);
         if payload.len() == length {
             // Intact sectors mismatch only if they stem from two interrupted writes of `index`.
-            return Ok((xxh3_64(&payload) == checksum).then(|| payload.into()));
+            let is_complete = xxh3_64(&payload) == checksum;
+            let unpadded_length = get_unpadded_length(length);
+            let encoded_length =
+                if is_padded { get_encoded_length(length) } else { unpadded_length };
+            io::copy(&mut input.take(encoded_length - unpadded_length), &mut io::sink())?;
+            return Ok(is_complete.then(|| (payload.into(), encoded_length)));
         }
-        let Some(next_body) = read_body(input, index, &mut sector)? else { return Ok(None) };
-        body = next_body;
+        let Some(next_sector) = read_record_sector(input, index, &mut sector)? else {
+            return Ok(None);
+        };
+        body = next_sector.body;
     }
 }
 
@@ -62,24 +85,24 @@ pub(super) fn find_highest_index(input: &mut impl Read) -> io::Result<u64> {
     let mut sector = [0; SECTOR_BYTES];
     let mut highest_index = 0;
     while read_sector(input, &mut sector)? {
-        highest_index = highest_index.max(verify_sector(&sector).map_or(0, |(index, _)| index));
+        highest_index = highest_index.max(verify_sector(&sector).map_or(0, |sector| sector.index));
     }
     Ok(highest_index)
 }
 
-/// Returns the body of the next sector if that belongs to record `index`.
-fn read_body<'a>(
+/// Returns the next sector if it belongs to record `index`.
+fn read_record_sector<'a>(
     input: &mut impl Read,
     index: u64,
     sector: &'a mut [u8; SECTOR_BYTES],
-) -> io::Result<Option<&'a [u8]>> {
+) -> io::Result<Option<Sector<'a>>> {
     if !read_sector(input, sector)? || *sector == [0; SECTOR_BYTES] {
         return Ok(None);
     }
-    let (sector_index, body) = verify_sector(sector).ok_or_else(|| {
+    let sector = verify_sector(sector).ok_or_else(|| {
         io::Error::new(ErrorKind::InvalidData, format!("checksum mismatch in log record {index}"))
     })?;
-    Ok((sector_index == index).then_some(body))
+    Ok((sector.index == index).then_some(sector))
 }
 
 /// Returns false at the end of `input`.
@@ -90,9 +113,17 @@ fn read_sector(input: &mut impl Read, sector: &mut [u8; SECTOR_BYTES]) -> io::Re
     }
 }
 
-/// Returns the record index and the body of an intact sector.
-fn verify_sector(sector: &[u8; SECTOR_BYTES]) -> Option<(u64, &[u8])> {
-    let mut remainder = &sector[..];
-    let checksum = remainder.get_u64_le();
-    (xxh3_64(remainder) == checksum).then(|| (remainder.get_u64_le(), remainder))
+struct Sector<'a> {
+    index: u64,
+    is_padded: bool,
+    body: &'a [u8],
+}
+
+/// Returns `None` if the checksum of `sector` mismatches.
+fn verify_sector(sector: &[u8; SECTOR_BYTES]) -> Option<Sector<'_>> {
+    let mut body = &sector[..];
+    let is_intact = body.get_u64_le() == xxh3_64(body);
+    let field = body.get_u64_le();
+    let (index, is_padded) = (field & !PADDED_FLAG, field & PADDED_FLAG != 0);
+    is_intact.then_some(Sector { index, is_padded, body })
 }

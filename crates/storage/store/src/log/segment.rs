@@ -5,17 +5,15 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
 use rustix::io::Errno;
 
-use super::record::{encode_record, get_encoded_length};
+use super::record::{BLOCK_BYTES, encode_record, get_encoded_length};
 use crate::StoreError;
 use crate::files::sync_parent;
 
-/// The alignment of a direct write's address, offset and length, on disks with any sector size.
-const BLOCK_BYTES: usize = 4096;
 /// A segment file grows in steps of this size.
 const ALLOCATION_BYTES: u64 = 256 << 10;
 
@@ -23,10 +21,8 @@ pub(super) struct SegmentFile {
     path: PathBuf,
     file: File,
     length: u64,
-    /// Where the next record starts.
+    /// Where the next record starts; a multiple of [`BLOCK_BYTES`].
     offset: u64,
-    /// The content of the block of `offset`, up to `offset`. The next write repeats it.
-    block_prefix: Vec<u8>,
 }
 
 impl SegmentFile {
@@ -43,46 +39,48 @@ impl SegmentFile {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let file = file.map_err(StoreError::from_io("open", &path))?;
         let length = file.metadata().map_err(StoreError::from_io("stat", &path))?.len();
-        let prefix_length = offset % BLOCK_BYTES as u64;
-        let mut block_prefix = vec![0; prefix_length as usize];
-        let result = file.read_exact_at(&mut block_prefix, offset - prefix_length);
-        result.map_err(StoreError::from_io("read", &path))?;
         match enable_direct_io(&file) {
             // Without direct I/O, as on tmpfs before Linux 6.6, the same writes are only slower.
             Ok(()) | Err(Errno::INVAL) => {}
             Err(error) => return Err(StoreError::from_io("configure", &path)(error.into())),
         }
         sync_parent(&path)?;
-        Ok(Self { path, file, length, offset, block_prefix })
+        Ok(Self { path, file, length, offset })
     }
 
     /// Writes record `index` and makes it durable. A failed call may be repeated.
     pub fn append_record(&mut self, index: u64, payload: &[u8]) -> Result<(), StoreError> {
-        let start_offset = self.offset - self.block_prefix.len() as u64;
         let next_offset = self.offset + get_encoded_length(payload.len());
-        let mut end_offset = next_offset.next_multiple_of(BLOCK_BYTES as u64);
+        let mut end_offset = next_offset;
         if end_offset > self.length {
             end_offset = end_offset.next_multiple_of(ALLOCATION_BYTES);
         }
-        let write_length = (end_offset - start_offset) as usize;
+        let write_length = (end_offset - self.offset) as usize;
 
         let mut buffer = Vec::<u8>::with_capacity(BLOCK_BYTES + write_length);
         let aligned_start = buffer.as_ptr().align_offset(BLOCK_BYTES);
         buffer.resize(aligned_start, 0);
-        buffer.extend_from_slice(&self.block_prefix);
         encode_record(index, payload, &mut buffer);
-        let record_end = buffer.len();
         buffer.resize(aligned_start + write_length, 0);
 
-        let result = self.file.write_all_at(&buffer[aligned_start..], start_offset);
+        let result = self.file.write_all_at(&buffer[aligned_start..], self.offset);
         result.map_err(StoreError::from_io("write", &self.path))?;
         self.file.sync_data().map_err(StoreError::from_io("fsync", &self.path))?;
         self.length = self.length.max(end_offset);
         self.offset = next_offset;
-        let prefix_length = (next_offset % BLOCK_BYTES as u64) as usize;
-        buffer[record_end - prefix_length..record_end].clone_into(&mut self.block_prefix);
         Ok(())
     }
+}
+
+/// Ensures that whatever is then read from the file at `path` is durable.
+///
+/// The previous process may have stopped before its fsync. If that fsync failed instead, the page
+/// cache may hold clean pages that are not on the disk.
+pub(super) fn sync_and_evict(path: &Path) -> Result<(), StoreError> {
+    let file = File::open(path).map_err(StoreError::from_io("open", path))?;
+    file.sync_data().map_err(StoreError::from_io("fsync", path))?;
+    let result = fadvise(&file, 0, None, Advice::DontNeed).map_err(std::io::Error::from);
+    result.map_err(StoreError::from_io("evict the cached pages of", path))
 }
 
 #[cfg(test)]

@@ -6,7 +6,9 @@ use std::path::Path;
 use bytes::Bytes;
 use vireo_state::Keyspace::{MessageKeys, Queues, Records};
 use vireo_state::State;
-use vireo_storage::{FORMAT_VERSION, Store, StoreError, Urgency, write_checked_file};
+use vireo_storage::{
+    FORMAT_VERSION, Store, StoreError, Urgency, read_checked_file, write_checked_file,
+};
 
 use crate::support::{
     CONFIG, create_store, put_row, read_all_rows, read_files, wait_until, write_files,
@@ -85,6 +87,17 @@ fn newer_format_is_refused_untouched() {
         write_checked_file(manifest, &(FORMAT_VERSION + 1, "unknown layout")).unwrap();
     });
     assert!(matches!(error, StoreError::NewerFormat { found, .. } if found == FORMAT_VERSION + 1));
+}
+
+#[test]
+fn opening_an_earlier_format_raises_its_version() {
+    let (directory, store) = create_store();
+    drop(store);
+    let path = directory.path().join("manifest");
+    let (_, empty_manifest): (u32, [u8; 4]) = read_checked_file(&path).unwrap().unwrap();
+    write_checked_file(&path, &(1_u32, empty_manifest)).unwrap();
+    let _store = Store::open(directory.path(), &CONFIG).unwrap();
+    assert_eq!(read_checked_file(&path), Ok(Some(FORMAT_VERSION)));
 }
 
 #[test]
