@@ -8,10 +8,11 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use lsm_tree::{BlobFile, Checksum, Error};
 use quick_cache::sync::Cache;
+use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_128;
 
-/// Blob files that stay open, in each of the two keyspaces that have any.
-const MAX_OPEN_FILES: usize = 128;
+use super::compute_descriptor_cache_capacity;
+
 /// A blob is a header, the key and the value. The header's checksum covers the key and the value.
 const HEADER_BYTES: usize = 38;
 const CHECKSUM_OFFSET: usize = 4;
@@ -24,13 +25,12 @@ pub(super) struct BlobReader {
 impl BlobReader {
     pub fn new(files: impl Iterator<Item = BlobFile>) -> Self {
         let files = files.map(|file| (file.id(), file)).collect();
-        Self { files, open_files: Cache::new(MAX_OPEN_FILES) }
+        Self { files, open_files: Cache::new(compute_descriptor_cache_capacity() / 4) }
     }
 
     /// Returns the value of `key`, whose table entry holds `pointer`.
     pub fn read_blob(&self, key: &[u8], pointer: &[u8]) -> lsm_tree::Result<Bytes> {
-        let (offset, file_id, length): (u64, u64, u32) =
-            postcard::from_bytes(pointer).map_err(|_| Error::InvalidHeader("blob pointer"))?;
+        let BlobPointer { offset, file_id, length } = BlobPointer::decode(pointer)?;
         let path = self.files.get(&file_id).ok_or(Error::InvalidHeader("blob file id"))?.path();
         let file =
             self.open_files.get_or_insert_with(&file_id, || File::open(path).map(Arc::new))?;
@@ -47,5 +47,19 @@ impl BlobReader {
         let mut value = Bytes::from(blob);
         value.advance(HEADER_BYTES + key.len());
         Ok(value)
+    }
+}
+
+/// The table entry of a value that is stored in a blob file.
+#[derive(Deserialize)]
+pub(super) struct BlobPointer {
+    offset: u64,
+    pub file_id: u64,
+    length: u32,
+}
+
+impl BlobPointer {
+    pub fn decode(bytes: &[u8]) -> lsm_tree::Result<Self> {
+        postcard::from_bytes(bytes).map_err(|_| Error::InvalidHeader("blob pointer"))
     }
 }

@@ -4,6 +4,7 @@
 
 mod blobs;
 mod quarantine;
+mod relocation;
 mod tree;
 mod tuning;
 mod view;
@@ -12,14 +13,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use lsm_tree::{Cache, Config, DescriptorTable};
+use rustix::process::{Resource, getrlimit};
 use tree::Tree;
 use vireo_state::Keyspace;
 
 use crate::StoreError;
 use crate::config::MemoryBudget;
 
-/// Table files that stay open, in all keyspaces together.
-const MAX_OPEN_TABLES: usize = 512;
+const MAX_CACHED_DESCRIPTORS: u64 = 512;
 
 pub(crate) struct Engine {
     trees: Vec<Tree>,
@@ -29,7 +30,7 @@ impl Engine {
     /// Opens the trees in `directory`, creating those that are missing.
     pub fn open(directory: &Path, budget: MemoryBudget) -> Result<Self, StoreError> {
         let cache = Arc::new(Cache::with_capacity_bytes(budget.block_cache_bytes));
-        let open_tables = Arc::new(DescriptorTable::new(MAX_OPEN_TABLES));
+        let open_tables = Arc::new(DescriptorTable::new(compute_descriptor_cache_capacity()));
         let open_tree = |keyspace| {
             let config = Config::new(
                 get_tree_path(directory, keyspace),
@@ -52,6 +53,13 @@ impl Engine {
     pub fn get_tree(&self, keyspace: Keyspace) -> &Tree {
         &self.trees[keyspace as usize]
     }
+}
+
+/// Returns the number of files that the trees of one engine keep open. Most of the process's limit
+/// is left to sockets, to compactions, and to the second engine of a snapshot or a backup.
+fn compute_descriptor_cache_capacity() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (limit / 8).min(MAX_CACHED_DESCRIPTORS) as usize
 }
 
 fn get_tree_path(directory: &Path, keyspace: Keyspace) -> PathBuf {

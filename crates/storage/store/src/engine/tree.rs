@@ -16,6 +16,7 @@ use vireo_state::{Keyspace, ScanLimit};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::quarantine;
+use super::relocation::BlobRelocator;
 use super::tuning::{create_strategy, get_table_bytes, tune_tables};
 use super::view::View;
 use crate::StoreError;
@@ -39,6 +40,7 @@ pub(crate) struct Tree {
     refresh_lock: Mutex<()>,
     /// Shared while new files are written; exclusive while incomplete ones are removed.
     files_lock: RwLock<()>,
+    relocator: Arc<BlobRelocator>,
     keyspace: Keyspace,
     budget: MemoryBudget,
 }
@@ -51,6 +53,8 @@ impl Tree {
     ) -> Result<Self, StoreError> {
         let path = config.path.clone();
         create_directory(&path)?;
+        let relocator = Arc::<BlobRelocator>::default();
+        let config = config.with_compaction_filter_factory(Some(relocator.clone()));
         let inner = tune_tables(config, keyspace).open().map_err(convert_error(&path))?;
         Ok(Self {
             view: ArcSwap::from_pointee(View::from_tree(&inner)),
@@ -59,6 +63,7 @@ impl Tree {
             inner,
             refresh_lock: Mutex::default(),
             files_lock: RwLock::default(),
+            relocator,
             keyspace,
             budget,
         })
@@ -174,6 +179,7 @@ impl Tree {
             }
             // A compaction frees only the bodies that an earlier compaction found to be deleted.
             if tree.stale_blob_bytes() * 3 > tree.disk_space() {
+                self.relocator.relocate_values(tree, self.get_target_table_bytes())?;
                 tree.major_compact(self.get_target_table_bytes(), SeqNo::MAX)?;
             }
             Ok(tree.disk_space() < disk_bytes)

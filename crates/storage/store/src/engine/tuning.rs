@@ -29,8 +29,8 @@ pub(super) fn tune_tables(config: Config, keyspace: Keyspace) -> Config {
     let separation = KvSeparationOptions::default()
         .separation_threshold(MIN_BLOB_BYTES)
         .compression(CompressionType::None)
-        .staleness_threshold(0.25)
-        .age_cutoff(0.5);
+        // Disables the engine's own garbage collection; see `relocation`.
+        .age_cutoff(0.0);
     match keyspace {
         Keyspace::Records => config,
         // A restart point repeats the key's prefix.
