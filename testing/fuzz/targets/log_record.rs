@@ -7,17 +7,22 @@ mod record;
 
 libfuzzer_sys::fuzz_target!(|input: (u64, Vec<(u16, u8)>, &[u8])| {
     let (index, changes, payload) = input;
+    // An index has 63 bits.
+    let index = index >> 1;
     let _ = record::decode_record(&mut &*payload, index);
     let _ = record::find_highest_index(&mut &*payload);
 
     let mut sectors = Vec::new();
     record::encode_record(index, payload, &mut sectors);
     let length = sectors.len();
-    assert_eq!(length as u64, record::get_encoded_length(payload.len()));
-    assert_eq!(record::decode_record(&mut &*sectors, index).unwrap().unwrap(), payload);
+    assert_eq!(
+        length.next_multiple_of(record::BLOCK_BYTES) as u64,
+        record::get_encoded_length(payload.len())
+    );
+    assert_eq!(record::decode_record(&mut &*sectors, index).unwrap().unwrap().0, payload);
 
     changes.into_iter().for_each(|(offset, mask)| sectors[usize::from(offset) % length] ^= mask);
     if let Ok(Some(decoded)) = record::decode_record(&mut &*sectors, index) {
-        assert_eq!(decoded, payload);
+        assert_eq!(decoded.0, payload);
     }
 });
