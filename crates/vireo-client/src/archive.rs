@@ -63,6 +63,7 @@ fn store_items(database: &Connection, recipient: Recipient, items: Vec<Item>) ->
             && entry.position > load_last_position(database, entry.incarnation)?
         {
             let cursor = Cursor { incarnation: entry.incarnation, position: entry.position };
+            opener.advance_to(cursor, entry.appended_at);
             let kind = open_event(&mut opener, entry.event, signature)?;
             insert_entry(database, &Entry { cursor, appended_at: entry.appended_at, kind })?;
             store_cursor(database, cursor)?;

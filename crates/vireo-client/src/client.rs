@@ -4,19 +4,23 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{Mutex, Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use vireo_protocol::{AccountId, DeviceId, DeviceList, MessageKey, SecretKey, Signed};
 
 use crate::crypto::opener::Recipient;
 use crate::crypto::prekeys::create_identity;
+use crate::crypto::ratchets::RunId;
 use crate::crypto::sealer::Sender;
 use crate::inbox::Inbox;
+use crate::outbox::key_fetch::MAX_CONCURRENT_QUERIES;
+use crate::outbox::priority_semaphore::PrioritySemaphore;
 use crate::outbox::{EnqueueRequest, run_outbox};
 use crate::outcomes::Outcomes;
 use crate::profile::Profile;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::properties::{Identity, Location, Property};
+use crate::repair::review::Review;
 use crate::session::{DeviceConfig, DeviceSession, Federation};
 use crate::{Error, Result};
 
@@ -28,7 +32,6 @@ pub struct Client {
     pub(crate) context: Arc<Context>,
     /// Holds one request for each waiting caller. A wait for capacity would reorder them.
     pub(crate) outbox: mpsc::UnboundedSender<EnqueueRequest>,
-    pub(crate) outcomes: Arc<Outcomes>,
     /// Started on first use, so that a client that only sends downloads nothing.
     pub(crate) inbox: Arc<OnceLock<Inbox>>,
     _tasks: Arc<JoinSet<()>>,
@@ -48,6 +51,12 @@ pub(crate) struct Context {
     pub overdue_route_check: Mutex<()>,
     /// Whether each message in the outbox is saved or waits for an unreachable recipient's keys.
     pub is_outbox_idle: watch::Sender<bool>,
+    /// Notified when another task has queued a row.
+    pub outbox_wakeup: Notify,
+    pub outcomes: Outcomes,
+    pub key_queries: PrioritySemaphore,
+    pub review: Review,
+    run_id: RunId,
 }
 
 impl Client {
@@ -81,7 +90,7 @@ impl Client {
             let finish_work = async {
                 tokio::join!(
                     context.maintain_account_once(),
-                    self.flush_outbox(),
+                    self.finish_messages(),
                     context.overdue_route_check.lock()
                 )
             };
@@ -91,6 +100,19 @@ impl Client {
         // An empty request stores the results that the outbox holds.
         self.enqueue(Vec::new()).await?;
         context.store_location().await
+    }
+
+    /// Sends the outbox, with the rows that follow from new outcomes and pending repairs.
+    async fn finish_messages(&self) -> Result<()> {
+        let review = async {
+            match self.inbox.get() {
+                Some(_) => self.context.review_repairs().await,
+                None => Ok(()),
+            }
+        };
+        let _ = tokio::join!(self.context.poll_outcomes(), review, self.flush_outbox());
+        // Storing the last results queues their copies.
+        self.flush_outbox().await
     }
 
     async fn flush_outbox(&self) -> Result<()> {
@@ -126,15 +148,20 @@ impl Client {
             is_maintained: Mutex::new(false),
             overdue_route_check: Mutex::new(()),
             is_outbox_idle: watch::Sender::new(false),
+            outbox_wakeup: Notify::new(),
+            outcomes: Outcomes::new(),
+            key_queries: PrioritySemaphore::new(MAX_CONCURRENT_QUERIES),
+            review: Review::default(),
+            run_id: rand::random(),
         });
         let (outbox, requests) = mpsc::unbounded_channel();
-        let outcomes = Arc::new(Outcomes::new());
         let mut tasks = JoinSet::new();
         tasks.spawn(run_outbox(context.clone(), requests));
-        tasks.spawn(outcomes.clone().record_resolutions(resolutions));
+        tasks.spawn(context.clone().record_resolutions(resolutions));
+        tasks.spawn(context.clone().run_outcome_polls());
         tasks.spawn(context.clone().run_maintenance());
         tasks.spawn(context.clone().run_route_checks());
-        Ok(Self { context, outbox, outcomes, inbox: Arc::default(), _tasks: Arc::new(tasks) })
+        Ok(Self { context, outbox, inbox: Arc::default(), _tasks: Arc::new(tasks) })
     }
 }
 
@@ -152,6 +179,7 @@ impl Context {
             device_key: self.device_key.clone(),
             incarnation: state.login.as_ref()?.route.incarnation,
             now: state.get_relay_time()?,
+            run_id: self.run_id,
         })
     }
 

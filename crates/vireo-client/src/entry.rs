@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountId, Cursor, DeviceId, ExpiryReason, MessageKey, Timestamp};
+use vireo_protocol::{
+    AccountId, Cursor, DeviceId, ErrorCode, ExpiryReason, MessageKey, MessageStatus, Timestamp,
+};
 
 /// One position of the account's timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +26,7 @@ pub enum EntryKind {
         sender: AccountId,
         /// The sending device, verified.
         device: DeviceId,
-        /// The message's key.
+        /// The message's key. After a repair, it is the key of the `Unreadable` entry.
         key: MessageKey,
         /// The plaintext.
         content: Bytes,
@@ -53,7 +55,8 @@ pub enum EntryKind {
         /// The new device.
         device: DeviceId,
     },
-    /// A message that failed verification or that this device cannot decrypt.
+    /// A message that failed verification or that this device cannot decrypt. In the second case
+    /// a `Message` or a `RepairFailed` with the same key follows.
     Unreadable {
         /// The account that the envelope names, which may not have sent it.
         claimed_sender: AccountId,
@@ -67,6 +70,85 @@ pub enum EntryKind {
         /// The first dropped position.
         first_position: u64,
     },
+    /// The home refused a message from this account, which has left the outbox.
+    SendFailed {
+        /// The message's recipient.
+        recipient: AccountId,
+        /// The message's key.
+        key: MessageKey,
+        /// Its id in the sending device's outbox; `None` if a recovery has lost the first report.
+        outbox_id: Option<u64>,
+        /// The refusal. With `key_too_old`, an earlier attempt may have been delivered.
+        reason: ErrorCode,
+    },
+    /// A device of `recipient` cannot read a delivered message, and no resend follows. Both
+    /// accounts get this entry.
+    RepairFailed {
+        /// The message's sender.
+        sender: AccountId,
+        /// The message's recipient.
+        recipient: AccountId,
+        /// The message's key.
+        key: MessageKey,
+        /// The cause.
+        reason: RepairFailure,
+    },
+    /// A position that the library has used for itself: a request to resend, a repeated message,
+    /// or copies of sent messages. Applications ignore it.
+    Control,
+}
+
+/// Why an unreadable message is not sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum RepairFailure {
+    /// The sending device has deleted the message, or was restored from an earlier backup.
+    #[error("the sending device no longer has it")]
+    NotStored,
+    /// The message is older than 30 days.
+    #[error("it is too old to be sent again")]
+    TooOld,
+    /// The requesting device is revoked, the message was read before that device was added, or it
+    /// has been resent too often.
+    #[error("the receiving device may not request it")]
+    NotPermitted,
+    /// The sending device is revoked or replaced, or its account is closed.
+    #[error("the sending device is no longer active")]
+    SenderGone,
+    /// The sending device has not answered any request.
+    #[error("the sending device did not answer")]
+    Unanswered,
+    /// One account has blocked the other or is closed.
+    #[error("one account has blocked the other or is closed")]
+    Undeliverable,
+}
+
+/// What this device knows about the outcome of a sent message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SentStatus {
+    /// No outcome is known yet.
+    Pending,
+    /// The message is in the recipient's timeline.
+    Delivered,
+    /// The message will never be delivered.
+    Expired(ExpiryReason),
+    /// The outcome was lost with a relay, or the home dropped it before this device asked.
+    Unknown,
+    /// The home refused the message.
+    Refused(ErrorCode),
+    /// The message was delivered, and a device of the recipient cannot read it.
+    Unreadable(RepairFailure),
+}
+
+impl From<MessageStatus> for SentStatus {
+    fn from(status: MessageStatus) -> Self {
+        match status {
+            MessageStatus::Pending | MessageStatus::Overdue => Self::Pending,
+            MessageStatus::Delivered => Self::Delivered,
+            MessageStatus::Expired(reason) => Self::Expired(reason),
+            MessageStatus::Unknown => Self::Unknown,
+        }
+    }
 }
 
 /// Precedes every entry.

@@ -38,6 +38,9 @@ pub enum Error {
     /// The operation needs the account key, and this device does not have it.
     #[error("this device does not have the account key; use the device that created the account")]
     MissingAccountKey,
+    /// The message was removed from the outbox with `cancel_message`.
+    #[error("the message was cancelled")]
+    Cancelled,
     /// The client or session has been dropped.
     #[error("the client is closed")]
     Closed,
@@ -55,6 +58,7 @@ impl Error {
             Self::NoAccount(_) => "no_account",
             Self::AccountExists(_) => "account_exists",
             Self::MissingAccountKey => "missing_account_key",
+            Self::Cancelled => "cancelled",
             Self::Closed => "closed",
         }
         .to_owned()

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -16,26 +17,30 @@ use crate::client::Context;
 use crate::crypto::opener::{OpenError, Opener, Recipient, create_unreadable_error};
 use crate::crypto::ratchets::delete_obsolete_keys;
 use crate::profile::history::{insert_entry, load_cursor, store_cursor};
+use crate::profile::properties::Property;
 use crate::profile::run_blocking;
+use crate::profile::sent::delete_obsolete_records;
+use crate::repair::{Repairs, delete_obsolete_rows};
 use crate::session::Push;
-use crate::{Entry, EntryKind, Error, Result};
+use crate::{Entry, EntryKind, Error, Result, SentStatus};
 
 pub(crate) struct Inbox {
     /// The last stored entry, or why the task is not storing entries; `None` at the start.
     pub progress: watch::Receiver<Option<Result<Cursor>>>,
-    _task: AbortOnDropHandle<()>,
+    _tasks: [AbortOnDropHandle<()>; 2],
 }
 
 impl Inbox {
     pub fn start(context: Arc<Context>) -> Self {
         let (sender, progress) = watch::channel(None);
+        let reviews = tokio::spawn(context.clone().run_repair_reviews());
         let task = tokio::spawn(async move {
             while let Err(error) = receive_entries(&context, &sender).await {
                 sender.send_replace(Some(Err(error)));
                 tokio::time::sleep(RESTART_DELAY).await;
             }
         });
-        Self { progress, _task: AbortOnDropHandle::new(task) }
+        Self { progress, _tasks: [task, reviews].map(AbortOnDropHandle::new) }
     }
 }
 
@@ -67,9 +72,15 @@ async fn receive_entries(
         if is_collecting && !items.is_empty() {
             collect_at = Instant::now() + COLLECTION_INTERVAL;
         }
-        let store =
-            move |database: &Connection| store_items(database, recipient, items, is_collecting);
-        let stored = context.profile.write(store).await?;
+        let now = context.session.wait_for_relay_time().await?;
+        let store = move |database: &Connection| {
+            store_items(database, recipient, items, now, is_collecting)
+        };
+        let (stored, has_only_messages) = context.profile.write(store).await?;
+        if !has_only_messages {
+            context.outbox_wakeup.notify_one();
+            context.review.wakeup.notify_one();
+        }
         context.session.acknowledge(stored);
         progress.send_replace(Some(Ok(stored)));
     }
@@ -134,16 +145,19 @@ pub(crate) fn verify_signatures(federation: FederationId, mut items: Vec<Item>) 
     items
 }
 
-/// Stores the items that no other process has stored, and returns the history's cursor.
+/// Stores the items that no other process has stored. Returns the history's cursor, and whether
+/// every new entry is a message, which leaves no work for other tasks.
 fn store_items(
     database: &Connection,
     recipient: Recipient,
     items: Vec<Item>,
+    now: Timestamp,
     is_collecting: bool,
-) -> Result<Cursor> {
+) -> Result<(Cursor, bool)> {
     let mut stored = load_cursor(database)?;
     let mut opener = Opener::new(database, recipient)?;
     let mut read_through = None;
+    let (mut has_only_messages, mut has_gap) = (true, false);
     for item in items {
         let entry = match item {
             Item::Entry(TimelineEntry { incarnation, position, appended_at, event }, signature) => {
@@ -151,26 +165,54 @@ fn store_items(
                 if cursor <= stored {
                     continue;
                 }
-                read_through = Some(appended_at.min(Timestamp::now()));
+                read_through = Some(appended_at.min(now));
+                opener.advance_to(cursor, now);
                 Entry { cursor, appended_at, kind: open_event(&mut opener, event, signature)? }
             }
             Item::Dropped { last, .. } if last <= stored => continue,
-            Item::Dropped { first_position, last } => {
-                let kind = EntryKind::Dropped { first_position };
-                Entry { cursor: last, appended_at: Timestamp::now(), kind }
-            }
+            Item::Dropped { first_position, last } => Entry {
+                cursor: last,
+                appended_at: now,
+                kind: EntryKind::Dropped { first_position },
+            },
         };
+        has_only_messages &= matches!(entry.kind, EntryKind::Message { .. });
+        has_gap |= matches!(entry.kind, EntryKind::Reset | EntryKind::Dropped { .. });
         insert_entry(database, &entry)?;
         stored = entry.cursor;
     }
     opener.store_changes()?;
+    if has_gap {
+        Repairs { database, own: recipient, now }.handle_timeline_gap()?;
+    }
     if stored != load_cursor(database)? {
         store_cursor(database, stored)?;
     }
     if let (true, Some(read_through)) = (is_collecting, read_through) {
-        delete_obsolete_keys(database, read_through)?;
+        collect_garbage(database, read_through)?;
     }
-    Ok(stored)
+    Ok((stored, has_only_messages))
+}
+
+/// The time of the last entry that was read before a garbage collection.
+#[derive(Serialize, Deserialize)]
+struct CollectedThrough(Timestamp);
+
+impl Property for CollectedThrough {
+    const NAME: &'static str = "collected_through";
+}
+
+/// Scans whole tables, so short-lived processes share one interval.
+fn collect_garbage(database: &Connection, read_through: Timestamp) -> Result<()> {
+    if CollectedThrough::load(database)?
+        .is_none_or(|last| last.0 + COLLECTION_INTERVAL <= read_through)
+    {
+        delete_obsolete_keys(database, read_through)?;
+        delete_obsolete_rows(database, read_through)?;
+        delete_obsolete_records(database, read_through)?;
+        CollectedThrough(read_through).store(database)?;
+    }
+    Ok(())
 }
 
 pub(crate) fn open_event(
@@ -181,10 +223,10 @@ pub(crate) fn open_event(
     let message = match event {
         Event::Message(envelope) => envelope.message,
         Event::Expired { flow, key, reason } => {
-            return Ok(EntryKind::Expired { recipient: flow.recipient, key, reason });
+            return opener.to_repairs().handle_undelivered(flow, key, SentStatus::Expired(reason));
         }
         Event::Unknown { flow, key } => {
-            return Ok(EntryKind::Unknown { recipient: flow.recipient, key });
+            return opener.to_repairs().handle_undelivered(flow, key, SentStatus::Unknown);
         }
         Event::Reset => return Ok(EntryKind::Reset),
     };

@@ -40,10 +40,10 @@ impl Client {
     }
 
     /// Creates a profile in `directory` as a new device of the exported account. It reads the
-    /// messages that arrive from now on.
+    /// entries that no other device has read yet, and all later ones.
     ///
-    /// Unlike a linked device, it inherits no sessions. A message whose sender has not yet fetched
-    /// the new device list is [`Unreadable`](crate::EntryKind::Unreadable) on this device.
+    /// Unlike a linked device, it inherits no sessions. A message that was encrypted before its
+    /// sender knew this device is [`Unreadable`](crate::EntryKind::Unreadable) until it is resent.
     pub async fn import_key(
         directory: impl AsRef<Path>,
         export: &str,

@@ -24,6 +24,7 @@
 mod account;
 mod archive;
 mod client;
+mod conversation;
 mod crypto;
 mod devices;
 mod entry;
@@ -36,6 +37,7 @@ mod outbox;
 mod outcomes;
 mod profile;
 mod recovery;
+mod repair;
 mod route_check;
 mod sending;
 pub mod session;
@@ -43,11 +45,13 @@ mod timeline;
 
 pub use account::ProgressCallback;
 pub use client::Client;
+pub use conversation::ConversationMessage;
 #[cfg(feature = "test-device")]
 pub use crypto::test_device::TestDevice;
-pub use entry::{Entry, EntryKind};
+pub use entry::{Entry, EntryKind, RepairFailure, SentStatus};
 pub use error::{Error, Result};
 pub use link::{LinkCode, LinkRequest};
+pub use outbox::listing::OutboxMessage;
 pub use recovery::OLD_HOME_TIMEOUT;
 pub use sending::{Draft, MAX_CONTENT_BYTES, Outgoing};
 pub use session::Saved;

@@ -101,7 +101,7 @@ impl Client {
         self.enqueue(Vec::new()).await?;
         loop {
             match context.profile.read(move |database| load_result(database, id)).await? {
-                Some(result) => return Ok(result.map(|_| device)?),
+                Some(result) => return result.map(|_| device),
                 None => tokio::time::sleep(RESULT_POLL_INTERVAL).await,
             }
         }
@@ -167,7 +167,7 @@ pub(crate) fn seal_inherited_state(
     code: &LinkCode,
     account_seed: Option<[u8; 32]>,
 ) -> Result<RowId> {
-    let state = encode(&InheritedState::load(database, account_seed)?);
+    let state = encode(&InheritedState::load(database, account_seed, sender.now)?);
     let device = code.device.id;
     let mut sealer = Sealer::new(database, sender)?;
     // A repeated approval goes on in the first one's session, because the prekey is used once.
@@ -180,7 +180,7 @@ pub(crate) fn seal_inherited_state(
     for (part_index, part) in state.chunks(MAX_CONTENT_BYTES).enumerate() {
         id = insert_draft(database, &Draft::new(sender.account, ""))??;
         let purpose = Purpose::DeviceLink { device, part_index, part_count };
-        sealer.encrypt_row(id, sender.account, &[code.device], purpose, part);
+        sealer.encrypt_row(id, sender.account, &[code.device], purpose, part)?;
     }
     sealer.store_changes()?;
     Ok(id)

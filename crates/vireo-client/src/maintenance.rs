@@ -12,7 +12,7 @@ use crate::client::Context;
 use crate::crypto::fallback::{
     HomeState, is_fallback_upload_due, record_publication, rotate_fallback_key,
 };
-use crate::crypto::prekeys::create_prekey_upload;
+use crate::crypto::prekeys::{create_prekey_upload, raise_upload_sequence};
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::delete_finished_rows;
 use crate::profile::properties::{Location, Property};
@@ -35,7 +35,7 @@ impl Context {
                     last_login = state.borrow().login.clone();
                     self.maintain_account().await
                 }
-                _ = collection_timer.tick() => self.profile.write(delete_finished_rows).await,
+                _ = collection_timer.tick() => self.collect_outbox().await,
             };
             if let Err(error) = result {
                 tracing::warn!(%error, "account maintenance failed");
@@ -94,6 +94,11 @@ impl Context {
         store.await
     }
 
+    async fn collect_outbox(&self) -> Result<()> {
+        let now = self.session.wait_for_relay_time().await?;
+        self.profile.write(move |database| delete_finished_rows(database, now)).await
+    }
+
     async fn refill_prekeys(&self, info: &AccountInfo) -> Result<()> {
         let missing_count = TARGET_PREKEY_COUNT.saturating_sub(info.prekey_count as usize);
         let home = HomeState {
@@ -113,6 +118,7 @@ impl Context {
         let (federation, device_key) = (self.federation.id(), self.device_key.clone());
         let upload = self.profile.write(move |database| {
             rotate_fallback_key(database, device_key.to_id(), home)?;
+            raise_upload_sequence(database, home.now)?;
             create_prekey_upload(database, federation, &device_key, missing_count)
         });
         let upload = upload.await?;

@@ -4,18 +4,32 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
-use vireo_protocol::{MessageKey, MessageStatus};
+use tokio::time::{sleep, timeout};
+use vireo_protocol::{AccountId, ErrorCode, MessageKey, MessageStatus};
 
-use crate::{Client, Result};
+use crate::client::Context;
+use crate::profile::sent::list_pending_messages;
+use crate::{Client, Error, Result};
 
 impl Client {
     /// Asks the home for the status of a saved message.
     pub async fn get_status(&self, key: MessageKey) -> Result<MessageStatus> {
-        self.context.session.get_status(key).await
+        let status = self.context.session.get_status(key).await?;
+        if status.is_resolved() {
+            self.context.outcomes.queue_for_storage(key, Some(status));
+        }
+        Ok(status)
+    }
+
+    /// Asks the home for the outcomes that the profile lacks, and stores them. An open client also
+    /// does this in the background.
+    pub async fn refresh_outcomes(&self) -> Result<()> {
+        self.context.poll_outcomes().await?;
+        self.enqueue(Vec::new()).await.map(drop)
     }
 
     /// Waits until a saved message is delivered, expired or unknown.
@@ -37,13 +51,85 @@ impl Client {
         };
         tokio::select! {
             biased;
-            Some(status) = self.outcomes.wait_for_push(key) => Ok(status),
+            Some(status) = self.context.outcomes.wait_for_push(key) => Ok(status),
             result = poll => result,
         }
     }
 }
 
+impl Context {
+    pub async fn record_resolutions(
+        self: Arc<Self>,
+        mut resolutions: mpsc::Receiver<(MessageKey, MessageStatus)>,
+    ) {
+        while let Some((key, status)) = resolutions.recv().await {
+            self.outcomes.queue_for_storage(key, Some(status));
+            let mut waiters = self.outcomes.waiters.lock();
+            match waiters.remove(&key) {
+                Some(waiter) => drop(waiter.send(status)),
+                None => self.outcomes.recent.insert(key, status),
+            }
+        }
+    }
+
+    /// Polls after each login, because pushes are not repeated, and periodically.
+    pub async fn run_outcome_polls(self: Arc<Self>) {
+        let mut state = self.session.state().clone();
+        let mut last_login = None;
+        loop {
+            let new_login = state.wait_for(|state| {
+                state.login.as_ref().is_some_and(|login| {
+                    last_login.as_ref().is_none_or(|last| !Arc::ptr_eq(login, last))
+                })
+            });
+            drop(timeout(BACKGROUND_POLL_INTERVAL, new_login).await);
+            last_login = state.borrow().login.clone();
+            match self.poll_outcomes().await {
+                Err(Error::Closed) => return,
+                Err(error) => tracing::debug!(%error, "polling for outcomes failed"),
+                Ok(()) => {}
+            }
+        }
+    }
+
+    /// Passes the outcomes of this device's pending messages to the outbox, which stores them.
+    pub async fn poll_outcomes(&self) -> Result<()> {
+        let mut after = (AccountId([0; 32]), MessageKey::MIN);
+        loop {
+            let page = self.profile.read(move |database| list_pending_messages(database, after));
+            let page = page.await?;
+            if page.is_empty() {
+                return Ok(());
+            }
+            let results = join_all(page.iter().map(|(_, key)| self.session.get_status(*key))).await;
+            for ((recipient, key), result) in page.into_iter().zip(results) {
+                after = (recipient, key);
+                match result {
+                    Ok(status) if status.is_resolved() => {
+                        self.outcomes.queue_for_storage(key, Some(status))
+                    }
+                    // The messages of a flow are resolved in order.
+                    Ok(_) => after = (recipient, MessageKey::MAX),
+                    Err(error) if error.is_refusal(ErrorCode::KeyTooOld) => {
+                        self.outcomes.queue_for_storage(key, None)
+                    }
+                    // A former home saved it.
+                    Err(error) if error.is_refusal(ErrorCode::NotFound) => {
+                        self.outcomes.queue_for_storage(key, Some(MessageStatus::Unknown))
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+    }
+}
+
+/// A message's final status; `None` if the home no longer knows it.
+pub(crate) type Outcome = (MessageKey, Option<MessageStatus>);
+
 pub(crate) struct Outcomes {
+    /// Emptied by each transaction of the outbox.
+    unstored: Mutex<Vec<Outcome>>,
     recent: Cache<MessageKey, MessageStatus>,
     /// One entry for each key that a caller waits for.
     waiters: Mutex<HashMap<MessageKey, watch::Sender<MessageStatus>>>,
@@ -51,19 +137,22 @@ pub(crate) struct Outcomes {
 
 impl Outcomes {
     pub fn new() -> Self {
-        Self { recent: Cache::new(MAX_RECENT_OUTCOMES), waiters: Mutex::default() }
+        Self {
+            unstored: Mutex::default(),
+            recent: Cache::new(MAX_RECENT_OUTCOMES),
+            waiters: Mutex::default(),
+        }
     }
 
-    pub async fn record_resolutions(
-        self: Arc<Self>,
-        mut resolutions: mpsc::Receiver<(MessageKey, MessageStatus)>,
-    ) {
-        while let Some((key, status)) = resolutions.recv().await {
-            let mut waiters = self.waiters.lock();
-            match waiters.remove(&key) {
-                Some(waiter) => drop(waiter.send(status)),
-                None => self.recent.insert(key, status),
-            }
+    pub fn take_unstored(&self) -> Vec<Outcome> {
+        std::mem::take(&mut self.unstored.lock())
+    }
+
+    /// An outcome over the limit is fetched again by a later poll.
+    fn queue_for_storage(&self, key: MessageKey, status: Option<MessageStatus>) {
+        let mut unstored = self.unstored.lock();
+        if unstored.len() < MAX_RECENT_OUTCOMES {
+            unstored.push((key, status));
         }
     }
 
@@ -88,3 +177,4 @@ impl Outcomes {
 const MAX_RECENT_OUTCOMES: usize = 64 * 1024;
 const INITIAL_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(4);
+const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_secs(60);

@@ -35,12 +35,21 @@ impl Draft {
 }
 
 /// A message in the profile's outbox. Dropping this does not cancel it.
-pub struct Outgoing(oneshot::Receiver<Result<Saved>>);
+pub struct Outgoing {
+    outbox_id: Option<u64>,
+    result: oneshot::Receiver<Result<Saved>>,
+}
 
 impl Outgoing {
+    /// Returns the id for [`Client::cancel_message`]; `None` if the draft's idempotency key
+    /// conflicts, so that nothing was queued.
+    pub fn outbox_id(&self) -> Option<u64> {
+        self.outbox_id
+    }
+
     /// Waits until the home has saved the message.
     pub async fn wait_until_saved(self) -> Result<Saved> {
-        self.0.await.map_err(|_| Error::Closed)?
+        self.result.await.map_err(|_| Error::Closed)?
     }
 }
 
@@ -82,14 +91,11 @@ impl Client {
         for draft in &drafts {
             ApiError::check_limit("message length", draft.content.len(), MAX_CONTENT_BYTES)?;
         }
-        let (waiters, outgoing) = drafts
-            .iter()
-            .map(|_| oneshot::channel())
-            .map(|(waiter, result)| (waiter, Outgoing(result)))
-            .unzip();
+        let (waiters, results): (_, Vec<_>) = drafts.iter().map(|_| oneshot::channel()).unzip();
         let (committed, commit) = oneshot::channel();
         let request = EnqueueRequest { drafts, waiters, committed };
         self.outbox.send(request).map_err(|_| Error::Closed)?;
-        commit.await.map_err(|_| Error::Closed)?.map(|()| outgoing)
+        let ids = commit.await.map_err(|_| Error::Closed)??.into_iter();
+        Ok(ids.zip(results).map(|(outbox_id, result)| Outgoing { outbox_id, result }).collect())
     }
 }

@@ -129,6 +129,9 @@ pub(crate) enum EntryKind {
     DeviceLinked,
     Unreadable,
     Dropped,
+    SendFailed,
+    RepairFailed,
+    Control,
 }
 
 /// One position of the timeline.
@@ -143,14 +146,41 @@ pub(crate) struct Entry {
     message: Option<Message>,
     /// The message from this account, for the kinds `Expired` and `Unknown`.
     outcome: Option<Outcome>,
-    /// That message's recipient, the linked device, why a message is unreadable, or the first
+    /// That message's recipient, the linked device, why a message is unreadable or failed, or the first
     /// dropped position.
     detail: Option<String>,
+    /// The sender of the message that the entry concerns. It is unverified for `Unreadable`.
+    #[uniffi(default = None)]
+    sender: Option<String>,
+    /// The recipient of a message that has failed.
+    #[uniffi(default = None)]
+    recipient: Option<String>,
+    /// The key of the message that the entry concerns.
+    #[uniffi(default = None)]
+    key: Option<String>,
+    /// The id that `enqueue` returned, for the kind `SendFailed`.
+    #[uniffi(default = None)]
+    outbox_id: Option<u64>,
 }
 
 impl From<client::Entry> for Entry {
     fn from(entry: client::Entry) -> Self {
-        let (mut message, mut outcome) = (None, None);
+        let (mut message, mut outcome, mut outbox_id) = (None, None, None);
+        let (sender, recipient, key) = match entry.kind {
+            client::EntryKind::Message { sender, key, .. }
+            | client::EntryKind::Unreadable { claimed_sender: sender, key, .. } => {
+                (Some(sender), None, Some(key))
+            }
+            client::EntryKind::Expired { recipient, key, .. }
+            | client::EntryKind::Unknown { recipient, key }
+            | client::EntryKind::SendFailed { recipient, key, .. } => {
+                (None, Some(recipient), Some(key))
+            }
+            client::EntryKind::RepairFailed { sender, recipient, key, .. } => {
+                (Some(sender), Some(recipient), Some(key))
+            }
+            _ => (None, None, None),
+        };
         let (kind, detail) = match entry.kind {
             client::EntryKind::Message { sender, device, key, content } => {
                 let (sender, device, key) =
@@ -174,6 +204,14 @@ impl From<client::Entry> for Entry {
             client::EntryKind::Dropped { first_position } => {
                 (EntryKind::Dropped, Some(first_position.to_string()))
             }
+            client::EntryKind::SendFailed { outbox_id: id, reason, .. } => {
+                outbox_id = id;
+                (EntryKind::SendFailed, Some(reason.name().to_owned()))
+            }
+            client::EntryKind::RepairFailed { reason, .. } => {
+                (EntryKind::RepairFailed, Some(reason.to_string()))
+            }
+            client::EntryKind::Control => (EntryKind::Control, None),
         };
         Self {
             cursor: entry.cursor,
@@ -182,6 +220,10 @@ impl From<client::Entry> for Entry {
             message,
             outcome,
             detail,
+            sender: sender.map(|sender| sender.to_string()),
+            recipient: recipient.map(|recipient| recipient.to_string()),
+            key: key.map(|key| key.to_string()),
+            outbox_id,
         }
     }
 }

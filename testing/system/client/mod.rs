@@ -9,6 +9,7 @@ mod messaging;
 mod processes;
 mod recovered_devices;
 mod relay_time;
+mod repair;
 
 use std::path::PathBuf;
 

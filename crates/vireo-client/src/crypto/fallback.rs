@@ -56,26 +56,62 @@ pub(crate) fn record_publication(
     }
 }
 
-/// The fallback key of another device, as its home last returned it.
+/// The fallback key of another device, as its home or its last message named it.
 pub(super) struct StoredKey {
     pub key: EncryptionKey,
     pub is_expired: bool,
+    /// Whether the device has asked for a session from this key. Its home may hold one-time keys
+    /// that it has lost.
+    pub is_requested: bool,
 }
 
-pub(super) fn load_stored_key(database: &Connection, peer: Peer) -> Result<Option<StoredKey>> {
-    let sql = "SELECT key, abs(? - fetched_at) >= ? FROM fallback_prekeys WHERE peer = ?";
-    let parameters = (Timestamp::now().0, STORED_KEY_LIFETIME.as_millis() as u64, Encoded(peer));
+pub(super) fn load_stored_key(
+    database: &Connection,
+    peer: Peer,
+    now: Timestamp,
+) -> Result<Option<StoredKey>> {
+    let sql =
+        "SELECT key, abs(? - fetched_at) >= ?, is_requested FROM fallback_prekeys WHERE peer = ?";
+    let parameters = (now.0, STORED_KEY_LIFETIME.as_millis() as u64, Encoded(peer));
     let row = database.query_rows(sql, parameters)?.pop();
-    Ok(row.map(|(key, is_expired)| StoredKey { key: EncryptionKey(key), is_expired }))
+    Ok(row.map(|(Encoded(key), is_expired, is_requested)| StoredKey {
+        key,
+        is_expired,
+        is_requested,
+    }))
 }
 
-pub(super) fn store_fetched_key(
+/// Stores the `key` that was current at `time`, in place of any other.
+pub(super) fn replace_stored_key(
     database: &Connection,
     peer: Peer,
     key: EncryptionKey,
+    time: Timestamp,
+    is_requested: bool,
 ) -> Result<()> {
-    let sql = "REPLACE INTO fallback_prekeys VALUES (?, ?, ?, 0)";
-    database.execute_cached(sql, (Encoded(peer), key.0, Timestamp::now().0))?;
+    let sql = "REPLACE INTO fallback_prekeys VALUES (?, ?, ?, ?)";
+    database.execute_cached(sql, (Encoded(peer), key.0, time.0, is_requested))?;
+    Ok(())
+}
+
+/// Stores the `key` that was current at `time` if it is newer. An unchanged key is written daily.
+pub(super) fn update_stored_key(
+    database: &Connection,
+    peer: Peer,
+    key: EncryptionKey,
+    time: Timestamp,
+) -> Result<()> {
+    database.execute_cached(
+        "INSERT INTO fallback_prekeys VALUES (?1, ?2, ?3, 0) ON CONFLICT DO UPDATE
+         SET key = ?2, fetched_at = ?3 WHERE ?3 > fetched_at + iif(key = ?2, ?4, 0)",
+        (Encoded(peer), key.0, time.0, CLOCK_MARGIN.as_millis() as u64),
+    )?;
+    Ok(())
+}
+
+pub(super) fn clear_session_request(database: &Connection, peer: Peer) -> Result<()> {
+    let sql = "UPDATE fallback_prekeys SET is_requested = 0 WHERE peer = ?";
+    database.execute_cached(sql, [Encoded(peer)])?;
     Ok(())
 }
 

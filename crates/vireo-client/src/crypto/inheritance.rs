@@ -31,13 +31,17 @@ pub(crate) struct InheritedState {
 type SessionRow = (Vec<u8>, Vec<u8>, Vec<u8>, String, u64);
 
 impl InheritedState {
-    pub fn load(database: &Connection, account_seed: Option<[u8; 32]>) -> Result<Self> {
+    pub fn load(
+        database: &Connection,
+        account_seed: Option<[u8; 32]>,
+        now: Timestamp,
+    ) -> Result<Self> {
         Ok(Self {
             account_seed,
             cursor: load_cursor(database)?,
             olm_accounts: database.query_rows(
                 "SELECT owner, pickle, coalesce(expires_at, ?) FROM olm_accounts",
-                [(Timestamp::now() + INHERITED_KEY_LIFETIME).0],
+                [(now + INHERITED_KEY_LIFETIME).0],
             )?,
             olm_sessions: database.query_rows(
                 "SELECT owner, peer, tag, pickle, used_at FROM olm_sessions ORDER BY id",

@@ -1,18 +1,26 @@
 //! Authenticates and decrypts incoming messages, within one transaction.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
 use rusqlite::Connection;
 use vireo_protocol::{
-    AccountId, DeviceId, DeviceList, EncryptionKey, FederationId, FlowId, Message, MessageKey,
-    Signed, Verify, decode, encode,
+    AccountId, Cursor, DeviceId, DeviceList, EncryptionKey, FederationId, FlowId, Message,
+    MessageKey, Signed, Timestamp, Verify, decode, encode,
 };
 
-use super::payload::{Payload, Purpose, decrypt_once};
-use super::ratchets::{Peer, Ratchets};
+use super::fallback::{replace_stored_key, update_stored_key};
+use super::payload::{Header, Notice, Original, Payload, Purpose, decrypt_once};
+use super::ratchets::{Peer, Ratchets, retire_sessions};
 use crate::profile::device_lists::{load_device_list, store_device_list};
-use crate::profile::sql::{Encoded, Statements};
+use crate::profile::flows::{load_last_key, store_flow};
+use crate::profile::history::load_cursor;
+use crate::profile::outbox::queue_notice;
+use crate::profile::properties::Property;
+use crate::profile::sent::{SentRecord, store_copied_record};
+use crate::profile::sql::Statements;
+use crate::repair::Repairs;
+use crate::repair::review::SuspectPrekeys;
 use crate::{EntryKind, Error, Result};
 
 /// The receiving device.
@@ -32,6 +40,14 @@ pub(crate) struct Opener<'a> {
     ratchets: Ratchets<'a>,
     verified_lists: HashMap<AccountId, Signed<DeviceList>>,
     last_keys: HashMap<Peer, MessageKey>,
+    /// Each peer's last header, and the key of its message.
+    headers: HashMap<Peer, (Header, MessageKey)>,
+    /// The peers that could not read a message of this device.
+    requesting_peers: HashSet<Peer>,
+    /// The peers with a message that is encrypted for this device and does not decrypt.
+    diverged_peers: HashSet<Peer>,
+    /// The position at which copies of sent messages are stored.
+    cursor: Cursor,
     is_checking_order: bool,
 }
 
@@ -55,9 +71,13 @@ impl<'a> Opener<'a> {
             database,
             recipient,
             owners: database.query_rows(sql, [])?.into_iter().map(|(id,)| DeviceId(id)).collect(),
-            ratchets: Ratchets::new(database, recipient.device),
+            ratchets: Ratchets::new(database, recipient.device, Timestamp(0)),
             verified_lists: HashMap::new(),
             last_keys: HashMap::new(),
+            headers: HashMap::new(),
+            requesting_peers: HashSet::new(),
+            diverged_peers: HashSet::new(),
+            cursor: load_cursor(database)?,
             is_checking_order: true,
         })
     }
@@ -67,18 +87,51 @@ impl<'a> Opener<'a> {
         self.is_checking_order = false;
     }
 
-    /// Opens the next message of the timeline.
+    /// Advances to the entry at `cursor`, which is handled at `now` on the home's clock.
+    pub fn advance_to(&mut self, cursor: Cursor, now: Timestamp) {
+        self.cursor = self.cursor.max(cursor);
+        self.ratchets.now = self.ratchets.now.max(now);
+    }
+
+    pub fn to_repairs(&self) -> Repairs<'a> {
+        Repairs { database: self.database, own: self.recipient, now: self.ratchets.now }
+    }
+
+    /// Opens the next message of the timeline, and asks its sender to repeat it if it is unreadable.
     pub fn open_message(&mut self, message: &Message) -> Result<EntryKind, OpenError> {
-        let FlowId { sender, device, .. } = message.flow;
+        let peer = Peer { account: message.flow.sender, device: message.flow.device };
         let (payload, identity_key) = self.authenticate_sender(message)?;
-        if self.is_checking_order {
-            self.advance_flow(Peer { account: sender, device }, message.key)?;
+        let order = self.advance_flow(peer, message.key);
+        let header = payload.decode_header();
+        if let (Ok(()), Some(header)) = (&order, header) {
+            self.headers.insert(peer, (header, message.key));
         }
+        // A restored profile has a lower key at a new home whose clock is behind the former one's.
+        if let (Err(_), Purpose::Message, Some(header)) = (&order, payload.purpose, header) {
+            self.request_repair(peer, message.key, &payload, header)?;
+        }
+        order?;
         match payload.purpose {
             Purpose::DeviceLink { device, .. } => Ok(EntryKind::DeviceLinked { device }),
+            Purpose::Notice => self.open_notice(peer, &payload),
+            Purpose::Copies => {
+                let content = self.decrypt_content(message, &payload, identity_key);
+                self.open_copies(peer, message.key, content)
+            }
             Purpose::Message => {
-                let content = self.decrypt_content(message, &payload, identity_key)?;
-                Ok(EntryKind::Message { sender, device, key: message.key, content })
+                match (self.decrypt_content(message, &payload, identity_key), header) {
+                    (Ok(content), _) => {
+                        Ok(self.accept_content(peer, message.key, header, content)?)
+                    }
+                    (Err(OpenError::Unreadable(reason)), Some(header)) => {
+                        if self.request_repair(peer, message.key, &payload, header)? {
+                            let reason = format!("{reason}; the sender is asked to send it again");
+                            return Err(OpenError::Unreadable(reason));
+                        }
+                        Ok(EntryKind::Control)
+                    }
+                    (Err(error), _) => Err(error),
+                }
             }
         }
     }
@@ -90,11 +143,98 @@ impl<'a> Opener<'a> {
     }
 
     pub fn store_changes(self) -> Result<()> {
+        let database = self.database;
+        self.ratchets.store_changes()?;
         for (peer, key) in self.last_keys {
-            let sql = "REPLACE INTO incoming_flows VALUES (?, ?, NULL)";
-            self.database.execute_cached(sql, (Encoded(peer), key.0))?;
+            let read_through = self.headers.get(&peer).map(|(header, _)| header.read_through);
+            store_flow(database, peer, key, read_through.unwrap_or_default())?;
         }
-        self.ratchets.store_changes()
+        for (peer, (header, key)) in self.headers {
+            if self.requesting_peers.contains(&peer) {
+                replace_stored_key(database, peer, header.fallback_key, key.timestamp(), true)?;
+            } else {
+                update_stored_key(database, peer, header.fallback_key, key.timestamp())?;
+            }
+        }
+        for peer in self.requesting_peers.union(&self.diverged_peers) {
+            retire_sessions(database, self.recipient.device, *peer)?;
+        }
+        // Either end of a broken session may be the restored one.
+        if !self.diverged_peers.is_empty() || !self.requesting_peers.is_empty() {
+            SuspectPrekeys(true).store(database)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the entry for decrypted content, which is shown once however often it arrives.
+    fn accept_content(
+        &self,
+        Peer { account: sender, device }: Peer,
+        key: MessageKey,
+        header: Option<Header>,
+        content: Bytes,
+    ) -> Result<EntryKind> {
+        let key = match header {
+            Some(Header { id, original_key, .. }) => {
+                let original = Original { id, key: original_key.unwrap_or(key) };
+                self.to_repairs().accept_content(sender, original)?
+            }
+            None => Some(key),
+        };
+        Ok(key.map_or(EntryKind::Control, |key| EntryKind::Message {
+            sender,
+            device,
+            key,
+            content,
+        }))
+    }
+
+    /// Returns whether the history has no entry for this message yet.
+    fn request_repair(
+        &self,
+        peer: Peer,
+        key: MessageKey,
+        payload: &Payload,
+        header: Header,
+    ) -> Result<bool> {
+        if header.original_key.is_none() {
+            return self.to_repairs().start_repair(peer, Original { id: header.id, key });
+        }
+        if payload.wrapped_keys.iter().any(|wrapped| wrapped.device == self.recipient.device) {
+            self.to_repairs().retry_repair(peer.account, header.id)?;
+        }
+        Ok(false)
+    }
+
+    fn open_notice(&mut self, peer: Peer, payload: &Payload) -> Result<EntryKind, OpenError> {
+        let notice = decode(&payload.ciphertext).map_err(create_unreadable_error)?;
+        if let Notice::RepairRequest { device, .. } | Notice::CopyRequest { device, .. } = notice
+            && device == self.recipient.device
+        {
+            self.requesting_peers.insert(peer);
+        }
+        Ok(self.to_repairs().handle_notice(peer, notice)?)
+    }
+
+    fn open_copies(
+        &self,
+        Peer { account, device }: Peer,
+        key: MessageKey,
+        content: Result<Bytes, OpenError>,
+    ) -> Result<EntryKind, OpenError> {
+        match content {
+            Err(error @ OpenError::Profile(_)) => return Err(error),
+            _ if device == self.recipient.device => {}
+            Ok(content) => {
+                for record in
+                    decode::<Vec<SentRecord>>(&content).map_err(create_unreadable_error)?
+                {
+                    store_copied_record(self.database, &record, device, self.cursor)?;
+                }
+            }
+            Err(_) => queue_notice(self.database, account, Notice::CopyRequest { device, key })?,
+        }
+        Ok(EntryKind::Control)
     }
 
     /// Checks that the sending account lists the signing device, and returns the device's Olm key.
@@ -109,8 +249,10 @@ impl<'a> Opener<'a> {
             )));
         }
         let payload: Payload = decode(&message.ciphertext).map_err(create_unreadable_error)?;
-        if payload.purpose != Purpose::Message && sender != recipient {
-            return Err(create_unreadable_error("a device link comes from another account"));
+        if !matches!(payload.purpose, Purpose::Message | Purpose::Notice) && sender != recipient {
+            return Err(create_unreadable_error(
+                "a device link or a copy comes from another account",
+            ));
         }
         let list = &payload.sender_devices;
         let listed =
@@ -125,14 +267,19 @@ impl<'a> Opener<'a> {
             }
             self.verified_lists.insert(sender, list.clone());
         }
+        if self.ratchets.now == Timestamp(0) {
+            self.ratchets.now = message.key.timestamp();
+        }
         Ok((payload, listed.encryption_key))
     }
 
     fn advance_flow(&mut self, peer: Peer, key: MessageKey) -> Result<(), OpenError> {
-        let sql = "SELECT last_key FROM incoming_flows WHERE peer = ?";
+        if !self.is_checking_order {
+            return Ok(());
+        }
         let last_key = match self.last_keys.get(&peer) {
             Some(last_key) => *last_key,
-            None => self.database.query_value(sql, [Encoded(peer)])?.unwrap_or_default(),
+            None => load_last_key(self.database, peer)?,
         };
         if key <= last_key {
             return Err(create_unreadable_error(format!(
@@ -154,14 +301,15 @@ impl<'a> Opener<'a> {
         let wrapped = wrapped.ok_or_else(|| {
             create_unreadable_error(
                 "the message is not encrypted for this device, which was not in the sender's copy \
-                 of the device list; read it on an older device, or ask the sender to repeat it",
+                 of the device list",
             )
         })?;
         let peer = Peer { account: message.flow.sender, device: message.flow.device };
-        let content_key = self
-            .ratchets
-            .unwrap_key(peer, identity_key, wrapped)?
-            .map_err(OpenError::Unreadable)?;
+        let content_key = self.ratchets.unwrap_key(peer, identity_key, wrapped)?;
+        if content_key.is_err() && wrapped.device == self.recipient.device {
+            self.diverged_peers.insert(peer);
+        }
+        let content_key = content_key.map_err(OpenError::Unreadable)?;
         let associated_data = encode(&(message.flow, message.key));
         <[u8; 32]>::try_from(content_key)
             .ok()

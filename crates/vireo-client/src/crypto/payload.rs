@@ -3,7 +3,11 @@
 use chacha20poly1305::aead::{Aead, KeyInit, Payload as AeadPayload};
 use chacha20poly1305::{ChaCha20Poly1305, Nonce};
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{Blob, DeviceId, DeviceList, Signed};
+use vireo_protocol::{
+    AccountId, Blob, DeviceId, DeviceList, EncryptionKey, MessageKey, Signed, decode, encode,
+};
+
+use crate::{RepairFailure, SentStatus};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Payload {
@@ -24,6 +28,87 @@ pub(crate) enum Purpose {
         device: DeviceId,
         part_index: usize,
         part_count: usize,
+    },
+    /// The `ciphertext` is an unencrypted [`Notice`].
+    Notice,
+    /// Messages that the sending device has sent to other accounts, for its own account.
+    Copies,
+}
+
+impl Payload {
+    /// Returns `None` for a message of a client that does not repair.
+    pub fn decode_header(&self) -> Option<Header> {
+        let wrapped = self.wrapped_keys.last().filter(|wrapped| wrapped.device == HEADER_DEVICE)?;
+        decode(&wrapped.message).ok()
+    }
+}
+
+/// Unencrypted fields that the envelope's signature covers.
+///
+/// They are the last wrapped key, for a device id that nobody has. The devices of a federation are
+/// upgraded at different times, and one that does not know the header still reads the message.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub id: MessageId,
+    /// Set in a resend.
+    pub original_key: Option<MessageKey>,
+    /// Lets the recipient start a session with the sending device without that device's home.
+    pub fallback_key: EncryptionKey,
+    /// The highest key that the sending device has read from the recipient's account.
+    pub read_through: MessageKey,
+}
+
+impl Header {
+    pub fn to_wrapped_key(self) -> WrappedKey {
+        let message = encode(&self).into();
+        WrappedKey { device: HEADER_DEVICE, session_tag: [0; 8], message_type: 0, message }
+    }
+}
+
+const HEADER_DEVICE: DeviceId = DeviceId([0; 32]);
+
+/// Identifies a message from its entry into the outbox, under whichever keys it is then sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MessageId(pub [u8; 16]);
+
+impl MessageId {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+
+    /// Consecutive ids keep the index writes of a batch on few pages.
+    pub fn add_offset(self, offset: usize) -> Self {
+        Self(u128::from_be_bytes(self.0).wrapping_add(offset as u128).to_be_bytes())
+    }
+}
+
+/// The message that a repair concerns.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Original {
+    pub id: MessageId,
+    pub key: MessageKey,
+}
+
+/// A signed message between libraries. It is not encrypted, so that it needs no working session.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    /// Asks `device` to send a message again.
+    RepairRequest { device: DeviceId, original: Original },
+    /// Tells the requesting `device` that no resend follows.
+    RepairRefused { device: DeviceId, id: MessageId, reason: RepairFailure },
+    /// From the requester to itself: ends the repair, unless the content has arrived by then.
+    RepairEnded { sender: AccountId, original: Original, reason: RepairFailure },
+    /// Tells the sending account that the requester no longer waits.
+    RepairAbandoned { original: Original, reason: RepairFailure },
+    /// Asks `device` of the same account to send the envelope of copies with `key` again.
+    CopyRequest { device: DeviceId, key: MessageKey },
+    /// From a device to its own account: the timeline entry for a failure that the home does not
+    /// report.
+    Undelivered {
+        recipient: AccountId,
+        key: MessageKey,
+        outbox_id: Option<u64>,
+        status: SentStatus,
     },
 }
 

@@ -4,7 +4,7 @@ use rusqlite::Connection;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use vireo_protocol::{
-    AccountId, DeviceId, EncryptionKey, FederationId, Prekey, PrekeyUpload, SecretKey,
+    AccountId, DeviceId, EncryptionKey, FederationId, Prekey, PrekeyUpload, SecretKey, Timestamp,
 };
 use vodozemac::olm::Account;
 
@@ -54,6 +54,17 @@ pub(crate) fn generate_one_time_keys(
     Ok(keys.iter().map(|key| EncryptionKey(key.to_bytes())).collect())
 }
 
+/// The home ignores an upload whose sequence number it has seen, and a restored profile has
+/// forgotten its last ones. The home's time is above all of them.
+pub(crate) fn raise_upload_sequence(database: &Connection, now: Timestamp) -> Result<()> {
+    let published = load_published_prekeys(database)?;
+    PublishedPrekeys { sequence: published.sequence.max(now.0), ..published }.store(database)
+}
+
+pub(super) fn load_published_prekeys(database: &Connection) -> Result<PublishedPrekeys> {
+    PublishedPrekeys::load(database)?.ok_or_else(create_missing_keys_error)
+}
+
 /// Builds the next upload: `count` new one-time keys and the fallback key.
 pub(crate) fn create_prekey_upload(
     database: &Connection,
@@ -62,7 +73,7 @@ pub(crate) fn create_prekey_upload(
     count: usize,
 ) -> Result<PrekeyUpload> {
     let device = device_key.to_id();
-    let mut published = PublishedPrekeys::load(database)?.ok_or_else(create_missing_keys_error)?;
+    let mut published = load_published_prekeys(database)?;
     published.sequence += 1;
     published.store(database)?;
     let one_time_keys = generate_one_time_keys(database, device, count)?;

@@ -25,11 +25,19 @@ pub(crate) struct Peer {
 pub(super) struct Ratchets<'a> {
     database: &'a Connection,
     device: DeviceId,
+    /// The time on the home's clock.
+    pub now: Timestamp,
     accounts: HashMap<DeviceId, Account>,
     sessions: HashMap<SessionId, LoadedSession>,
     sending_tags: HashMap<Peer, SessionTag>,
     use_count: u64,
 }
+
+/// Random for each opening of a profile.
+///
+/// A profile cannot know whether it is a restored backup, whose sending chains have already been
+/// continued. A run therefore sends only on chains whose ratchet key it has generated itself.
+pub(crate) type RunId = i64;
 
 /// The owner, the peer and the tag.
 type SessionId = (DeviceId, Peer, SessionTag);
@@ -37,25 +45,32 @@ type SessionId = (DeviceId, Peer, SessionTag);
 struct LoadedSession {
     session: Session,
     can_send: bool,
+    /// The run that last encrypted.
+    run_id: Option<RunId>,
+    is_new: bool,
     /// The value of `use_count` at the last use; 0 if the session is unchanged.
     use_index: u64,
 }
 
 impl<'a> Ratchets<'a> {
-    pub fn new(database: &'a Connection, device: DeviceId) -> Self {
+    pub fn new(database: &'a Connection, device: DeviceId, now: Timestamp) -> Self {
         let (accounts, sessions, sending_tags) = Default::default();
-        Self { database, device, accounts, sessions, sending_tags, use_count: 0 }
+        Self { database, device, now, accounts, sessions, sending_tags, use_count: 0 }
     }
 
-    /// Selects the most recently used session with `peer` that can send, if there is one.
-    pub fn select_sending_session(&mut self, peer: Peer) -> Result<bool> {
-        if !self.sending_tags.contains_key(&peer) {
-            let sql = "SELECT tag FROM olm_sessions WHERE owner = ? AND peer = ? AND can_send
-                       AND used_at > ? ORDER BY id DESC LIMIT 1";
-            let oldest_use = Timestamp::now() - MAX_SENDING_IDLE_TIME;
-            let parameters = (self.device.0, Encoded(peer), oldest_use.0);
+    /// Selects a session with `peer` on which `run_id` can send, if there is one: the most recently
+    /// used, or else the last one that this run has sent on.
+    pub fn select_sending_session(&mut self, peer: Peer, run_id: RunId) -> Result<bool> {
+        for required_run_id in [None, Some(run_id)] {
+            if self.sending_tags.contains_key(&peer) {
+                break;
+            }
+            let sql = "SELECT tag FROM olm_sessions WHERE owner = ?1 AND peer = ?2 AND can_send
+                       AND used_at > ?3 AND (?4 IS NULL OR run_id = ?4) ORDER BY id DESC LIMIT 1";
+            let oldest_use = self.now - MAX_SENDING_IDLE_TIME;
+            let parameters = (self.device.0, Encoded(peer), oldest_use.0, required_run_id);
             if let Some(tag) = self.database.query_value(sql, parameters)?
-                && self.can_send(peer, tag)?
+                && self.can_send(peer, tag, run_id)?
             {
                 self.sending_tags.insert(peer, tag);
             }
@@ -76,7 +91,8 @@ impl<'a> Ratchets<'a> {
         {
             let base_key = session.session_keys().base_key.to_bytes();
             let tag = std::array::from_fn(|index| base_key[index]);
-            let loaded = LoadedSession { session, can_send: true, use_index: 0 };
+            let loaded =
+                LoadedSession { session, can_send: true, run_id: None, is_new: true, use_index: 0 };
             self.sessions.insert((self.device, peer, tag), loaded);
             self.sending_tags.insert(peer, tag);
         }
@@ -84,12 +100,18 @@ impl<'a> Ratchets<'a> {
     }
 
     /// Wraps `content_key` in the selected session with `peer`, if there is one.
-    pub fn wrap_key(&mut self, peer: Peer, content_key: &[u8; 32]) -> Option<WrappedKey> {
+    pub fn wrap_key(
+        &mut self,
+        peer: Peer,
+        run_id: RunId,
+        content_key: &[u8; 32],
+    ) -> Option<WrappedKey> {
         let session_tag = *self.sending_tags.get(&peer)?;
         let loaded = self.sessions.get_mut(&(self.device, peer, session_tag))?;
         let message = loaded.session.encrypt(content_key).ok();
         self.use_count += 1;
         loaded.use_index = self.use_count;
+        loaded.run_id = Some(run_id);
         loaded.can_send = match &message {
             Some(OlmMessage::Normal(message)) => message.chain_index() < MAX_CHAIN_INDEX,
             Some(OlmMessage::PreKey(message)) => message.message().chain_index() < MAX_CHAIN_INDEX,
@@ -133,8 +155,13 @@ impl<'a> Ratchets<'a> {
         let result =
             account.create_inbound_session(SESSION_CONFIG, identity_key.0.into(), &message);
         Ok(result.map_err(|error| error.to_string()).map(|created| {
-            let loaded =
-                LoadedSession { session: created.session, can_send: !is_loopback, use_index };
+            let loaded = LoadedSession {
+                session: created.session,
+                can_send: !is_loopback,
+                run_id: None,
+                is_new: true,
+                use_index,
+            };
             self.sessions.insert(id, loaded);
             created.plaintext
         }))
@@ -150,24 +177,34 @@ impl<'a> Ratchets<'a> {
         for ((owner, peer, tag), loaded) in used {
             let pickle = encode_pickle(&loaded.session.pickle())?;
             self.database.execute_cached(
-                "REPLACE INTO olm_sessions VALUES (NULL, ?, ?, ?, ?, ?, ?, NULL)",
-                (owner.0, Encoded(peer), tag, pickle, loaded.can_send, Timestamp::now().0),
+                "REPLACE INTO olm_sessions VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)",
+                (owner.0, Encoded(peer), tag, pickle, loaded.can_send, self.now.0, loaded.run_id),
             )?;
+            if loaded.is_new {
+                self.database.execute_cached(
+                    "DELETE FROM olm_sessions WHERE id IN (SELECT id FROM olm_sessions
+                     WHERE owner = ? AND peer = ? ORDER BY id DESC LIMIT -1 OFFSET ?)",
+                    (owner.0, Encoded(peer), MAX_SESSIONS_PER_PEER),
+                )?;
+            }
         }
         Ok(())
     }
 
     /// Until its first reply, a session needs the prekey that it started from.
-    fn can_send(&mut self, peer: Peer, tag: SessionTag) -> Result<bool> {
-        let database = self.database;
-        let Some(LoadedSession { session, can_send: true, .. }) =
+    fn can_send(&mut self, peer: Peer, tag: SessionTag, run_id: RunId) -> Result<bool> {
+        let (database, now) = (self.database, self.now);
+        let Some(LoadedSession { session, can_send: true, run_id: last_run_id, .. }) =
             self.load_session((self.device, peer, tag))?
         else {
             return Ok(false);
         };
+        if *last_run_id != Some(run_id) && !is_ratchet_step_due(session) {
+            return Ok(false);
+        }
         let prekey = EncryptionKey(session.session_keys().one_time_key.to_bytes());
         Ok(session.has_received_message()
-            || !load_stored_key(database, peer)?
+            || !load_stored_key(database, peer, now)?
                 .is_some_and(|stored| stored.is_expired && stored.key == prekey))
     }
 
@@ -184,14 +221,33 @@ impl<'a> Ratchets<'a> {
             Entry::Vacant(entry) => entry,
         };
         let (owner, peer, tag) = id;
-        let sql =
-            "SELECT pickle, can_send FROM olm_sessions WHERE owner = ? AND peer = ? AND tag = ?";
+        let sql = "SELECT pickle, can_send, run_id FROM olm_sessions WHERE owner = ? AND peer = ? AND tag = ?";
         let mut rows =
-            self.database.query_rows::<(String, bool)>(sql, (owner.0, Encoded(peer), tag))?;
-        let Some((pickle, can_send)) = rows.pop() else { return Ok(None) };
+            self.database.query_rows::<(String, bool, _)>(sql, (owner.0, Encoded(peer), tag))?;
+        let Some((pickle, can_send, run_id)) = rows.pop() else { return Ok(None) };
         let session = Session::from_pickle(decode_pickle(&pickle)?);
-        Ok(Some(entry.insert(LoadedSession { session, can_send, use_index: 0 })))
+        Ok(Some(entry.insert(LoadedSession {
+            session,
+            can_send,
+            run_id,
+            is_new: false,
+            use_index: 0,
+        })))
     }
+}
+
+/// Returns whether the session's next message starts a chain under a new random ratchet key.
+fn is_ratchet_step_due(session: &Session) -> bool {
+    // `vodozemac` does not expose its ratchet's state, so a discarded copy encrypts.
+    let message = Session::from_pickle(session.pickle()).encrypt([]);
+    matches!(message, Ok(OlmMessage::Normal(message)) if message.chain_index() == 0)
+}
+
+/// Makes the next message to `peer` start a new session.
+pub(super) fn retire_sessions(database: &Connection, owner: DeviceId, peer: Peer) -> Result<()> {
+    let sql = "UPDATE olm_sessions SET can_send = 0 WHERE owner = ? AND peer = ? AND can_send";
+    database.execute_cached(sql, (owner.0, Encoded(peer)))?;
+    Ok(())
 }
 
 /// Deletes expired inherited keys, and sessions that have long been superseded.
@@ -214,3 +270,5 @@ const MAX_CHAIN_INDEX: u64 = 1990;
 /// Far below `SESSION_RETENTION`, so that the peer still has a session that is used for sending.
 const MAX_SENDING_IDLE_TIME: Duration = Duration::from_secs(90 * 24 * 3600);
 const SESSION_RETENTION: Duration = Duration::from_secs(365 * 24 * 3600);
+/// Each run of a peer can start a session. A message on a deleted one is repaired.
+const MAX_SESSIONS_PER_PEER: usize = 128;

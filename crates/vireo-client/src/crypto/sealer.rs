@@ -1,16 +1,21 @@
 //! Turns queued outbox rows into signed envelopes, within one transaction.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
 use rusqlite::Connection;
 use vireo_protocol::{
     AccountId, Device, DeviceList, EncryptionKey, Envelope, FederationId, FlowId, Message,
     MessageKey, Prekey, SecretKey, Signed, Timestamp, encode,
 };
 
-use super::fallback::{load_stored_key, store_fetched_key};
-use super::payload::{Payload, Purpose, encrypt_once};
-use super::ratchets::{Peer, Ratchets};
+use super::fallback::{StoredKey, clear_session_request, load_stored_key, replace_stored_key};
+use super::payload::{Header, MessageId, Payload, Purpose, encrypt_once};
+use super::prekeys::load_published_prekeys;
+use super::ratchets::{Peer, Ratchets, RunId};
 use crate::Result;
 use crate::profile::device_lists::load_own_device_list;
+use crate::profile::flows::load_own_read_through;
 use crate::profile::outbox::{RowId, store_envelope};
 use crate::profile::properties::Property;
 
@@ -22,14 +27,34 @@ pub(crate) struct Sender {
     pub incarnation: u64,
     /// The time on the home's clock.
     pub now: Timestamp,
+    pub run_id: RunId,
+}
+
+/// What an envelope says about its content.
+#[derive(Clone, Copy)]
+pub(crate) struct Label {
+    pub purpose: Purpose,
+    pub id: MessageId,
+    /// Set in a resend.
+    pub original_key: Option<MessageKey>,
+}
+
+impl From<Purpose> for Label {
+    fn from(purpose: Purpose) -> Self {
+        Self { purpose, id: MessageId::generate(), original_key: None }
+    }
 }
 
 pub(crate) struct Sealer<'a> {
     database: &'a Connection,
     sender: &'a Sender,
     sender_devices: Signed<DeviceList>,
+    fallback_key: EncryptionKey,
+    read_through: HashMap<AccountId, MessageKey>,
     ratchets: Ratchets<'a>,
     last_key: MessageKey,
+    /// The peers whose requested session is started and not used yet.
+    requesting_peers: Vec<Peer>,
     row_ids: Vec<RowId>,
     messages: Vec<Message>,
 }
@@ -40,8 +65,11 @@ impl<'a> Sealer<'a> {
             database,
             sender,
             sender_devices: load_own_device_list(database, sender.account)?,
-            ratchets: Ratchets::new(database, sender.device_key.to_id()),
+            fallback_key: load_published_prekeys(database)?.fallback_key,
+            read_through: HashMap::new(),
+            ratchets: Ratchets::new(database, sender.device_key.to_id(), sender.now),
             last_key: MessageKey::load(database)?.unwrap_or_default(),
+            requesting_peers: Vec::new(),
             row_ids: Vec::new(),
             messages: Vec::new(),
         })
@@ -55,8 +83,16 @@ impl<'a> Sealer<'a> {
     ) -> Result<Vec<Device>> {
         let mut missing = Vec::new();
         for device in devices {
-            if !self.ratchets.select_sending_session(Peer { account, device: device.id })? {
-                missing.push(*device);
+            let peer = Peer { account, device: device.id };
+            if self.ratchets.select_sending_session(peer, self.sender.run_id)? {
+                continue;
+            }
+            match load_stored_key(self.database, peer, self.sender.now)? {
+                Some(StoredKey { key, is_expired: false, is_requested: true }) => {
+                    self.ratchets.start_session(peer, device.encryption_key, key)?;
+                    self.requesting_peers.push(peer);
+                }
+                _ => missing.push(*device),
             }
         }
         Ok(missing)
@@ -80,7 +116,7 @@ impl<'a> Sealer<'a> {
             )
         };
         if let Some(key) = find_key(true) {
-            store_fetched_key(self.database, peer, key)?;
+            replace_stored_key(self.database, peer, key, self.sender.now, false)?;
         }
         match find_key(false).or(self.load_fallback_key(peer)?) {
             Some(key) => self.ratchets.start_session(peer, device.encryption_key, key),
@@ -89,20 +125,22 @@ impl<'a> Sealer<'a> {
     }
 
     pub fn load_fallback_key(&self, peer: Peer) -> Result<Option<EncryptionKey>> {
-        Ok(load_stored_key(self.database, peer)?
+        Ok(load_stored_key(self.database, peer, self.sender.now)?
             .filter(|stored| !stored.is_expired)
             .map(|stored| stored.key))
     }
 
     /// Assigns the next key and encrypts `content` for those of `devices` with a selected session.
+    /// A notice stays unencrypted.
     pub fn encrypt_row(
         &mut self,
         id: RowId,
         recipient: AccountId,
         devices: &[Device],
-        purpose: Purpose,
+        label: impl Into<Label>,
         content: &[u8],
-    ) {
+    ) -> Result<MessageKey> {
+        let Label { purpose, id: message_id, original_key } = label.into();
         self.last_key = MessageKey::generate_after(self.last_key, self.sender.now);
         let key = self.last_key;
         let flow = FlowId {
@@ -111,17 +149,29 @@ impl<'a> Sealer<'a> {
             recipient,
         };
         let content_key = rand::random();
-        let peers = devices.iter().map(|device| Peer { account: recipient, device: device.id });
-        let payload = Payload {
-            purpose,
-            sender_devices: self.sender_devices.clone(),
-            wrapped_keys: peers
-                .filter_map(|peer| self.ratchets.wrap_key(peer, &content_key))
-                .collect(),
-            ciphertext: encrypt_once(&content_key, &encode(&(flow, key)), content).into(),
+        let mut wrapped_keys = Vec::new();
+        for peer in devices.iter().map(|device| Peer { account: recipient, device: device.id }) {
+            wrapped_keys.extend(self.ratchets.wrap_key(peer, self.sender.run_id, &content_key));
+            for peer in self.requesting_peers.extract_if(.., |requester| *requester == peer) {
+                clear_session_request(self.database, peer)?;
+            }
+        }
+        let read_through = match self.read_through.entry(recipient) {
+            Entry::Occupied(entry) => *entry.get(),
+            Entry::Vacant(entry) => *entry.insert(load_own_read_through(self.database, recipient)?),
         };
+        let fallback_key = self.fallback_key;
+        let header = Header { id: message_id, original_key, fallback_key, read_through };
+        wrapped_keys.push(header.to_wrapped_key());
+        let ciphertext = match purpose {
+            Purpose::Notice => content.to_vec().into(),
+            _ => encrypt_once(&content_key, &encode(&(flow, key)), content).into(),
+        };
+        let sender_devices = self.sender_devices.clone();
+        let payload = Payload { purpose, sender_devices, wrapped_keys, ciphertext };
         self.row_ids.push(id);
         self.messages.push(Message { flow, key, ciphertext: encode(&payload).into() });
+        Ok(key)
     }
 
     /// Signs and stores the envelopes, and stores the ratchets that produced them.

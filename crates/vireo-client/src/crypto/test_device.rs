@@ -8,6 +8,7 @@ use vireo_protocol::{
 use super::opener::{OpenError, Opener, Recipient};
 use super::payload::Purpose;
 use super::prekeys::{create_identity, create_prekey_upload};
+use super::ratchets::RunId;
 use super::sealer::{Sealer, Sender};
 use crate::profile::MIGRATIONS;
 use crate::profile::device_lists::store_device_list;
@@ -22,6 +23,7 @@ pub struct TestDevice {
     pub(super) database: Connection,
     pub(super) identity: Identity,
     pub(super) account_key: SecretKey,
+    pub(super) run_id: RunId,
 }
 
 impl TestDevice {
@@ -36,7 +38,7 @@ impl TestDevice {
         let database = Connection::open_in_memory().unwrap();
         database.execute_batch(&MIGRATIONS.concat()).unwrap();
         let identity = create_identity(&database, account_key.to_id(), None).unwrap();
-        Self { database, identity, account_key }
+        Self { database, identity, account_key, run_id: rand::random() }
     }
 
     pub(super) fn set_devices(&self, version: u64, devices: Vec<Device>) {
@@ -52,6 +54,7 @@ impl TestDevice {
             device_key,
             incarnation: 1,
             now: Timestamp::now(),
+            run_id: self.run_id,
         }
     }
 
@@ -91,7 +94,7 @@ impl TestDevice {
             // Later sessions start from the stored fallback key.
             prekeys.clear();
             let id = insert_draft(&self.database, &Draft::new(account, "")).unwrap().unwrap();
-            sealer.encrypt_row(id, account, &devices, Purpose::Message, text.as_bytes());
+            sealer.encrypt_row(id, account, &devices, Purpose::Message, text.as_bytes()).unwrap();
         }
         sealer.store_changes().unwrap();
         self.take_sealed_messages()

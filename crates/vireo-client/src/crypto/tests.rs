@@ -1,9 +1,11 @@
 //! The encryption scheme on in-memory profiles, without a relay.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use vireo_protocol::limits::{MAX_ACTIVE_DEVICES, MAX_CIPHERTEXT_BYTES};
 use vireo_protocol::{AccountId, Cursor, Message, Prekey, SecretKey, Timestamp, decode, encode};
+use vodozemac::olm::OlmMessage;
 
 use super::fallback::{HomeState, record_publication, rotate_fallback_key};
 use super::payload::Payload;
@@ -154,9 +156,15 @@ fn damaged_payload_is_unreadable_and_leaves_the_session_usable() {
     for (index, mut message) in alice.seal_messages(&[&bob], "text", length).into_iter().enumerate()
     {
         let mut bytes = message.ciphertext.to_vec();
+        // Only the envelope's signature covers the header.
+        let payload: Payload = decode(&bytes).unwrap();
+        let header_end = bytes.len() - encode(&payload.ciphertext).len();
+        let header = header_end - encode(&payload.wrapped_keys[1]).len()..header_end;
         bytes[index] ^= 1;
         message.ciphertext = bytes.into();
-        assert!(bob.open_message(&message).is_err(), "byte {index}");
+        if let Ok(text) = bob.open_message(&message) {
+            assert!(header.contains(&index) && text == "text", "byte {index}");
+        }
     }
     assert_exchange(&alice, &bob);
 }
@@ -242,4 +250,56 @@ fn first_message_with_a_wrong_session_tag_consumes_no_prekey() {
     });
     assert_unreadable(&bob, &message, "session tag");
     assert_exchange(&alice, &bob);
+}
+
+/// Returns the ratchet key under which the first wrapped key is encrypted.
+fn get_ratchet_key(message: &Message) -> [u8; 32] {
+    let wrapped = decode::<Payload>(&message.ciphertext).unwrap().wrapped_keys.remove(0);
+    let message = match OlmMessage::from_parts(wrapped.message_type, &wrapped.message).unwrap() {
+        OlmMessage::Normal(message) => message,
+        OlmMessage::PreKey(message) => message.message().clone(),
+    };
+    message.ratchet_key().to_bytes()
+}
+
+#[test]
+fn restored_profile_reuses_no_ratchet_key_and_no_message_key() {
+    // The backup is made with an unanswered session, after a reply, and in the middle of a chain.
+    for exchange_count in 1..=4 {
+        let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+        for (sender, recipient) in
+            [(&alice, &bob), (&bob, &alice)].iter().cycle().take(exchange_count)
+        {
+            assert_exchange(sender, recipient);
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let restore_backup = |name| {
+            let path = directory.path().join(name);
+            alice.database.execute("VACUUM INTO ?", [path.to_str()]).unwrap();
+            TestDevice {
+                database: rusqlite::Connection::open(path).unwrap(),
+                identity: alice.identity.clone(),
+                account_key: alice.account_key.clone(),
+                run_id: rand::random(),
+            }
+        };
+        let messages = [&alice, &restore_backup("first"), &restore_backup("second")]
+            .map(|device| device.seal_message(&bob, "text"));
+        let ratchet_keys = messages.each_ref().map(get_ratchet_key);
+        assert_eq!(HashSet::from(ratchet_keys).len(), 3, "{exchange_count} exchanges");
+        assert_eq!(HashSet::from(messages.map(|message| message.key)).len(), 3);
+    }
+}
+
+#[test]
+fn new_run_continues_a_session_after_a_reply_and_starts_one_without_the_peers_home() {
+    let (alice, mut bob) = (TestDevice::generate(), TestDevice::generate());
+    assert_exchange(&alice, &bob);
+    for expected_message_type in [1, 0, 0] {
+        bob.run_id += 1;
+        let message = bob.seal_with_prekeys(&[&alice], Vec::new(), "text", 1).remove(0);
+        let payload = decode::<Payload>(&message.ciphertext).unwrap();
+        assert_eq!(payload.wrapped_keys[0].message_type, expected_message_type);
+        assert_eq!(alice.open_message(&message).unwrap(), "text");
+    }
 }

@@ -2,20 +2,23 @@
 
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use vireo_protocol::{DeviceId, DeviceList, ErrorCode, KeyQuery, Prekey, Signed};
 
 use crate::client::Context;
+use crate::profile::outbox::RowId;
 use crate::{Error, Result};
 
-pub(super) struct KeyFetch {
+pub(crate) struct KeyFetch {
     pub query: KeyQuery,
     /// Whether the profile has keys to go on with if the recipient's home does not answer.
     pub is_optional: bool,
+    /// The newest row that waits for the keys.
+    pub last_row_id: RowId,
 }
 
 #[derive(Clone, Default)]
-pub(super) struct FetchedKeys {
+pub(crate) struct FetchedKeys {
     /// The account is unregistered or closed.
     pub is_absent: bool,
     /// `None` if an optional fetch got no answer.
@@ -24,36 +27,32 @@ pub(super) struct FetchedKeys {
     pub prekeys: Vec<Prekey>,
 }
 
-/// Retries a required fetch until it succeeds, and calls `on_failure` if the first attempt fails.
-pub(super) async fn fetch_keys(
+/// Retries until it succeeds, and calls `on_failure` if the first attempt fails.
+///
+/// Queries for an unreachable relay must not delay others, and a device does not know a recipient's
+/// relay. So queries with fewer failures go first, and among them those for the newest messages.
+pub(crate) async fn fetch_keys(
     context: &Context,
-    fetch: KeyFetch,
+    fetch: &KeyFetch,
     on_failure: impl Fn(),
 ) -> FetchedKeys {
-    let KeyFetch { query, is_optional } = fetch;
-    let request = retry_request(context, &query, on_failure);
-    if !is_optional {
-        return request.await;
-    }
-    let result = timeout(OPTIONAL_FETCH_TIMEOUT, request).await;
-    result.unwrap_or(FetchedKeys { claimed_devices: query.claim_devices, ..FetchedKeys::default() })
-}
-
-async fn retry_request(context: &Context, query: &KeyQuery, on_failure: impl Fn()) -> FetchedKeys {
     let mut failure_count = 0;
     loop {
-        match request_keys(context, query).await {
+        let permit = context.key_queries.acquire((failure_count, -fetch.last_row_id)).await;
+        let started_at = Instant::now();
+        let error = match request_keys(context, &fetch.query).await {
             Ok(keys) => return keys,
-            Err(error) => {
-                if failure_count == 0 {
-                    tracing::warn!(account = %query.account, %error, "retrying a fetch of keys");
-                    on_failure();
-                }
-                sleep(context.federation.options().compute_retry_delay(failure_count, &error))
-                    .await;
-                failure_count += 1;
-            }
+            Err(error) => error,
+        };
+        if failure_count == 0 {
+            tracing::warn!(account = %fetch.query.account, %error, "retrying a fetch of keys");
+            on_failure();
         }
+        let delay = sleep(context.federation.options().compute_retry_delay(failure_count, &error));
+        sleep_until(started_at + MIN_FAILED_QUERY_TIME).await;
+        drop(permit);
+        delay.await;
+        failure_count += 1;
     }
 }
 
@@ -79,4 +78,7 @@ async fn request_keys(context: &Context, query: &KeyQuery) -> Result<FetchedKeys
     Ok(FetchedKeys { is_absent: false, devices: Some(devices), claimed_devices, prekeys })
 }
 
-const OPTIONAL_FETCH_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Below the 128 unanswered key queries at which a home stops reading the connection.
+pub(crate) const MAX_CONCURRENT_QUERIES: usize = 96;
+/// Keeps failing queries below a home's default limit of 500 a second.
+const MIN_FAILED_QUERY_TIME: Duration = Duration::from_millis(250);

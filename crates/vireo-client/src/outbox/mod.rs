@@ -3,9 +3,15 @@
 //! Each process submits every sealed row in key order, also those of other processes. A submit is
 //! idempotent, so the order holds with no lock between processes.
 
+pub(crate) mod budget;
+pub(crate) mod copies;
 mod future_keys;
-mod key_fetch;
-mod transaction;
+pub(crate) mod key_fetch;
+pub(crate) mod listing;
+pub(crate) mod priority_semaphore;
+mod results;
+pub(crate) mod sealing;
+pub(crate) mod transaction;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -14,12 +20,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
-use vireo_protocol::{AccountId, ErrorCode, MessageKey, MessageStatus};
+use tokio::time::{Instant, sleep_until, timeout};
+use vireo_protocol::{AccountId, DeviceList, MessageKey, Signed};
 
+use self::budget::{Budget, compute_cost};
 use self::key_fetch::{FetchedKeys, KeyFetch, fetch_keys};
-use self::transaction::{Input, KeyState, Output, compute_cost, run_transaction};
+use self::sealing::KeyState;
+use self::transaction::{Input, Output, run_transaction};
 use crate::client::Context;
+use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::{RowId, SubmitResult};
 use crate::session::{Submission, SubmitCallback};
 use crate::{Draft, Error, Result, Saved};
@@ -28,7 +37,8 @@ pub(crate) struct EnqueueRequest {
     pub drafts: Vec<Draft>,
     /// One for each draft.
     pub waiters: Vec<Waiter>,
-    pub committed: oneshot::Sender<Result<()>>,
+    /// Gets the outbox id of each draft.
+    pub committed: oneshot::Sender<Result<Vec<Option<u64>>>>,
 }
 
 type Waiter = oneshot::Sender<Result<Saved>>;
@@ -36,6 +46,8 @@ type Waiter = oneshot::Sender<Result<Saved>>;
 enum Completion {
     Submit {
         id: RowId,
+        recipient: AccountId,
+        key: MessageKey,
         cost: usize,
         result: Result<Saved>,
     },
@@ -51,12 +63,14 @@ struct Outbox {
     fetches: JoinSet<()>,
     /// The recipients of the running fetches, except required ones with a failed attempt.
     expected_fetches: HashSet<AccountId>,
-    /// Bounded by `MAX_SUBMITTED_BYTES` and `MAX_CONCURRENT_FETCHES`.
+    /// Bounded by `budget` and `MAX_CONCURRENT_FETCHES`.
     completions: mpsc::UnboundedSender<Completion>,
     /// Answers that the profile does not have yet.
-    results: Vec<(RowId, SubmitResult)>,
+    results: Vec<(RowId, MessageKey, SubmitResult)>,
     submitted_through: MessageKey,
-    submitted_cost: usize,
+    budget: Budget,
+    /// The version of the account's device list that a login last passed to the profile.
+    own_list_version: u64,
     /// Whether the last transaction used its whole budget.
     has_backlog: bool,
     poll_at: Instant,
@@ -77,7 +91,8 @@ pub(crate) async fn run_outbox(
         completions: completion_sender,
         results: Vec::new(),
         submitted_through: MessageKey::MIN,
-        submitted_cost: 0,
+        budget: Budget::default(),
+        own_list_version: 0,
         has_backlog: false,
         poll_at: Instant::now() + POLL_INTERVAL,
     };
@@ -90,14 +105,19 @@ pub(crate) async fn run_outbox(
                 return;
             },
             Some(completion) = completions.recv() => {
-                let has_keys = matches!(completion, Completion::Fetch(..));
+                let is_saved = matches!(completion, Completion::Submit { result: Ok(_), .. });
+                let has_work = matches!(
+                    completion,
+                    Completion::Fetch(..) | Completion::Submit { result: Err(Error::Refused(_)), .. }
+                );
                 outbox.handle_completion(completion);
                 // A result shares the fsync of the next transaction.
-                if !has_keys && !outbox.has_backlog {
+                if !(has_work || is_saved && outbox.has_backlog) {
                     continue;
                 }
             }
             Ok(_) = state.wait_for(|state| state.get_login_status() != login_status) => {}
+            () = outbox.context.outbox_wakeup.notified() => {}
             () = sleep_until(outbox.poll_at) => {}
         }
         while let Ok(completion) = completions.try_recv() {
@@ -117,18 +137,18 @@ pub(crate) async fn run_outbox(
 
 impl Outbox {
     fn is_idle(&self) -> bool {
-        self.submitted_cost == 0 && !self.has_backlog && self.expected_fetches.is_empty()
+        self.budget.is_empty() && !self.has_backlog && self.expected_fetches.is_empty()
     }
 
     fn handle_completion(&mut self, completion: Completion) {
         match completion {
-            Completion::Submit { id, cost, result } => {
-                self.submitted_cost -= cost;
+            Completion::Submit { id, recipient, key, cost, result } => {
+                self.budget.remove_cost(recipient, cost);
                 match &result {
-                    Ok(saved) => self.results.push((id, Ok(*saved))),
+                    Ok(saved) => self.results.push((id, key, Ok(*saved))),
+                    // The transaction decides whether a refusal is final.
                     Err(Error::Refused(error)) => {
-                        tracing::warn!(%error, "the home refused a message");
-                        self.results.push((id, Err(error.clone())));
+                        return self.results.push((id, key, Err(error.clone())));
                     }
                     // Not the home's answer: the row stays sealed and is submitted again.
                     Err(_) => self.submitted_through = MessageKey::MIN,
@@ -157,13 +177,18 @@ impl Outbox {
             self.poll_at =
                 Instant::now() + POLL_INTERVAL + POLL_DELAY_PER_ROW * polled_rows.len() as u32;
         }
+        let now = self.context.session.state().borrow().get_relay_time();
         let input = Input {
+            own: self.context.to_recipient(),
+            now,
+            own_devices: self.take_own_devices(),
+            outcomes: self.context.outcomes.take_unstored(),
             results: self.results.clone(),
             drafts: requests.iter_mut().flat_map(|request| request.drafts.drain(..)).collect(),
             polled_rows,
             sender: self.context.get_sender(),
             submitted_through: self.submitted_through,
-            budget: MAX_SUBMITTED_BYTES.saturating_sub(self.submitted_cost).min(MAX_BATCH_BYTES),
+            budget: self.budget.clone(),
         };
         let keys = self.keys.clone();
         let profile = &self.context.profile;
@@ -171,16 +196,30 @@ impl Outbox {
             profile.write(move |database| run_transaction(database, input, &mut keys.lock())).await;
         let mut waiters = Vec::new();
         for request in requests {
-            let _ = request.committed.send(result.as_ref().map(drop).map_err(Error::clone));
+            let ids = result.as_ref().map_err(Error::clone).map(|output| {
+                let row_ids = &output.row_ids[waiters.len()..][..request.waiters.len()];
+                row_ids.iter().map(|id| id.as_ref().ok().map(|id| *id as u64)).collect()
+            });
+            let _ = request.committed.send(ids);
             waiters.extend(request.waiters);
         }
         self.apply_output(result?, waiters);
         Ok(())
     }
 
+    /// Returns the login's device list once, so that the first copies already go to a new device.
+    fn take_own_devices(&mut self) -> Option<Signed<DeviceList>> {
+        let login = self.context.session.state().borrow().login.clone()?;
+        let last_version = std::mem::replace(&mut self.own_list_version, login.devices.version);
+        if last_version == login.devices.version {
+            return None;
+        }
+        self.context.federation.verify_device_list(self.context.account, login.devices.clone()).ok()
+    }
+
     fn apply_output(&mut self, output: Output, waiters: Vec<Waiter>) {
         self.results.clear();
-        if self.submitted_cost == 0 {
+        if self.budget.is_empty() {
             // Every submitted row is finished, and the next key may be lower than a refused one.
             self.submitted_through = MessageKey::MIN;
         }
@@ -192,24 +231,17 @@ impl Outbox {
             }
         }
         for (id, result) in output.finished {
-            self.notify_waiters(id, &result.map_err(Error::from));
+            self.notify_waiters(id, &result);
         }
         let mut batch = Vec::new();
         for (id, envelope, incarnation) in output.sealed {
             let cost = compute_cost(&envelope.message.ciphertext);
-            self.submitted_cost += cost;
-            let key = envelope.message.key;
+            let (recipient, key) = (envelope.message.flow.recipient, envelope.message.key);
+            self.budget.add_cost(recipient, cost);
             self.submitted_through = key;
             let completions = self.completions.clone();
             let callback: SubmitCallback = Box::new(move |result| {
-                let result = match result {
-                    // An earlier attempt may have been saved by the home that was lost.
-                    Err(error) if error.is_refusal(ErrorCode::StaleIncarnation) => {
-                        Ok(Saved { key, status: MessageStatus::Unknown })
-                    }
-                    result => result,
-                };
-                let _ = completions.send(Completion::Submit { id, cost, result });
+                let _ = completions.send(Completion::Submit { id, recipient, key, cost, result });
             });
             batch.push((Submission::Signed { envelope, incarnation }, callback));
         }
@@ -223,19 +255,11 @@ impl Outbox {
     fn start_fetch(&mut self, fetch: KeyFetch) {
         while self.fetches.try_join_next().is_some() {}
         if self.fetches.len() < MAX_CONCURRENT_FETCHES {
-            let (account, is_optional) = (fetch.query.account, fetch.is_optional);
+            let account = fetch.query.account;
             self.keys.lock().fetching.insert(account);
             self.expected_fetches.insert(account);
             let (context, completions) = (self.context.clone(), self.completions.clone());
-            self.fetches.spawn(async move {
-                let report_failure = || {
-                    if !is_optional {
-                        let _ = completions.send(Completion::FailedAttempt(account));
-                    }
-                };
-                let keys = fetch_keys(&context, fetch, report_failure).await;
-                let _ = completions.send(Completion::Fetch(account, keys));
-            });
+            self.fetches.spawn(run_fetch(context, fetch, completions));
         }
     }
 
@@ -246,10 +270,37 @@ impl Outbox {
     }
 }
 
+async fn run_fetch(
+    context: Arc<Context>,
+    fetch: KeyFetch,
+    completions: mpsc::UnboundedSender<Completion>,
+) {
+    let account = fetch.query.account;
+    let report_keys = |keys| drop(completions.send(Completion::Fetch(account, keys)));
+    if !fetch.is_optional {
+        let report_failure = || drop(completions.send(Completion::FailedAttempt(account)));
+        return report_keys(fetch_keys(&context, &fetch, report_failure).await);
+    }
+    let mut request = std::pin::pin!(fetch_keys(&context, &fetch, || ()));
+    if let Ok(keys) = timeout(OPTIONAL_FETCH_TIMEOUT, &mut request).await {
+        return report_keys(keys);
+    }
+    let claimed_devices = fetch.query.claim_devices.clone();
+    report_keys(FetchedKeys { claimed_devices, ..FetchedKeys::default() });
+    // On a slow link every answer is late, and later messages still need the current list.
+    if let Ok(FetchedKeys { devices: Some(list), .. }) = timeout(LATE_FETCH_TIMEOUT, request).await
+        && let Err(error) =
+            context.profile.write(move |database| store_device_list(database, &list)).await
+    {
+        tracing::warn!(%error, "cannot store a device list");
+    }
+}
+
+/// After this time, a message is encrypted with the stored keys.
+const OPTIONAL_FETCH_TIMEOUT: Duration = Duration::from_millis(1500);
+const LATE_FETCH_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_BATCH_REQUESTS: usize = 1024;
-const MAX_SUBMITTED_BYTES: usize = 8 * 1024 * 1024;
-const MAX_BATCH_BYTES: usize = MAX_SUBMITTED_BYTES / 4;
-const MAX_CONCURRENT_FETCHES: usize = 4096;
+const MAX_CONCURRENT_FETCHES: usize = 65_536;
 /// How often the profile is checked for the work of other processes.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Keeps polling to a small share of the time when many rows wait.

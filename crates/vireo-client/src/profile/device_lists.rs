@@ -14,6 +14,16 @@ pub(crate) fn load_device_list(
     database.query_value("SELECT devices FROM device_lists WHERE account = ?", [Encoded(account)])
 }
 
+/// Returns the devices of `account` that messages are encrypted for; `None` without a list.
+pub(crate) fn load_active_devices(
+    database: &Connection,
+    account: AccountId,
+) -> Result<Option<Vec<Device>>> {
+    let Some(mut list) = load_device_list(database, account)? else { return Ok(None) };
+    remove_reinstated_devices(database, &mut list.record)?;
+    Ok(Some(list.iter_active().copied().collect()))
+}
+
 /// Loads the list of the profile's own `account`, which every complete profile has.
 pub(crate) fn load_own_device_list(
     database: &Connection,
@@ -66,9 +76,13 @@ fn load_revocations(database: &Connection, account: AccountId) -> Result<Vec<Dev
     Ok(database.query_value(sql, [Encoded(account)])?.unwrap_or_default())
 }
 
-pub(crate) fn record_refresh_failure(database: &Connection, account: AccountId) -> Result<()> {
+pub(crate) fn record_refresh_failure(
+    database: &Connection,
+    account: AccountId,
+    now: Timestamp,
+) -> Result<()> {
     let sql = "UPDATE device_lists SET refresh_failed_at = ? WHERE account = ?";
-    database.execute_cached(sql, (Timestamp::now().0, Encoded(account)))?;
+    database.execute_cached(sql, (now.0, Encoded(account)))?;
     Ok(())
 }
 
@@ -76,9 +90,10 @@ pub(crate) fn record_refresh_failure(database: &Connection, account: AccountId) 
 pub(crate) fn has_recent_refresh_failure(
     database: &Connection,
     account: AccountId,
+    now: Timestamp,
 ) -> Result<bool> {
     let sql = "SELECT 1 FROM device_lists WHERE account = ? AND abs(? - refresh_failed_at) < ?";
-    let parameters = (Encoded(account), Timestamp::now().0, REFRESH_RETRY_DELAY_MS);
+    let parameters = (Encoded(account), now.0, REFRESH_RETRY_DELAY_MS);
     Ok(database.prepare_cached(sql)?.exists(parameters)?)
 }
 

@@ -26,7 +26,7 @@ async fn version_3_keeps_its_contacts_history_outbox_and_sessions() {
         let peer = contacts::load_contacts(database)?["peer"];
         let stored = history::load_entries(database, START_CURSOR)?.remove(0).kind;
         assert!(matches!(stored, EntryKind::Message { content, .. } if content == "stored"));
-        assert_eq!(outbox::load_queued_row(database, peer, 0)?.unwrap().1, b"queued");
+        assert_eq!(outbox::load_queued_row(database, peer, 0)?.unwrap().content, b"queued");
         Ok(outbox::load_sealed_row(database, MessageKey::MIN)?.unwrap().1.0.message)
     });
     let message = read.await.unwrap();

@@ -3,6 +3,7 @@
 use rusqlite::Connection;
 use vireo_protocol::Cursor;
 
+use super::sent::delete_records;
 use super::sql::{Encoded, Statements};
 use crate::entry::START_CURSOR;
 use crate::{Entry, EntryKind, Result};
@@ -57,11 +58,14 @@ pub(crate) fn load_entries(database: &Connection, after: Cursor) -> Result<Vec<E
 }
 
 pub(crate) fn delete_entries(database: &Connection, through: Cursor) -> Result<usize> {
+    delete_records(database, through)?;
+    let sql = "DELETE FROM history_senders WHERE (incarnation, position) <= (?, ?)";
+    database.execute_cached(sql, convert_to_parameters(through))?;
     let sql = "DELETE FROM history WHERE (incarnation, position) <= (?, ?)";
     database.execute_cached(sql, convert_to_parameters(through))
 }
 
-fn convert_to_parameters(cursor: Cursor) -> [i64; 2] {
+pub(super) fn convert_to_parameters(cursor: Cursor) -> [i64; 2] {
     [cursor.incarnation, cursor.position].map(|value| value.try_into().unwrap_or(i64::MAX))
 }
 

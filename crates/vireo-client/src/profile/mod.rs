@@ -6,11 +6,13 @@
 pub(crate) mod contacts;
 pub(crate) mod device_lists;
 mod erasure;
+pub(crate) mod flows;
 #[cfg(test)]
 mod format_3_tests;
 pub(crate) mod history;
 pub(crate) mod outbox;
 pub(crate) mod properties;
+pub(crate) mod sent;
 pub(crate) mod sql;
 
 use std::fs::{DirBuilder, OpenOptions};

@@ -3,20 +3,63 @@
 use std::time::Duration;
 
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, ApiError, Digest, Envelope, ErrorCode, MessageKey, Timestamp};
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{
+    AccountId, ApiError, DeviceId, Digest, Envelope, ErrorCode, MessageKey, Timestamp,
+};
 
+use super::properties::{Identity, Property};
 use super::sql::{Encoded, Statements};
-use crate::{Draft, Result, Saved};
+use crate::crypto::payload::{MessageId, Notice, Original};
+use crate::{Draft, Error, Result, Saved};
 
 pub(crate) type RowId = i64;
 
 /// The home's final answer to a submit.
 pub(crate) type SubmitResult = Result<Saved, ApiError>;
 
+/// What a row sends that the application has not queued.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Job {
+    Notice(Notice),
+    /// The content of a message that `device` could not read.
+    Resend {
+        original: Original,
+        device: DeviceId,
+    },
+    Copies(Copies),
+}
+
+/// Sent messages for other devices of this account.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Copies {
+    /// Each message, and whether its content is included.
+    pub keys: Vec<(MessageKey, bool)>,
+    pub devices: Vec<DeviceId>,
+    pub attempt_count: u32,
+}
+
+pub(crate) struct QueuedRow {
+    pub id: RowId,
+    pub message_id: MessageId,
+    pub job: Option<Job>,
+    pub content: Vec<u8>,
+}
+
 /// Queues `draft`, or finds the row that has its idempotency key.
 pub(crate) fn insert_draft(
     database: &Connection,
     draft: &Draft,
+) -> Result<Result<RowId, ApiError>> {
+    insert_draft_with_id(database, draft, MessageId::generate())
+}
+
+/// Like [`insert_draft`]. A draft with an idempotency key gets an id that is derived from that key,
+/// so that the recipient also recognizes a repetition by a restored profile.
+pub(crate) fn insert_draft_with_id(
+    database: &Connection,
+    draft: &Draft,
+    mut message_id: MessageId,
 ) -> Result<Result<RowId, ApiError>> {
     let mut digest = None;
     if let Some(key) = &draft.idempotency_key {
@@ -28,15 +71,47 @@ pub(crate) fn insert_draft(
                 let detail = format!("key {key:?} was used with another recipient or content");
                 return Ok(Err(ApiError::new(ErrorCode::KeyConflict, detail)));
             }
-            None => {}
+            None => {
+                message_id = derive_message_id(database, &[&expected, key.as_bytes()].concat())?
+            }
         }
     }
     let sql = "INSERT INTO outbox (idempotency_key, digest) VALUES (?, ?)";
     database.execute_cached(sql, (&draft.idempotency_key, digest))?;
     let id = database.last_insert_rowid();
-    let sql = "INSERT INTO outbox_queued (id, recipient, content) VALUES (?, ?, ?)";
-    database.execute_cached(sql, (id, Encoded(draft.recipient), &draft.content[..]))?;
+    insert_queued_row(database, id, draft.recipient, message_id, &draft.content)?;
     Ok(Ok(id))
+}
+
+pub(crate) fn queue_notice(
+    database: &Connection,
+    recipient: AccountId,
+    notice: Notice,
+) -> Result<()> {
+    queue_job(database, recipient, &Job::Notice(notice), &[])
+}
+
+pub(crate) fn queue_job(
+    database: &Connection,
+    recipient: AccountId,
+    job: &Job,
+    content: &[u8],
+) -> Result<()> {
+    database.execute_cached("INSERT INTO outbox (job) VALUES (?)", [Encoded(job)])?;
+    let id = database.last_insert_rowid();
+    insert_queued_row(database, id, recipient, MessageId::generate(), content)
+}
+
+pub(crate) fn insert_queued_row(
+    database: &Connection,
+    id: RowId,
+    recipient: AccountId,
+    message_id: MessageId,
+    content: &[u8],
+) -> Result<()> {
+    let sql = "INSERT INTO outbox_queued VALUES (?, ?, ?, ?)";
+    database.execute_cached(sql, (id, recipient.0, content, message_id.0))?;
+    Ok(())
 }
 
 pub(crate) fn list_queued_recipients(database: &Connection) -> Result<Vec<AccountId>> {
@@ -51,15 +126,29 @@ pub(crate) fn list_queued_recipients(database: &Connection) -> Result<Vec<Accoun
     Ok(recipients)
 }
 
+/// Returns the newest queued row for `recipient`, or 0.
+pub(crate) fn find_last_queued_row(database: &Connection, recipient: AccountId) -> Result<RowId> {
+    let sql = "SELECT id FROM outbox_queued WHERE recipient = ? ORDER BY id DESC LIMIT 1";
+    Ok(database.query_rows(sql, [recipient.0])?.pop().map_or(0, |(id,)| id))
+}
+
 /// Loads the first queued row for `recipient` above `after`.
 pub(crate) fn load_queued_row(
     database: &Connection,
     recipient: AccountId,
     after: RowId,
-) -> Result<Option<(RowId, Vec<u8>)>> {
-    let sql =
-        "SELECT id, content FROM outbox_queued WHERE recipient = ? AND id > ? ORDER BY id LIMIT 1";
-    Ok(database.query_rows(sql, (Encoded(recipient), after))?.pop())
+) -> Result<Option<QueuedRow>> {
+    let sql = "SELECT id, message_id, job, content FROM outbox_queued CROSS JOIN outbox USING (id)
+               WHERE recipient = ? AND id > ? ORDER BY id LIMIT 1";
+    let mut rows = database
+        .query_rows::<(RowId, Option<_>, Option<Encoded<Job>>, _)>(sql, (recipient.0, after))?;
+    let Some((id, message_id, job, content)) = rows.pop() else { return Ok(None) };
+    let message_id = match message_id {
+        Some(bytes) => MessageId(bytes),
+        // Queued by format 3. Every restored copy of the profile derives the same id.
+        None => derive_message_id(database, &id.to_be_bytes())?,
+    };
+    Ok(Some(QueuedRow { id, message_id, job: job.map(|job| job.0), content }))
 }
 
 pub(crate) fn store_envelope(
@@ -74,6 +163,16 @@ pub(crate) fn store_envelope(
     Ok(())
 }
 
+/// Lets [`find_job`] find row `id` by `key`.
+pub(crate) fn store_job_key(database: &Connection, id: RowId, key: MessageKey) -> Result<()> {
+    database.execute_cached("UPDATE outbox SET key = ? WHERE id = ?", (key.0, id))?;
+    Ok(())
+}
+
+pub(crate) fn find_job(database: &Connection, key: MessageKey) -> Result<Option<Job>> {
+    database.query_value("SELECT job FROM outbox WHERE key = ?", [key.0])
+}
+
 /// Loads the sealed row with the lowest key above `after`, and its incarnation.
 pub(crate) fn load_sealed_row(
     database: &Connection,
@@ -84,26 +183,53 @@ pub(crate) fn load_sealed_row(
     Ok(database.query_rows(sql, [after.0])?.pop())
 }
 
-/// Finishes a row, unless another process already has.
-pub(crate) fn store_result(database: &Connection, id: RowId, result: &SubmitResult) -> Result<()> {
-    database.execute_cached("DELETE FROM outbox_sealed WHERE id = ?", [id])?;
+pub(crate) fn load_envelope(database: &Connection, key: MessageKey) -> Result<Option<Envelope>> {
+    database.query_value("SELECT envelope FROM outbox_sealed WHERE key = ?", [key.0])
+}
+
+/// Returns `false` if another process has already deleted the envelope.
+pub(crate) fn delete_envelope(database: &Connection, key: MessageKey) -> Result<bool> {
+    Ok(database.execute_cached("DELETE FROM outbox_sealed WHERE key = ?", [key.0])? > 0)
+}
+
+pub(crate) fn store_result(
+    database: &Connection,
+    id: RowId,
+    result: &SubmitResult,
+    now: Timestamp,
+) -> Result<()> {
+    let sql = "UPDATE outbox SET result = ?, finished_at = ? WHERE id = ?";
+    database.execute_cached(sql, (Encoded(result), now.0, id))?;
+    Ok(())
+}
+
+/// Returns `None` until the row is finished. A finished row without a result was cancelled.
+pub(crate) fn load_result(database: &Connection, id: RowId) -> Result<Option<Result<Saved>>> {
+    let sql = "SELECT result FROM outbox WHERE id = ? AND finished_at IS NOT NULL";
+    let row = database.query_rows::<(Option<Encoded<SubmitResult>>,)>(sql, [id])?.pop();
+    Ok(row.map(|(result,)| Ok(result.ok_or(Error::Cancelled)?.0?)))
+}
+
+/// Rows with an idempotency key stay, so that a late retry is never sent again.
+pub(crate) fn delete_finished_rows(database: &Connection, now: Timestamp) -> Result<()> {
+    // A cancellation works offline, where the time is not known.
+    database.execute_cached("UPDATE outbox SET finished_at = ? WHERE finished_at = 0", [now.0])?;
     database.execute_cached(
-        "UPDATE outbox SET result = ?, finished_at = ? WHERE id = ? AND result IS NULL",
-        (Encoded(result), Timestamp::now().0, id),
+        "DELETE FROM outbox WHERE finished_at < iif(job IS NULL, ?, ?) AND idempotency_key IS NULL",
+        [(now - RESULT_RETENTION).0, (now - JOB_RETENTION).0],
     )?;
     Ok(())
 }
 
-pub(crate) fn load_result(database: &Connection, id: RowId) -> Result<Option<SubmitResult>> {
-    database.query_value("SELECT result FROM outbox WHERE id = ? AND result IS NOT NULL", [id])
-}
-
-/// Rows with an idempotency key stay, so that a late retry is never sent again.
-pub(crate) fn delete_finished_rows(database: &Connection) -> Result<()> {
-    let sql = "DELETE FROM outbox WHERE finished_at < ? AND idempotency_key IS NULL";
-    database.execute_cached(sql, [(Timestamp::now() - RESULT_RETENTION).0])?;
-    Ok(())
+/// The device's secret keeps a relay from testing guesses of `input` against the id.
+fn derive_message_id(database: &Connection, input: &[u8]) -> Result<MessageId> {
+    let identity = Identity::load(database)?
+        .ok_or_else(|| Error::Profile("the profile has no device key".to_owned()))?;
+    let digest = Digest::compute(&[b"vireo/message-id/1", &identity.device_seed, input]);
+    Ok(MessageId(std::array::from_fn(|index| digest.0[index])))
 }
 
 /// How long a result stays for another process that waits for it.
-const RESULT_RETENTION: Duration = Duration::from_secs(24 * 3600);
+const RESULT_RETENTION: Duration = Duration::from_hours(24);
+/// How long the expiry of a job, or a request to repeat it, is recognized.
+const JOB_RETENTION: Duration = Duration::from_hours(30 * 24);

@@ -43,7 +43,7 @@ pub(super) async fn run_chat(arguments: Arguments, invocation: &Invocation) -> R
             }
             entry = timeline.next_entry() => {
                 let entry = entry?;
-                if get_peer_account(&entry.kind).is_none_or(|account| account == peer) {
+                if is_shown(&entry.kind, peer) {
                     output.print_result(&convert_to_json(&entry), describe_entry(&contacts, &entry))?;
                 }
             }
@@ -87,13 +87,17 @@ async fn print_marks(
     print_mark(outcome.await?)
 }
 
-fn get_peer_account(kind: &EntryKind) -> Option<AccountId> {
+/// Returns whether an entry concerns `peer` or the whole account.
+fn is_shown(kind: &EntryKind, peer: AccountId) -> bool {
     match *kind {
         EntryKind::Message { sender: account, .. }
         | EntryKind::Unreadable { claimed_sender: account, .. }
         | EntryKind::Expired { recipient: account, .. }
-        | EntryKind::Unknown { recipient: account, .. } => Some(account),
-        EntryKind::Reset | EntryKind::DeviceLinked { .. } | EntryKind::Dropped { .. } => None,
+        | EntryKind::Unknown { recipient: account, .. }
+        | EntryKind::SendFailed { recipient: account, .. } => account == peer,
+        EntryKind::RepairFailed { sender, recipient, .. } => sender == peer || recipient == peer,
+        EntryKind::Control => false,
+        _ => true,
     }
 }
 

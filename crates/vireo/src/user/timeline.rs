@@ -97,6 +97,15 @@ pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {
         EntryKind::Dropped { first_position } => {
             format!("* the entries from position {first_position} are no longer retained")
         }
+        EntryKind::SendFailed { recipient, key, reason, .. } => {
+            let recipient = contacts.format_account(*recipient);
+            format!("* the home refused message {key} to {recipient}: {}", reason.name())
+        }
+        EntryKind::RepairFailed { sender, recipient, key, reason } => {
+            let [sender, recipient] = [sender, recipient].map(|id| contacts.format_account(*id));
+            format!("* message {key} from {sender} to {recipient} stays unreadable: {reason}")
+        }
+        EntryKind::Control => "* (used by the client)".to_owned(),
     }
 }
 
@@ -124,6 +133,13 @@ pub(super) fn convert_to_json(entry: &Entry) -> Value {
         EntryKind::Dropped { first_position } => {
             json!({ "kind": "dropped", "first_position": first_position })
         }
+        EntryKind::SendFailed { recipient, key, outbox_id, reason } => {
+            json!({ "kind": "send_failed", "recipient": recipient, "message_key": key, "outbox_id": outbox_id, "reason": reason })
+        }
+        EntryKind::RepairFailed { sender, recipient, key, reason } => {
+            json!({ "kind": "repair_failed", "sender": sender, "recipient": recipient, "message_key": key, "reason": reason })
+        }
+        EntryKind::Control => json!({ "kind": "control" }),
     };
     value["incarnation"] = entry.cursor.incarnation.into();
     value["position"] = entry.cursor.position.into();

@@ -1,0 +1,88 @@
+//! Listing and cancelling the messages that the home has not saved yet.
+
+use rusqlite::Connection;
+use vireo_protocol::{AccountId, Envelope, MessageKey};
+
+use crate::profile::sql::{Encoded, Statements};
+use crate::{Client, Error, Result};
+
+/// A message in the outbox.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutboxMessage {
+    /// Identifies the message in this profile.
+    pub id: u64,
+    /// The receiving account.
+    pub recipient: AccountId,
+    /// Set once the message is encrypted. From then on it may have reached the home, and cannot be
+    /// cancelled.
+    pub key: Option<MessageKey>,
+    /// The draft's idempotency key.
+    pub idempotency_key: Option<String>,
+    /// The length of the plaintext in bytes.
+    pub length: usize,
+    /// The first 256 bytes of the plaintext.
+    pub excerpt: Vec<u8>,
+}
+
+impl Client {
+    /// Lists the messages that the home has not saved yet, oldest first, without the network.
+    pub async fn list_outbox(&self) -> Result<Vec<OutboxMessage>> {
+        // An empty request stores the results that the outbox holds.
+        self.enqueue(Vec::new()).await?;
+        self.context.profile.read(list_messages).await
+    }
+
+    /// Removes the message with `id` from the outbox and frees its idempotency key. A call that
+    /// waits for it fails with [`Error::Cancelled`].
+    ///
+    /// Fails if the message may have reached the home.
+    pub async fn cancel_message(&self, id: u64) -> Result<()> {
+        self.context.profile.erase(move |database| cancel_message(database, id)).await
+    }
+}
+
+fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>> {
+    let mut statement = database.prepare_cached(
+        "SELECT id, recipient, NULL, idempotency_key, length(content), substr(content, 1, ?1)
+         FROM outbox_queued CROSS JOIN outbox USING (id) WHERE job IS NULL
+         UNION ALL
+         SELECT outbox.id, NULL, envelope, idempotency_key, length(content), substr(content, 1, ?1)
+         FROM outbox_sealed CROSS JOIN outbox USING (id) LEFT JOIN sent ON sent.key = outbox_sealed.key
+         WHERE job IS NULL ORDER BY 1",
+    )?;
+    let rows = statement.query_map([EXCERPT_BYTES], |row| {
+        let (recipient, key) = match row.get::<_, Option<Encoded<Envelope>>>(2)? {
+            Some(Encoded(Envelope { message, .. })) => (message.flow.recipient, Some(message.key)),
+            None => (AccountId(row.get(1)?), None),
+        };
+        Ok(OutboxMessage {
+            id: row.get(0)?,
+            recipient,
+            key,
+            idempotency_key: row.get(3)?,
+            length: row.get::<_, Option<_>>(4)?.unwrap_or_default(),
+            excerpt: row.get::<_, Option<_>>(5)?.unwrap_or_default(),
+        })
+    })?;
+    Ok(rows.collect::<rusqlite::Result<_>>()?)
+}
+
+fn cancel_message(database: &Connection, id: u64) -> Result<()> {
+    let row_id = i64::try_from(id).unwrap_or(-1);
+    let sql =
+        "DELETE FROM outbox_queued WHERE id = (SELECT id FROM outbox WHERE id = ? AND job IS NULL)";
+    if database.execute_cached(sql, [row_id])? > 0 {
+        let sql =
+            "UPDATE outbox SET finished_at = 0, idempotency_key = NULL, digest = NULL WHERE id = ?";
+        return database.execute_cached(sql, [row_id]).map(drop);
+    }
+    let is_sealed =
+        database.prepare_cached("SELECT 1 FROM outbox_sealed WHERE id = ?")?.exists([row_id])?;
+    Err(Error::InvalidArgument(if is_sealed {
+        format!("message {id} cannot be cancelled, because it may have reached the home")
+    } else {
+        format!("the outbox has no message with id {id}")
+    }))
+}
+
+const EXCERPT_BYTES: usize = 256;

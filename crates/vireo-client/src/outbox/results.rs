@@ -1,0 +1,139 @@
+//! Stores the home's answers. A row that the home has not saved is queued again or reported.
+
+use std::collections::BTreeMap;
+
+use rusqlite::Connection;
+use vireo_protocol::{AccountId, ApiError, ErrorCode, MessageKey, MessageStatus, Timestamp};
+
+use super::copies::{copy_to_other_devices, queue_copies};
+use crate::crypto::opener::Recipient;
+use crate::crypto::payload::Notice;
+use crate::crypto::ratchets::Peer;
+use crate::profile::outbox::{self as table, Job, RowId, SubmitResult};
+use crate::profile::sent::{SentRecord, erase_deleted_records, load_record, raise_status};
+use crate::repair::{MAX_RESEND_AGE, Repairs};
+use crate::{Error, Result, Saved, SentStatus};
+
+/// The answers of one transaction.
+pub(super) struct Results<'a> {
+    database: &'a Connection,
+    own: Recipient,
+    now: Timestamp,
+    /// The changed messages, and whether each is newly saved.
+    changed_keys: BTreeMap<MessageKey, bool>,
+    finished: Vec<(RowId, Result<Saved>)>,
+}
+
+impl<'a> Results<'a> {
+    pub fn new(database: &'a Connection, own: Recipient, now: Timestamp) -> Self {
+        Self { database, own, now, changed_keys: BTreeMap::new(), finished: Vec::new() }
+    }
+
+    /// Stores the answer to the envelope of `key`, unless another process already has.
+    pub fn store_answer(&mut self, id: RowId, key: MessageKey, result: SubmitResult) -> Result<()> {
+        match result {
+            Ok(saved) if table::delete_envelope(self.database, key)? => {
+                self.finish_row(id, key, Ok(saved), saved.status.into())
+            }
+            Ok(_) => Ok(()),
+            Err(error) => self.store_refusal(id, key, error),
+        }
+    }
+
+    /// Stores the outcome of a saved message. `None` means that the home no longer knows it.
+    pub fn store_outcome(&mut self, key: MessageKey, status: Option<MessageStatus>) -> Result<()> {
+        if !raise_status(self.database, key, status.map_or(SentStatus::Unknown, SentStatus::from))?
+        {
+            return Ok(());
+        }
+        self.changed_keys.entry(key).or_insert(false);
+        // The home appends no entry for a message that a former home of this account has lost.
+        if status == Some(MessageStatus::Unknown)
+            && let Some(record) = load_record(self.database, key, false)?
+        {
+            self.report_failure(record.recipient, key, None, SentStatus::Unknown)?;
+        }
+        Ok(())
+    }
+
+    /// Queues the copies for the account's other devices, and returns the finished rows.
+    pub fn store_changes(self) -> Result<Vec<(RowId, Result<Saved>)>> {
+        if !self.changed_keys.is_empty() {
+            copy_to_other_devices(self.database, self.own, self.changed_keys)?;
+            erase_deleted_records(self.database)?;
+        }
+        Ok(self.finished)
+    }
+
+    fn store_refusal(&mut self, id: RowId, key: MessageKey, error: ApiError) -> Result<()> {
+        let database = self.database;
+        let Some(envelope) = table::load_envelope(database, key)? else { return Ok(()) };
+        let recipient = envelope.message.flow.recipient;
+        table::delete_envelope(database, key)?;
+        // An earlier submit may have been delivered, which the recipient detects by the message id.
+        let needs_new_key = matches!(
+            error.code,
+            ErrorCode::StaleIncarnation | ErrorCode::KeyInFuture | ErrorCode::KeyOutOfOrder
+        );
+        if let Some(job) = table::find_job(database, key)? {
+            if needs_new_key || error.code == ErrorCode::KeyTooOld {
+                self.repeat_job(recipient, job)?;
+            }
+            return table::store_result(database, id, &Err(error), self.now);
+        }
+        if needs_new_key
+            && self.now <= key.timestamp() + MAX_RESEND_AGE
+            && let Some(SentRecord { id: message_id, content: Some(content), .. }) =
+                load_record(database, key, true)?
+        {
+            return table::insert_queued_row(database, id, recipient, message_id, &content);
+        }
+        tracing::warn!(%key, %error, "the home refused a message");
+        let (status, result) = match error.code {
+            ErrorCode::StaleIncarnation => {
+                (SentStatus::Unknown, Ok(Saved { key, status: MessageStatus::Unknown }))
+            }
+            code => (SentStatus::Refused(code), Err(error)),
+        };
+        self.report_failure(recipient, key, Some(id as u64), status)?;
+        self.finish_row(id, key, result, status)
+    }
+
+    fn repeat_job(&self, recipient: AccountId, job: Job) -> Result<()> {
+        match job {
+            Job::Notice(notice) => table::queue_notice(self.database, recipient, notice),
+            Job::Resend { original, device } => {
+                let repairs = Repairs { database: self.database, own: self.own, now: self.now };
+                repairs.repeat_resend(Peer { account: recipient, device }, original)
+            }
+            Job::Copies(copies) => queue_copies(self.database, recipient, copies).map(drop),
+        }
+    }
+
+    fn report_failure(
+        &self,
+        recipient: AccountId,
+        key: MessageKey,
+        outbox_id: Option<u64>,
+        status: SentStatus,
+    ) -> Result<()> {
+        let notice = Notice::Undelivered { recipient, key, outbox_id, status };
+        table::queue_notice(self.database, self.own.account, notice)
+    }
+
+    fn finish_row(
+        &mut self,
+        id: RowId,
+        key: MessageKey,
+        result: SubmitResult,
+        status: SentStatus,
+    ) -> Result<()> {
+        table::store_result(self.database, id, &result, self.now)?;
+        if status != SentStatus::Pending {
+            raise_status(self.database, key, status)?;
+        }
+        self.changed_keys.insert(key, true);
+        self.finished.push((id, result.map_err(Error::from)));
+        Ok(())
+    }
+}

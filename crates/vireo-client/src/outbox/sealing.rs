@@ -1,0 +1,241 @@
+//! Selects the queued rows to seal, and the devices and sessions for each.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use rand::seq::SliceRandom;
+use rusqlite::Connection;
+use vireo_protocol::{AccountId, Cursor, Device, DeviceId, KeyQuery, encode};
+
+use super::budget::{Budget, MAX_BATCH_BYTES, compute_cost};
+use super::key_fetch::{FetchedKeys, KeyFetch};
+use super::transaction::Output;
+use crate::crypto::payload::Purpose;
+use crate::crypto::ratchets::Peer;
+use crate::crypto::sealer::{Label, Sealer, Sender};
+use crate::profile::device_lists::{
+    has_recent_refresh_failure, load_active_devices, record_refresh_failure, store_device_list,
+};
+use crate::profile::history::load_cursor;
+use crate::profile::outbox::{self as table, Job, QueuedRow};
+use crate::profile::sent::{SentRecord, store_own_record};
+use crate::{Result, SentStatus};
+
+/// What this process knows about its recipients' keys.
+#[derive(Default)]
+pub(crate) struct KeyState {
+    pub fetching: HashSet<AccountId>,
+    /// Fetched and not yet used.
+    pub fetched: HashMap<AccountId, FetchedKeys>,
+    /// Holds the device lists refreshed within `DEVICE_LIST_LIFETIME`.
+    refreshed_at: HashMap<AccountId, Instant>,
+}
+
+/// Seals one batch, in equal shares of bytes, starting with the recipients that have least in flight.
+pub(super) fn seal_queued_rows(
+    database: &Connection,
+    sender: &Sender,
+    keys: &mut KeyState,
+    budget: &Budget,
+    output: &mut Output,
+) -> Result<()> {
+    let mut recipients = table::list_queued_recipients(database)?;
+    keys.fetched.retain(|recipient, _| recipients.binary_search(recipient).is_ok());
+    recipients.retain(|recipient| !keys.fetching.contains(recipient));
+    if recipients.is_empty() {
+        return Ok(());
+    }
+    keys.refreshed_at.retain(|_, time| time.elapsed() < DEVICE_LIST_LIFETIME);
+    recipients.shuffle(&mut rand::rng());
+    recipients.sort_by_cached_key(|recipient| budget.get_cost(*recipient));
+    let sealer = Sealer::new(database, sender)?;
+    let mut batch = Batch { database, sender, sealer, keys, cursor: load_cursor(database)? };
+    let mut free_bytes = budget.get_free_bytes().min(MAX_BATCH_BYTES);
+    for (index, &recipient) in recipients.iter().enumerate() {
+        let share = free_bytes.div_ceil(recipients.len() - index);
+        let allowance = budget.get_allowance(recipient).min(share);
+        let (cost, fetch) = batch.seal_for_recipient(recipient, allowance)?;
+        output.fetches.extend(fetch);
+        output.is_budget_exhausted |= cost >= allowance;
+        free_bytes = free_bytes.saturating_sub(cost);
+    }
+    output.fetches.sort_by_key(|fetch| -fetch.last_row_id);
+    batch.sealer.store_changes()
+}
+
+struct Batch<'a> {
+    database: &'a Connection,
+    sender: &'a Sender,
+    sealer: Sealer<'a>,
+    keys: &'a mut KeyState,
+    cursor: Cursor,
+}
+
+/// A recipient's active devices.
+struct Addressees {
+    devices: Vec<Device>,
+    /// Those without a session or a prekey. They read with inherited keys, or ask for a resend.
+    unreachable: Vec<Device>,
+}
+
+impl Batch<'_> {
+    /// Seals rows in order, until they or `allowance` end or a fetch is needed. Returns their cost.
+    fn seal_for_recipient(
+        &mut self,
+        account: AccountId,
+        allowance: usize,
+    ) -> Result<(usize, Option<KeyFetch>)> {
+        let (mut cost, mut last_id, mut resolved) = (0, 0, None);
+        while cost < allowance
+            && let Some(row) = table::load_queued_row(self.database, account, last_id)?
+        {
+            let (mut devices, mut addressee_ids) = (Vec::new(), Vec::new());
+            if !matches!(row.job, Some(Job::Notice(_))) {
+                let addressees: &Addressees = match &mut resolved {
+                    Some(addressees) => addressees,
+                    None => match self.resolve_addressees(account)? {
+                        Ok(addressees) => resolved.insert(addressees),
+                        Err(stored) => {
+                            return Ok((cost, Some(self.create_refresh(account, stored, &row)?)));
+                        }
+                    },
+                };
+                addressee_ids.extend(addressees.devices.iter().map(|device| device.id));
+                devices = select_devices(&addressees.devices, &row);
+                devices.retain(|device| !addressees.unreachable.contains(device));
+                let missing = self.sealer.select_sessions(account, &devices)?;
+                if !missing.is_empty() {
+                    let is_optional = self.filter_by_fallback_key(account, &missing)? == missing;
+                    return Ok((cost, Some(self.create_fetch(account, &missing, is_optional)?)));
+                }
+            }
+            cost += compute_cost(&row.content);
+            last_id = row.id;
+            self.seal_row(account, &devices, &addressee_ids, row)?;
+        }
+        Ok((cost, None))
+    }
+
+    fn seal_row(
+        &mut self,
+        recipient: AccountId,
+        devices: &[Device],
+        addressees: &[DeviceId],
+        QueuedRow { id: row_id, message_id: id, job, mut content }: QueuedRow,
+    ) -> Result<()> {
+        let label = match &job {
+            None => Label { purpose: Purpose::Message, id, original_key: None },
+            Some(Job::Resend { original, .. }) => Label {
+                purpose: Purpose::Message,
+                id: original.id,
+                original_key: Some(original.key),
+            },
+            Some(Job::Copies(_)) => Purpose::Copies.into(),
+            Some(Job::Notice(notice)) => {
+                content = encode(notice);
+                Purpose::Notice.into()
+            }
+        };
+        let key = self.sealer.encrypt_row(row_id, recipient, devices, label, &content)?;
+        if job.is_some() {
+            return table::store_job_key(self.database, row_id, key);
+        }
+        let (status, content) = (SentStatus::Pending, Some(content.into()));
+        let record = SentRecord { id, key, recipient, status, content };
+        store_own_record(self.database, &record, addressees, self.cursor)
+    }
+
+    /// Applies the fetched keys of `account`. If its list needs a refresh, the inner error holds the
+    /// stored devices.
+    fn resolve_addressees(
+        &mut self,
+        account: AccountId,
+    ) -> Result<Result<Addressees, Option<Vec<Device>>>> {
+        let (database, now) = (self.database, self.sender.now);
+        let fetched = self.keys.fetched.remove(&account);
+        match &fetched {
+            Some(FetchedKeys { devices: Some(list), .. }) => {
+                store_device_list(database, list)?;
+                self.keys.refreshed_at.insert(account, Instant::now());
+            }
+            Some(FetchedKeys { is_absent: false, .. }) => {
+                record_refresh_failure(database, account, now)?
+            }
+            _ => {}
+        }
+        let fetched = fetched.unwrap_or_default();
+        let has_failed = has_recent_refresh_failure(database, account, now)?;
+        let devices = match load_active_devices(database, account)? {
+            // The home reports the message as expired. If the account registers first, its device
+            // asks for a resend.
+            _ if fetched.is_absent => Vec::new(),
+            Some(devices) if has_failed || self.keys.refreshed_at.contains_key(&account) => devices,
+            stored => return Ok(Err(stored)),
+        };
+        // While the home does not answer, a session starts from the stored fallback key at once.
+        let is_home_silent = has_failed && !self.keys.refreshed_at.contains_key(&account);
+        for device in self.sealer.select_sessions(account, &devices)? {
+            if is_home_silent || fetched.claimed_devices.contains(&device.id) {
+                self.sealer.start_session(account, device, &fetched.prekeys)?;
+            }
+        }
+        let mut unreachable = self.sealer.select_sessions(account, &devices)?;
+        unreachable.retain(|device| fetched.claimed_devices.contains(&device.id));
+        Ok(Ok(Addressees { devices, unreachable }))
+    }
+
+    /// The refresh of a stored list also claims the prekeys that `row` is expected to need.
+    fn create_refresh(
+        &mut self,
+        account: AccountId,
+        stored: Option<Vec<Device>>,
+        row: &QueuedRow,
+    ) -> Result<KeyFetch> {
+        let devices = select_devices(stored.as_deref().unwrap_or_default(), row);
+        let missing = self.sealer.select_sessions(account, &devices)?;
+        self.create_fetch(
+            account,
+            &self.filter_by_fallback_key(account, &missing)?,
+            stored.is_some(),
+        )
+    }
+
+    fn create_fetch(
+        &self,
+        account: AccountId,
+        claimed: &[Device],
+        is_optional: bool,
+    ) -> Result<KeyFetch> {
+        let claim_devices = claimed.iter().map(|device| device.id).collect();
+        let last_row_id = table::find_last_queued_row(self.database, account)?;
+        Ok(KeyFetch { query: KeyQuery { account, claim_devices }, is_optional, last_row_id })
+    }
+
+    /// Returns those of `devices` with which a session can start without their home.
+    fn filter_by_fallback_key(
+        &self,
+        account: AccountId,
+        devices: &[Device],
+    ) -> Result<Vec<Device>> {
+        let mut selected = Vec::new();
+        for device in devices {
+            let key = self.sealer.load_fallback_key(Peer { account, device: device.id })?;
+            selected.extend(key.map(|_| *device));
+        }
+        Ok(selected)
+    }
+}
+
+/// Returns those of the recipient's active `devices` that `row` is for.
+fn select_devices(devices: &[Device], row: &QueuedRow) -> Vec<Device> {
+    let is_selected = |listed: &&Device| match &row.job {
+        None => true,
+        Some(Job::Notice(_)) => false,
+        Some(Job::Resend { device, .. }) => listed.id == *device,
+        Some(Job::Copies(copies)) => copies.devices.contains(&listed.id),
+    };
+    devices.iter().filter(is_selected).copied().collect()
+}
+
+/// A recipient's device list is fetched again before the first message after this time.
+const DEVICE_LIST_LIFETIME: Duration = Duration::from_secs(60);

@@ -1,0 +1,134 @@
+//! Turns notices, and the home's reports of undelivered messages, into history entries.
+
+use vireo_protocol::{AccountId, ExpiryReason, FlowId, MessageKey, Timestamp};
+
+use super::Repairs;
+use super::requester::list_senders;
+use crate::crypto::payload::{Notice, Original};
+use crate::crypto::ratchets::Peer;
+use crate::outbox::copies::update_status;
+use crate::profile::outbox::{Job, find_job, queue_notice};
+use crate::profile::sent::{find_key, list_unreported_failures, mark_reported, raise_status};
+use crate::{EntryKind, RepairFailure, Result, SentStatus};
+
+impl Repairs<'_> {
+    /// Handles a notice whose `sender` is authenticated.
+    pub fn handle_notice(self, sender: Peer, notice: Notice) -> Result<EntryKind> {
+        let is_own_account = sender.account == self.own.account;
+        match notice {
+            Notice::RepairRequest { device, original } if device == self.own.device => {
+                self.answer_request(sender, original)
+            }
+            Notice::RepairRefused { device, id, reason } if device == self.own.device => {
+                self.fail_repair(sender.account, id, reason)
+            }
+            Notice::RepairAbandoned { original, reason } => {
+                self.report_unreadable(sender.account, original, reason)
+            }
+            Notice::RepairEnded { sender: account, original, reason }
+                if is_own_account && sender.device == self.own.device =>
+            {
+                self.abandon_repair(account, original, reason)
+            }
+            Notice::CopyRequest { device, key } if is_own_account && device == self.own.device => {
+                self.repeat_copies(sender.device, key).map(|()| EntryKind::Control)
+            }
+            Notice::Undelivered { recipient, key, outbox_id, status } if is_own_account => {
+                raise_status(self.database, key, status)?;
+                self.report_failure(recipient, key, outbox_id, status)
+            }
+            _ => Ok(EntryKind::Control),
+        }
+    }
+
+    /// Handles the home's entry for the message with `key`, which is expired or unknown.
+    pub fn handle_undelivered(
+        self,
+        FlowId { device, recipient, .. }: FlowId,
+        key: MessageKey,
+        status: SentStatus,
+    ) -> Result<EntryKind> {
+        let Some(job) = find_job(self.database, key)? else {
+            if device == self.own.device {
+                update_status(self.database, self.own, key, status)?;
+            } else {
+                raise_status(self.database, key, status)?;
+            }
+            return self.report_failure(recipient, key, None, status);
+        };
+        let is_transient =
+            matches!(status, SentStatus::Unknown | SentStatus::Expired(ExpiryReason::Deadline));
+        let reason = RepairFailure::Undeliverable;
+        match job {
+            Job::Notice(Notice::RepairRequest { original, .. }) if is_transient => {
+                self.retry_repair(recipient, original.id)?;
+            }
+            Job::Notice(Notice::RepairRequest { original, .. }) => {
+                return self.fail_repair(recipient, original.id, reason);
+            }
+            Job::Resend { original, device } if is_transient => {
+                self.repeat_resend(Peer { account: recipient, device }, original)?;
+            }
+            Job::Resend { original, .. } => {
+                return self.report_unreadable(recipient, original, reason);
+            }
+            // Only a recovery of the recipient causes this, so the repetition ends.
+            Job::Notice(notice) if status == SentStatus::Unknown => {
+                queue_notice(self.database, recipient, notice)?;
+            }
+            Job::Notice(_) | Job::Copies(_) => {}
+        }
+        Ok(EntryKind::Control)
+    }
+
+    /// Repeats the requests and the reports whose entries may be lost in a gap of the timeline.
+    pub fn handle_timeline_gap(self) -> Result<()> {
+        for (recipient, key, status) in list_unreported_failures(self.database)? {
+            let notice = Notice::Undelivered { recipient, key, outbox_id: None, status };
+            queue_notice(self.database, self.own.account, notice)?;
+        }
+        for sender in list_senders(self.database)? {
+            self.review_sender(sender, false, Timestamp(u64::MAX))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the sender's entry for a message that a device of `recipient` will never read.
+    pub(super) fn report_unreadable(
+        self,
+        recipient: AccountId,
+        original: Original,
+        reason: RepairFailure,
+    ) -> Result<EntryKind> {
+        let status = SentStatus::Unreadable(reason);
+        // The requester chose `original.key`, so it must not select a row.
+        let Some(key) = find_key(self.database, recipient, original.id)? else {
+            let (sender, key) = (self.own.account, original.key);
+            return Ok(EntryKind::RepairFailed { sender, recipient, key, reason });
+        };
+        update_status(self.database, self.own, key, status)?;
+        self.report_failure(recipient, key, None, status)
+    }
+
+    /// Returns the entry for a failed message, once.
+    fn report_failure(
+        self,
+        recipient: AccountId,
+        key: MessageKey,
+        outbox_id: Option<u64>,
+        status: SentStatus,
+    ) -> Result<EntryKind> {
+        let entry = match status {
+            SentStatus::Pending | SentStatus::Delivered => return Ok(EntryKind::Control),
+            SentStatus::Expired(reason) => EntryKind::Expired { recipient, key, reason },
+            SentStatus::Unknown => EntryKind::Unknown { recipient, key },
+            SentStatus::Refused(reason) => {
+                EntryKind::SendFailed { recipient, key, outbox_id, reason }
+            }
+            SentStatus::Unreadable(reason) => {
+                EntryKind::RepairFailed { sender: self.own.account, recipient, key, reason }
+            }
+        };
+        Ok(if mark_reported(self.database, key)? { entry } else { EntryKind::Control })
+    }
+}

@@ -1,0 +1,43 @@
+//! Repair of unreadable messages: the recipient asks, and the sender encrypts again in a new session.
+//!
+//! Requests and answers are messages, so they share the relays' durability and order. Each is
+//! handled in the transaction that stores its history entry. `docs/encryption.md` has the rules.
+
+pub(crate) mod failures;
+pub(crate) mod requester;
+pub(crate) mod responder;
+pub(crate) mod review;
+
+use std::time::Duration;
+
+use rusqlite::Connection;
+use vireo_protocol::Timestamp;
+
+use crate::Result;
+use crate::crypto::opener::Recipient;
+use crate::profile::sql::Statements;
+
+/// One transaction's view of the repairs that this device takes part in.
+#[derive(Clone, Copy)]
+pub(crate) struct Repairs<'a> {
+    pub database: &'a Connection,
+    pub own: Recipient,
+    /// The time on the home's clock.
+    pub now: Timestamp,
+}
+
+/// `read_through` is the time of the last entry read.
+pub(crate) fn delete_obsolete_rows(database: &Connection, read_through: Timestamp) -> Result<()> {
+    let sql = "DELETE FROM received WHERE received_at < ?";
+    database.execute_cached(sql, [(read_through - RECEIVED_ID_RETENTION).0])?;
+    let sql = "DELETE FROM resend_quotas WHERE started_at < ?";
+    database.execute_cached(sql, [(read_through - responder::QUOTA_PERIOD).0])?;
+    Ok(())
+}
+
+/// No message is sent again later than this after its key's time.
+pub(crate) const MAX_RESEND_AGE: Duration = Duration::from_hours(30 * 24);
+/// Requests for one message, and repetitions of one envelope of copies.
+const MAX_ATTEMPTS: u32 = 8;
+/// A backup that is older than this can send the messages of its outbox a second time.
+const RECEIVED_ID_RETENTION: Duration = Duration::from_hours(365 * 24);

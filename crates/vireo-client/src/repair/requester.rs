@@ -1,0 +1,179 @@
+//! The side of a repair that cannot read the message.
+
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
+
+use super::{MAX_ATTEMPTS, Repairs};
+use crate::crypto::payload::{MessageId, Notice, Original};
+use crate::crypto::ratchets::Peer;
+use crate::profile::device_lists::{load_active_devices, load_device_list};
+use crate::profile::outbox::queue_notice;
+use crate::profile::sql::{Encoded, Statements};
+use crate::{EntryKind, RepairFailure, Result};
+
+#[derive(Serialize, Deserialize)]
+struct PendingRepair {
+    sender: Peer,
+    original: Original,
+    attempt_count: u32,
+    requested_at: Timestamp,
+    /// The version of the sender's device list at the last request. A recovery, which may lose the
+    /// request, raises it.
+    list_version: u64,
+    /// Whether this device has sent itself [`Notice::RepairEnded`].
+    is_ending: bool,
+}
+
+impl Repairs<'_> {
+    /// Records that the content of `id` is shown. Returns `None` if it has been shown before, and
+    /// otherwise the key under which it was reported as unreadable, or `key`.
+    pub fn accept_content(
+        self,
+        sender: AccountId,
+        Original { id, key }: Original,
+    ) -> Result<Option<MessageKey>> {
+        let sql = "INSERT OR IGNORE INTO received VALUES (?, ?, ?)";
+        if self.database.execute_cached(sql, (sender.0, id.0, self.now.0))? == 0 {
+            return Ok(None);
+        }
+        Ok(Some(self.take_repair(sender, id)?.map_or(key, |repair| repair.original.key)))
+    }
+
+    /// Asks for an unreadable message. Returns `false` if the history already has an entry for it.
+    pub fn start_repair(self, sender: Peer, original: Original) -> Result<bool> {
+        let sql = "SELECT 1 FROM received WHERE sender = ? AND message_id = ?";
+        if self.database.prepare_cached(sql)?.exists((sender.account.0, original.id.0))?
+            || self.retry_repair(sender.account, original.id)?
+        {
+            return Ok(false);
+        }
+        self.send_request(PendingRepair {
+            sender,
+            original,
+            attempt_count: 0,
+            requested_at: self.now,
+            list_version: 0,
+            is_ending: false,
+        })?;
+        Ok(true)
+    }
+
+    /// Asks again after an attempt has failed. Returns whether the repair was pending.
+    pub fn retry_repair(self, sender: AccountId, id: MessageId) -> Result<bool> {
+        let Some(repair) = self.load_repair(sender, id)? else { return Ok(false) };
+        // After the last attempt, the answers to earlier ones may still arrive.
+        if repair.attempt_count < MAX_ATTEMPTS && !repair.is_ending {
+            self.send_request(repair)?;
+        }
+        Ok(true)
+    }
+
+    /// Ends a pending repair, and returns the entry that says so.
+    pub fn fail_repair(
+        self,
+        sender: AccountId,
+        id: MessageId,
+        reason: RepairFailure,
+    ) -> Result<EntryKind> {
+        Ok(self.take_repair(sender, id)?.map_or(EntryKind::Control, |repair| {
+            let (recipient, key) = (self.own.account, repair.original.key);
+            EntryKind::RepairFailed { sender, recipient, key, reason }
+        }))
+    }
+
+    /// Like [`Self::fail_repair`], and tells the sender.
+    pub fn abandon_repair(
+        self,
+        sender: AccountId,
+        original: Original,
+        reason: RepairFailure,
+    ) -> Result<EntryKind> {
+        let entry = self.fail_repair(sender, original.id, reason)?;
+        if entry != EntryKind::Control && sender != self.own.account {
+            queue_notice(self.database, sender, Notice::RepairAbandoned { original, reason })?;
+        }
+        Ok(entry)
+    }
+
+    /// Repeats the requests to `sender` that date from before `stale_before` or from before a change
+    /// of its devices, and ends the repairs that cannot succeed.
+    pub fn review_sender(
+        self,
+        sender: AccountId,
+        is_absent: bool,
+        stale_before: Timestamp,
+    ) -> Result<()> {
+        let list_version = self.load_list_version(sender)?;
+        let devices = load_active_devices(self.database, sender)?.unwrap_or_default();
+        let is_active = |id: DeviceId| !is_absent && devices.iter().any(|device| device.id == id);
+        let sql = "SELECT repair FROM repairs WHERE sender = ?";
+        let mut repairs = self.database.query_rows::<(Encoded<PendingRepair>,)>(sql, [sender.0])?;
+        repairs.sort_by_key(|(Encoded(repair),)| repair.original.key);
+        for (Encoded(repair),) in repairs {
+            let is_stale = repair.requested_at < stale_before;
+            let has_attempts = repair.attempt_count < MAX_ATTEMPTS;
+            if repair.is_ending && !is_stale {
+                continue;
+            } else if !is_active(repair.sender.device) {
+                self.end_repair(repair, RepairFailure::SenderGone)?;
+            } else if has_attempts && (is_stale || repair.list_version != list_version) {
+                self.send_request(repair)?;
+            } else if is_stale {
+                self.end_repair(repair, RepairFailure::Unanswered)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn send_request(self, mut repair: PendingRepair) -> Result<()> {
+        let Peer { account, device } = repair.sender;
+        repair.attempt_count += 1;
+        repair.list_version = self.load_list_version(account)?;
+        let request = Notice::RepairRequest { device, original: repair.original };
+        queue_notice(self.database, account, request)?;
+        self.store_repair(PendingRepair { is_ending: false, ..repair })
+    }
+
+    /// The notice gives the failure a position in the timeline, after any resend that has arrived.
+    fn end_repair(self, repair: PendingRepair, reason: RepairFailure) -> Result<()> {
+        let notice = Notice::RepairEnded {
+            sender: repair.sender.account,
+            original: repair.original,
+            reason,
+        };
+        queue_notice(self.database, self.own.account, notice)?;
+        self.store_repair(PendingRepair { is_ending: true, ..repair })
+    }
+
+    fn load_list_version(self, account: AccountId) -> Result<u64> {
+        Ok(load_device_list(self.database, account)?.map_or(0, |list| list.version))
+    }
+
+    fn store_repair(self, mut repair: PendingRepair) -> Result<()> {
+        repair.requested_at = self.now;
+        let parameters = (repair.sender.account.0, repair.original.id.0, Encoded(&repair));
+        self.database.execute_cached("REPLACE INTO repairs VALUES (?, ?, ?)", parameters)?;
+        Ok(())
+    }
+
+    fn load_repair(self, sender: AccountId, id: MessageId) -> Result<Option<PendingRepair>> {
+        let sql = "SELECT repair FROM repairs WHERE sender = ? AND message_id = ?";
+        self.database.query_value(sql, (sender.0, id.0))
+    }
+
+    fn take_repair(self, sender: AccountId, id: MessageId) -> Result<Option<PendingRepair>> {
+        let repair = self.load_repair(sender, id)?;
+        if repair.is_some() {
+            let sql = "DELETE FROM repairs WHERE sender = ? AND message_id = ?";
+            self.database.execute_cached(sql, (sender.0, id.0))?;
+        }
+        Ok(repair)
+    }
+}
+
+/// Lists the accounts from which this device expects a resend.
+pub(super) fn list_senders(database: &Connection) -> Result<Vec<AccountId>> {
+    let rows = database.query_rows("SELECT DISTINCT sender FROM repairs", [])?;
+    Ok(rows.into_iter().map(|(Encoded(sender),)| sender).collect())
+}

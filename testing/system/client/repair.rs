@@ -1,0 +1,273 @@
+//! An unreadable message is sent again, or both sides are told that it cannot be.
+
+use std::time::Duration;
+
+use vireo_client::{Client, Draft, EntryKind, MessageKey, MessageStatus, RepairFailure};
+use vireo_faults::Fault;
+
+use super::devices::link_device;
+use super::{assert_conversation, read_entries, send_text};
+use crate::support::{TIMEOUT, TestFederation, apply_timeout, wait_until};
+
+impl TestFederation {
+    pub(super) async fn open_client(&self, name: &str) -> Client {
+        Client::open(self.get_profile_path(name)).await.unwrap()
+    }
+
+    /// Copies the profile `name` to the profile `backup_name`.
+    pub(super) fn back_up_profile(&self, name: &str, backup_name: &str) {
+        std::fs::create_dir(self.get_profile_path(backup_name)).unwrap();
+        let [source, backup] =
+            [name, backup_name].map(|name| self.get_profile_path(name).join("profile.sqlite"));
+        let database = rusqlite::Connection::open(source).unwrap();
+        database.execute("VACUUM INTO ?", [backup.to_str()]).unwrap();
+    }
+}
+
+/// Creates `alice` on relay 0 and `bob` on relay 1, who have exchanged the text `before`.
+pub(super) async fn start_conversation(federation: &TestFederation) -> (Client, Client) {
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
+    assert_conversation(&alice, &bob, "before").await;
+    (alice, bob)
+}
+
+/// Waits until the history has at least as many messages as `expected`, and compares them.
+pub(super) async fn wait_for_texts(client: &Client, expected: &[&str]) {
+    let mut texts = Vec::new();
+    wait_until(async || {
+        let get_text = |kind| match kind {
+            EntryKind::Message { content, .. } => String::from_utf8(content.into()).ok(),
+            _ => None,
+        };
+        texts = read_entries(client).await.into_iter().filter_map(get_text).collect();
+        texts.len() >= expected.len()
+    })
+    .await;
+    assert_eq!(texts, expected);
+}
+
+async fn list_unreadable_keys(client: &Client) -> Vec<MessageKey> {
+    let get_key = |kind| match kind {
+        EntryKind::Unreadable { key, .. } => Some(key),
+        _ => None,
+    };
+    read_entries(client).await.into_iter().filter_map(get_key).collect()
+}
+
+async fn wait_for_repair_failure(client: &Client) -> (MessageKey, RepairFailure) {
+    let mut failure = None;
+    wait_until(async || {
+        failure = read_entries(client).await.into_iter().find_map(|kind| match kind {
+            EntryKind::RepairFailed { key, reason, .. } => Some((key, reason)),
+            _ => None,
+        });
+        failure.is_some()
+    })
+    .await;
+    failure.unwrap()
+}
+
+/// Sends `lost` to Bob and returns his restored backup, which has not fetched it and cannot read it.
+async fn send_unreadable_text(federation: &TestFederation, alice: &Client, bob: Client) -> Client {
+    federation.back_up_profile("bob", "bob backup");
+    assert_conversation(alice, &bob, "between").await;
+    let account = bob.account();
+    drop(bob);
+    assert_eq!(send_text(alice, account, "lost").await, MessageStatus::Delivered);
+    federation.open_client("bob backup").await
+}
+
+async fn wait_until_nothing_is_pending(client: &Client) {
+    wait_until(async || client.get_account().await.unwrap().pending_message_count == 0).await;
+}
+
+#[tokio::test]
+async fn restored_recipient_gets_the_content_under_the_key_of_the_unreadable_entry() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let bob = send_unreadable_text(&federation, &alice, bob).await;
+    wait_for_texts(&bob, &["before", "between", "lost"]).await;
+    let entries = read_entries(&bob).await;
+    assert!(
+        matches!(entries[2..], [EntryKind::Unreadable { key, .. }, EntryKind::Message { key: repaired, .. }] if key == repaired),
+        "{entries:?}"
+    );
+
+    send_text(&bob, alice.account(), "after").await;
+    wait_for_texts(&alice, &["before", "between", "after"]).await;
+    send_text(&alice, bob.account(), "after").await;
+    wait_for_texts(&bob, &["before", "between", "lost", "after"]).await;
+    assert_eq!(list_unreadable_keys(&alice).await, []);
+    assert_eq!(list_unreadable_keys(&bob).await.len(), 1);
+}
+
+#[tokio::test]
+async fn two_restored_profiles_report_the_forgotten_message_and_continue() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    federation.back_up_profile("alice", "alice backup");
+    let bob = send_unreadable_text(&federation, &alice, bob).await;
+    drop(alice);
+    let alice = federation.open_client("alice backup").await;
+
+    // Neither backup has the message that the other one cannot read.
+    let mut keys = [list_unreadable_keys(&alice).await, list_unreadable_keys(&bob).await].concat();
+    keys.sort();
+    for client in [&alice, &bob] {
+        wait_until(async || {
+            let get_key = |kind| match kind {
+                EntryKind::RepairFailed { key, reason: RepairFailure::NotStored, .. } => Some(key),
+                _ => None,
+            };
+            let mut failed: Vec<_> =
+                read_entries(client).await.into_iter().filter_map(get_key).collect();
+            failed.sort();
+            failed == keys
+        })
+        .await;
+    }
+    send_text(&bob, alice.account(), "after").await;
+    send_text(&alice, bob.account(), "after").await;
+    wait_for_texts(&alice, &["before", "after"]).await;
+    wait_for_texts(&bob, &["before", "between", "after"]).await;
+    assert_eq!(
+        list_unreadable_keys(&alice).await.len() + list_unreadable_keys(&bob).await.len(),
+        2
+    );
+}
+
+#[tokio::test]
+async fn restored_profile_replaces_the_prekeys_that_it_has_lost() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    federation.back_up_profile("bob", "older backup");
+    // This repair publishes prekeys that the older backup does not have.
+    let bob = send_unreadable_text(&federation, &alice, bob).await;
+    wait_for_texts(&bob, &["before", "between", "lost"]).await;
+    wait_until(async || bob.get_account().await.unwrap().prekey_count == 200).await;
+    send_text(&federation.create_client("carol", 0).await, bob.account(), "carol").await;
+    drop(bob);
+
+    let bob = federation.open_client("older backup").await;
+    assert_eq!(list_unreadable_keys(&bob).await.len(), 2);
+    wait_until(async || bob.get_account().await.unwrap().prekey_count == 200).await;
+    send_text(&federation.create_client("dave", 0).await, bob.account(), "dave").await;
+    assert_eq!(list_unreadable_keys(&bob).await.len(), 2);
+}
+
+#[tokio::test]
+async fn restored_outbox_sends_nothing_twice() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    alice.close().await.unwrap();
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    let alice = federation.open_client("alice").await;
+    alice.enqueue(vec![Draft::new(bob.account(), "queued")]).await.unwrap();
+    federation.back_up_profile("alice", "alice backup");
+    federation.remove_fault(outage).await.unwrap();
+    let keyed = Draft::new(bob.account(), "keyed").with_key("key");
+    apply_timeout(alice.send(keyed.clone())).await.unwrap();
+    drop(alice);
+
+    let alice = federation.open_client("alice backup").await;
+    apply_timeout(alice.send(keyed)).await.unwrap();
+    let _timeline = alice.stream_timeline(None);
+    send_text(&alice, bob.account(), "last").await;
+    wait_for_texts(&bob, &["before", "queued", "keyed", "last"]).await;
+}
+
+#[tokio::test]
+async fn device_without_prekeys_at_the_new_home_reads_a_new_contact() {
+    let federation = TestFederation::start(2).await;
+    let phone = federation.create_client("phone", 1).await;
+    link_device(&federation, &phone, "laptop", false).await.close().await.unwrap();
+    apply_timeout(phone.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+    let carol = federation.create_client("carol", 0).await;
+    assert_conversation(&carol, &phone, "first").await;
+
+    wait_for_texts(&federation.open_client("laptop").await, &["first"]).await;
+}
+
+#[tokio::test]
+async fn new_device_that_requests_history_is_refused() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let (path, export) = (federation.get_profile_path("laptop"), bob.export_key("secret").await);
+    drop(apply_timeout(Client::import_key(&path, &export.unwrap(), "secret")).await.unwrap());
+    let database = rusqlite::Connection::open(path.join("profile.sqlite")).unwrap();
+    database.execute("DELETE FROM cursors", []).unwrap();
+
+    let laptop = federation.open_client("laptop").await;
+    let expected = (list_unreadable_keys(&laptop).await[0], RepairFailure::NotPermitted);
+    assert_eq!(wait_for_repair_failure(&alice).await, expected);
+    assert_eq!(wait_for_repair_failure(&laptop).await, expected);
+    wait_for_texts(&laptop, &[]).await;
+}
+
+#[tokio::test]
+async fn both_accounts_are_told_if_the_sending_device_is_revoked() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let laptop = link_device(&federation, &alice, "laptop", true).await;
+    let bob = send_unreadable_text(&federation, &alice, bob).await;
+    laptop.revoke_device(alice.device()).await.unwrap();
+
+    let expected = (list_unreadable_keys(&bob).await[0], RepairFailure::SenderGone);
+    assert_eq!(wait_for_repair_failure(&bob).await, expected);
+    assert_eq!(wait_for_repair_failure(&laptop).await, expected);
+}
+
+#[tokio::test]
+async fn block_in_either_direction_ends_the_repair() {
+    for is_requester_blocked in [true, false] {
+        let federation = TestFederation::start(2).await;
+        let (alice, bob) = start_conversation(&federation).await;
+        let bob = send_unreadable_text(&federation, &alice, bob).await;
+        let (blocker, blocked) = if is_requester_blocked { (&alice, &bob) } else { (&bob, &alice) };
+        blocker.set_blocked(blocked.account(), true).await.unwrap();
+
+        let expected = (list_unreadable_keys(&bob).await[0], RepairFailure::Undeliverable);
+        assert_eq!(wait_for_repair_failure(blocked).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn request_that_a_recovery_of_the_sender_loses_is_repeated() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let bob = send_unreadable_text(&federation, &alice, bob).await;
+    alice.close().await.unwrap();
+    assert_eq!(list_unreadable_keys(&bob).await.len(), 1);
+    bob.close().await.unwrap();
+    let bob = federation.open_client("bob backup").await;
+    wait_until_nothing_is_pending(&bob).await;
+
+    let alice = federation.open_client("alice").await;
+    apply_timeout(alice.recover_at(&federation.get_relay(1).url, None, &drop)).await.unwrap();
+    let _timeline = alice.stream_timeline(None);
+    wait_for_texts(&bob, &["before", "between", "lost"]).await;
+}
+
+#[tokio::test]
+async fn expired_request_and_expired_resend_are_repeated() {
+    const WINDOW: Duration = Duration::from_secs(5);
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.delivery_window = WINDOW).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let bob = send_unreadable_text(&federation, &alice, bob).await;
+    alice.close().await.unwrap();
+    let alice = federation.open_client("alice").await;
+
+    let request_position = alice.get_account().await.unwrap().last_position + 1;
+    for (client, other_relay_index) in [(&bob, 0), (&alice, 1)] {
+        let outage = federation.inject_relay_fault(Fault::ProcessKill, other_relay_index).await;
+        read_entries(client).await;
+        tokio::time::sleep(WINDOW + Duration::from_secs(1)).await;
+        federation.remove_fault(outage).await.unwrap();
+        federation.get_node(other_relay_index).wait_until_ready(TIMEOUT).await.unwrap();
+        wait_until(async || alice.get_account().await.unwrap().last_position >= request_position)
+            .await;
+    }
+    wait_for_texts(&bob, &["before", "between", "lost"]).await;
+}
