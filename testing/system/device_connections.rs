@@ -1,8 +1,11 @@
 //! Handshakes, timeouts and proxies of device connections.
 
+use std::time::Duration;
+
+use vireo_client::session::{Federation, ProxyRules, SessionOptions};
 use vireo_faults::Fault;
 
-use crate::support::TestFederation;
+use crate::support::{TestAccount, TestFederation, TunnelProxy};
 
 #[tokio::test]
 async fn tls_session_resumes_after_a_restart_of_the_relay() {
@@ -11,6 +14,62 @@ async fn tls_session_resumes_after_a_restart_of_the_relay() {
     federation.restart_relay(Fault::ProcessKill, 0).await;
     account.deliver_text(account.id, "text").await;
     assert!(count_handshakes(&federation, "resumed").await > 0);
+}
+
+#[tokio::test]
+async fn transfers_that_outlast_the_timeout_complete_on_one_connection() {
+    let federation = TestFederation::start(1).await;
+    let proxy = TunnelProxy::start(32_000, Duration::ZERO).await;
+    let account = create_proxied_account(&federation, &proxy, Duration::from_secs(3)).await;
+    let connection_count = count_relay_tunnels(&federation, &proxy);
+    // One TLS record of this takes 4 s.
+    let text = "x".repeat(20_000);
+    account.deliver_text(account.id, &text).await;
+    assert_eq!(account.read_texts().await, [text]);
+    assert_eq!(count_relay_tunnels(&federation, &proxy), connection_count);
+}
+
+#[tokio::test]
+async fn round_trip_above_the_configured_timeout_extends_it() {
+    let federation = TestFederation::start(1).await;
+    let proxy = TunnelProxy::start(1_000_000, Duration::from_millis(500)).await;
+    let account = create_proxied_account(&federation, &proxy, Duration::from_millis(200)).await;
+    account.deliver_text(account.id, "text").await;
+}
+
+#[tokio::test]
+async fn text_overtakes_the_backlog_for_another_recipient() {
+    let federation = TestFederation::start(1).await;
+    let proxy = TunnelProxy::start(2_000_000, Duration::ZERO).await;
+    let sender = create_proxied_account(&federation, &proxy, Duration::from_secs(10)).await;
+    let (recipient, large_text) = (federation.create_account(0).await.id, "x".repeat(240_000));
+    let mut backlog: Vec<_> =
+        (0..80).map(|_| sender.submit_text(recipient, None, &large_text)).collect();
+    backlog.remove(0).await.unwrap();
+    let text_key = sender.send_text(sender.id, "text").await;
+    // Keys are assigned in the order of transmission.
+    assert!(text_key < backlog.remove(3).await.unwrap().key);
+}
+
+async fn create_proxied_account(
+    federation: &TestFederation,
+    proxy: &TunnelProxy,
+    request_timeout: Duration,
+) -> TestAccount {
+    let account = federation.create_account(0).await;
+    let route = account.route();
+    let proxy = ProxyRules::new(&proxy.url, "");
+    let options = SessionOptions { proxy, request_timeout, ..SessionOptions::default() };
+    let client = Federation::new(federation.client.info().clone(), options);
+    client
+        .add_descriptor((*federation.client.get_descriptor(route.home).unwrap()).clone())
+        .unwrap();
+    TestAccount::log_in(&client, account.account_key, account.device_key, route).await
+}
+
+fn count_relay_tunnels(federation: &TestFederation, proxy: &TunnelProxy) -> usize {
+    let url = &federation.get_relay(0).url;
+    proxy.list_targets().iter().filter(|target| url.contains(*target)).count()
 }
 
 async fn count_handshakes(federation: &TestFederation, outcome: &str) -> u64 {

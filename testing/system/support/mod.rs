@@ -6,6 +6,7 @@ mod federation;
 mod http;
 mod peer;
 mod socket;
+mod tunnel_proxy;
 
 use std::{panic::Location, time::Duration};
 
@@ -15,6 +16,7 @@ pub use federation::TestFederation;
 pub use http::HttpClient;
 pub use peer::RawPeer;
 pub use socket::RawSocket;
+pub use tunnel_proxy::TunnelProxy;
 use vireo_cluster::{Node, Signal};
 
 /// Limit on any single wait. It only ends a failing test, so it allows for a busy machine.

@@ -12,6 +12,7 @@ mod identity;
 mod listener;
 #[cfg(unix)]
 mod open_files;
+mod proxy;
 mod socket;
 mod verifier;
 
@@ -24,4 +25,5 @@ pub use identity::{Identity, PublicKey, get_peer_key};
 pub use listener::{Accepted, Listener, ServerStream};
 #[cfg(unix)]
 pub use open_files::raise_open_file_limit;
+pub use proxy::{ProxyRules, Tunnel};
 pub use socket::bind_tcp_listener;

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
+use vireo_protocol::call::{self, Call};
 use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
 use vireo_protocol::{
-    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, CommittedRoute, Cursor,
-    KeyBundle, KeyQuery, MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, Request,
-    Response, SecretKey, Signed, TimelineEntry, TimelinePage, Timestamp,
+    AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, Cursor, KeyBundle, KeyQuery,
+    MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, SecretKey, Signed, TimelineEntry,
+    TimelinePage, Timestamp,
 };
 
 use super::driver::{Command, Driver};
@@ -170,7 +171,8 @@ impl DeviceSession {
     }
 
     /// Queues messages, which are saved in call order for each recipient. Each is retried under its
-    /// key until its result is final. Messages that are queued together share a signature.
+    /// key until its result is final. Messages that are queued together share a signature, and a
+    /// short message overtakes the backlog of other recipients.
     pub fn submit_batch(&self, batch: impl IntoIterator<Item = (Submission, SubmitCallback)>) {
         let mut accepted = Vec::new();
         for (submission, callback) in batch {
@@ -211,98 +213,60 @@ impl DeviceSession {
     }
 
     /// Closes the connection and connects again.
+    #[cfg(feature = "load-driver")]
     pub fn reset_connection(&self) {
         self.send_command(Command::ResetConnection);
     }
 
     /// Gets the status of a message. Concurrent calls are pipelined.
     pub async fn get_status(&self, key: MessageKey) -> Result<MessageStatus> {
-        match self.send_request(Request::Account(AccountRequest::GetStatus(key))).await? {
-            AccountResponse::Status(status) => Ok(status),
-            _ => Err(Error::new_unexpected_response("Status")),
-        }
+        self.retry_call(call::get_status(key).into()).await
     }
 
     /// Reads one page of the timeline.
     pub async fn read_timeline(&self, read: ReadTimeline) -> Result<TimelinePage> {
-        match self.send_request(Request::Account(AccountRequest::ReadTimeline(read))).await? {
-            AccountResponse::Timeline(page) => Ok(page),
-            _ => Err(Error::new_unexpected_response("Timeline")),
-        }
+        self.retry_call(call::read_timeline(read).into()).await
     }
 
     /// Gets the account's current state.
     pub async fn get_account(&self) -> Result<Box<AccountInfo>> {
-        match self.send_request(Request::Account(AccountRequest::GetAccount)).await? {
-            AccountResponse::Account(info) => Ok(info),
-            _ => Err(Error::new_unexpected_response("Account")),
-        }
+        self.retry_call(call::get_account().into()).await
     }
 
     /// Gets any account's device list and prekeys, unverified.
     pub async fn get_keys(&self, query: KeyQuery) -> Result<KeyBundle> {
-        convert_to_keys(self.retry_request(Request::GetKeys(query)).await?)
+        self.retry_call(call::get_keys(query)).await
     }
 
     /// Like [`Self::get_keys`], in one attempt.
     pub(crate) async fn get_keys_once(&self, query: KeyQuery) -> Result<KeyBundle> {
-        convert_to_keys(self.attempt_request(Request::GetKeys(query)).await?)
+        self.attempt_call(call::get_keys(query)).await
     }
 
     /// Sends a request that is answered with `Done`, such as `SetDevices`.
     pub async fn update_account(&self, request: AccountRequest) -> Result<()> {
-        match self.send_request(Request::Account(request)).await? {
-            AccountResponse::Done => Ok(()),
-            _ => Err(Error::new_unexpected_response("Done")),
-        }
+        self.retry_call(call::update_account(request).into()).await
     }
 
     /// Gets a random sample of the other relays, as standby destinations.
     pub async fn sample_relays(&self) -> Result<Vec<RelayId>> {
-        match self.retry_request(Request::SampleRelays).await? {
-            Response::Relays(descriptors) => {
-                Ok(descriptors.iter().map(|descriptor| descriptor.relay).collect())
-            }
-            _ => Err(Error::new_unexpected_response("Relays")),
-        }
+        let descriptors = self.retry_call(call::sample_relays()).await?;
+        Ok(descriptors.iter().map(|descriptor| descriptor.relay).collect())
     }
 
-    async fn send_request(&self, request: Request) -> Result<AccountResponse> {
-        match self.retry_request(request).await? {
-            Response::Account(response) => Ok(response),
-            _ => Err(Error::new_unexpected_response("Account")),
-        }
+    async fn retry_call<Output: Clone>(&self, call: Call<Output>) -> Result<Output> {
+        let attempt = || self.attempt_call(call.clone());
+        self.federation.options().retry_request(attempt, Error::is_retryable).await
     }
 
-    async fn retry_request(&self, request: Request) -> Result<Response> {
-        let mut failure_count = 0;
-        loop {
-            match self.attempt_request(request.clone()).await {
-                Err(error) if error.is_retryable() => {
-                    let options = self.federation.options();
-                    tokio::time::sleep(options.compute_retry_delay(failure_count, &error)).await;
-                    failure_count += 1;
-                }
-                result => return result,
-            }
-        }
-    }
-
-    async fn attempt_request(&self, request: Request) -> Result<Response> {
+    async fn attempt_call<Output>(&self, call: Call<Output>) -> Result<Output> {
         let (reply, response) = oneshot::channel();
-        self.send_command(Command::Call(Box::new(request), reply));
-        response.await.map_err(|_| Error::Closed)?
+        self.send_command(Command::Call(Box::new(call.request), reply));
+        Ok((call.parse_response)(response.await.map_err(|_| Error::Closed)??)?)
     }
 
     fn send_command(&self, command: Command) {
         // The driver ends early only with its runtime, which the dropped reply reports.
         let _ = self.commands.send(command);
-    }
-}
-
-fn convert_to_keys(response: Response) -> Result<KeyBundle> {
-    match response {
-        Response::Account(AccountResponse::Keys(bundle)) => Ok(bundle),
-        _ => Err(Error::new_unexpected_response("Keys")),
     }
 }

@@ -1,6 +1,6 @@
 //! The task behind a device session, which owns the socket and every unfinished request.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,16 +8,19 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, FutureExt, OptionFuture};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
+use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{
-    AccountRequest, AccountResponse, CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus,
-    RelayFrame, Request, Response,
+    AccountRequest, CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus, RelayFrame,
+    Request, Response, Timestamp,
 };
+use vireo_reliability::PendingRequests;
 
 use super::connection::Reply;
 use super::federation::NodeConnection;
 use super::liveness::Liveness;
 use super::login::Connector;
-use super::socket::Socket;
+use super::relay_clock::RelayClock;
+use super::socket::{Socket, SocketEvent};
 use super::submit_queue::{Signer, SubmitQueue};
 use super::subscription::Subscription;
 use super::{Push, Submission, SubmitCallback};
@@ -30,6 +33,7 @@ pub(super) enum Command {
     Subscribe(Cursor, mpsc::Sender<Push>),
     Acknowledge(Cursor),
     UpdateRoute(Box<CommittedRoute>),
+    #[cfg(feature = "load-driver")]
     ResetConnection,
 }
 
@@ -43,12 +47,15 @@ pub(super) struct Driver {
     /// Holds one entry for each waiting caller.
     unsent_calls: VecDeque<(Box<Request>, Reply)>,
     /// The transmission time and the caller of each request id.
-    unanswered_calls: BTreeMap<u64, (Instant, Reply)>,
+    unanswered_calls: PendingRequests<(Instant, Reply)>,
     subscription: Option<Subscription>,
     resolutions: Option<mpsc::Sender<(MessageKey, MessageStatus)>>,
     unsent_acknowledgement: Option<Cursor>,
     /// At most one is in flight, which coalesces the others.
     unanswered_acknowledgement: Option<(u64, Cursor)>,
+    /// When to read the home's clock again, which bounds the drift of a long connection.
+    clock_refresh_at: Instant,
+    unanswered_clock_request: Option<(u64, boot_time::Instant)>,
     is_reset_requested: bool,
 }
 
@@ -64,11 +71,13 @@ impl Driver {
             commands,
             submits: SubmitQueue::new(last_key),
             unsent_calls: VecDeque::new(),
-            unanswered_calls: BTreeMap::new(),
+            unanswered_calls: PendingRequests::default(),
             subscription: None,
             resolutions,
             unsent_acknowledgement: None,
             unanswered_acknowledgement: None,
+            clock_refresh_at: Instant::now(),
+            unanswered_clock_request: None,
             is_reset_requested: false,
         }
     }
@@ -124,7 +133,7 @@ impl Driver {
     async fn serve_home(&mut self, mut connection: NodeConnection) -> Error {
         loop {
             self.is_reset_requested = false;
-            let url = connection.url.clone();
+            let url = connection.socket.url.clone();
             let mut failover = None;
             let result = self.serve_connection(connection, &mut failover).await;
             self.abandon_unanswered_requests();
@@ -157,7 +166,9 @@ impl Driver {
         connection: NodeConnection,
         failover: &mut Option<Failover>,
     ) -> Result<NodeConnection> {
-        let NodeConnection { mut socket, url, .. } = connection;
+        let mut socket = connection.socket;
+        self.clock_refresh_at = Instant::now() + CLOCK_REFRESH_INTERVAL;
+        self.submits.start_connection(socket.round_trip);
         let connector = self.connector.clone();
         let options = connector.federation.options();
         let mut liveness = Liveness::new(options, connector.is_home_replicated(), Instant::now());
@@ -175,10 +186,14 @@ impl Driver {
             let full_channel =
                 self.subscription.as_ref().and_then(Subscription::get_full_channel).cloned();
             self.transmit_requests(&mut socket, now);
+            match self.get_oldest_request_time().or(liveness.pinged_at) {
+                Some(_) => socket.timer.start(now),
+                None => socket.timer.stop(),
+            }
             let is_reading =
                 !self.subscription.as_ref().is_some_and(Subscription::is_blocking_reads);
             let (deadline, timeout) = self
-                .find_next_timeout(&liveness, is_reading, failover.is_some())
+                .find_next_timeout(&socket, &liveness, is_reading, failover.is_some())
                 .unwrap_or((now + liveness.ping_interval, Timeout::Retry));
             if deadline <= now {
                 match timeout {
@@ -187,14 +202,9 @@ impl Driver {
                         liveness.pinged_at = Some(now);
                     }
                     Timeout::Failover => {
-                        *failover = Some(Box::pin(connector.clone().fail_over(url.clone())));
+                        *failover = Some(Box::pin(connector.clone().fail_over(socket.url.clone())));
                     }
-                    Timeout::Response => {
-                        let limit = options.request_timeout;
-                        return Err(Error::Unreachable(format!(
-                            "{url} sent no response for {limit:?}"
-                        )));
-                    }
+                    Timeout::Response => return Err(socket.record_expiry()),
                     Timeout::ReadStall => {
                         self.subscription.iter_mut().for_each(Subscription::suspend)
                     }
@@ -208,11 +218,15 @@ impl Driver {
             }
 
             tokio::select! {
-                frame = poll_fn(|context| socket.poll_frame(context, is_reading)) => {
-                    let frame = frame?;
-                    let received_at = Instant::now();
-                    liveness.record_frame(received_at, frame.is_none());
-                    if let Some(frame) = frame {
+                // The socket goes first, so that a busy process reads an answer before it times out.
+                biased;
+                event = poll_fn(|context| socket.poll_event(context, is_reading)) => {
+                    let (event, received_at) = (event?, Instant::now());
+                    liveness.record_frame(received_at, matches!(event, SocketEvent::Pong));
+                    if let SocketEvent::Progress | SocketEvent::Frame(RelayFrame::Entry(_)) = event {
+                        liveness.progressed_at = received_at;
+                    }
+                    if let SocketEvent::Frame(frame) = event {
                         self.handle_frame(frame, received_at)?;
                     }
                     let failover_time = liveness.get_failover_time(self.submits.waiting_since());
@@ -231,11 +245,11 @@ impl Driver {
 
     fn find_next_timeout(
         &self,
+        socket: &Socket,
         liveness: &Liveness,
         is_reading: bool,
         is_failing_over: bool,
     ) -> Option<(Instant, Timeout)> {
-        let request_timeout = self.connector.federation.options().request_timeout;
         let requested_at = self.get_oldest_request_time();
         let submitted_at = self.submits.waiting_since().filter(|_| is_reading);
         let deadlines = [
@@ -244,13 +258,12 @@ impl Driver {
                 liveness.get_failover_time(submitted_at).filter(|_| !is_failing_over),
                 Timeout::Failover,
             ),
-            (liveness.pinged_at.map(|time| time + request_timeout), Timeout::Response),
-            (requested_at.map(|time| time + request_timeout), Timeout::Response),
+            (socket.timer.get_deadline(), Timeout::Response),
             (
                 requested_at.filter(|_| !is_reading).map(|time| time + MAX_READ_STALL),
                 Timeout::ReadStall,
             ),
-            (self.submits.retry_at(), Timeout::Retry),
+            (self.submits.get_resume_time(), Timeout::Retry),
         ];
         deadlines.into_iter().filter_map(|(time, timeout)| Some((time?, timeout))).min()
     }
@@ -277,6 +290,7 @@ impl Driver {
             Command::UpdateRoute(route) => {
                 self.is_reset_requested |= self.connector.update_route(&route)
             }
+            #[cfg(feature = "load-driver")]
             Command::ResetConnection => self.is_reset_requested = true,
         }
     }
@@ -302,7 +316,11 @@ impl Driver {
             && let Some((request, reply)) = self.unsent_calls.pop_front()
         {
             if !reply.is_closed() {
-                self.unanswered_calls.insert(socket.enqueue_request(*request), (now, reply));
+                if let Request::GetKeys(_) = *request {
+                    self.submits.expect_submission();
+                }
+                self.unanswered_calls
+                    .insert_with_id(socket.enqueue_request(*request), (now, reply));
             }
         }
         if self.unanswered_acknowledgement.is_none()
@@ -314,10 +332,15 @@ impl Driver {
         if let Some(subscription) = &mut self.subscription {
             subscription.poll_transmit(socket);
         }
+        if self.clock_refresh_at <= now && self.unanswered_clock_request.is_none() {
+            self.clock_refresh_at = now + CLOCK_REFRESH_INTERVAL;
+            self.unanswered_clock_request =
+                Some((socket.enqueue_request(Request::GetTime), boot_time::Instant::now()));
+        }
     }
 
     fn get_oldest_request_time(&self) -> Option<Instant> {
-        let call_time = self.unanswered_calls.first_key_value().map(|(_, (time, _))| *time);
+        let call_time = self.unanswered_calls.iter().next().map(|(_, (time, _))| *time);
         call_time.into_iter().chain(self.submits.waiting_since()).min()
     }
 
@@ -341,7 +364,7 @@ impl Driver {
                 self.connector.state.send_modify(|state| state.receipt = Some(receipt));
             }
             RelayFrame::Hello { .. } | RelayFrame::Closing(_) => {
-                return Err(Error::new_unexpected_response("Response"));
+                return Err(UnexpectedResponse { expected: "Response" }.into());
             }
         }
         Ok(())
@@ -353,15 +376,15 @@ impl Driver {
             if error.is_refusal(ErrorCode::Moved) {
                 return Err(error.clone());
             }
+            if error.is_refusal(ErrorCode::KeyInFuture) {
+                self.clock_refresh_at = now;
+            }
             if error.is_retryable() && !error.is_refusal(ErrorCode::AfterNotSaved) {
                 self.connector.state.send_modify(|state| state.last_error = Some(error.clone()));
             }
         }
         if self.submits.is_unanswered(id) {
-            let status = result.and_then(|response| match response {
-                Response::Account(AccountResponse::Saved(status)) => Ok(status),
-                _ => Err(Error::new_unexpected_response("Saved")),
-            });
+            let status = result.and_then(|response| Ok(response.into_saved()?));
             let relay_time = self.connector.state.borrow().get_relay_time().unwrap_or_default();
             self.submits.handle_response(
                 id,
@@ -370,11 +393,18 @@ impl Driver {
                 relay_time,
                 self.connector.federation.options(),
             );
-        } else if let Some((_, reply)) = self.unanswered_calls.remove(&id) {
+        } else if let Some((_, reply)) = self.unanswered_calls.remove(id) {
             let _ = reply.send(result);
         } else if self.unanswered_acknowledgement.is_some_and(|(request_id, _)| request_id == id) {
             // A refused acknowledgement only delays collection until the next one.
             self.unanswered_acknowledgement = None;
+        } else if let Some((_, requested_at)) =
+            self.unanswered_clock_request.take_if(|(request_id, _)| *request_id == id)
+        {
+            // After a refusal, the current estimate serves until the next request.
+            if let Ok(response) = result {
+                self.refine_clock(response.into_time()?, requested_at);
+            }
         } else if let Some(subscription) = &mut self.subscription
             && subscription.is_unanswered(id)
         {
@@ -383,9 +413,19 @@ impl Driver {
         Ok(())
     }
 
+    fn refine_clock(&self, relay_time: Timestamp, requested_at: boot_time::Instant) {
+        let now = boot_time::Instant::now();
+        if let Some(reading) = RelayClock::new(relay_time, requested_at, now) {
+            self.connector
+                .state
+                .send_modify(|state| state.clock.get_or_insert(reading).refine(reading, now));
+        }
+    }
+
     fn abandon_unanswered_requests(&mut self) {
+        self.unanswered_clock_request = None;
         self.submits.restart_transmission();
-        for (_, reply) in std::mem::take(&mut self.unanswered_calls).into_values() {
+        for (_, reply) in self.unanswered_calls.drain() {
             let _ = reply.send(Err(Error::Unreachable("the connection was lost".to_owned())));
         }
         if let Some((_, cursor)) = self.unanswered_acknowledgement.take() {
@@ -405,11 +445,12 @@ enum Timeout {
     Response,
     /// An unread subscription delays a response: discard its entries and read on.
     ReadStall,
-    /// Refused submits are due.
+    /// Refused or paused submits are due.
     Retry,
 }
 
 const MAX_UNANSWERED_CALLS: usize = 256;
+const CLOCK_REFRESH_INTERVAL: Duration = Duration::from_mins(10);
 const MAX_READ_STALL: Duration = Duration::from_millis(500);
 /// A connection that lasted this long resets the reconnection backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);

@@ -6,14 +6,18 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
+use tokio::time::timeout;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
+use vireo_protocol::call::{self, Call};
 use vireo_protocol::{
     AccountId, CommittedRoute, DeviceList, FederationId, FederationInfo, RelayDescriptor, RelayId,
-    Request, Response, Signed, Timestamp, Verify,
+    Signed, Timestamp, Verify,
 };
+use vireo_reliability::{RoundTripEstimator, StallTimer};
 
 use super::connection::SharedConnection;
-use super::socket::{Hello, MAX_CACHED_RELAYS, OnFollower, Socket, apply_timeout, race_attempts};
+use super::handshake::{MAX_CACHED_RELAYS, OnFollower, race_attempts};
+use super::socket::{Hello, InitialTimer, Socket};
 use super::{RelayUrl, SessionOptions};
 use crate::{Error, Result};
 
@@ -25,6 +29,8 @@ struct Shared {
     info: FederationInfo,
     options: SessionOptions,
     directory: DirectoryClient,
+    /// Of the handshakes with all relays, as an estimate for the directory.
+    round_trip: Mutex<RoundTripEstimator>,
     relays: Cache<RelayId, KnownRelay>,
     connections: Mutex<HashMap<RelayId, Weak<SharedConnection>>>,
 }
@@ -34,13 +40,13 @@ struct KnownRelay {
     descriptor: Arc<Signed<RelayDescriptor>>,
     /// The index in `client_urls` of the node that last accepted a connection.
     leader_index: usize,
+    timer: InitialTimer,
 }
 
 /// An open connection to the serving node of a relay.
 pub(super) struct NodeConnection {
     pub socket: Box<Socket>,
     pub hello: Hello,
-    pub url: RelayUrl,
 }
 
 impl Federation {
@@ -48,13 +54,14 @@ impl Federation {
     pub fn new(info: FederationInfo, options: SessionOptions) -> Self {
         let directory_options = ClientOptions {
             source_address: options.source_address,
-            timeout: options.request_timeout.min(LOOKUP_TIMEOUT),
+            timeout: MAX_LOOKUP_TIMEOUT,
             ..ClientOptions::default()
         };
         Self(Arc::new(Shared {
             directory: DirectoryClient::new(info.clone(), directory_options),
             info,
             options,
+            round_trip: Mutex::default(),
             relays: Cache::new(MAX_CACHED_RELAYS),
             connections: Mutex::default(),
         }))
@@ -110,7 +117,8 @@ impl Federation {
         let relay = descriptor.relay;
         if self.get_descriptor(relay).is_none_or(|cached| cached.version < descriptor.version) {
             let descriptor = Arc::new(self.verify_record(descriptor)?);
-            self.0.relays.insert(relay, KnownRelay { descriptor, leader_index: 0 });
+            let timer = create_timer(self.options());
+            self.0.relays.insert(relay, KnownRelay { descriptor, leader_index: 0, timer });
         }
         Ok(relay)
     }
@@ -122,7 +130,8 @@ impl Federation {
 
     /// Asks the directory for the route of `account`; `None` if it is not registered.
     pub async fn look_up_route(&self, account: AccountId) -> Result<Option<CommittedRoute>> {
-        let result = self.0.directory.look_up_route(account).await;
+        let result =
+            self.run_lookup("the directory", self.0.directory.look_up_route(account)).await?;
         result.map_err(|error| Error::Unreachable(error.to_string()))
     }
 
@@ -164,7 +173,7 @@ impl Federation {
             let Ok(mut url) = urls[index].parse::<RelayUrl>() else { continue };
             url.relay = Some(relay);
             if Some(&url) != excluded_url {
-                attempts.push(Box::pin(self.connect_node(url, index)));
+                attempts.push(Box::pin(self.connect_node(url, index, known.timer.clone())));
             }
         }
         let (connection, leader_index) =
@@ -176,15 +185,35 @@ impl Federation {
         Ok(connection)
     }
 
-    async fn connect_node(&self, url: RelayUrl, index: usize) -> Result<(NodeConnection, usize)> {
-        let attempt = Box::pin(Socket::open(&url, self.options(), OnFollower::Wait));
-        let (socket, hello) = apply_timeout(self.options().request_timeout, &url, attempt).await?;
-        Ok((NodeConnection { socket, hello, url }, index))
+    async fn connect_node(
+        &self,
+        url: RelayUrl,
+        index: usize,
+        timer: InitialTimer,
+    ) -> Result<(NodeConnection, usize)> {
+        let (socket, hello) =
+            Box::pin(Socket::open(&url, self.options(), OnFollower::Wait, timer)).await?;
+        self.0.round_trip.lock().add_sample(socket.round_trip);
+        Ok((NodeConnection { socket, hello }, index))
+    }
+
+    /// Bounds the time for which a connection attempt waits for `lookup` at `server`.
+    async fn run_lookup<T>(
+        &self,
+        server: impl std::fmt::Display,
+        lookup: impl Future<Output = T>,
+    ) -> Result<T> {
+        let limit = self.options().request_timeout.min(BASE_LOOKUP_TIMEOUT)
+            + LOOKUP_ROUND_TRIP_COUNT * self.0.round_trip.lock().get_smoothed();
+        timeout(limit, lookup)
+            .await
+            .map_err(|_| Error::Unreachable(format!("{server} did not answer within {limit:.1?}")))
     }
 
     /// Asks the directory for the descriptor of `relay`. A failure keeps the cached one.
     pub(super) async fn refresh_descriptor(&self, relay: RelayId) {
-        if let Ok(Some(descriptor)) = self.0.directory.get_descriptor(relay).await
+        let lookup = self.run_lookup("the directory", self.0.directory.get_descriptor(relay));
+        if let Ok(Ok(Some(descriptor))) = lookup.await
             && let Err(error) = self.add_descriptor(descriptor)
         {
             tracing::warn!(%relay, %error, "the directory returned an invalid descriptor");
@@ -193,8 +222,8 @@ impl Federation {
 
     /// Asks `source` for the descriptor of `relay`, for devices that cannot reach the directory.
     pub(super) async fn fetch_descriptor(&self, relay: RelayId, source: RelayId) {
-        let request = self.request_descriptors(source, Request::GetRelay(relay));
-        if let Err(error) = apply_timeout(LOOKUP_TIMEOUT, source, request).await {
+        let request = self.request_descriptors(source, call::get_relay(relay));
+        if let Err(error) = self.run_lookup(source, request).await.flatten() {
             tracing::debug!(%relay, %error, "cannot fetch the descriptor");
         }
     }
@@ -203,14 +232,10 @@ impl Federation {
     pub(super) async fn request_descriptors(
         &self,
         source: RelayId,
-        request: Request,
+        call: Call<Vec<Signed<RelayDescriptor>>>,
     ) -> Result<Vec<RelayId>> {
-        match self.get_shared_connection(source).send_request(request).await? {
-            Response::Relays(descriptors) => {
-                descriptors.into_iter().map(|descriptor| self.add_descriptor(descriptor)).collect()
-            }
-            _ => Err(Error::new_unexpected_response("Relays")),
-        }
+        let descriptors = self.get_shared_connection(source).send_request(call).await?;
+        descriptors.into_iter().map(|descriptor| self.add_descriptor(descriptor)).collect()
     }
 
     pub(super) fn get_shared_connection(&self, relay: RelayId) -> Arc<SharedConnection> {
@@ -225,9 +250,14 @@ impl Federation {
 }
 
 async fn fetch_hello(url: &RelayUrl, options: &SessionOptions) -> Result<Hello> {
-    let attempt = Box::pin(Socket::open(url, options, OnFollower::Redirect));
-    Ok(apply_timeout(options.request_timeout, url, attempt).await?.1)
+    Ok(Box::pin(Socket::open(url, options, OnFollower::Redirect, create_timer(options))).await?.1)
 }
 
-/// Bounds a lookup that a connection attempt waits for.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+fn create_timer(options: &SessionOptions) -> InitialTimer {
+    Arc::new(Mutex::new(StallTimer::new(options.request_timeout)))
+}
+
+const BASE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// TCP, a proxy's tunnel, TLS, the server's status and the request.
+const LOOKUP_ROUND_TRIP_COUNT: u32 = 5;
+const MAX_LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);

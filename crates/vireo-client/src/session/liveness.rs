@@ -15,13 +15,15 @@ pub(super) struct Liveness {
     /// When the ping was sent after which nothing has been received.
     pub pinged_at: Option<Instant>,
     failover_delay: Duration,
+    /// When a transfer last progressed that the answer to a submit may be waiting for.
+    pub progressed_at: Instant,
 }
 
 impl Liveness {
     pub fn new(options: &SessionOptions, is_replicated: bool, now: Instant) -> Self {
         let ping_interval =
             if is_replicated { options.failover_ping_interval } else { options.ping_interval };
-        let failover_delay = MAX_FAILOVER_DELAY;
+        let failover_delay = INITIAL_FAILOVER_DELAY;
         Self {
             is_replicated,
             ping_interval,
@@ -29,14 +31,16 @@ impl Liveness {
             received_at: now,
             pinged_at: None,
             failover_delay,
+            progressed_at: now,
         }
     }
 
     pub fn record_frame(&mut self, now: Instant, is_pong: bool) {
         self.received_at = now;
-        if let Some(pinged_at) = self.pinged_at.take().filter(|_| is_pong) {
-            let round_trip = now - pinged_at;
-            self.failover_delay = MAX_FAILOVER_DELAY.min(MIN_FAILOVER_DELAY + 2 * round_trip);
+        if let Some(pinged_at) = self.pinged_at.take() {
+            let delay = MIN_FAILOVER_DELAY + 2 * (now - pinged_at);
+            // Any other arrival shows only that the round trip is at least this long.
+            self.failover_delay = if is_pong { delay } else { delay.max(self.failover_delay) };
         }
     }
 
@@ -55,7 +59,7 @@ impl Liveness {
     pub fn get_failover_time(&self, submitted_at: Option<Instant>) -> Option<Instant> {
         let overdue_at = submitted_at
             .filter(|&time| time >= self.connected_at + BACKLOG_PERIOD)
-            .map(|time| time + REQUEST_PING_DELAY);
+            .map(|time| time.max(self.progressed_at) + REQUEST_PING_DELAY);
         let stalled_at = self.pinged_at.into_iter().chain(overdue_at).min();
         stalled_at.filter(|_| self.is_replicated).map(|time| time + self.failover_delay)
     }
@@ -65,7 +69,7 @@ impl Liveness {
 const REQUEST_PING_DELAY: Duration = Duration::from_millis(150);
 /// A needless failover costs only handshakes with followers: the connection stays open meanwhile.
 const MIN_FAILOVER_DELAY: Duration = Duration::from_millis(150);
-const MAX_FAILOVER_DELAY: Duration = Duration::from_millis(400);
+const INITIAL_FAILOVER_DELAY: Duration = Duration::from_millis(400);
 /// A new leader is slow to answer a connection's first submits, because every device resubmits.
 const BACKLOG_PERIOD: Duration = Duration::from_secs(2);
 
@@ -77,9 +81,13 @@ mod tests {
     fn failover_delay_follows_the_round_trip_of_the_last_pong() {
         let now = Instant::now();
         let mut liveness = Liveness::new(&SessionOptions::default(), true, now);
-        for (round_trip_ms, is_pong, expected_ms) in
-            [(1, false, 400), (10, true, 170), (90, false, 170), (300, true, 400)]
-        {
+        for (round_trip_ms, is_pong, expected_ms) in [
+            (1, false, 400),
+            (10, true, 170),
+            (5, false, 170),
+            (90, false, 330),
+            (2000, true, 4150),
+        ] {
             liveness.pinged_at = Some(now);
             liveness.record_frame(now + Duration::from_millis(round_trip_ms), is_pong);
             assert_eq!(liveness.get_failover_time(None), None);

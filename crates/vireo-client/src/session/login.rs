@@ -7,12 +7,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
-    AccountId, AccountInfo, AccountRequest, AccountResponse, CommittedRoute, Cursor, ErrorCode,
-    Login, ReadTimeline, Receipt, RelayId, Request, Response, SecretKey, Signed, TimelinePage,
+    AccountId, AccountInfo, CommittedRoute, Cursor, ErrorCode, Login, ReadTimeline, Receipt,
+    RelayId, Request, SecretKey, Signed, TimelinePage, call,
 };
+use vireo_reliability::{Backoff, Jitter};
 
 use super::federation::NodeConnection;
-use super::socket::apply_timeout;
+use super::subscription::parse_start;
 use super::{Federation, RelayUrl, SessionState};
 use crate::{Error, Result};
 
@@ -102,11 +103,16 @@ impl Connector {
         if self.is_home_replicated() {
             sleep(FAILOVER_PERIOD).await;
         }
-        let mut interval = INITIAL_LOOKUP_INTERVAL;
+        let mut lookup_count = 0;
         loop {
-            sleep(interval.mul_f64(rand::random_range(0.5..1.0))).await;
+            sleep(LOOKUP_BACKOFF.compute_jittered_delay(
+                lookup_count,
+                Jitter::Half,
+                rand::random(),
+            ))
+            .await;
             self.refresh_route().await;
-            interval = MAX_LOOKUP_INTERVAL.min(interval * 2);
+            lookup_count += 1;
         }
     }
 
@@ -176,8 +182,9 @@ impl Federation {
         let mut connection = self.connect(relay, None).await?;
         let info = self.log_in(&mut connection, account, device_key, None).await?;
         let cursor = Cursor { incarnation: info.route.incarnation, position: info.last_position };
-        let request = connection.socket.send_request(Request::Subscribe(cursor));
-        apply_timeout(self.options().request_timeout, relay, request).await?;
+        let subscribe =
+            call::Call { request: Request::Subscribe(cursor), parse_response: parse_start };
+        connection.socket.send_request(subscribe).await?;
         Ok(info)
     }
 
@@ -203,12 +210,7 @@ impl Federation {
             connection = prove_device().await?;
         }
         let read = ReadTimeline { after, limit: MAX_PAGE_ENTRIES, archived: true };
-        let request =
-            connection.socket.send_request(Request::Account(AccountRequest::ReadTimeline(read)));
-        match apply_timeout(self.options().request_timeout, relay, request).await? {
-            Response::Account(AccountResponse::Timeline(page)) => Ok(page),
-            _ => Err(Error::new_unexpected_response("Timeline")),
-        }
+        connection.socket.send_request(call::read_timeline(read).into()).await
     }
 
     async fn log_in(
@@ -218,17 +220,13 @@ impl Federation {
         device_key: &SecretKey,
         receipt: Option<Signed<Receipt>>,
     ) -> Result<Box<AccountInfo>> {
-        let NodeConnection { socket, hello, url } = connection;
+        let NodeConnection { socket, hello } = connection;
         let relay = hello.info.descriptor.relay;
         if let Some(receipt) = receipt.filter(|receipt| receipt.relay == relay) {
             socket.enqueue_request(Request::PresentReceipt(receipt));
         }
         let login = Login { relay, nonce: hello.nonce, account, device: device_key.to_id() };
-        let request = socket.send_request(Request::Login(device_key.sign(self.id(), login)));
-        match apply_timeout(self.options().request_timeout, url, request).await? {
-            Response::Account(AccountResponse::Account(info)) => Ok(info),
-            _ => Err(Error::new_unexpected_response("Account")),
-        }
+        socket.send_request(call::log_in(device_key.sign(self.id(), login))).await
     }
 }
 
@@ -239,5 +237,4 @@ fn is_login_refusal(code: ErrorCode) -> bool {
 /// For this long, a replicated home is assumed to be electing a leader.
 const FAILOVER_PERIOD: Duration = Duration::from_secs(5);
 const FAILOVER_RETRY_DELAY: Duration = Duration::from_millis(200);
-const INITIAL_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(8);
+const LOOKUP_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));

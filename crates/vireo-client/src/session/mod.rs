@@ -6,7 +6,9 @@
 mod connection;
 mod device;
 mod driver;
+mod fair_queue;
 mod federation;
+mod handshake;
 mod liveness;
 mod login;
 mod options;
@@ -16,11 +18,15 @@ mod relay_url;
 mod socket;
 mod submit_queue;
 mod subscription;
+#[cfg(feature = "load-driver")]
 mod timeline_reader;
+mod upload_window;
 
 pub use device::{DeviceConfig, DeviceSession, Push, SessionState};
 pub use federation::Federation;
 pub use options::SessionOptions;
 pub use relay_url::RelayUrl;
 pub use submit_queue::{Saved, Submission, SubmitCallback};
+#[cfg(feature = "load-driver")]
 pub use timeline_reader::TimelineReader;
+pub use vireo_transport::ProxyRules;

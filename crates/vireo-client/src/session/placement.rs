@@ -5,8 +5,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use vireo_protocol::limits::MAX_STANDBY_ROUTES;
 use vireo_protocol::{
-    AccountResponse, CommittedRoute, DeviceList, InitialState, Placement, PlacementStatus, RelayId,
-    Request, Response, Route, SecretKey, Signed,
+    CommittedRoute, DeviceList, InitialState, Placement, PlacementStatus, RelayId, Route,
+    SecretKey, Signed, call,
 };
 
 use super::Federation;
@@ -56,7 +56,7 @@ impl Federation {
 
     /// Asks `source`, in one attempt, for a random sample of the other relays.
     pub async fn sample_relays(&self, source: RelayId) -> Result<Vec<RelayId>> {
-        self.request_descriptors(source, Request::SampleRelays).await
+        self.request_descriptors(source, call::sample_relays()).await
     }
 
     /// Gives `placement` to the relay that it names, and waits until that relay serves the account.
@@ -72,15 +72,11 @@ impl Federation {
     ) -> Result<CommittedRoute> {
         let route = placement.route.record;
         let connection = self.get_shared_connection(route.home);
-        let request = Request::Place { placement, invite };
+        let request = call::place_account(placement, invite);
         let started_at = Instant::now();
         let mut failure_count = 0;
         loop {
-            let progress = match connection.send_request(request.clone()).await {
-                Ok(Response::Account(AccountResponse::Placement(status))) => Ok(status),
-                Ok(_) => Err(Error::new_unexpected_response("Placement")),
-                Err(error) => Err(error),
-            };
+            let progress = connection.send_request(request.clone()).await;
             let delay = match &progress {
                 Ok(PlacementStatus::Complete(committed)) => {
                     return self.verify_placement(route, *committed);

@@ -22,6 +22,13 @@ impl RelayClock {
         (received_at - requested_at <= MAX_LEAD).then_some(Self { relay_time, requested_at })
     }
 
+    /// Adopts `reading`, which has just arrived, unless it only confirms a closer estimate.
+    pub fn refine(&mut self, reading: Self, now: Instant) {
+        if !(reading.relay_time..reading.get_time(now)).contains(&self.get_time(now)) {
+            *self = reading;
+        }
+    }
+
     pub fn get_time(&self, now: Instant) -> Timestamp {
         let elapsed = now - self.requested_at;
         self.relay_time + (elapsed + elapsed / DRIFT_DIVISOR + ROUNDING_ERROR)
@@ -48,6 +55,21 @@ mod tests {
             let clock = RelayClock::new(request_time + read_delay, requested_at, received_at);
             let estimate = clock.unwrap().get_time(received_at);
             assert_eq!(estimate, request_time + response_time + read_delay + ROUNDING_ERROR);
+        }
+    }
+
+    #[test]
+    fn later_reading_replaces_an_estimate_that_is_looser_or_contradicted() {
+        let now = Instant::now() + MAX_LEAD;
+        let create_reading = |time, response_ms| {
+            RelayClock::new(Timestamp(time), now - Duration::from_millis(response_ms), now).unwrap()
+        };
+        for (time, response_ms, expected) in
+            [(950, 900, 1101), (1000, 10, 1011), (5000, 10, 5011), (0, 10, 11)]
+        {
+            let mut clock = create_reading(1000, 100);
+            clock.refine(create_reading(time, response_ms), now);
+            assert_eq!(clock.get_time(now), Timestamp(expected));
         }
     }
 

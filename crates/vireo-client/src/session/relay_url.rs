@@ -13,7 +13,7 @@ use crate::Error;
 pub struct RelayUrl {
     /// An IPv6 address keeps its brackets.
     host: String,
-    pub(super) port: u16,
+    port: u16,
     path: String,
     pub(super) relay: Option<RelayId>,
 }
@@ -21,6 +21,10 @@ pub struct RelayUrl {
 impl RelayUrl {
     pub(super) fn host_name(&self) -> &str {
         self.host.trim_matches(['[', ']'])
+    }
+
+    pub(super) fn to_address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
     }
 
     pub(super) fn to_socket_url(&self) -> String {

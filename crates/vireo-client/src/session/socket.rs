@@ -3,43 +3,43 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use futures_util::future::select_ok;
 use futures_util::{SinkExt, StreamExt};
-use quick_cache::sync::Cache;
-use rustls::ClientConfig;
-use rustls::pki_types::ServerName;
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
-use tokio::time::{Duration, sleep, timeout};
-use tokio_rustls::TlsConnector;
-use tokio_tungstenite::tungstenite::client::IntoClientRequest;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use parking_lot::Mutex;
+use tokio::time::{Duration, Instant, timeout_at};
 use tokio_tungstenite::tungstenite::{self, Message};
-use tokio_tungstenite::{WebSocketStream, client_async_with_config};
-use vireo_protocol::limits::MAX_FRAME_BYTES;
-use vireo_protocol::{
-    ClientFrame, LEADER_HEADER, Nonce, RelayFrame, RelayId, RelayInfo, Request, Response,
-    WAIT_FOR_LEADERSHIP_HEADER, decode, encode,
-};
-use vireo_transport::{ClientStream, MonitoredStream, build_device_client_config};
+use vireo_protocol::call::{Call, UnexpectedResponse};
+use vireo_protocol::{ClientFrame, Nonce, RelayFrame, RelayInfo, Request, decode, encode};
+use vireo_reliability::StallTimer;
+use vireo_transport::Arrival;
 
+use super::handshake::{OnFollower, Stream, open_stream};
 use super::relay_clock::RelayClock;
 use super::{RelayUrl, SessionOptions};
 use crate::{Error, Result};
 
 /// A connection that writes its queued requests while its owner waits for a frame.
 pub(super) struct Socket {
-    stream: WebSocketStream<ClientStream>,
+    stream: Stream,
     /// Bounded by the owner's window of unanswered requests.
     unsent: VecDeque<Message>,
     needs_flush: bool,
     last_request_id: u64,
+    /// The owner runs it while it expects an answer, and the socket records the progress.
+    pub timer: StallTimer<Instant>,
+    initial_timer: InitialTimer,
+    /// The time from the upgrade request to its response.
+    pub round_trip: Duration,
+    pub url: RelayUrl,
     /// Whether the relay has sent `Closing`.
     pub is_closed: bool,
 }
+
+/// The stopped timer with which the next connection to a relay starts. It carries the round trips
+/// and expiries of the earlier ones.
+pub(super) type InitialTimer = Arc<Mutex<StallTimer<Instant>>>;
 
 /// The content of a relay's first frame.
 pub(super) struct Hello {
@@ -48,13 +48,13 @@ pub(super) struct Hello {
     pub clock: RelayClock,
 }
 
-/// What [`Socket::open`] does at a node that is not its relay's leader.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum OnFollower {
-    /// Waits for the node to win an election. The caller tries the other nodes meanwhile.
-    Wait,
-    /// Connects to the leader that the node names.
-    Redirect,
+pub(super) enum SocketEvent {
+    Frame(RelayFrame),
+    /// A part of a frame has arrived, here or at the relay.
+    Progress,
+    Ping,
+    /// The answer to [`Socket::enqueue_ping`]. A relay that cannot serve requests sends it too.
+    Pong,
 }
 
 impl Socket {
@@ -62,32 +62,43 @@ impl Socket {
         url: &RelayUrl,
         options: &SessionOptions,
         on_follower: OnFollower,
+        initial_timer: InitialTimer,
     ) -> Result<(Box<Self>, Hello)> {
-        let (stream, requested_at) = open_stream(url, options, on_follower)
-            .await
-            .map_err(|error| Error::Unreachable(format!("cannot connect to {url}: {error}")))?;
+        let mut timer = *initial_timer.lock();
+        let opened = open_stream(url, options, on_follower, timer.get_timeout()).await;
+        let (stream, requested_at) = opened.map_err(|error| {
+            if error.kind() == io::ErrorKind::TimedOut {
+                timer.record_expiry();
+                *initial_timer.lock() = timer;
+            }
+            Error::Unreachable(format!("cannot connect to {url}: {error}"))
+        })?;
+        let round_trip = requested_at.elapsed();
+        timer.set_round_trip(round_trip);
+        *initial_timer.lock() = timer;
         let mut socket = Box::new(Self {
             stream,
             unsent: VecDeque::new(),
             needs_flush: false,
             last_request_id: 0,
+            timer,
+            initial_timer,
+            round_trip,
+            url: url.clone(),
             is_closed: false,
         });
-        match socket.receive_frame().await? {
-            RelayFrame::Hello { info, nonce } => match url.relay {
-                Some(expected) if expected != info.descriptor.relay => Err(Error::Unreachable(
-                    format!("{url} is relay {}, expected {expected}", info.descriptor.relay),
-                )),
-                _ => {
-                    let clock = RelayClock::new(info.time, requested_at, boot_time::Instant::now())
-                        .ok_or_else(|| {
-                            Error::Unreachable(format!("the time of {url} arrived too late"))
-                        })?;
-                    Ok((socket, Hello { info, nonce, clock }))
-                }
-            },
-            _ => Err(Error::new_unexpected_response("Hello")),
+        socket.timer.start(Instant::now());
+        let RelayFrame::Hello { info, nonce } = socket.receive_frame().await? else {
+            return Err(UnexpectedResponse { expected: "Hello" }.into());
+        };
+        socket.timer.stop();
+        let relay = info.descriptor.relay;
+        if let Some(expected) = url.relay.filter(|&expected| expected != relay) {
+            return Err(Error::Unreachable(format!("{url} is relay {relay}, expected {expected}")));
         }
+        let clock = RelayClock::new(info.time, requested_at, boot_time::Instant::now())
+            .ok_or_else(|| Error::Unreachable(format!("the time of {url} arrived too late")))?;
+        Ok((socket, Hello { info, nonce, clock }))
     }
 
     /// Queues `request` and returns its id.
@@ -99,37 +110,53 @@ impl Socket {
     }
 
     pub fn enqueue_ping(&mut self) {
-        self.unsent.push_back(Message::Ping(Default::default()));
+        // The payload distinguishes its pong from a progress report, which is empty.
+        self.unsent.push_back(Message::Ping("ping".into()));
     }
 
-    /// Sends `request` and waits for its response, discarding other frames.
-    pub async fn send_request(&mut self, request: Request) -> Result<Response> {
-        let expected_id = self.enqueue_request(request);
+    /// Sends `call` and waits for its response, discarding other frames.
+    pub async fn send_request<Output>(&mut self, call: Call<Output>) -> Result<Output> {
+        let expected_id = self.enqueue_request(call.request);
+        self.timer.start(Instant::now());
         loop {
             if let RelayFrame::Response { request_id, result } = self.receive_frame().await?
                 && request_id == expected_id
             {
-                return Ok(result?);
+                self.timer.stop();
+                return Ok((call.parse_response)(result?)?);
             }
         }
     }
 
-    /// Returns the next frame. Cancel safe.
+    /// Returns the next frame, or an error if the timer expires first. Cancel safe.
     pub async fn receive_frame(&mut self) -> Result<RelayFrame> {
         loop {
-            if let Some(frame) = poll_fn(|context| self.poll_frame(context, true)).await? {
+            let deadline = self.timer.get_deadline();
+            let event = poll_fn(|context| self.poll_event(context, true));
+            let event = match deadline {
+                Some(deadline) => timeout_at(deadline, event).await,
+                None => Ok(event.await),
+            };
+            if let SocketEvent::Frame(frame) = event.map_err(|_| self.record_expiry())?? {
                 return Ok(frame);
             }
         }
     }
 
-    /// Writes queued requests and, if `is_reading`, reads a frame: `None` for a ping or a pong, and
-    /// an error for `Closing`.
-    pub fn poll_frame(
+    /// Doubles the next connection's timeout, and returns the error that ends this one.
+    pub fn record_expiry(&mut self) -> Error {
+        let timeout = self.timer.get_timeout();
+        self.timer.record_expiry();
+        *self.initial_timer.lock() = self.timer;
+        Error::Unreachable(format!("{} sent no response for {timeout:.1?}", self.url))
+    }
+
+    /// Writes queued requests and, if `is_reading`, reads an event. `Closing` is an error.
+    pub fn poll_event(
         &mut self,
         context: &mut Context<'_>,
         is_reading: bool,
-    ) -> Poll<Result<Option<RelayFrame>>> {
+    ) -> Poll<Result<SocketEvent>> {
         // While reading, a write error is left to the read side, which first gets `Closing`.
         if let (Poll::Ready(Err(error)), false) = (self.poll_write(context), is_reading) {
             return Poll::Ready(Err(convert_socket_error(error)));
@@ -137,22 +164,49 @@ impl Socket {
         if !is_reading {
             return Poll::Pending;
         }
-        Poll::Ready(match ready!(self.stream.poll_next_unpin(context)) {
-            Some(Ok(Message::Binary(bytes))) => match decode(&bytes) {
+        let message = self.stream.poll_next_unpin(context);
+        let (tcp_stream, _) = self.stream.get_ref().get_ref();
+        let event = match ready!(tcp_stream.monitor().classify_poll(message)) {
+            Arrival::Partial => SocketEvent::Progress,
+            Arrival::Complete(message) => {
+                let message = message.unwrap_or(Err(tungstenite::Error::ConnectionClosed));
+                self.parse_message(message.map_err(convert_socket_error)?)?
+            }
+        };
+        match event {
+            SocketEvent::Frame(RelayFrame::Response { .. }) => self.record_response(),
+            SocketEvent::Frame(_) | SocketEvent::Progress => {
+                self.timer.record_progress(Instant::now())
+            }
+            SocketEvent::Ping | SocketEvent::Pong => {}
+        }
+        Poll::Ready(Ok(event))
+    }
+
+    fn record_response(&mut self) {
+        let (now, previous_timeout) = (Instant::now(), self.timer.get_timeout());
+        self.timer.record_response(now);
+        if self.timer.get_timeout() < previous_timeout {
+            self.initial_timer.lock().record_response(now);
+        }
+    }
+
+    fn parse_message(&mut self, message: Message) -> Result<SocketEvent> {
+        match message {
+            Message::Binary(bytes) => match decode(&bytes) {
                 Ok(RelayFrame::Closing(error)) => {
                     self.is_closed = true;
                     Err(error.into())
                 }
-                Ok(frame) => Ok(Some(frame)),
+                Ok(frame) => Ok(SocketEvent::Frame(frame)),
                 Err(error) => Err(Error::RelayMisbehaved(error.to_string())),
             },
-            Some(Ok(Message::Ping(_) | Message::Pong(_))) => Ok(None),
-            Some(Ok(Message::Close(_))) | None => {
-                Err(convert_socket_error(tungstenite::Error::ConnectionClosed))
-            }
-            Some(Ok(_)) => Err(Error::RelayMisbehaved("a frame is not binary".to_owned())),
-            Some(Err(error)) => Err(convert_socket_error(error)),
-        })
+            Message::Ping(_) => Ok(SocketEvent::Ping),
+            Message::Pong(payload) if payload.is_empty() => Ok(SocketEvent::Progress),
+            Message::Pong(_) => Ok(SocketEvent::Pong),
+            Message::Close(_) => Err(convert_socket_error(tungstenite::Error::ConnectionClosed)),
+            _ => Err(Error::RelayMisbehaved("a frame is not binary".to_owned())),
+        }
     }
 
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<tungstenite::Result<()>> {
@@ -170,116 +224,12 @@ impl Socket {
     }
 }
 
-/// Bounds one attempt by `limit`; `peer` names the other side in the error.
-pub(super) async fn apply_timeout<T>(
-    limit: Duration,
-    peer: impl std::fmt::Display,
-    attempt: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    timeout(limit, attempt).await.unwrap_or_else(|_| {
-        Err(Error::Unreachable(format!("{peer} did not answer within {limit:?}")))
-    })
-}
-
-/// Starts `attempts` 100 ms apart and returns the first success or the last error, or `None` if
-/// there is no attempt.
-pub(super) async fn race_attempts<T, E>(
-    attempts: Vec<impl Future<Output = Result<T, E>>>,
-) -> Option<Result<T, E>> {
-    let mut staggered = Vec::new();
-    for (index, attempt) in (0..).zip(attempts) {
-        staggered.push(Box::pin(async move {
-            if index > 0 {
-                sleep(ATTEMPT_INTERVAL * index).await;
-            }
-            attempt.await
-        }));
-    }
-    staggered.first()?;
-    Some(select_ok(staggered).await.map(|(value, _)| value))
-}
-
-/// Returns the stream, and when its upgrade was requested.
-async fn open_stream(
-    url: &RelayUrl,
-    options: &SessionOptions,
-    on_follower: OnFollower,
-) -> io::Result<(WebSocketStream<ClientStream>, boot_time::Instant)> {
-    let addresses = lookup_host((url.host_name(), url.port)).await?;
-    let attempts = addresses.map(|address| connect_tcp(address, options)).collect();
-    let stream = race_attempts(attempts).await.ok_or(io::ErrorKind::AddrNotAvailable)??;
-    let server_name = ServerName::try_from(url.host_name().to_owned()).map_err(io::Error::other)?;
-    let stream = TlsConnector::from(get_tls_config(url.relay))
-        .connect(server_name, MonitoredStream::new(stream))
-        .await
-        .map_err(explain_tls_error)?;
-    let config = WebSocketConfig::default()
-        .read_buffer_size(READ_BUFFER_BYTES)
-        .max_message_size(Some(MAX_FRAME_BYTES))
-        .max_frame_size(Some(MAX_FRAME_BYTES));
-    let mut request = url.to_socket_url().into_client_request().map_err(io::Error::other)?;
-    if on_follower == OnFollower::Wait {
-        request.headers_mut().insert(WAIT_FOR_LEADERSHIP_HEADER, 1.into());
-    }
-    let requested_at = boot_time::Instant::now();
-    let error = match Box::pin(client_async_with_config(request, stream, Some(config))).await {
-        Ok((stream, _)) => return Ok((stream, requested_at)),
-        Err(error) => error,
-    };
-    match parse_leader_url(&error).filter(|_| on_follower == OnFollower::Redirect) {
-        Some(mut leader_url) => {
-            leader_url.relay = url.relay;
-            Box::pin(open_stream(&leader_url, options, OnFollower::Wait)).await
-        }
-        None => Err(io::Error::other(error)),
-    }
-}
-
-fn explain_tls_error(error: io::Error) -> io::Error {
-    match error.get_ref().and_then(|source| source.downcast_ref()) {
-        Some(rustls::Error::InvalidCertificate(rustls::CertificateError::UnknownIssuer)) => {
-            io::Error::other(format!(
-                "{error}; a relay with a self-signed certificate needs its own id in the URL, as \
-                 in https://HOST#RELAY_ID"
-            ))
-        }
-        _ => error,
-    }
-}
-
-fn parse_leader_url(error: &tungstenite::Error) -> Option<RelayUrl> {
-    let tungstenite::Error::Http(response) = error else { return None };
-    response.headers().get(LEADER_HEADER)?.to_str().ok()?.parse().ok()
-}
-
-async fn connect_tcp(address: SocketAddr, options: &SessionOptions) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    if let Some(source_address) = options.source_address {
-        socket.bind((source_address, 0).into())?;
-    }
-    if options.reset_on_close {
-        socket.set_zero_linger()?;
-    }
-    socket.set_nodelay(true)?;
-    socket.connect(address).await
-}
-
-/// Shares one configuration for each relay, so that its connections resume TLS sessions.
-fn get_tls_config(relay: Option<RelayId>) -> Arc<ClientConfig> {
-    static CONFIGS: LazyLock<Cache<Option<RelayId>, Arc<ClientConfig>>> =
-        LazyLock::new(|| Cache::new(MAX_CACHED_RELAYS));
-    CONFIGS.get(&relay).unwrap_or_else(|| {
-        let config = Arc::new(build_device_client_config(relay.map(|relay| relay.0)));
-        CONFIGS.insert(relay, config.clone());
-        config
-    })
-}
-
 fn convert_socket_error(error: tungstenite::Error) -> Error {
     Error::Unreachable(format!("the connection to the relay failed: {error}"))
 }
 
-/// Maximum number of relays whose descriptor and TLS configuration are cached.
-pub(super) const MAX_CACHED_RELAYS: usize = 4096;
-const READ_BUFFER_BYTES: usize = 8 * 1024;
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
+impl From<UnexpectedResponse> for Error {
+    fn from(error: UnexpectedResponse) -> Self {
+        Self::new_unexpected_response(error.expected)
+    }
+}

@@ -1,6 +1,7 @@
 //! Pipelined submits that keep their order across retries (go-back-N). No I/O.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use tokio::time::Instant;
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
@@ -8,8 +9,11 @@ use vireo_protocol::{
     AccountId, Blob, Envelope, ErrorCode, FederationId, FlowId, Message, MessageKey, MessageStatus,
     SecretKey, Submit, Timestamp,
 };
+use vireo_reliability::PendingRequests;
 
 use super::SessionOptions;
+use super::fair_queue::{Class, FairQueue};
+use super::upload_window::{MAX_WINDOW_BYTES, Transmission, UploadWindow};
 use crate::{Error, Result};
 
 /// A message for [`DeviceSession::submit_batch`](super::DeviceSession::submit_batch).
@@ -57,14 +61,20 @@ pub(super) struct Signer<'a> {
 #[derive(Default)]
 pub(super) struct SubmitQueue {
     /// Never transmitted.
-    waiting: VecDeque<(Submission, SubmitCallback)>,
+    waiting: FairQueue<(Submission, SubmitCallback)>,
     /// Signed and without a final result, by sequence number.
-    window: BTreeMap<u64, (Submit, SubmitCallback)>,
+    window: BTreeMap<u64, (Submit, SubmitCallback, Class)>,
     window_bytes: usize,
+    /// The part of `window_bytes` that `upload` limits.
+    backlog_bytes: usize,
+    upload: UploadWindow,
+    /// Set by [`Self::expect_submission`].
+    is_submission_expected: bool,
+    backlog_paused_until: Option<Instant>,
     next_sequence: u64,
     first_unsent_sequence: u64,
     /// The sequence number of each unanswered request id.
-    unanswered: BTreeMap<u64, u64>,
+    unanswered: PendingRequests<(u64, Transmission)>,
     /// For each recipient, the highest key transmitted in this pass that is not known to be saved.
     unconfirmed_keys: HashMap<AccountId, MessageKey>,
     last_assigned_key: MessageKey,
@@ -83,13 +93,25 @@ impl SubmitQueue {
         Self { last_assigned_key, ..Self::default() }
     }
 
+    pub fn start_connection(&mut self, round_trip: Duration) {
+        self.upload = UploadWindow::new(round_trip);
+    }
+
+    /// Notes a key query, which a short message will probably follow. If single messages fill the
+    /// window, the backlog then pauses, so that each round trip does not wait for another of them.
+    pub fn expect_submission(&mut self) {
+        self.is_submission_expected |= self.backlog_bytes >= self.upload.limit_bytes();
+    }
+
     pub fn push_submission(&mut self, submission: Submission, callback: SubmitCallback) {
-        if self.waiting.len() >= MAX_WAITING_SUBMISSIONS {
+        if self.waiting.item_count() >= MAX_WAITING_SUBMISSIONS {
             return callback(Err(Error::InvalidArgument(format!(
                 "the session already holds {MAX_WAITING_SUBMISSIONS} unsent submissions"
             ))));
         }
-        self.waiting.push_back((submission, callback));
+        let (recipient, byte_count) =
+            (submission.recipient(), count_bytes(submission.ciphertext()));
+        self.waiting.push_item(recipient, byte_count, (submission, callback));
     }
 
     /// Passes each submit that is due to `transmit`, which returns its request id.
@@ -99,6 +121,7 @@ impl SubmitQueue {
         signer: &Signer<'_>,
         mut transmit: impl FnMut(Submit) -> u64,
     ) {
+        self.backlog_paused_until.take_if(|time| *time <= now);
         if let Some(retry_at) = self.retry_at {
             if now < retry_at || !self.unanswered.is_empty() {
                 return;
@@ -106,7 +129,7 @@ impl SubmitQueue {
             self.restart_transmission();
         }
         self.fill_window(signer);
-        for (&sequence, (submit, _)) in self.window.range(self.first_unsent_sequence..) {
+        for (&sequence, (submit, ..)) in self.window.range(self.first_unsent_sequence..) {
             if self.unanswered_limit.is_some_and(|limit| self.unanswered.len() >= limit) {
                 self.first_unsent_sequence = sequence;
                 return;
@@ -115,7 +138,9 @@ impl SubmitQueue {
             let highest_key = self.unconfirmed_keys.entry(flow.recipient).or_insert(key);
             let after = Some(*highest_key).filter(|&previous| previous < key);
             *highest_key = key.max(*highest_key);
-            self.unanswered.insert(transmit(Submit { after, ..submit.clone() }), sequence);
+            let request_id = transmit(Submit { after, ..submit.clone() });
+            self.unanswered
+                .insert_with_id(request_id, (sequence, self.upload.start_transmission(now)));
             self.waiting_since.get_or_insert(now);
         }
         self.first_unsent_sequence = self.next_sequence;
@@ -123,13 +148,14 @@ impl SubmitQueue {
 
     /// Returns whether [`Self::poll_transmit`] may have work.
     pub fn has_unsent(&self) -> bool {
-        !self.waiting.is_empty()
+        self.waiting.item_count() > 0
+            || self.backlog_paused_until.is_some()
             || self.retry_at.is_some()
             || self.first_unsent_sequence < self.next_sequence
     }
 
     pub fn is_unanswered(&self, request_id: u64) -> bool {
-        self.unanswered.contains_key(&request_id)
+        self.unanswered.get(request_id).is_some()
     }
 
     pub fn handle_response(
@@ -140,15 +166,15 @@ impl SubmitQueue {
         relay_time: Timestamp,
         options: &SessionOptions,
     ) {
-        let Some(sequence) = self.unanswered.remove(&request_id) else { return };
-        match self.unanswered.first_key_value() {
+        let Some((sequence, transmission)) = self.unanswered.remove(request_id) else { return };
+        match self.unanswered.iter().next() {
             None => self.waiting_since = None,
-            Some((&oldest_id, _)) if request_id < oldest_id => self.waiting_since = Some(now),
+            Some((oldest_id, _)) if request_id < oldest_id => self.waiting_since = Some(now),
             Some(_) => {}
         }
         // Retrying a key that leads this session's clock too would delay every other message.
         let has_future_key = || {
-            let submit = self.window.get(&sequence).map(|(submit, _)| submit);
+            let submit = self.window.get(&sequence).map(|(submit, ..)| submit);
             submit.is_some_and(|submit| {
                 submit.envelope.message.key.timestamp() > relay_time + MAX_CLOCK_SKEW
             })
@@ -167,9 +193,20 @@ impl SubmitQueue {
             }
             return;
         }
-        let Some((submit, callback)) = self.window.remove(&sequence) else { return };
-        self.window_bytes -= submit.envelope.message.ciphertext.len();
-        let Message { flow, key, .. } = submit.envelope.message;
+        let Some((submit, callback, class)) = self.window.remove(&sequence) else { return };
+        let Message { flow, key, ciphertext } = submit.envelope.message;
+        let byte_count = count_bytes(&ciphertext);
+        self.window_bytes -= byte_count;
+        self.waiting.finish_item(flow.recipient, byte_count);
+        self.upload.record_response(transmission, byte_count, now);
+        if class == Class::Backlog {
+            self.backlog_bytes -= byte_count;
+            if std::mem::take(&mut self.is_submission_expected) && self.backlog_bytes == 0 {
+                // The backlog keeps two thirds of the link, however many queries there are.
+                self.backlog_paused_until =
+                    Some(now + MAX_BACKLOG_PAUSE.min((now - transmission.sent_at) / 2));
+            }
+        }
         if self.unanswered.is_empty() {
             self.unconfirmed_keys.clear();
         } else if result.is_ok() && self.unconfirmed_keys.get(&flow.recipient) == Some(&key) {
@@ -183,23 +220,24 @@ impl SubmitQueue {
     /// Marks the whole window as unsent, as after a lost connection.
     pub fn restart_transmission(&mut self) {
         self.first_unsent_sequence = 0;
-        self.unanswered.clear();
+        self.unanswered = PendingRequests::default();
         self.unconfirmed_keys.clear();
         self.retry_at = None;
         self.waiting_since = None;
     }
 
     pub fn fail_all(&mut self, error: &Error) {
-        let failed = std::mem::replace(self, Self::new(self.last_assigned_key));
-        let callbacks = failed.window.into_values().map(|(_, callback)| callback);
-        for callback in callbacks.chain(failed.waiting.into_iter().map(|(_, callback)| callback)) {
+        let mut failed = std::mem::replace(self, Self::new(self.last_assigned_key));
+        let callbacks = failed.window.into_values().map(|(_, callback, _)| callback);
+        let waiting = std::iter::from_fn(|| failed.waiting.pop_item(true));
+        for callback in callbacks.chain(waiting.map(|((_, callback), _)| callback)) {
             callback(Err(error.clone()));
         }
     }
 
-    /// Returns when the window is next repeated.
-    pub fn retry_at(&self) -> Option<Instant> {
-        self.retry_at.filter(|_| self.unanswered.is_empty())
+    /// Returns when the window is next repeated, or the backlog's pause ends.
+    pub fn get_resume_time(&self) -> Option<Instant> {
+        self.retry_at.filter(|_| self.unanswered.is_empty()).or(self.backlog_paused_until)
     }
 
     pub fn waiting_since(&self) -> Option<Instant> {
@@ -211,33 +249,40 @@ impl SubmitQueue {
         if self.window.len() > MAX_WINDOW_MESSAGES / 2 || self.window_bytes > MAX_WINDOW_BYTES / 2 {
             return;
         }
+        let backlog_limit = self.upload.limit_bytes();
+        let is_backlog_due =
+            self.backlog_bytes <= backlog_limit / 2 && self.backlog_paused_until.is_none();
         let mut messages = Vec::new();
         let mut entries = Vec::new();
         while self.window.len() + messages.len() < MAX_WINDOW_MESSAGES
             && self.window_bytes < MAX_WINDOW_BYTES
-            && let Some((submission, callback)) = self.waiting.pop_front()
+            && let Some(((submission, callback), class)) =
+                self.waiting.pop_item(is_backlog_due && self.backlog_bytes < backlog_limit)
         {
+            let byte_count = count_bytes(submission.ciphertext());
+            self.window_bytes += byte_count;
+            if class == Class::Backlog {
+                self.backlog_bytes += byte_count;
+            }
             match submission {
                 Submission::Signed { envelope, incarnation } => {
-                    self.window_bytes += envelope.message.ciphertext.len();
                     let submit = Submit { envelope, after: None, incarnation };
-                    self.window.insert(self.next_sequence, (submit, callback));
+                    self.window.insert(self.next_sequence, (submit, callback, class));
                 }
                 Submission::Unsigned { recipient, ciphertext, key } => {
-                    self.window_bytes += ciphertext.len();
                     let key = key.unwrap_or_else(|| self.assign_key(signer.now));
                     let device = signer.device_key.to_id();
                     let flow = FlowId { sender: signer.account, device, recipient };
                     messages.push(Message { flow, key, ciphertext });
-                    entries.push((self.next_sequence, callback));
+                    entries.push((self.next_sequence, callback, class));
                 }
             }
             self.next_sequence += 1;
         }
         let envelopes = Envelope::sign_batch(&messages, signer.federation, signer.device_key);
-        for (envelope, (sequence, callback)) in envelopes.into_iter().zip(entries) {
+        for (envelope, (sequence, callback, class)) in envelopes.into_iter().zip(entries) {
             let submit = Submit { envelope, after: None, incarnation: signer.incarnation };
-            self.window.insert(sequence, (submit, callback));
+            self.window.insert(sequence, (submit, callback, class));
         }
     }
 
@@ -248,6 +293,13 @@ impl SubmitQueue {
 }
 
 impl Submission {
+    fn recipient(&self) -> AccountId {
+        match self {
+            Self::Unsigned { recipient, .. } => *recipient,
+            Self::Signed { envelope, .. } => envelope.message.flow.recipient,
+        }
+    }
+
     pub(super) fn ciphertext(&self) -> &Blob {
         match self {
             Self::Unsigned { ciphertext, .. } => ciphertext,
@@ -256,14 +308,19 @@ impl Submission {
     }
 }
 
+fn count_bytes(ciphertext: &Blob) -> usize {
+    ciphertext.len() + ENVELOPE_BYTES
+}
+
+/// The approximate size of a submit without its ciphertext.
+const ENVELOPE_BYTES: usize = 256;
+const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(5);
 const MAX_WINDOW_MESSAGES: usize = 1024;
-const MAX_WINDOW_BYTES: usize = 4 * 1024 * 1024;
 const MAX_WAITING_SUBMISSIONS: usize = 1 << 22;
 
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;
-    use std::time::Duration;
 
     use rand::prelude::*;
     use vireo_protocol::ApiError;
@@ -293,7 +350,7 @@ mod tests {
                     return Ok(MessageStatus::Pending);
                 }
             };
-            Err(ApiError::new(code, "refused").into())
+            Err(ApiError::new(code, "refused").with_retry_after_ms(150).into())
         }
     }
 
@@ -327,6 +384,70 @@ mod tests {
         }
     }
 
+    #[test]
+    fn backlog_fills_a_link_and_delays_a_text_by_about_one_message() {
+        // Bytes a second, round trip, message length, maximum wait of a text, minimum utilization.
+        for (rate, round_trip_ms, length, max_wait_ms, min_utilization) in [
+            (250e3, 50, 240_000, 1000, 0.9),
+            (250e3, 50, 1000, 500, 0.95),
+            (250e3, 2000, 240_000, 3500, 0.7),
+            (4e3, 50, 20_000, 21_000, 0.95),
+            (10e6, 50, 240_000, 400, 0.9),
+        ] {
+            let (wait, utilization) =
+                simulate_link(rate, Duration::from_millis(round_trip_ms), length);
+            assert!(
+                wait.as_millis() <= max_wait_ms && utilization >= min_utilization,
+                "{rate} B/s, {round_trip_ms} ms, {length} B: wait {wait:?}, utilization {utilization}"
+            );
+        }
+    }
+
+    /// Sends 20 MB to one recipient, and texts to another, on a link with an unbounded buffer.
+    /// Returns the longest wait of a text for the link, and the link's utilization.
+    fn simulate_link(rate: f64, round_trip: Duration, length: usize) -> (Duration, f64) {
+        let device_key = &SecretKey::from_seed([1; 32]);
+        let (signer, options) = (create_signer(device_key), SessionOptions::default());
+        let (mut queue, started_at) = (SubmitQueue::default(), Instant::now());
+        let push_message = |queue: &mut SubmitQueue, recipient, length| {
+            let submission =
+                Submission::Unsigned { recipient, ciphertext: vec![0; length].into(), key: None };
+            queue.push_submission(submission, Box::new(drop));
+        };
+        queue.start_connection(round_trip);
+        (0..20_000_000 / length).for_each(|_| push_message(&mut queue, AccountId([4; 32]), length));
+        let (mut now, mut link_free_at, mut text_queued_at) = (started_at, started_at, None);
+        let (mut busy_time, mut max_wait, mut request_id) = (Duration::ZERO, Duration::ZERO, 0);
+        let mut responses = std::collections::VecDeque::new();
+        loop {
+            queue.poll_transmit(now, &signer, |submit| {
+                let Message { flow, ciphertext, .. } = submit.envelope.message;
+                let is_text = flow.recipient == signer.account;
+                link_free_at = link_free_at.max(now);
+                if is_text {
+                    max_wait = max_wait.max(link_free_at.duration_since(text_queued_at.unwrap()));
+                }
+                let duration = Duration::from_secs_f64(count_bytes(&ciphertext) as f64 / rate);
+                link_free_at += duration;
+                busy_time += duration;
+                request_id += 1;
+                responses.push_back((request_id, link_free_at + round_trip, is_text));
+                request_id
+            });
+            if text_queued_at.is_none() && queue.has_unsent() {
+                text_queued_at = Some(now);
+                push_message(&mut queue, signer.account, 100);
+                continue;
+            }
+            let Some((id, arrival_time, is_text)) = responses.pop_front() else { break };
+            now = arrival_time;
+            text_queued_at.take_if(|_| is_text);
+            queue.handle_response(id, Ok(MessageStatus::Pending), now, signer.now, &options);
+        }
+        assert!(!queue.has_unsent());
+        (max_wait, busy_time.div_duration_f64(now - started_at))
+    }
+
     fn create_signer(device_key: &SecretKey) -> Signer<'_> {
         let (federation, account) = (FederationId([2; 32]), AccountId([3; 32]));
         Signer { federation, account, device_key, incarnation: 1, now: Timestamp(1) }
@@ -336,7 +457,7 @@ mod tests {
         let mut random = StdRng::seed_from_u64(seed);
         let device_key = &SecretKey::from_seed([1; 32]);
         let signer = create_signer(device_key);
-        let options = SessionOptions { retry_jitter: false, ..SessionOptions::default() };
+        let options = SessionOptions { max_backoff: Duration::ZERO, ..SessionOptions::default() };
         let (mut queue, mut home, mut now) =
             (SubmitQueue::default(), Home::default(), Instant::now());
         let (result_sender, results) = std::sync::mpsc::channel();

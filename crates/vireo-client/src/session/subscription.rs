@@ -1,11 +1,12 @@
 //! A subscription that resumes from its last forwarded entry.
 
 use tokio::sync::mpsc;
+use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{Cursor, Request, Response, TimelineEntry};
 
 use super::Push;
 use super::socket::Socket;
-use crate::{Error, Result};
+use crate::Result;
 
 pub(super) struct Subscription {
     /// The last entry given to `sender`.
@@ -43,12 +44,8 @@ impl Subscription {
     }
 
     pub fn handle_response(&mut self, response: Response) -> Result<()> {
-        let Response::Subscribed { incarnation, first_retained_position, last_position } = response
-        else {
-            return Err(Error::new_unexpected_response("Subscribed"));
-        };
+        self.forward_push(parse_start(response)?);
         self.phase = Phase::Streaming;
-        self.forward_push(Push::Started { incarnation, first_retained_position, last_position });
         Ok(())
     }
 
@@ -81,4 +78,13 @@ impl Subscription {
         // Frames are read only while the channel has capacity, so this fails only once it is closed.
         let _ = self.sender.try_send(push);
     }
+}
+
+/// Converts the response to `Subscribe`.
+pub(super) fn parse_start(response: Response) -> Result<Push, UnexpectedResponse> {
+    let Response::Subscribed { incarnation, first_retained_position, last_position } = response
+    else {
+        return Err(UnexpectedResponse { expected: "Subscribed" });
+    };
+    Ok(Push::Started { incarnation, first_retained_position, last_position })
 }

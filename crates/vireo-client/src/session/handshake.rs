@@ -1,0 +1,170 @@
+//! The steps that open a WebSocket: TCP, a proxy's tunnel, TLS and the upgrade.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::{Arc, LazyLock};
+
+use futures_util::future::select_ok;
+use quick_cache::sync::Cache;
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::time::{Duration, sleep, timeout};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::{WebSocketStream, client_async_with_config, tungstenite};
+use vireo_protocol::limits::MAX_FRAME_BYTES;
+use vireo_protocol::{LEADER_HEADER, RelayId, WAIT_FOR_LEADERSHIP_HEADER};
+use vireo_transport::{Arrival, ArrivalMonitor, MonitoredStream, build_device_client_config};
+
+use super::{RelayUrl, SessionOptions};
+
+pub(super) type Stream = WebSocketStream<TlsStream<MonitoredStream<TcpStream>>>;
+
+/// What [`open_stream`] does at a node that is not its relay's leader.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OnFollower {
+    /// Waits for the node to win an election. The caller tries the other nodes meanwhile.
+    Wait,
+    /// Connects to the leader that the node names.
+    Redirect,
+}
+
+/// Returns the stream, and when its upgrade was requested. Fails with `TimedOut` after
+/// `stall_timeout` in which no step completed and no byte arrived.
+pub(super) async fn open_stream(
+    url: &RelayUrl,
+    options: &SessionOptions,
+    on_follower: OnFollower,
+    stall_timeout: Duration,
+) -> io::Result<(Stream, boot_time::Instant)> {
+    let target = url.to_address();
+    let tunnel = options.proxy.select_tunnel(&target)?;
+    let address = tunnel.as_ref().map_or(target, |tunnel| tunnel.get_proxy_address());
+    let connection = timeout(stall_timeout, connect_host(&address, options)).await;
+    let connection = connection.unwrap_or_else(|_| Err(create_stall_error(stall_timeout)));
+    let mut stream = MonitoredStream::new(connection.map_err(|error| match tunnel {
+        Some(_) => io::Error::new(error.kind(), format!("the proxy {address} failed: {error}")),
+        None => error,
+    })?);
+    let arrivals = &stream.monitor().clone();
+    if let Some(tunnel) = tunnel {
+        run_step(arrivals, stall_timeout, Box::pin(tunnel.open(&mut stream))).await??;
+    }
+    let server_name = ServerName::try_from(url.host_name().to_owned()).map_err(io::Error::other)?;
+    let tls_handshake = TlsConnector::from(get_tls_config(url.relay)).connect(server_name, stream);
+    let stream =
+        run_step(arrivals, stall_timeout, tls_handshake).await?.map_err(explain_tls_error)?;
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .max_message_size(Some(MAX_FRAME_BYTES))
+        .max_frame_size(Some(MAX_FRAME_BYTES));
+    let mut request = url.to_socket_url().into_client_request().map_err(io::Error::other)?;
+    if on_follower == OnFollower::Wait {
+        request.headers_mut().insert(WAIT_FOR_LEADERSHIP_HEADER, 1.into());
+    }
+    let requested_at = boot_time::Instant::now();
+    let upgrade = Box::pin(client_async_with_config(request, stream, Some(config)));
+    let error = match run_step(arrivals, stall_timeout, upgrade).await? {
+        Ok((stream, _)) => return Ok((stream, requested_at)),
+        Err(error) => error,
+    };
+    match parse_leader_url(&error).filter(|_| on_follower == OnFollower::Redirect) {
+        Some(mut leader_url) => {
+            leader_url.relay = url.relay;
+            Box::pin(open_stream(&leader_url, options, OnFollower::Wait, stall_timeout)).await
+        }
+        None => Err(io::Error::other(error)),
+    }
+}
+
+async fn run_step<T>(
+    arrivals: &ArrivalMonitor,
+    stall_timeout: Duration,
+    step: impl Future<Output = T>,
+) -> io::Result<T> {
+    let mut step = pin!(step);
+    loop {
+        match timeout(stall_timeout, arrivals.wait_for_arrival(&mut step)).await {
+            Ok(Arrival::Complete(output)) => return Ok(output),
+            Ok(Arrival::Partial) => {}
+            Err(_) => return Err(create_stall_error(stall_timeout)),
+        }
+    }
+}
+
+fn create_stall_error(stall_timeout: Duration) -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("it did not answer within {stall_timeout:.1?}"))
+}
+
+async fn connect_host(address: &str, options: &SessionOptions) -> io::Result<TcpStream> {
+    let attempts = lookup_host(address).await?.map(|address| connect_tcp(address, options));
+    race_attempts(attempts.collect()).await.ok_or(io::ErrorKind::AddrNotAvailable)?
+}
+
+/// Starts `attempts` 100 ms apart and returns the first success or the last error, or `None` if
+/// there is no attempt.
+pub(super) async fn race_attempts<T, E>(
+    attempts: Vec<impl Future<Output = Result<T, E>>>,
+) -> Option<Result<T, E>> {
+    let mut staggered = Vec::new();
+    for (index, attempt) in (0..).zip(attempts) {
+        staggered.push(Box::pin(async move {
+            if index > 0 {
+                sleep(ATTEMPT_INTERVAL * index).await;
+            }
+            attempt.await
+        }));
+    }
+    staggered.first()?;
+    Some(select_ok(staggered).await.map(|(value, _)| value))
+}
+
+fn explain_tls_error(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|source| source.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(rustls::CertificateError::UnknownIssuer)) => {
+            io::Error::other(format!(
+                "{error}; a relay with a self-signed certificate needs its own id in the URL, as \
+                 in https://HOST#RELAY_ID"
+            ))
+        }
+        _ => error,
+    }
+}
+
+fn parse_leader_url(error: &tungstenite::Error) -> Option<RelayUrl> {
+    let tungstenite::Error::Http(response) = error else { return None };
+    response.headers().get(LEADER_HEADER)?.to_str().ok()?.parse().ok()
+}
+
+async fn connect_tcp(address: SocketAddr, options: &SessionOptions) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if let Some(source_address) = options.source_address {
+        socket.bind((source_address, 0).into())?;
+    }
+    #[cfg(feature = "load-driver")]
+    if options.reset_on_close {
+        socket.set_zero_linger()?;
+    }
+    socket.set_nodelay(true)?;
+    socket.connect(address).await
+}
+
+/// Shares one configuration for each relay, so that its connections resume TLS sessions.
+fn get_tls_config(relay: Option<RelayId>) -> Arc<ClientConfig> {
+    static CONFIGS: LazyLock<Cache<Option<RelayId>, Arc<ClientConfig>>> =
+        LazyLock::new(|| Cache::new(MAX_CACHED_RELAYS));
+    CONFIGS.get(&relay).unwrap_or_else(|| {
+        let config = Arc::new(build_device_client_config(relay.map(|relay| relay.0)));
+        CONFIGS.insert(relay, config.clone());
+        config
+    })
+}
+
+/// Maximum number of relays whose descriptor and TLS configuration are cached.
+pub(super) const MAX_CACHED_RELAYS: usize = 4096;
+const READ_BUFFER_BYTES: usize = 8 * 1024;
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);

@@ -1,0 +1,63 @@
+//! How many bytes of backlog may be unanswered. No I/O.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Keeps the link busy, and the queue in front of it short.
+///
+/// Nothing can overtake bytes that are in a socket buffer or a proxy, so the limit is what the
+/// link delivers in two round trips plus [`QUEUE_DELAY`].
+pub(super) struct UploadWindow {
+    limit_bytes: usize,
+    answered_bytes: u64,
+    round_trip: Duration,
+}
+
+/// The state of an [`UploadWindow`] when a request was sent.
+#[derive(Clone, Copy)]
+pub(super) struct Transmission {
+    pub sent_at: Instant,
+    answered_bytes: u64,
+}
+
+impl Default for UploadWindow {
+    fn default() -> Self {
+        Self::new(Duration::ZERO)
+    }
+}
+
+impl UploadWindow {
+    pub fn new(round_trip: Duration) -> Self {
+        Self { limit_bytes: MIN_WINDOW_BYTES, answered_bytes: 0, round_trip }
+    }
+
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    pub fn start_transmission(&self, now: Instant) -> Transmission {
+        Transmission { sent_at: now, answered_bytes: self.answered_bytes }
+    }
+
+    pub fn record_response(&mut self, transmission: Transmission, byte_count: usize, now: Instant) {
+        self.answered_bytes += byte_count as u64;
+        let latency = now - transmission.sent_at;
+        self.round_trip = self.round_trip.min(latency);
+        let target_latency = 2 * self.round_trip + QUEUE_DELAY;
+        let delivered_bytes = (self.answered_bytes - transmission.answered_bytes) as f64;
+        // The cap keeps a burst that a rate limiter lets through from opening the whole window.
+        let gain = target_latency.div_duration_f64(latency).min(MAX_GAIN);
+        let estimate =
+            ((delivered_bytes * gain) as usize).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        // A low rate at a low latency only shows that there was little to send.
+        if estimate > self.limit_bytes || latency > target_latency {
+            self.limit_bytes = estimate;
+        }
+    }
+}
+
+pub(super) const MAX_WINDOW_BYTES: usize = 4 * 1024 * 1024;
+const MIN_WINDOW_BYTES: usize = 64 * 1024;
+const QUEUE_DELAY: Duration = Duration::from_millis(250);
+const MAX_GAIN: f64 = 4.0;

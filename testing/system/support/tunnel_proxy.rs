@@ -1,0 +1,98 @@
+//! An HTTP proxy whose tunnels are slow links.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Serves `CONNECT` on loopback until it is dropped.
+pub struct TunnelProxy {
+    /// The value for `HTTPS_PROXY`.
+    pub url: String,
+    targets: Arc<Mutex<Vec<String>>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl TunnelProxy {
+    /// Starts a proxy with `bits_per_second` in each direction of each tunnel.
+    pub async fn start(bits_per_second: u32, round_trip: Duration) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let link = Link { bits_per_second, delay: round_trip / 2 };
+        let targets = Arc::<Mutex<_>>::default();
+        let shared_targets = targets.clone();
+        let task = tokio::spawn(async move {
+            let mut tunnels = tokio::task::JoinSet::new();
+            while let Ok((stream, _)) = listener.accept().await {
+                tunnels.spawn(link.serve_tunnel(stream, shared_targets.clone()));
+            }
+        });
+        Self { url, targets, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Returns the `host:port` of each tunnel so far.
+    pub fn list_targets(&self) -> Vec<String> {
+        self.targets.lock().clone()
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Link {
+    bits_per_second: u32,
+    delay: Duration,
+}
+
+impl Link {
+    async fn serve_tunnel(
+        self,
+        mut client: TcpStream,
+        targets: Arc<Mutex<Vec<String>>>,
+    ) -> std::io::Result<()> {
+        client.set_nodelay(true)?;
+        let (client_reader, mut client_writer) = client.split();
+        let (mut client_reader, mut request) = (BufReader::new(client_reader), String::new());
+        while client_reader.read_line(&mut request).await? > "\r\n".len() {}
+        let Some(target) = request.split(' ').nth(1) else { return Ok(()) };
+        targets.lock().push(target.to_owned());
+        let mut server = TcpStream::connect(target).await?;
+        server.set_nodelay(true)?;
+        tokio::time::sleep(2 * self.delay).await;
+        client_writer.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+        let (server_reader, server_writer) = server.split();
+        tokio::try_join!(
+            self.forward_bytes(client_reader, server_writer),
+            self.forward_bytes(server_reader, client_writer)
+        )
+        .map(drop)
+    }
+
+    /// Reads without limit, so that a sender's writes show nothing of the link's progress.
+    async fn forward_bytes(
+        self,
+        mut reader: impl AsyncRead + Unpin,
+        mut writer: impl AsyncWrite + Unpin,
+    ) -> std::io::Result<()> {
+        let (sender, mut packets) = tokio::sync::mpsc::unbounded_channel();
+        let read = async move {
+            let (mut packet, mut free_at) = ([0; 1400], Instant::now());
+            while let Ok(length @ 1..) = reader.read(&mut packet).await {
+                let duration = Duration::from_secs(8 * length as u64) / self.bits_per_second;
+                free_at = free_at.max(Instant::now()) + duration;
+                let _ = sender.send((free_at + self.delay, packet[..length].to_vec()));
+            }
+            Ok(())
+        };
+        let write = async {
+            while let Some((arrival_time, packet)) = packets.recv().await {
+                sleep_until(arrival_time).await;
+                writer.write_all(&packet).await?;
+            }
+            writer.shutdown().await
+        };
+        tokio::try_join!(read, write).map(drop)
+    }
+}
