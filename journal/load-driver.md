@@ -82,3 +82,29 @@ All were found by reading; no run is known to have been affected, and the small 
 - If a node's first scrape timed out, its counters included the setup.
 - Shards measured their clock offset only before the setup, so the drift between machines during it entered each latency.
   Its size in the earlier runs across machines is unknown. They now measure again before the load phase.
+
+## Scheduling lag with 400 relays and a partition
+
+Such runs were `invalid` although each shard used a tenth of a core. The first guess, a slow search for a free port in
+`connect`, was wrong: the shards' system time stayed flat from 190,000 to 275,000 sockets. At 3,000 messages/s the lag did
+not appear at all (0.4 ms). At 10,000 messages/s with 200 relays cut off for 15 s, `/proc/PID/schedstat` showed it: in the two
+seconds after the partition ended, the 32 cores had 1% idle time and the 16 shards waited 12 s per second in the run queue,
+against 0.3 s otherwise. Every relay reconnects and sends its backlog at once, and a shard gets the share of one relay.
+
+Nodes now run under `nice -n 10` when there are more than 64. Reserving cores for the shards would take half of the machine
+from the relays. Three alternating runs of `federation.toml` at multiplier 2, 40 s, with that partition, on an idle 32-core VM:
+
+| Nodes | p99 lag, ms | Verdict | Messages per CPU-second |
+|---|---|---|---|
+| Normal priority | 38.9, 32.7, 35.0 | invalid | 1,276 to 1,305 |
+| `nice -n 10` | 4.7, 2.7, 4.5 | pass | 1,293 to 1,371 |
+
+The same samples showed the proxies' user time rising from 0.7 to 1.9 cores during the partition, because each blocked
+connection polled the link table every 20 ms. One task now polls for all of them; that change was not timed alone.
+
+## A proxy out of descriptors
+
+The proxy kept each connection attempt to a blocked node for 30 s, even after its client had closed it, and then forwarded
+all of them to the restarted node. 4,500 devices with a 0.6 s timeout thus added up to 7,500 descriptors a second. A real
+network drops those packets, so the proxy now closes such an attempt with its client. A proxy that still runs out ends the
+run with that error.

@@ -97,9 +97,9 @@ def test_api_conforms_to_its_document(federation):
     )
     schemathesis = federation.start_process(
         *[sys.executable, "-m", "schemathesis.cli", "run", "openapi.json", f"--url={relay.url}"],
-        *"--checks=all --seed=1 --max-examples=50 --tls-verify=false".split(),
+        *["--checks=all", "--seed=1", "--max-examples=50", "--tls-verify=false"],
         # A timeline read may wait for 30 s.
-        *"--request-timeout=90 --max-response-time=90 --suppress-health-check=too_slow".split(),
+        *["--request-timeout=90", "--max-response-time=90", "--suppress-health-check=too_slow"],
         f"--header=Authorization: {authorization}",
     )
     assert schemathesis.wait() == 0

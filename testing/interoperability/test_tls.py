@@ -10,8 +10,19 @@ from conftest import Relay, wait_until
 def create_certificate(federation, name):
     """Writes NAME.pem and NAME.key for localhost, trusts the certificate, and returns it."""
     federation.run_process(
-        *"openssl req -x509 -newkey rsa:2048 -nodes -days 1 -subj /CN=localhost".split(),
-        *"-addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE".split(),
+        *[
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey",
+            "rsa:2048",
+            "-nodes",
+            "-days",
+            "1",
+            "-subj",
+            "/CN=localhost",
+        ],
+        *["-addext", "subjectAltName=DNS:localhost", "-addext", "basicConstraints=CA:FALSE"],
         *f"-keyout {name}.key -out {name}.pem".split(),
     )
     certificate = (federation.directory / f"{name}.pem").read_text()

@@ -57,8 +57,7 @@ function findProblem(status) {
 
 function renderStatus(status, metrics) {
   const uptime = formatDuration(1000 * status.uptime_seconds);
-  getElement("identity").textContent =
-    `${status.url} · ${status.relay} · version ${status.version} · up ${uptime}`;
+  getElement("identity").textContent = `${status.url} · ${status.relay} · version ${status.version} · up ${uptime}`;
   const totals = {
     Accounts: formatCount(status.account_count),
     Connections: formatCount(status.connection_count),
@@ -67,8 +66,7 @@ function renderStatus(status, metrics) {
     Storage: formatBytes(status.storage_bytes),
     "Free disk space": formatBytes(status.available_bytes),
   };
-  const createTile = ([name, value]) =>
-    createElement("div", createElement("dt", name), createElement("dd", value));
+  const createTile = ([name, value]) => createElement("div", createElement("dt", name), createElement("dd", value));
   getElement("totals").replaceChildren(...Object.entries(totals).map(createTile));
 }
 
@@ -103,11 +101,7 @@ function renderPeers({ peers, is_truncated }) {
 }
 
 function renderMoves(moves) {
-  renderTable("moves", moves, (move) => [
-    createShortId(move.account),
-    createBadge(move.state),
-    describeMove(move),
-  ]);
+  renderTable("moves", moves, (move) => [createShortId(move.account), createBadge(move.state), describeMove(move)]);
 }
 
 function describeMove({ progress, timeline_bytes }) {
@@ -133,8 +127,7 @@ function renderDrain(drain) {
 }
 
 function renderTable(id, items, createCells) {
-  const createRow = (item) =>
-    createElement("tr", ...createCells(item).map((cell) => createElement("td", cell)));
+  const createRow = (item) => createElement("tr", ...createCells(item).map((cell) => createElement("td", cell)));
   getElement(id).replaceChildren(...items.slice(0, MAX_ROW_COUNT).map(createRow));
   const prefix = items.length > MAX_ROW_COUNT ? `first ${MAX_ROW_COUNT} of ` : "";
   getElement(`${id}-summary`).textContent = items.length ? prefix + formatCount(items.length) : "none";
