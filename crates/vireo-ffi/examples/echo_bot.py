@@ -13,7 +13,9 @@ async def run_bot(profile: str, relay_url: str, invite: str | None = None) -> No
         if message := entry.message:
             # The key makes this safe to repeat if the bot is killed before delete_history.
             key = f"{message.sender}/{message.key}"
-            reply = vireo.Draft(recipient=message.sender, content=message.content, idempotency_key=key)
+            reply = vireo.Draft(
+                recipient=message.sender, content=message.content, idempotency_key=key
+            )
             await client.enqueue([reply])
         await client.delete_history(entry.cursor)
 

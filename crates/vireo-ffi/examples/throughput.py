@@ -23,8 +23,12 @@ async def measure_throughput(directory: str, sender_url: str, recipient_url: str
     contents = [os.urandom(MESSAGE_BYTES) for _ in range(MESSAGE_COUNT)]
 
     started_at = time.perf_counter()
-    results = await sender.send_batch([vireo.Draft(recipient=account, content=item) for item in contents])
-    outcomes = await sender.wait_for_outcomes([result.saved.key for result in results if result.saved])
+    results = await sender.send_batch(
+        [vireo.Draft(recipient=account, content=item) for item in contents]
+    )
+    outcomes = await sender.wait_for_outcomes(
+        [result.saved.key for result in results if result.saved]
+    )
     assert [outcome.status for outcome in outcomes] == [vireo.Status.DELIVERED] * MESSAGE_COUNT
     print_rate("send, until delivered", started_at)
 
