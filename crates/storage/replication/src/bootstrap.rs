@@ -1,10 +1,9 @@
-//! Creates a group from one node's data, and decides which group a data directory belongs to.
+//! Creates a group from one node's data, and reads which group a data directory belongs to.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
-use futures_util::future::join_all;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use serde::{Deserialize, Serialize};
 use vireo_storage::{
@@ -12,14 +11,12 @@ use vireo_storage::{
     write_checked_file,
 };
 
+use crate::ReplicationError;
 use crate::log::{NodeState, RaftLog};
-use crate::network::{Connector, Report};
 use crate::node::Node;
-use crate::peers::MembersFile;
-use crate::startup::retry_until_success;
+use crate::startup::RecoveryBound;
 use crate::state_machine::{CheckpointMetadata, StateMachine};
-use crate::types::{Addresses, Entry, GroupId, LogId, Membership, NodeId, NodeKey, Vote};
-use crate::{ReplicaOptions, ReplicationConfig, ReplicationError};
+use crate::types::{Addresses, Entry, LogId, Membership, NodeId, NodeKey, Vote};
 
 /// How a node becomes the only voter of a new group, which other nodes then join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,92 +51,37 @@ pub(crate) fn write_request(data_directory: &Path, bootstrap: Bootstrap) -> Resu
     write_checked_file(&data_directory.join(REQUEST_FILE_NAME), &bootstrap)
 }
 
-/// Returns whether this start converts the data of a single node. Withdraws a
-/// [`Bootstrap::NewGroup`] request if the group exists.
-pub(crate) async fn confirm_conversion(
-    options: &ReplicaOptions,
-    config: &ReplicationConfig,
-) -> Result<bool, ReplicationError> {
-    let directory = &options.data_directory;
-    let Some(request) = read_request(directory)? else { return Ok(false) };
-    let is_member = NodeState::read_from(directory)?.is_some();
-    let is_conversion = !is_member && has_single_node_log(directory);
-    if request == Bootstrap::NewGroup
-        && (is_member || is_conversion && find_peer_with_group(options, config).await.is_some())
-    {
-        remove_request(directory)?;
-        return Ok(false);
-    }
-    Ok(is_conversion)
+/// Returns whether the data of a single node has a bootstrap request, so that its log is needed.
+pub(crate) fn is_conversion_requested(directory: &Path) -> Result<bool, StoreError> {
+    Ok(has_single_node_log(directory)
+        && read_request(directory)?.is_some()
+        && NodeState::read_from(directory)?.is_none())
 }
 
-pub(crate) async fn find_peer_with_group(
-    options: &ReplicaOptions,
-    config: &ReplicationConfig,
-) -> Option<String> {
-    let peers = config.peers.iter().cloned().collect();
-    let reports = fetch_reports(&Connector::new(options, config), config, peers).await;
-    reports.into_iter().find_map(|(address, report)| report.ok()?.map(|_| address))
+pub(crate) fn has_data(node: &Node) -> bool {
+    has_single_node_log(&node.data_directory) || node.database.last_checkpoint().index > 0
 }
 
-/// Returns whether the data directory holds only a [`Bootstrap::NewGroup`] request. It may be a
-/// restored copy from before the group's first start.
-pub(crate) fn is_initial_disk(node: &Node) -> Result<bool, StoreError> {
-    Ok(read_request(&node.data_directory)? == Some(Bootstrap::NewGroup)
-        && !has_single_node_log(&node.data_directory)
-        && node.database.last_checkpoint().index == 0)
-}
-
-/// Waits until a majority of the voters has no group, or withdraws the request if one has. Any
-/// majority includes a node with a current disk.
-pub(crate) async fn confirm_initial_request(node: &Node) -> Result<(), ReplicationError> {
-    let peers = node.config.read_peers()?;
-    // A configured peer that never joined knows nothing about the group.
-    let recorded_voters = MembersFile::read_from(&node.config.members_file)?.voters;
-    let voters = if recorded_voters.len() > 1 { &recorded_voters } else { &peers };
-    let detect_group = async || {
-        let addresses = &peers | &node.callers.list_addresses();
-        let reports = fetch_reports(&node.connector, &node.config, addresses).await;
-        if reports.values().any(|report| matches!(report, Ok(Some(_)))) {
-            return Ok(true);
-        }
-        let get_error =
-            |address| Some((address, reports.get(address)?.as_ref().err()?.to_string()));
-        let errors: BTreeMap<_, _> = voters.iter().filter_map(get_error).collect();
-        if 2 * errors.len() >= voters.len() {
-            return Err(format!(
-                "a new group starts once a majority of the voters in replication.members_file, or \
-                 else in replication.peers, is running; errors: {errors:?}"
-            ));
-        }
-        Ok(false)
-    };
-    if retry_until_success(detect_group).await {
-        remove_request(&node.data_directory)?;
-    }
-    Ok(())
-}
-
-/// Returns the id of the new group, or `None` if no bootstrap was requested.
-pub(crate) async fn run_requested_bootstrap(
-    node: &Node,
-) -> Result<Option<GroupId>, ReplicationError> {
+/// Makes the node the only voter of a new group, which has nothing to catch up with.
+pub(crate) async fn create_group(node: &Node) -> Result<RecoveryBound, ReplicationError> {
     let directory = &node.data_directory;
-    if read_request(directory)?.is_none() {
-        return Ok(None);
-    }
     // `Replica` has replayed the single-node log into a checkpoint.
     remove_durably(&directory.join(SINGLE_NODE_LOG_NAME))?;
-    let previous_state = NodeState::read_from(directory)?;
-    let key = create_group(node, previous_state).await.map_err(ReplicationError::from_failure)?;
-    NodeState::create_in(directory, key, &node.config.address)?;
+    let result = write_first_checkpoint(node, NodeState::read_from(directory)?).await;
+    let key = result.map_err(ReplicationError::from_failure)?;
+    let state = NodeState::create_in(directory, key, &node.config.address)?;
     remove_durably(&node.config.members_file)?;
     remove_request(directory)?;
-    Ok(Some(key.group_id))
+    node.open_storage(state)?;
+    let progress = node.create_report().expect("the storage is open").progress;
+    Ok(RecoveryBound { group_id: key.group_id, progress, leader_address: None })
 }
 
-/// Returns the node's state, or `None` if the data directory is empty.
-pub(crate) fn load_node_state(node: &Node) -> Result<Option<NodeState>, ReplicationError> {
+/// Returns the node's state, or `None` if it is no member of a group.
+pub(crate) fn load_node_state(
+    node: &Node,
+    request: Option<Bootstrap>,
+) -> Result<Option<NodeState>, ReplicationError> {
     let (directory, address) = (&node.data_directory, &node.config.address);
     if let Some(state) = NodeState::read_from(directory)? {
         if state.address != *address {
@@ -153,31 +95,31 @@ pub(crate) fn load_node_state(node: &Node) -> Result<Option<NodeState>, Replicat
         return Ok(Some(state));
     }
     let checkpoint = node.database.last_checkpoint();
-    let has_single_node_log = has_single_node_log(directory);
     match CheckpointMetadata::from_position(&checkpoint).map_err(ReplicationError::from_failure)? {
         // A backup holds committed state, but is not the node that it was taken from.
-        Some(CheckpointMetadata { group_id, .. }) if !has_single_node_log => {
+        Some(CheckpointMetadata { group_id, .. })
+            if request.is_none() && !has_single_node_log(directory) =>
+        {
             let key = NodeKey { group_id, node_id: generate_node_id() };
             Ok(Some(NodeState::create_in(directory, key, address)?))
         }
-        None if !has_single_node_log && checkpoint.index == 0 => Ok(None),
-        _ => Err(create_directory_error(
-            directory,
-            "holds the data of an unreplicated node, which joining a group would overwrite; \
-             bootstrap the group from this node, or erase the directory",
-        )),
+        _ => Ok(None),
     }
 }
 
 /// Writes a checkpoint whose membership has this node as the only voter of a new group.
-async fn create_group(node: &Node, previous_state: Option<NodeState>) -> io::Result<NodeKey> {
+async fn write_first_checkpoint(
+    node: &Node,
+    previous_state: Option<NodeState>,
+) -> io::Result<NodeKey> {
     let key = NodeKey { group_id: rand::random(), node_id: generate_node_id() };
     let state_machine = StateMachine::new(node.database.clone(), key.group_id)?;
     if let Some(state) = previous_state {
         // Any entry of the log may have been committed, so all are kept.
-        let mut log = RaftLog::open(&node.data_directory, state).map_err(io::Error::other)?;
-        let first_index = state_machine.get_applied().last_log_id.next_index();
-        for index in first_index..log.get_last_log_id().next_index() {
+        let applied = state_machine.get_applied().last_log_id;
+        let mut log =
+            RaftLog::open(&node.data_directory, state, applied).map_err(io::Error::other)?;
+        for index in applied.next_index()..log.get_last_log_id().next_index() {
             state_machine.apply_entries(log.try_get_log_entries(index..=index).await?).await?;
         }
     }
@@ -203,22 +145,11 @@ pub(crate) fn generate_node_id() -> NodeId {
     rand::random_range(1..1 << 53)
 }
 
-/// Returns the answer of each of `addresses` other than this node's.
-async fn fetch_reports(
-    connector: &Connector,
-    config: &ReplicationConfig,
-    mut addresses: BTreeSet<String>,
-) -> BTreeMap<String, io::Result<Option<Report>>> {
-    addresses.remove(&config.address);
-    let reports = join_all(addresses.iter().map(|address| connector.fetch_report(address))).await;
-    addresses.into_iter().zip(reports).collect()
-}
-
-fn read_request(data_directory: &Path) -> Result<Option<Bootstrap>, StoreError> {
+pub(crate) fn read_request(data_directory: &Path) -> Result<Option<Bootstrap>, StoreError> {
     read_checked_file(&data_directory.join(REQUEST_FILE_NAME))
 }
 
-fn remove_request(data_directory: &Path) -> Result<(), StoreError> {
+pub(crate) fn remove_request(data_directory: &Path) -> Result<(), StoreError> {
     remove_durably(&data_directory.join(REQUEST_FILE_NAME))
 }
 

@@ -74,6 +74,11 @@ impl ReplicationConfig {
         self.election_timeout.unwrap_or(DEFAULT_ELECTION_TIMEOUT)
     }
 
+    /// The other voters elect a leader within this time, so clients should then look for it.
+    pub(crate) fn quorum_timeout(&self) -> Duration {
+        self.election_timeout() * 3
+    }
+
     pub(crate) fn validate_values(&self) -> Result<(), ReplicationError> {
         let timeout = self.election_timeout();
         if !ELECTION_TIMEOUT_RANGE.contains(&timeout) {

@@ -49,8 +49,7 @@ pub(crate) async fn run_terms(
     node: &Node,
     running: &RunningNode,
 ) -> Result<Infallible, ReplicationError> {
-    // The other voters elect a leader within this time, so clients should then look for it.
-    let quorum_timeout = node.config.election_timeout() * 3;
+    let quorum_timeout = node.config.quorum_timeout();
     loop {
         running.wait_until(|metrics| has_quorum(metrics, quorum_timeout)).await?;
         let vote = running.get_metrics().vote;
@@ -69,7 +68,7 @@ pub(crate) async fn run_terms(
     }
 }
 
-fn has_quorum(metrics: &Metrics, timeout: Duration) -> bool {
+pub(crate) fn has_quorum(metrics: &Metrics, timeout: Duration) -> bool {
     metrics.state.is_leader()
         && (metrics.membership_config.voter_ids().eq([metrics.id])
             || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < timeout))

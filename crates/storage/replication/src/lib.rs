@@ -21,7 +21,6 @@ mod retention;
 mod running;
 mod signals;
 mod startup;
-mod startup_rule;
 mod state_machine;
 mod status;
 #[cfg(test)]
@@ -33,4 +32,4 @@ pub use config::{ReplicaOptions, ReplicationConfig, Role};
 pub use error::ReplicationError;
 pub use leadership::Term;
 pub use replica::Replica;
-pub use status::{Member, Status};
+pub use status::{Member, NotReady, Status};

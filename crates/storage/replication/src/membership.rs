@@ -7,7 +7,7 @@ use openraft::ChangeMembers;
 use crate::network::LeaderRequest;
 use crate::node::Node;
 use crate::running::RunningNode;
-use crate::startup::{Progress, collect_floor, retry_until_success};
+use crate::startup::{Progress, collect_recovery_bound, retry_until_success};
 use crate::status::{get_member, list_members};
 use crate::types::{Addresses, LogId, Metrics, NodeId, Vote};
 use crate::{Member, ReplicationError, Role};
@@ -36,7 +36,7 @@ pub(crate) async fn send_to_leader(
     if running.raft.is_leader() {
         return handle_leader_request(running, request).await;
     }
-    let address = collect_floor(node).await.ok().and_then(|floor| floor.leader_address);
+    let address = collect_recovery_bound(node).await.ok().and_then(|bound| bound.leader_address);
     let address = address.ok_or_else(|| {
         ReplicationError::from_refusal("the replication group has no reachable leader")
     })?;

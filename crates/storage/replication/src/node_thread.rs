@@ -11,18 +11,26 @@ use vireo_state::Migration;
 use vireo_storage::Database;
 use vireo_transport::{Identity, Listener};
 
+use crate::bootstrap::create_group;
 use crate::network::{Connector, PROTOCOL};
 use crate::node::Node;
 use crate::peers::{Callers, MembersFile};
 use crate::signals::Signals;
+use crate::startup::open_data_directory;
 use crate::{ReplicaOptions, ReplicationConfig, ReplicationError};
 
 /// Dropping it shuts the node down, and blocks until its files and sockets are closed.
 pub(crate) struct NodeThread {
     pub node: Weak<Node>,
-    start_sender: Option<oneshot::Sender<ResultSender>>,
+    start_sender: Option<oneshot::Sender<(StartMode, ResultSender)>>,
     shutdown: CancellationToken,
     thread: Option<JoinHandle<()>>,
+}
+
+pub(crate) enum StartMode {
+    Open,
+    /// For a running single node, whose peers were queried while it still served.
+    CreateGroup,
 }
 
 type ResultSender = oneshot::Sender<Result<(), ReplicationError>>;
@@ -73,10 +81,10 @@ impl NodeThread {
     }
 
     /// Opens the data directory and starts the node. Returns before the node has caught up.
-    pub async fn start_node(&mut self) -> Result<(), ReplicationError> {
+    pub async fn start_node(&mut self, mode: StartMode) -> Result<(), ReplicationError> {
         let (result_sender, result) = oneshot::channel();
         if let Some(start_sender) = self.start_sender.take() {
-            _ = start_sender.send(result_sender);
+            _ = start_sender.send((mode, result_sender));
         }
         result.await.unwrap_or_else(create_stop_error)
     }
@@ -96,14 +104,19 @@ async fn run_node(
     node: Arc<Node>,
     identity: Identity,
     bind_sender: ResultSender,
-    start_receiver: oneshot::Receiver<ResultSender>,
+    start_receiver: oneshot::Receiver<(StartMode, ResultSender)>,
     shutdown: CancellationToken,
 ) -> Result<(), ReplicationError> {
     let listener = Listener::bind(node.config.listen, &identity, PROTOCOL);
     let describe_error = |error| ReplicationError::Config(format!("replication.listen: {error}"));
     _ = bind_sender.send(listener.as_ref().map(drop).map_err(describe_error));
-    let (Ok(listener), Ok(result_sender)) = (listener, start_receiver.await) else { return Ok(()) };
-    let result = node.open_data_directory().await;
+    let (Ok(listener), Ok((mode, result_sender))) = (listener, start_receiver.await) else {
+        return Ok(());
+    };
+    let result = match mode {
+        StartMode::Open => open_data_directory(&node).await,
+        StartMode::CreateGroup => create_group(&node).await.map(Some),
+    };
     _ = result_sender.send(result.as_ref().map(drop).map_err(Clone::clone));
     node.run_until_shutdown(listener, identity.public_key(), result?, shutdown).await
 }

@@ -6,15 +6,14 @@ use tokio::sync::{Mutex, watch};
 use vireo_state::Migration;
 use vireo_storage::{Database, Store, StoreError};
 
-use crate::bootstrap::{
-    confirm_conversion, create_directory_error, find_peer_with_group, write_request,
-};
+use crate::bootstrap::{create_directory_error, is_conversion_requested, write_request};
 use crate::log::NodeState;
 use crate::membership::send_to_leader;
 use crate::migration::run_migrations;
 use crate::network::LeaderRequest;
-use crate::node_thread::NodeThread;
+use crate::node_thread::{NodeThread, StartMode};
 use crate::signals::Signals;
+use crate::startup::check_conversion;
 use crate::{Bootstrap, ReplicaOptions, ReplicationConfig, ReplicationError, Status, Term};
 
 /// One node's store. Clones share it, and dropping the last one releases the data directory.
@@ -63,7 +62,7 @@ impl Replica {
             }
             Some(config) => {
                 signals.update_status(|status| status.is_replicated = true);
-                let is_conversion = confirm_conversion(&options, &config).await?;
+                let is_conversion = is_conversion_requested(&directory)?;
                 let database = run_blocking(move || match is_conversion {
                     true => Store::open(&directory, &store_config)?.into_database(),
                     false => Database::open(&directory, &store_config),
@@ -77,7 +76,7 @@ impl Replica {
                     signals.clone(),
                 )
                 .await?;
-                thread.start_node().await?;
+                thread.start_node(StartMode::Open).await?;
                 (database, Backend::Replicated(thread))
             }
         };
@@ -171,13 +170,10 @@ impl Replica {
         if !matches!(*backend, Some(Backend::SingleNode(_))) {
             return Err(ReplicationError::from_refusal("replication is already enabled"));
         }
-        if let Some(address) = find_peer_with_group(options, &config).await {
-            let reason = format!("peer {address:?} already belongs to a replication group");
-            return Err(ReplicationError::Refused(reason));
-        }
         let mut thread =
             NodeThread::bind(options, config, database.clone(), migrations, signals.clone())
                 .await?;
+        check_conversion(&*thread.node.upgrade().ok_or(ReplicationError::Closed)?).await?;
         // This checkpoint runs while the node still serves, which shortens the one that does not.
         let database = database.clone();
         run_blocking(move || database.write_checkpoint()).await?;
@@ -189,7 +185,7 @@ impl Replica {
             if let Some(Backend::SingleNode(store)) = backend.take() {
                 run_blocking(move || store.into_database()).await?;
             }
-            thread.start_node().await
+            thread.start_node(StartMode::CreateGroup).await
         };
         start.await.inspect_err(|error| signals.record_stop(error.clone()))?;
         *backend = Some(Backend::Replicated(thread));

@@ -16,13 +16,15 @@ pub(crate) struct RunningNode {
     pub key: NodeKey,
     pub raft: Raft,
     pub log: RaftLog,
-    /// See [`crate::startup_rule`].
-    pub floor: Mutex<Progress>,
+    /// See [`crate::startup`].
+    pub recovery_bound: Mutex<Progress>,
     /// The first index that the last leader retained. Purging beyond it would force a snapshot
     /// on a lagging member if this node were elected.
     pub leader_first_index: AtomicU64,
     /// When this node last accepted a heartbeat or entries from a leader.
     pub last_append_time: Mutex<tokio::time::Instant>,
+    /// When a leader last told this node that it has a quorum.
+    pub quorum_confirmed_at: Mutex<Option<tokio::time::Instant>>,
     /// Held from reading the membership until the change that is based on it has committed.
     pub membership_lock: tokio::sync::Mutex<()>,
     pub request_timeout: Duration,

@@ -16,8 +16,12 @@ use vireo_storage::{Database, Position};
 use crate::network::ReceivedSnapshot;
 use crate::types::{Entry, GroupId, LogId, SnapshotMeta, Types};
 
-/// `None` stands for the local checkpoint, which is opened only when it is sent.
-pub(crate) type SnapshotData = Option<ReceivedSnapshot>;
+pub(crate) enum SnapshotData {
+    /// The last checkpoint of a database, which is opened only when it is sent.
+    Checkpoint(Database),
+    Received(ReceivedSnapshot),
+}
+
 pub(crate) type Snapshot = SnapshotOf<Types, SnapshotData>;
 
 /// What each checkpoint of a replicated database records.
@@ -89,7 +93,7 @@ impl StateMachine {
 
 impl RaftStateMachine<Types> for StateMachine {
     type SnapshotData = SnapshotData;
-    type SnapshotBuilder = Self;
+    type SnapshotBuilder = SnapshotBuilder;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
         let applied = self.get_applied();
@@ -109,8 +113,12 @@ impl RaftStateMachine<Types> for StateMachine {
         Ok(())
     }
 
-    async fn get_snapshot_builder(&mut self) -> Self {
-        self.clone()
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<SnapshotBuilder> {
+        Some(SnapshotBuilder { database: self.database.clone(), writes_checkpoint: force })
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        SnapshotBuilder { database: self.database.clone(), writes_checkpoint: true }
     }
 
     async fn install_snapshot(
@@ -118,25 +126,45 @@ impl RaftStateMachine<Types> for StateMachine {
         meta: &SnapshotMeta,
         data: SnapshotData,
     ) -> io::Result<()> {
-        let received = data.ok_or_else(|| io::Error::other("cannot install the local snapshot"))?;
-        received.install_into(self.database.clone()).await?;
+        let database = self.database.clone();
+        match data {
+            SnapshotData::Received(received) => received.install_into(database).await?,
+            SnapshotData::Checkpoint(source) => {
+                let install = move || database.install_snapshot(source.open_snapshot());
+                spawn_blocking(install).await?.map_err(io::Error::other)?;
+            }
+        }
         *self.applied.lock() = meta.clone();
         Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let snapshot = self.build_snapshot().await?;
+        let snapshot = get_last_snapshot(&self.database)?;
         Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
     }
 }
 
-impl RaftSnapshotBuilder<Types> for StateMachine {
+pub(crate) struct SnapshotBuilder {
+    database: Database,
+    /// False if the last periodic checkpoint suffices.
+    writes_checkpoint: bool,
+}
+
+impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let meta = decode_snapshot_meta(&self.database.last_checkpoint())?;
-        Ok(Snapshot { meta, snapshot: None })
+        if self.writes_checkpoint {
+            let database = self.database.clone();
+            spawn_blocking(move || database.write_checkpoint()).await?.map_err(io::Error::other)?;
+        }
+        get_last_snapshot(&self.database)
     }
+}
+
+fn get_last_snapshot(database: &Database) -> io::Result<Snapshot> {
+    let meta = decode_snapshot_meta(&database.last_checkpoint())?;
+    Ok(Snapshot { meta, snapshot: SnapshotData::Checkpoint(database.clone()) })
 }
 
 /// Entries that share one switch to a blocking thread, and are in memory together.

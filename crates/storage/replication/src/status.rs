@@ -1,9 +1,16 @@
 //! One node's view of its group.
 
-use serde::{Deserialize, Serialize};
+use std::convert::Infallible;
 
-use crate::Role;
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+use crate::leadership::has_quorum;
+use crate::node::Node;
+use crate::running::RunningNode;
 use crate::types::{Membership, NodeId};
+use crate::{ReplicationError, Role};
 
 /// The state of this node and its group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,10 +24,36 @@ pub struct Status {
     pub is_leader: bool,
     /// The Raft term.
     pub term: u64,
-    /// The last known leader.
+    /// The leader, if this node knows that it had a quorum in the last three election timeouts.
     pub leader: Option<Member>,
     /// All members, ordered by address.
     pub members: Vec<Member>,
+}
+
+impl Status {
+    /// Returns why this node does not count as a working member of its group.
+    pub fn check_readiness(&self) -> Result<(), NotReady> {
+        if self.is_replicated && self.leader.is_none() {
+            return Err(NotReady::NoQuorum);
+        }
+        self.is_ready.then_some(()).ok_or(NotReady::NotCaughtUp)
+    }
+}
+
+/// Why no other node of the group may be stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotReady {
+    /// See [`Status::leader`].
+    #[error(
+        "no quorum: the node reaches no leader that a majority of the voters answers; start or \
+         reconnect the missing voters"
+    )]
+    NoQuorum,
+    /// See [`Status::is_ready`].
+    #[error(
+        "the node has not caught up with its replication group; its log names what it waits for"
+    )]
+    NotCaughtUp,
 }
 
 /// A node of the group.
@@ -34,6 +67,36 @@ pub struct Member {
     pub role: Role,
     /// The node's [`ReplicaOptions::service_addresses`](crate::ReplicaOptions).
     pub service_addresses: Vec<String>,
+}
+
+pub(crate) async fn publish_status(
+    node: &Node,
+    running: &RunningNode,
+) -> Result<Infallible, ReplicationError> {
+    let quorum_timeout = node.config.quorum_timeout();
+    let mut receiver = running.raft.server_metrics();
+    let (mut vote, mut elected_at) = (running.log.get_vote(), None);
+    loop {
+        let metrics = receiver.borrow_and_update().clone();
+        // An election proves a quorum before the first heartbeat does.
+        if Some(metrics.vote) > vote {
+            (vote, elected_at) = (Some(metrics.vote), Some(Instant::now()));
+        }
+        let confirmed_at = elected_at.max(*running.quorum_confirmed_at.lock());
+        let has_quorum = confirmed_at.is_some_and(|time| time.elapsed() < quorum_timeout)
+            || has_quorum(&running.get_metrics(), quorum_timeout);
+        let leader_id = metrics.current_leader.filter(|_| has_quorum);
+        let membership = metrics.membership_config.membership();
+        node.signals.update_status(|status| {
+            status.is_ready &= membership.get_node(&running.key.node_id).is_some();
+            status.term = metrics.vote.leader_id.term;
+            status.leader = leader_id.and_then(|id| get_member(membership, id));
+            status.members = list_members(membership);
+        });
+        if let Ok(Err(_)) = timeout(quorum_timeout / 10, receiver.changed()).await {
+            return Err(running.get_stop_error());
+        }
+    }
 }
 
 pub(crate) fn list_members(membership: &Membership) -> Vec<Member> {

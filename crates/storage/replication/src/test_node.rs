@@ -23,16 +23,17 @@ pub(crate) async fn start_node(config: openraft::Config) -> (TempDir, Database, 
     let directory = TempDir::new().unwrap();
     let (path, key) = (directory.path(), NodeKey { group_id: 1, node_id: 1 });
     let database = Database::open(path, &StoreConfig { memory_mib: Some(64) }).unwrap();
-    let log = RaftLog::open(path, NodeState::create_in(path, key, "").unwrap()).unwrap();
+    let log = RaftLog::open(path, NodeState::create_in(path, key, "").unwrap(), None).unwrap();
     let state_machine = StateMachine::new(database.clone(), key.group_id).unwrap();
     let raft = Raft::new(key.node_id, config.into(), MockPeer, log.clone(), state_machine);
     let running = RunningNode {
         key,
         raft: raft.await.unwrap(),
         log,
-        floor: Progress { vote: None, last_log_id: None }.into(),
+        recovery_bound: Progress { vote: None, last_log_id: None }.into(),
         leader_first_index: 0.into(),
         last_append_time: tokio::time::Instant::now().into(),
+        quorum_confirmed_at: Default::default(),
         membership_lock: Default::default(),
         request_timeout: Duration::MAX,
     };

@@ -31,8 +31,21 @@ pub(super) enum EntrySource {
     Stored(LogId, RecordLocation),
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the Raft log has a gap: expected entry {expected}, found entry {found}")]
+pub(super) struct LogGap {
+    expected: u64,
+    found: u64,
+}
+
 impl LogIndex {
-    pub fn push_entry(&mut self, entry: Entry) {
+    /// Refuses an entry that does not follow the last one, because a slot is found by its position.
+    pub fn push_entry(&mut self, entry: Entry) -> Result<(), LogGap> {
+        let (found, expected) =
+            (entry.log_id.index, self.last_log_id().map(|log_id| log_id.index + 1));
+        if let Some(expected) = expected.filter(|&expected| expected != found) {
+            return Err(LogGap { expected, found });
+        }
         let (length, membership) = match &entry.payload {
             EntryPayload::Normal(payload) => (payload.0.len() as u64, None),
             EntryPayload::Membership(membership) => (0, Some(Box::new(membership.clone()))),
@@ -42,6 +55,7 @@ impl LogIndex {
         let offsets = start..start + length + ENTRY_OVERHEAD_BYTES;
         self.slots.push_back(Slot { log_id: entry.log_id, offsets, location: None, membership });
         self.cache.push_back(entry);
+        Ok(())
     }
 
     /// Records that the entry `index` is durable at `location`, which allows its eviction.
@@ -87,6 +101,12 @@ impl LogIndex {
                 ),
             })
             .collect()
+    }
+
+    /// Returns whether `log_id` is in the log, or was purged from it.
+    pub fn covers(&self, log_id: LogId) -> bool {
+        let slot = self.slots.get(self.get_position(log_id.index));
+        Some(log_id) <= self.last_purged || slot.is_some_and(|slot| slot.log_id == log_id)
     }
 
     pub fn first_location(&self) -> Option<RecordLocation> {

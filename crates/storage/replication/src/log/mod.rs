@@ -1,6 +1,7 @@
 //! The Raft log and vote, stored in `raft/` under the data directory.
 
 mod index;
+mod replay;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -16,11 +17,10 @@ use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
-use vireo_storage::{
-    Log, LogReader, StoreError, read_checked_file, remove_durably, write_checked_file,
-};
+use vireo_storage::{LogReader, StoreError, read_checked_file, remove_durably, write_checked_file};
 
 use self::index::{EntrySource, LogIndex};
+use self::replay::replay_log;
 use self::writer::{Command, LogWriter, MAX_MERGED_COMMANDS, Operation, Record};
 use crate::types::{Entry, LogId, Membership, NodeKey, Types, Vote};
 
@@ -69,27 +69,15 @@ pub(crate) struct RaftLog {
 
 impl RaftLog {
     /// Replays the log, which blocks, and starts its writer on the current runtime.
-    pub fn open(data_directory: &Path, state: NodeState) -> Result<Self, StoreError> {
+    ///
+    /// `applied` is the last entry in the checkpoint of the state machine.
+    pub fn open(
+        data_directory: &Path,
+        mut state: NodeState,
+        applied: Option<LogId>,
+    ) -> Result<Self, StoreError> {
         let directory = data_directory.join(LOG_DIRECTORY_NAME);
-        let mut index = LogIndex::default();
-        index.last_purged = state.last_purged;
-        let first_index = state.last_purged.next_index();
-        let log =
-            Log::open(&directory, SEGMENT_BYTES, state.first_record_index, |location, bytes| {
-                match decode_record(&directory, &bytes)? {
-                    Record::TruncateFrom(entry_index) => index.truncate_from(entry_index),
-                    Record::Append(entries) => {
-                        for entry in entries {
-                            let entry_index = entry.log_id.index;
-                            if entry_index >= first_index {
-                                index.push_entry(entry);
-                                index.set_location(entry_index, location);
-                            }
-                        }
-                    }
-                }
-                Ok(())
-            })?;
+        let (log, index) = replay_log(data_directory, &mut state, applied)?;
         let (index, vote) = (Arc::new(Mutex::new(index)), Arc::new(Mutex::new(state.vote)));
         let (reader, state_path) = (log.reader(), data_directory.join(STATE_FILE_NAME));
         let writer =
@@ -239,7 +227,9 @@ impl RaftLogStorage<Types> for RaftLog {
         I: IntoIterator<Item = Entry> + Send,
     {
         let entries = Vec::from_iter(entries);
-        entries.iter().for_each(|entry| self.index.lock().push_entry(entry.clone()));
+        for entry in &entries {
+            self.index.lock().push_entry(entry.clone()).map_err(io::Error::other)?;
+        }
         if entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Normal(_))) {
             self.payload_appends.send_replace(());
         }

@@ -1,8 +1,12 @@
-use openraft::EntryPayload;
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{EntryPayload, StorageError, StorageHelper};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+use vireo_storage::{Database, Log, StoreConfig};
 
 use super::*;
+use crate::state_machine::StateMachine;
 use crate::test_node::TIMEOUT;
 use crate::types::Payload;
 
@@ -66,7 +70,7 @@ fn appends_truncations_and_purges_survive_reopening() {
         // Dropping the runtime waits for the log's writer.
         tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
             let state = NodeState::read_from(directory.path()).unwrap().unwrap();
-            let mut log = RaftLog::open(directory.path(), state).unwrap();
+            let mut log = RaftLog::open(directory.path(), state, None).unwrap();
             for _ in 0..10 {
                 verify_log(&mut log, &expected).await;
                 run_random_operation(&mut log, &mut expected, &mut random).await;
@@ -94,7 +98,7 @@ fn appends_wait_for_a_slow_purge_only_if_it_empties_the_log() {
         };
         let is_appended_within = |index, timeout| {
             let (entry, (sender, result)) = (create_entry(create_log_id(index)), Types::oneshot());
-            writer.index.lock().push_entry(entry.clone());
+            writer.index.lock().push_entry(entry.clone()).unwrap();
             commands
                 .blocking_send((Operation::Append(vec![entry]), IOFlushed::signal(sender)))
                 .unwrap();
@@ -109,4 +113,97 @@ fn appends_wait_for_a_slow_purge_only_if_it_empties_the_log() {
         assert!(!is_appended_within(8, std::time::Duration::from_millis(200)));
     });
     assert_eq!(NodeState::read_from(path).unwrap().unwrap().last_purged, Some(create_log_id(7)));
+}
+
+struct EmptyStore;
+
+impl StoreBuilder<Types, RaftLog, StateMachine, TempDir> for EmptyStore {
+    async fn build(&self) -> Result<(TempDir, RaftLog, StateMachine), StorageError<Types>> {
+        let directory = create_log_directory(&[]);
+        let database = Database::open(directory.path(), &StoreConfig { memory_mib: Some(1) });
+        let log = open_log(&directory, None).unwrap();
+        Ok((directory, log, StateMachine::new(database.unwrap(), 1).unwrap()))
+    }
+}
+
+#[tokio::test]
+async fn storage_suite_of_openraft_passes() {
+    Suite::test_all(EmptyStore).await.unwrap();
+}
+
+fn create_log_ids(term: u64, indexes: Range<u64>) -> Vec<LogId> {
+    indexes.map(|index| LogId::new(Vote::new(term, 1).leader_id, index)).collect()
+}
+
+fn create_blank_entries(log_ids: &[LogId]) -> Vec<Entry> {
+    log_ids.iter().map(|&log_id| Entry { log_id, payload: EntryPayload::Blank }).collect()
+}
+
+/// Writes one record for each of `appends`, without any check.
+fn create_log_directory(appends: &[Vec<LogId>]) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    NodeState::create_in(path, NodeKey { group_id: 1, node_id: 1 }, "host:1").unwrap();
+    let mut log =
+        Log::open(&path.join(LOG_DIRECTORY_NAME), SEGMENT_BYTES, 1, |_, _| Ok(())).unwrap();
+    for log_ids in appends {
+        let record = Record::Append(create_blank_entries(log_ids));
+        log.append(&postcard::to_stdvec(&record).unwrap()).unwrap();
+    }
+    directory
+}
+
+fn open_log(directory: &TempDir, applied: Option<LogId>) -> Result<RaftLog, StoreError> {
+    RaftLog::open(directory.path(), NodeState::read_from(directory.path())?.unwrap(), applied)
+}
+
+async fn read_log_ids(log: &mut RaftLog, indexes: Range<u64>) -> Vec<LogId> {
+    log.try_get_log_entries(indexes).await.unwrap().iter().map(|entry| entry.log_id).collect()
+}
+
+#[tokio::test]
+async fn entries_after_a_snapshot_are_not_skipped_if_its_purge_was_lost() {
+    let (snapshot, later_ids) = (create_log_ids(2, 6..7), create_log_ids(4, 7..21));
+    // The stale log has a lower or a higher term, and ends before, at or after the snapshot.
+    for (term, end_index) in [(3, 3), (3, 7), (3, 10), (1, 3), (1, 7), (1, 10)] {
+        let directory = create_log_directory(&[create_log_ids(term, 0..end_index)]);
+        let (_directory, _, mut state_machine) = EmptyStore.build().await.unwrap();
+        state_machine.apply_entries(create_blank_entries(&snapshot)).await.unwrap();
+        let mut log = open_log(&directory, Some(snapshot[0])).unwrap();
+        StorageHelper::new(&mut log, &mut state_machine)
+            .with_id(1)
+            .get_initial_state()
+            .await
+            .unwrap();
+        assert_eq!(log.get_last_log_id(), Some(snapshot[0]));
+
+        let (sender, flushed) = Types::oneshot();
+        log.append(create_blank_entries(&later_ids), IOFlushed::signal(sender)).await.unwrap();
+        flushed.await.unwrap().unwrap();
+        assert_eq!(read_log_ids(&mut log, 7..9).await, later_ids[..2]);
+        let mut log = open_log(&directory, Some(later_ids[1])).unwrap();
+        assert_eq!(read_log_ids(&mut log, 0..u64::MAX).await, later_ids);
+    }
+}
+
+#[tokio::test]
+async fn stored_gap_is_repaired_only_if_no_later_entry_is_in_the_checkpoint() {
+    let later_ids = create_log_ids(4, 7..21);
+    let directory = create_log_directory(&[create_log_ids(3, 0..3), later_ids.clone()]);
+    let error = open_log(&directory, Some(later_ids[5])).err().unwrap();
+    assert!(error.to_string().contains("expected entry 3, found entry 7"), "{error}");
+    for applied in [create_log_ids(2, 6..7)[0], later_ids[5]] {
+        let mut log = open_log(&directory, Some(applied)).unwrap();
+        assert_eq!(read_log_ids(&mut log, 0..u64::MAX).await, later_ids);
+    }
+}
+
+#[tokio::test]
+async fn append_that_leaves_a_gap_or_repeats_an_index_fails() {
+    let directory = create_log_directory(&[create_log_ids(1, 0..3)]);
+    let mut log = open_log(&directory, None).unwrap();
+    for index in [2, 4] {
+        let entries = create_blank_entries(&create_log_ids(1, index..index + 1));
+        assert!(log.append(entries, IOFlushed::noop()).await.is_err());
+    }
 }

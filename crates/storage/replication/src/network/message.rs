@@ -38,8 +38,13 @@ pub(crate) enum LeaderRequest {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum RaftRequest {
-    /// With the first index that the leader's log retains.
-    Append(AppendEntriesRequest<Types>, u64),
+    Append {
+        request: AppendEntriesRequest<Types>,
+        /// The first index that the leader's log retains.
+        first_index: u64,
+        /// A leader without a quorum still sends to the nodes that it reaches.
+        has_quorum: bool,
+    },
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),

@@ -16,11 +16,13 @@ use openraft::raft::{
 };
 use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use tokio::sync::mpsc;
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use vireo_storage::Database;
 
 use super::client::{Client, Connector, TimedRequest};
 use super::message::{RaftRequest, Request, Response};
+use crate::Status;
 use crate::log::RaftLog;
 use crate::retention::SnapshotActivity;
 use crate::state_machine::{Snapshot, SnapshotData, decode_snapshot_meta};
@@ -33,6 +35,7 @@ pub(crate) struct RaftClientFactory {
     pub database: Database,
     pub log: RaftLog,
     pub snapshot_activity: Arc<SnapshotActivity>,
+    pub status: watch::Receiver<Status>,
 }
 
 impl RaftNetworkFactory<Types> for RaftClientFactory {
@@ -75,7 +78,11 @@ impl RaftClientFactory {
         let byte_count = lengths.sum();
         self.build_request(
             node_id,
-            RaftRequest::Append(request, self.log.get_first_index()),
+            RaftRequest::Append {
+                request,
+                first_index: self.log.get_first_index(),
+                has_quorum: self.status.borrow().leader.is_some(),
+            },
             byte_count,
         )
     }

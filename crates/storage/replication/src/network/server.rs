@@ -19,7 +19,7 @@ use super::{MAX_FRAME_BYTES, ReceivedSnapshot};
 use crate::membership::handle_leader_request;
 use crate::node::Node;
 use crate::running::RunningNode;
-use crate::state_machine::Snapshot;
+use crate::state_machine::{Snapshot, SnapshotData};
 
 pub(crate) async fn serve_connections(
     node: &Arc<Node>,
@@ -112,21 +112,23 @@ impl Handler {
     ) -> Result<Response, Refusal> {
         let raft = &running.raft;
         Ok(match request {
-            RaftRequest::Append(request, first_index) => {
+            RaftRequest::Append { request, first_index, has_quorum } => {
                 running.leader_first_index.store(first_index, Relaxed);
                 if !request.entries.is_empty() {
                     wait_for_apply_capacity(running).await?;
                 }
                 let result = raft.append_entries(request).await?;
                 if result.is_ok() {
+                    *running.quorum_confirmed_at.lock() =
+                        has_quorum.then(tokio::time::Instant::now);
                     *running.last_append_time.lock() = Instant::now();
                 }
                 Response::Append(result.map_err(Into::into))
             }
             RaftRequest::PreVote(request) | RaftRequest::Vote(request)
-                if !running.floor.lock().allows_candidate(request.last_log_id) =>
+                if !running.recovery_bound.lock().allows_candidate(request.last_log_id) =>
             {
-                return Err("the candidate's log is behind this node's start-up floor".into());
+                return Err("the candidate's log is behind this node's recovery bound".into());
             }
             RaftRequest::PreVote(request) => Response::Vote(raft.pre_vote(request).await?),
             RaftRequest::Vote(request) => Response::Vote(raft.vote(request).await?),
@@ -145,7 +147,7 @@ impl Handler {
                 Response::ReadyForChunk
             }
             RaftRequest::InstallSnapshot(vote, meta) => {
-                let snapshot = Some(self.snapshot.take().ok_or(NO_SNAPSHOT)?);
+                let snapshot = SnapshotData::Received(self.snapshot.take().ok_or(NO_SNAPSHOT)?);
                 Response::Snapshot(
                     raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?,
                 )

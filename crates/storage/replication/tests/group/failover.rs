@@ -3,6 +3,7 @@
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use vireo_replication::{Bootstrap, NotReady, Role};
 use vireo_state::{Keyspace, State};
 use vireo_storage::{CommitError, Urgency};
 
@@ -86,5 +87,36 @@ async fn acknowledged_rows_survive_random_restarts_erasures_and_rollbacks() {
         group.start_nodes(stopped).await;
         group.write_rows(30).await;
         group.verify_rows().await;
+    }
+}
+
+#[tokio::test]
+async fn minority_reports_no_leader_until_the_quorum_returns() {
+    let mut group = Group::new(6);
+    group.get_config(5).role = Role::ReadReplica;
+    group.request_bootstrap(0, Bootstrap::NewGroup);
+    group.start_nodes(0..6).await;
+    let wait_for_readiness = async |group: &Group, expected| {
+        let is_expected = |&index: &usize| group.get_status(index).check_readiness() == expected;
+        let are_all_expected = || group.replicas.keys().all(is_expected).then_some(());
+        group.wait_until("the expected readiness", are_all_expected).await;
+    };
+    wait_for_readiness(&group, Ok(())).await;
+    for first_offset in [1, 0] {
+        // The leader is in the remaining minority only the first time.
+        let leader = group.find_leader().await;
+        let stopped = [0, 1, 2].map(|offset| (leader + first_offset + offset) % 5);
+        group.stop_nodes(stopped.into_iter().rev()).await;
+        wait_for_readiness(&group, Err(NotReady::NoQuorum)).await;
+        // A leader without a quorum keeps probing its followers.
+        for _ in 0..30 {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            for &index in group.replicas.keys() {
+                let status = group.get_status(index);
+                assert!(status.is_ready && status.leader.is_none(), "node {index}: {status:?}");
+            }
+        }
+        group.start_nodes(stopped).await;
+        wait_for_readiness(&group, Ok(())).await;
     }
 }

@@ -1,33 +1,44 @@
-//! An exhaustive check of the start-up rule over a model of Raft with fixed membership.
+//! An exhaustive check of [`decide_startup`] over a model of Raft with fixed voters and learners.
 //!
 //! A request and its response are one step. A candidate keeps its granted votes and a leader its
 //! acknowledgements while the responder's disk is rolled back, which also covers late responses.
 //! Reports are collected one node at a time, while the other nodes continue.
 
+use std::collections::BTreeSet;
+
 use stateright::{Checker, Model, Property};
+
+use super::decision::{
+    self, Answer, Decision, Inputs, MemberReport, decide_startup, select_reported_log_id,
+};
 
 /// A term and the node that campaigned in it. As in openraft, these are totally ordered.
 type Vote = (u8, u8);
 type LogId = (Vote, u8);
-type Progress = super::Progress<Vote, LogId>;
+type Progress = decision::Progress<Vote, LogId>;
 
 const MAX_NODE_COUNT: usize = 5;
 const NO_PROGRESS: Progress = Progress { vote: None, last_log_id: None };
 const SAFETY: &str = "committed entries are never replaced";
+const LIVENESS: &str = "the log of some voter reaches the recovery bound";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
     Implemented,
     /// Collects reports from only as many other voters as make a majority.
     MajorityOfReports,
-    WithoutVoteFloor,
-    WithoutLogFloor,
+    WithoutVoteBound,
+    WithoutLogBound,
+    /// A learner reports its last entry, as a voter does.
+    UncommittedLearnerReports,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Bounds {
+struct Scenario {
     rule: Rule,
-    node_count: usize,
+    voter_count: usize,
+    /// Learners have the indexes after the voters.
+    learner_count: usize,
     /// Only the nodes below this index campaign.
     candidate_count: usize,
     /// The node whose disk is rolled back, once.
@@ -42,7 +53,7 @@ struct State {
     /// The disk that the restored node will start with; `None` after the rollback.
     disk_copy: Option<Disk>,
     phase: Phase,
-    floor: Progress,
+    bound: Progress,
     committed: Vec<Entry>,
     has_conflict: bool,
 }
@@ -82,7 +93,7 @@ enum Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Phase {
     Running,
-    CollectingReports { report_mask: u8 },
+    CollectingReports([Option<Progress>; MAX_NODE_COUNT]),
     AwaitingBarrier,
 }
 
@@ -95,6 +106,8 @@ enum Action {
     CopyDisk,
     RestoreDisk,
     CollectReport(usize),
+    /// The remaining queries fail.
+    EndRound,
     RequestBarrier(usize),
 }
 
@@ -105,16 +118,16 @@ impl Disk {
     }
 }
 
-impl Model for Bounds {
+impl Model for Scenario {
     type State = State;
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
         vec![State {
-            nodes: vec![Node::default(); self.node_count],
+            nodes: vec![Node::default(); self.node_count()],
             disk_copy: Some(Disk::default()),
             phase: Phase::Running,
-            floor: NO_PROGRESS,
+            bound: NO_PROGRESS,
             committed: Vec::new(),
             has_conflict: false,
         }]
@@ -123,14 +136,16 @@ impl Model for Bounds {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let is_running =
             |&index: &usize| index != self.restored_index || state.phase == Phase::Running;
-        actions.extend([Action::CopyDisk, Action::RestoreDisk]);
-        for source in (0..self.node_count).filter(is_running) {
-            let targets = (0..self.node_count).filter(is_running).filter(|&index| index != source);
+        actions.extend([Action::CopyDisk, Action::RestoreDisk, Action::EndRound]);
+        for source in (0..self.node_count()).filter(is_running) {
+            let targets =
+                (0..self.node_count()).filter(is_running).filter(|&index| index != source);
             actions.extend([Action::Campaign(source), Action::CollectReport(source)]);
             match state.nodes[source].role {
                 Role::Follower => {}
                 Role::Candidate { .. } => {
-                    actions.extend(targets.map(|target| Action::RequestVote(source, target)));
+                    let voters = targets.filter(|&target| target < self.voter_count);
+                    actions.extend(voters.map(|target| Action::RequestVote(source, target)));
                 }
                 Role::Leader { .. } => {
                     actions.extend([Action::Propose(source), Action::RequestBarrier(source)]);
@@ -155,13 +170,14 @@ impl Model for Bounds {
             Action::RestoreDisk => {
                 let disk = state.disk_copy.take()?;
                 state.nodes[self.restored_index] = Node { disk, role: Role::Follower };
-                state.phase = Phase::CollectingReports { report_mask: 0 };
+                state.phase = Phase::CollectingReports(Default::default());
             }
             Action::CollectReport(index) => self.collect_report(&mut state, index)?,
+            Action::EndRound => self.end_round(&mut state)?,
             Action::RequestBarrier(index) => {
-                require_that(state.phase == Phase::CollectingReports { report_mask: 0 })?;
+                require_that(state.phase == Phase::CollectingReports(Default::default()))?;
                 self.append_entry(&mut state, index)?;
-                state.floor = state.nodes[index].disk.get_progress();
+                state.bound = state.nodes[index].disk.get_progress();
                 state.phase = Phase::AwaitingBarrier;
             }
         }
@@ -171,11 +187,18 @@ impl Model for Bounds {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFETY, |_, state: &State| !state.has_conflict),
+            Property::always(LIVENESS, |scenario: &Self, state: &State| {
+                let mut voters = state.nodes[..scenario.voter_count].iter();
+                state.phase != Phase::Running
+                    || voters.any(|node| {
+                        state.bound.allows_candidate(node.disk.get_progress().last_log_id)
+                    })
+            }),
             Property::sometimes(
                 "the restored node runs without a committed entry",
-                |bounds: &Self, state: &State| {
-                    let log = &state.nodes[bounds.restored_index].disk.log;
-                    state.floor != NO_PROGRESS
+                |scenario: &Self, state: &State| {
+                    let log = &state.nodes[scenario.restored_index].disk.log;
+                    state.bound != NO_PROGRESS
                         && state.phase == Phase::Running
                         && !log.starts_with(&state.committed)
                 },
@@ -184,7 +207,11 @@ impl Model for Bounds {
     }
 }
 
-impl Bounds {
+impl Scenario {
+    fn node_count(&self) -> usize {
+        self.voter_count + self.learner_count
+    }
+
     fn start_campaign(&self, state: &mut State, index: usize) -> Option<()> {
         require_that(index < self.candidate_count && self.supports_candidate(state, index, index))?;
         let node = &mut state.nodes[index];
@@ -199,7 +226,7 @@ impl Bounds {
         accept_vote(state, source, target)?;
         let Role::Candidate { grant_mask } = &mut state.nodes[source].role else { return None };
         *grant_mask |= 1 << target;
-        if grant_mask.count_ones() as usize > self.node_count / 2 {
+        if grant_mask.count_ones() as usize > self.voter_count / 2 {
             state.nodes[source].role = Role::Leader { matched_lengths: [0; MAX_NODE_COUNT] };
             self.append_entry(state, source)?;
         }
@@ -208,9 +235,9 @@ impl Bounds {
 
     fn supports_candidate(&self, state: &State, voter: usize, candidate: usize) -> bool {
         let get_last_log_id = |index: usize| state.nodes[index].disk.get_progress().last_log_id;
-        let applies_floor = voter == self.restored_index && self.rule != Rule::WithoutLogFloor;
+        let applies_bound = voter == self.restored_index && self.rule != Rule::WithoutLogBound;
         get_last_log_id(candidate) >= get_last_log_id(voter)
-            && (!applies_floor || state.floor.allows_candidate(get_last_log_id(candidate)))
+            && (!applies_bound || state.bound.allows_candidate(get_last_log_id(candidate)))
     }
 
     fn append_entry(&self, state: &mut State, index: usize) -> Option<()> {
@@ -232,41 +259,94 @@ impl Bounds {
         }
         let Role::Leader { matched_lengths } = &mut state.nodes[source].role else { return None };
         matched_lengths[target] = matched_lengths[target].max(length as u8);
-        let follower_count = matched_lengths.iter().filter(|&&other| other >= length as u8).count();
-        if follower_count >= self.node_count / 2 && Some(log[length - 1].vote) == vote {
+        let follower_count = matched_lengths[..self.voter_count]
+            .iter()
+            .filter(|&&other| other >= length as u8)
+            .count();
+        if follower_count >= self.voter_count / 2 && Some(log[length - 1].vote) == vote {
             if log[..length].starts_with(&state.committed) {
                 state.committed = log[..length].to_vec();
             }
             state.has_conflict |= !state.committed.starts_with(&log[..length]);
-            let is_barrier = state.floor.last_log_id == Some((vote?, length as u8));
+            let is_barrier = state.bound.last_log_id == Some((vote?, length as u8));
             if state.phase == Phase::AwaitingBarrier && is_barrier {
-                self.start_raft(state);
+                let barrier = Answer::Barrier { group_id: 0, progress: state.bound };
+                let get_answer =
+                    |index| if index == source { barrier.clone() } else { Answer::Failed };
+                self.start_raft(state, get_answer).expect("a barrier completes the start-up");
             }
         }
         Some(())
     }
 
     fn collect_report(&self, state: &mut State, index: usize) -> Option<()> {
-        let Phase::CollectingReports { report_mask } = &mut state.phase else { return None };
-        require_that(*report_mask & 1 << index == 0)?;
-        *report_mask |= 1 << index;
-        state.floor = state.floor.merge_with(state.nodes[index].disk.get_progress());
-        let required_count = match self.rule {
-            Rule::MajorityOfReports => self.node_count / 2 + 1,
-            _ => self.node_count - 1,
-        };
-        if report_mask.count_ones() as usize == required_count {
-            self.start_raft(state);
-        }
-        Some(())
+        let progress = self.get_reported_progress(state, index);
+        let Phase::CollectingReports(reports) = &mut state.phase else { return None };
+        require_that(reports[index].replace(progress).is_none())
     }
 
-    fn start_raft(&self, state: &mut State) {
+    fn get_reported_progress(&self, state: &State, index: usize) -> Progress {
+        let disk = &state.nodes[index].disk;
+        let pairs = disk.log.iter().zip(&state.committed);
+        let log =
+            pairs.take_while(|(left, right)| left == right).map(|(entry, _)| *entry).collect();
+        let applied = Disk { vote: None, log }.get_progress().last_log_id;
+        let is_voter = index < self.voter_count || self.rule == Rule::UncommittedLearnerReports;
+        let last_log_id =
+            select_reported_log_id(is_voter, disk.get_progress().last_log_id, applied);
+        Progress { vote: disk.vote, last_log_id }
+    }
+
+    fn create_report(&self, progress: Progress) -> MemberReport<usize, Progress> {
+        MemberReport { group_id: 0, progress, voters: (0..self.voter_count).collect() }
+    }
+
+    fn end_round(&self, state: &mut State) -> Option<()> {
+        let Phase::CollectingReports(reports) = state.phase else { return None };
+        let ignores_failures = self.rule == Rule::MajorityOfReports
+            && reports.iter().flatten().count() > self.voter_count / 2;
+        self.start_raft(state, |index| match reports[index] {
+            Some(progress) => Answer::Report(self.create_report(progress)),
+            None if ignores_failures => Answer::NoGroup,
+            None => Answer::Failed,
+        })
+    }
+
+    /// Returns `None` if the node must retry, which equals a later start of its round.
+    fn start_raft(
+        &self,
+        state: &mut State,
+        get_answer: impl Fn(usize) -> Answer<usize, Progress>,
+    ) -> Option<()> {
+        let own_progress = self.get_reported_progress(state, self.restored_index);
+        let mut inputs = Inputs {
+            own_address: self.restored_index,
+            request: None,
+            disk: decision::Disk::Member(self.create_report(own_progress)),
+            phase: decision::Phase::CallersKnown,
+            peers: [self.restored_index].into(),
+            recorded_voters: BTreeSet::new(),
+            callers: (self.voter_count..self.node_count()).collect(),
+            answers: Default::default(),
+        };
+        state.bound = loop {
+            match decide_startup(&inputs) {
+                Decision::Query(indexes) => {
+                    inputs
+                        .answers
+                        .extend(indexes.into_iter().map(|index| (index, get_answer(index))));
+                }
+                Decision::Retry(_) => return None,
+                Decision::Start(bound) => break bound.progress,
+                decision => panic!("unexpected {decision:?} for a member"),
+            }
+        };
         state.phase = Phase::Running;
-        if self.rule != Rule::WithoutVoteFloor {
+        if self.rule != Rule::WithoutVoteBound {
             let disk = &mut state.nodes[self.restored_index].disk;
-            disk.vote = disk.vote.max(state.floor.vote);
+            disk.vote = disk.vote.max(state.bound.vote);
         }
+        Some(())
     }
 }
 
@@ -282,23 +362,24 @@ fn require_that(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
-fn check_model(bounds: Bounds) -> impl Checker<Bounds> {
+fn check_model(scenario: Scenario) -> impl Checker<Scenario> {
     let thread_count = std::thread::available_parallelism().unwrap().get().min(4);
-    let checker = bounds.checker().threads(thread_count).spawn_bfs().join();
-    println!("{bounds:?}: {} states", checker.unique_state_count());
+    let checker = scenario.checker().threads(thread_count).spawn_bfs().join();
+    println!("{scenario:?}: {} states", checker.unique_state_count());
     checker
 }
 
-const THREE_VOTERS: Bounds = Bounds {
+const THREE_VOTERS: Scenario = Scenario {
     rule: Rule::Implemented,
-    node_count: 3,
+    voter_count: 3,
+    learner_count: 0,
     candidate_count: 3,
     restored_index: 0,
     max_term: 1,
     max_log_length: 3,
 };
-const FIVE_VOTERS: Bounds = Bounds {
-    node_count: 5,
+const FIVE_VOTERS: Scenario = Scenario {
+    voter_count: 5,
     candidate_count: 2,
     restored_index: 4,
     max_log_length: 2,
@@ -308,8 +389,8 @@ const FIVE_VOTERS: Bounds = Bounds {
 #[test]
 fn rule_is_safe_with_three_voters() {
     for restored_index in 0..3 {
-        check_model(Bounds { restored_index, ..THREE_VOTERS }).assert_properties();
-        check_model(Bounds { restored_index, max_term: 2, max_log_length: 2, ..THREE_VOTERS })
+        check_model(Scenario { restored_index, ..THREE_VOTERS }).assert_properties();
+        check_model(Scenario { restored_index, max_term: 2, max_log_length: 2, ..THREE_VOTERS })
             .assert_properties();
     }
 }
@@ -317,18 +398,29 @@ fn rule_is_safe_with_three_voters() {
 #[test]
 fn rule_is_safe_with_five_voters() {
     for restored_index in 0..3 {
-        check_model(Bounds { restored_index, ..FIVE_VOTERS }).assert_properties();
+        check_model(Scenario { restored_index, ..FIVE_VOTERS }).assert_properties();
     }
 }
 
 #[test]
+fn rule_is_safe_and_live_with_a_learner_only_if_that_reports_committed_entries() {
+    let scenario =
+        Scenario { learner_count: 1, candidate_count: 2, max_log_length: 2, ..THREE_VOTERS };
+    for restored_index in 0..4 {
+        check_model(Scenario { restored_index, ..scenario }).assert_properties();
+    }
+    check_model(Scenario { rule: Rule::UncommittedLearnerReports, ..scenario })
+        .assert_any_discovery(LIVENESS);
+}
+
+#[test]
 fn each_weaker_rule_loses_a_committed_entry() {
-    for bounds in [
-        Bounds { rule: Rule::WithoutVoteFloor, ..THREE_VOTERS },
-        Bounds { rule: Rule::WithoutLogFloor, ..THREE_VOTERS },
-        Bounds { rule: Rule::MajorityOfReports, ..FIVE_VOTERS },
+    for scenario in [
+        Scenario { rule: Rule::WithoutVoteBound, ..THREE_VOTERS },
+        Scenario { rule: Rule::WithoutLogBound, ..THREE_VOTERS },
+        Scenario { rule: Rule::MajorityOfReports, ..FIVE_VOTERS },
     ] {
-        println!("{:?}", check_model(bounds).assert_any_discovery(SAFETY).into_actions());
+        println!("{:?}", check_model(scenario).assert_any_discovery(SAFETY).into_actions());
     }
 }
 
@@ -336,7 +428,7 @@ fn each_weaker_rule_loses_a_committed_entry() {
 #[ignore = "takes minutes"]
 fn rule_is_safe_at_larger_bounds() {
     for restored_index in 0..3 {
-        check_model(Bounds { restored_index, max_term: 3, ..THREE_VOTERS }).assert_properties();
-        check_model(Bounds { restored_index, max_term: 2, ..FIVE_VOTERS }).assert_properties();
+        check_model(Scenario { restored_index, max_term: 3, ..THREE_VOTERS }).assert_properties();
+        check_model(Scenario { restored_index, max_term: 2, ..FIVE_VOTERS }).assert_properties();
     }
 }

@@ -1,0 +1,63 @@
+//! Rebuilds the index of the Raft log, and reconciles it with the state machine.
+
+use std::path::Path;
+
+use openraft::LogIdOptionExt;
+use vireo_storage::{Log, StoreError, write_checked_file};
+
+use super::index::LogIndex;
+use super::writer::Record;
+use super::{LOG_DIRECTORY_NAME, NodeState, SEGMENT_BYTES, STATE_FILE_NAME, decode_record};
+use crate::types::LogId;
+
+/// Returns a log without gaps that covers `applied`.
+///
+/// A crash between the installation of a snapshot and the purge leaves a log that ends before
+/// `applied`, or conflicts with it. openraft keeps such a log if its last term is higher.
+pub(super) fn replay_log(
+    data_directory: &Path,
+    state: &mut NodeState,
+    applied: Option<LogId>,
+) -> Result<(Log, LogIndex), StoreError> {
+    let directory = data_directory.join(LOG_DIRECTORY_NAME);
+    let mut index = LogIndex::default();
+    index.last_purged = state.last_purged;
+    let log = Log::open(&directory, SEGMENT_BYTES, state.first_record_index, |location, bytes| {
+        let entries = match decode_record(&directory, &bytes)? {
+            Record::Append(entries) => entries,
+            Record::TruncateFrom(entry_index) => {
+                index.truncate_from(entry_index);
+                return Ok(());
+            }
+        };
+        for entry in entries {
+            let entry_index = entry.log_id.index;
+            if entry_index < index.last_purged.next_index() {
+                continue;
+            }
+            // In format 1, entries may have been appended after that crash.
+            if entry_index > index.last_log_id().next_index()
+                && let Some(applied) = applied.filter(|applied| applied.index + 1 == entry_index)
+            {
+                index.purge_through(applied);
+            }
+            index.push_entry(entry).map_err(|gap| {
+                let remedy = "the node may have skipped entries, so erase its data directory";
+                StoreError::from_damage(&directory, format!("{gap}; {remedy}"))
+            })?;
+            index.set_location(entry_index, location);
+        }
+        Ok(())
+    })?;
+    if let Some(applied) = applied.filter(|&applied| !index.covers(applied)) {
+        index.truncate_from(0);
+        index.purge_through(applied);
+    }
+    if index.last_purged != state.last_purged {
+        state.last_purged = index.last_purged;
+        state.first_record_index =
+            index.first_location().map_or(log.next_index(), |first| first.index);
+        write_checked_file(&data_directory.join(STATE_FILE_NAME), state)?;
+    }
+    Ok((log, index))
+}
