@@ -45,9 +45,9 @@ impl PeerMessage {
         }
     }
 
-    /// Returns whether the message is a request of a flow that has waited on disk.
+    /// Returns whether the message is a `Retire`, or a request of a flow that has waited on disk.
     pub fn is_backlog(&self) -> bool {
-        matches!(self, Self::FlowRequest(FlowRequest { backlog: true, .. }))
+        matches!(self, Self::FlowRequest(FlowRequest { backlog: true, .. }) | Self::Retire { .. })
     }
 
     /// Returns the link credit that the message consumes: nonzero for `Deliver` only.

@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use vireo_protocol::{AccountId, PeerMessage, RelayId};
+use vireo_protocol::{AccountId, FlowOperation, PeerMessage, RelayId};
 use vireo_state::ReadError;
 
 use crate::account::{handle_key_query, handle_request};
 use crate::admin::QueryHandler;
 use crate::lookup::{Lookups, Purpose};
 use crate::placement::{Transfers, delete_copy};
-use crate::recipient::handle_flow_request;
+use crate::recipient::{Retirements, handle_flow_request};
 use crate::sender::{Scheduler, handle_retire};
 use crate::store::Timer;
 use crate::timer::{TimerKind, TimerProgress, TimerQueues};
@@ -21,6 +21,7 @@ use crate::{Input, LookupResult, Output, Result, RuntimeStatus};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct StateMachines {
     scheduler: Scheduler,
+    retirements: Retirements,
     pub transfers: Transfers,
     pub lookups: Lookups,
     timers: TimerQueues,
@@ -33,6 +34,7 @@ impl StateMachines {
     pub fn new(slots: Range<u8>) -> Self {
         Self {
             scheduler: Scheduler::new(slots.clone()),
+            retirements: Retirements::default(),
             transfers: Transfers::default(),
             lookups: Lookups::default(),
             timers: TimerQueues::new(slots),
@@ -106,7 +108,11 @@ impl StateMachines {
         let transfers = &mut self.transfers;
         match *message {
             PeerMessage::FlowRequest(ref request) => {
-                handle_flow_request(transaction, peer, request)
+                handle_flow_request(transaction, peer, request)?;
+                if let FlowOperation::ConfirmRetire { .. } = request.operation {
+                    self.retirements.record_confirmation(peer, transaction.runtime.uptime);
+                }
+                Ok(())
             }
             PeerMessage::FlowReply(ref reply) => {
                 self.scheduler.handle_flow_reply(transaction, peer, reply)
@@ -155,6 +161,9 @@ impl StateMachines {
             Some(&Purpose::RouteFlow { id, last_key }) => {
                 outcome = self.scheduler.handle_flow_lookup(transaction, id, last_key, result);
             }
+            Some(Purpose::Retire(message)) => {
+                self.retirements.handle_lookup(transaction, message, result)
+            }
             Some(purpose) => transaction.outputs.extend(purpose.create_output(
                 transaction.config.relay,
                 account,
@@ -187,7 +196,14 @@ impl StateMachines {
             }
         }
         self.timers.fire_due_timers(transaction, |transaction, timer, progress| {
-            handle_timer(transaction, &mut self.scheduler, &mut self.transfers, timer, progress)
+            handle_timer(
+                transaction,
+                &mut self.scheduler,
+                &mut self.retirements,
+                &mut self.transfers,
+                timer,
+                progress,
+            )
         });
         if transaction.runtime.has_lease {
             self.scheduler.serve_peers(transaction);
@@ -229,6 +245,7 @@ impl StateMachines {
 fn handle_timer(
     transaction: &mut Transaction<'_>,
     scheduler: &mut Scheduler,
+    retirements: &mut Retirements,
     transfers: &mut Transfers,
     timer: Timer,
     progress: TimerProgress,
@@ -236,9 +253,9 @@ fn handle_timer(
     match timer.kind {
         TimerKind::Expiry => transaction
             .with_timer_account(timer, |account| scheduler.expire_messages(account, progress)),
-        TimerKind::Collect => {
-            transaction.with_timer_account(timer, |account| account.collect_records(progress))
-        }
+        TimerKind::FlowExpiry => scheduler.expire_flow(transaction, timer, &progress),
+        TimerKind::Collect => transaction
+            .with_timer_account(timer, |account| account.collect_records(retirements, progress)),
         TimerKind::Trim => {
             transaction.with_timer_account(timer, |account| account.trim_timeline(progress))
         }

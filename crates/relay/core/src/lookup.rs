@@ -32,8 +32,8 @@ pub(crate) enum Purpose {
     RedirectDevice(RequestId),
     /// Redirects a peer that asked about an account that was never here.
     RedirectPeer(ReplyAddress),
-    /// Sends a message to the account's home.
-    Send(Box<PeerMessage>),
+    /// Sends a `Retire` to the account's home.
+    Retire(Box<PeerMessage>),
 }
 
 impl Lookups {
@@ -51,8 +51,9 @@ impl Lookups {
         account: AccountId,
         purpose: Purpose,
     ) {
-        // The scheduler's window bounds `RouteFlow` lookups, which others must not displace.
-        if self.pending.len() >= MAX_LOOKUPS && !matches!(purpose, Purpose::RouteFlow { .. }) {
+        // The sender and the recipient bound their own lookups, which redirects must not displace.
+        let is_redirect = matches!(purpose, Purpose::RedirectDevice(_) | Purpose::RedirectPeer(_));
+        if is_redirect && self.pending.len() >= MAX_LOOKUPS {
             let refusal =
                 purpose.create_output(transaction.config.relay, account, LookupResult::Failed);
             return transaction.outputs.extend(refusal);
@@ -84,7 +85,7 @@ impl Lookups {
 
     pub fn list_timed_out(&self, uptime: Duration) -> Vec<(AccountId, u64)> {
         let lookups = self.pending.iter().filter(|(_, (_, timeout_at))| *timeout_at <= uptime);
-        lookups.map(|(id, _)| *id).collect()
+        lookups.map(|(id, _)| *id).take(MAX_TIMEOUTS_PER_TICK).collect()
     }
 }
 
@@ -113,15 +114,13 @@ impl Purpose {
                 Some(address.create_reply(Verdict::Moved(Box::new(route))))
             }
             (Self::RedirectPeer(address), _) => Some(address.create_reply(Verdict::RetryLater)),
-            (Self::Send(message), LookupResult::Found(route)) => {
-                Some(Output::Send { peer: route.home, message: (**message).clone() })
-            }
-            (Self::Send(_) | Self::RouteFlow { .. }, _) => None,
+            (Self::Retire(_) | Self::RouteFlow { .. }, _) => None,
         }
     }
 }
 
 const MAX_LOOKUPS: usize = 16_384;
+const MAX_TIMEOUTS_PER_TICK: usize = 1024;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
 /// Longer than a lookup takes to fail, so that the failures of an outage leave no gap.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(15);

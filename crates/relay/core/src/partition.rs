@@ -130,6 +130,7 @@ impl Partition {
             host: context.host,
             outputs: context.outputs,
             deferred: &mut self.deferred,
+            work_count: &mut 0,
         };
         let result = run(&mut self.machines, &mut transaction);
         self.machines.apply_deferred_changes(&mut transaction);

@@ -1,4 +1,5 @@
-//! Durable timers. An account has at most one of each kind, so a message rarely writes one.
+//! Durable timers. An account has at most one of each kind but `FlowExpiry`, so a message rarely
+//! writes one.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use crate::{Result, RuntimeStatus};
 /// What a timer does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, VariantArray)]
 pub(crate) enum TimerKind {
-    /// Expires or cancels overdue messages.
+    /// Gives each flow that still has unresolved messages a `FlowExpiry` timer.
     Expiry = 0,
     /// Deletes key records and last keys, and retires flow records.
     Collect = 1,
@@ -30,6 +31,8 @@ pub(crate) enum TimerKind {
     RetryPlacement = 4,
     /// Deletes an obsolete copy of an account.
     Delete = 5,
+    /// Expires or cancels the overdue messages of one flow.
+    FlowExpiry = 6,
 }
 
 impl TimerKind {
@@ -40,7 +43,8 @@ impl TimerKind {
 /// The position of a timer's work, which is done in bounded steps.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TimerProgress {
-    /// The last key that was processed; for `Trim`, the last position to delete.
+    /// The last key that was processed; for `Trim`, the last position to delete; for `FlowExpiry`,
+    /// the key of the last outbox row that the timer covers.
     pub cursor: Bytes,
     /// The earliest time at which a processed row needs the timer again.
     pub next_due_at: Timestamp,
@@ -108,22 +112,18 @@ impl AccountTransaction<'_> {
         Some(due_at)
     }
 
-    /// Schedules the next step of a scan that has reached `cursor`, or else the next scan, no
-    /// sooner than `minimum_interval` from now.
+    /// Schedules the next step of a scan that has reached `cursor`, after `delay`.
     pub fn continue_scan(
         &mut self,
         kind: TimerKind,
-        cursor: Option<Bytes>,
+        cursor: Bytes,
         next_due_at: Timestamp,
-        minimum_interval: Duration,
+        delay: Duration,
     ) {
         let now = self.transaction.runtime.now;
-        let Some(cursor) = cursor else {
-            return self.arm_timer(kind, next_due_at.max(now + minimum_interval));
-        };
         // A row that is added behind the cursor between two steps does not lower `next_due_at`.
         let next_due_at = next_due_at.min(now + self.transaction.config.delivery_window / 2);
-        self.arm_timer_with(kind, now, &TimerProgress { cursor, next_due_at });
+        self.arm_timer_with(kind, now + delay, &TimerProgress { cursor, next_due_at });
     }
 }
 
@@ -131,6 +131,8 @@ impl AccountTransaction<'_> {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct TimerQueues {
     queues: Vec<TimerQueue>,
+    /// The queue at which the next poll starts, so that no queue starves another.
+    next_index: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -156,7 +158,7 @@ impl TimerQueues {
                 parked_bound: Timestamp::MAX,
             })
         };
-        Self { queues: slots.flat_map(create_queues).collect() }
+        Self { queues: slots.flat_map(create_queues).collect(), next_index: 0 }
     }
 
     pub fn add_timer(&mut self, timer: Timer) {
@@ -165,16 +167,24 @@ impl TimerQueues {
         queue.bound = queue.bound.min(timer.due_at);
     }
 
-    /// Calls `handler` for a bounded number of due timers of each queue.
+    /// Calls `handler` for the due timers of each queue in turn, until `WORK_PER_POLL` is reached.
     pub fn fire_due_timers(
         &mut self,
         transaction: &mut Transaction<'_>,
         mut handler: impl FnMut(&mut Transaction<'_>, Timer, TimerProgress) -> Result,
     ) {
-        for queue in &mut self.queues {
-            if get_delay_until(transaction.runtime, queue.kind, queue.bound).is_zero() {
-                queue.fire_timers(transaction, &mut handler);
+        let (first_index, queue_count) = (std::mem::take(&mut self.next_index), self.queues.len());
+        let max_work_count = *transaction.work_count + WORK_PER_POLL;
+        for index in (first_index..queue_count).chain(0..first_index) {
+            let queue = &mut self.queues[index];
+            if !get_delay_until(transaction.runtime, queue.kind, queue.bound).is_zero() {
+                continue;
             }
+            if *transaction.work_count >= max_work_count {
+                self.next_index = index;
+                break;
+            }
+            queue.fire_timers(transaction, max_work_count, &mut handler);
         }
     }
 
@@ -197,13 +207,14 @@ impl TimerQueue {
     fn fire_timers(
         &mut self,
         transaction: &mut Transaction<'_>,
+        max_work_count: usize,
         handler: &mut impl FnMut(&mut Transaction<'_>, Timer, TimerProgress) -> Result,
     ) {
         let bound = std::mem::replace(&mut self.bound, Timestamp::MAX);
         let prefix = build_timer_prefix(self.slot, self.kind);
         let bound_key = prefix.join(&bound.0.to_be_bytes());
         let after = self.failed_key.as_deref().unwrap_or_default().max(&bound_key);
-        let Ok(page) = transaction.scan_readable_rows(&prefix, after, MAX_TIMERS_PER_POLL + 1)
+        let Ok(page) = transaction.scan_readable_rows(&prefix, after, MAX_TIMERS_PER_TURN + 1)
         else {
             self.parked_bound = self.parked_bound.min(bound);
             return;
@@ -211,7 +222,8 @@ impl TimerQueue {
         for (index, (key, value)) in page.rows.into_iter().enumerate() {
             let timer = Timer::parse_key(self.kind, &key);
             if let Ok(Timer { due_at, .. }) = timer
-                && (index == MAX_TIMERS_PER_POLL
+                && (index == MAX_TIMERS_PER_TURN
+                    || (index > 0 && *transaction.work_count >= max_work_count)
                     || !get_delay_until(transaction.runtime, self.kind, due_at).is_zero())
             {
                 self.bound = due_at;
@@ -237,8 +249,12 @@ fn get_delay_until(runtime: &RuntimeStatus, kind: TimerKind, due_at: Timestamp) 
     }
     let delay = due_at.duration_since(runtime.now);
     match kind {
-        TimerKind::Expiry | TimerKind::Collect | TimerKind::Trim => {
-            if runtime.is_clock_trusted && runtime.has_lease { delay } else { Duration::MAX }
+        TimerKind::Expiry | TimerKind::FlowExpiry | TimerKind::Collect | TimerKind::Trim => {
+            if runtime.is_clock_trusted && runtime.has_lease {
+                delay
+            } else {
+                Duration::MAX
+            }
         }
         // These are never set far ahead, so a long delay means that the clock stepped back.
         TimerKind::Resume | TimerKind::RetryPlacement | TimerKind::Delete => {
@@ -247,6 +263,8 @@ fn get_delay_until(runtime: &RuntimeStatus, kind: TimerKind, due_at: Timestamp) 
     }
 }
 
-const MAX_TIMERS_PER_POLL: usize = 16;
+/// About the work of one full batch of inputs. The last timer of a poll may exceed it.
+const WORK_PER_POLL: usize = 4096;
+const MAX_TIMERS_PER_TURN: usize = 16;
 /// The longest delay of a `Resume`, `RetryPlacement` or `Delete` timer.
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);

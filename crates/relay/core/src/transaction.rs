@@ -24,6 +24,8 @@ pub(crate) struct Transaction<'a> {
     pub host: &'a mut dyn Host,
     pub outputs: &'a mut Vec<Output>,
     pub deferred: &'a mut DeferredChanges,
+    /// The rows read and written in this call, plus a fixed cost for each scan.
+    pub work_count: &'a mut usize,
 }
 
 /// The changes to volatile state that the partition applies for the handlers that succeeded.
@@ -50,6 +52,7 @@ impl Transaction<'_> {
             host: self.host,
             outputs: self.outputs,
             deferred: self.deferred,
+            work_count: self.work_count,
         }
     }
 

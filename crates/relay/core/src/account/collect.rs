@@ -1,10 +1,13 @@
 //! The collection of deduplication state whose deadline has passed.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use vireo_protocol::{AccountId, DeviceId, FlowId, MessageKey, Timestamp};
 use vireo_state::ScanLimit;
 
 use super::AccountTransaction;
+use crate::recipient::Retirements;
 use crate::store::{
     FlowRecord, KeyRecord, OutgoingFlow, TABLE_PREFIX_BYTES, Table, WORK_LIMIT, decode_row,
     parse_field,
@@ -13,22 +16,34 @@ use crate::timer::{TimerKind, TimerProgress};
 use crate::{Result, Rule};
 
 impl AccountTransaction<'_> {
+    /// Arms the timer for `due_at`, but no sooner than one interval from now: a collection scans all
+    /// of the account's flows, so an old key must not start one.
+    pub fn schedule_collection(&mut self, due_at: Timestamp) {
+        let earliest = self.transaction.runtime.now + self.transaction.config.collection_interval();
+        self.arm_timer(TimerKind::Collect, due_at.max(earliest));
+    }
+
     /// Scans key records first, because their deletion raises the floor that frees last keys.
-    pub fn collect_records(&mut self, progress: TimerProgress) -> Result {
+    pub fn collect_records(
+        &mut self,
+        retirements: &mut Retirements,
+        progress: TimerProgress,
+    ) -> Result {
         let mut next_due_at = progress.next_due_at;
         let mut cursor = self.collect_key_records(&progress.cursor, &mut next_due_at)?;
         if cursor.is_none() {
             cursor = self.collect_last_keys(&progress.cursor)?;
         }
-        if cursor.is_none() {
-            cursor = self.collect_flow_records(&progress.cursor, &mut next_due_at)?;
+        let mut next_step = cursor.map(|cursor| (cursor, Duration::ZERO));
+        if next_step.is_none() {
+            next_step =
+                self.collect_flow_records(retirements, &progress.cursor, &mut next_due_at)?;
         }
-        self.continue_scan(
-            TimerKind::Collect,
-            cursor,
-            next_due_at,
-            self.transaction.config.collection_interval(),
-        );
+        if let Some((cursor, delay)) = next_step {
+            self.continue_scan(TimerKind::Collect, cursor, next_due_at, delay);
+        } else {
+            self.schedule_collection(next_due_at);
+        }
         Ok(())
     }
 
@@ -50,7 +65,12 @@ impl AccountTransaction<'_> {
                 return Ok(None);
             }
             let record: KeyRecord = decode_row(value)?;
-            let retain_until = record.retain_until.unwrap_or(deadline);
+            let retain_until = if record.status.is_resolved() {
+                record.retain_until.unwrap_or(deadline)
+            } else {
+                // A late verdict is retained for a window.
+                self.transaction.runtime.now + self.transaction.config.delivery_window
+            };
             if record.status.is_resolved() && retain_until <= self.transaction.runtime.now {
                 self.transaction.delete_row(&self.storage.key_record_key(key));
                 self.transaction.record_rule(Rule::KeyCollected);
@@ -76,29 +96,34 @@ impl AccountTransaction<'_> {
         Ok(page.cursor)
     }
 
+    /// Returns the cursor and the delay of the next step, if the scan is incomplete.
     fn collect_flow_records(
         &mut self,
+        retirements: &mut Retirements,
         after: &[u8],
         next_due_at: &mut Timestamp,
-    ) -> Result<Option<Bytes>> {
+    ) -> Result<Option<(Bytes, Duration)>> {
+        let prefix = self.storage.table_prefix::<FlowRecord>(Table::FlowRecords);
         // Each row may cause a lookup and a message, so a step takes fewer of them.
-        let limit = ScanLimit::from_row_count(64);
-        let page = self.transaction.scan_prefix(
-            &self.storage.table_prefix::<()>(Table::FlowRecords),
-            after,
-            limit,
-        )?;
-        for (row_key, value) in &page.rows {
-            let highest_key = decode_row::<FlowRecord>(value)?.highest_key();
+        let page = self.transaction.scan_prefix(&prefix, after, ScanLimit::from_row_count(64))?;
+        let mut records = Vec::new();
+        for (row_key, value) in page.rows {
+            let sender = AccountId(parse_field(&row_key, TABLE_PREFIX_BYTES)?);
+            let device = DeviceId(parse_field(&row_key, TABLE_PREFIX_BYTES + 32)?);
+            let flow = FlowId { sender, device, recipient: self.id() };
+            records.push((row_key, flow, decode_row::<FlowRecord>(&value)?.highest_key()));
+        }
+        let mut cursor = Bytes::copy_from_slice(after.max(&prefix));
+        for (row_key, flow, highest_key) in records {
             *next_due_at =
                 highest_key.deadline(self.transaction.config.delivery_window).min(*next_due_at);
-            if self.transaction.is_overdue(highest_key) {
-                let sender = AccountId(parse_field(row_key, TABLE_PREFIX_BYTES)?);
-                let device = DeviceId(parse_field(row_key, TABLE_PREFIX_BYTES + 32)?);
-                let flow = FlowId { sender, device, recipient: self.id() };
-                self.request_retirement(flow, highest_key);
+            if self.transaction.is_overdue(highest_key)
+                && let Some(delay) = retirements.request_retirement(self, flow, highest_key)
+            {
+                return Ok(Some((cursor, delay)));
             }
+            cursor = row_key;
         }
-        Ok(page.cursor)
+        Ok(page.cursor.map(|cursor| (cursor, Duration::ZERO)))
     }
 }

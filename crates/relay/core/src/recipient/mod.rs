@@ -7,10 +7,10 @@ use vireo_protocol::{
     FlowId, FlowOperation, FlowReply, FlowRequest, MessageKey, PeerMessage, RelayId, Verdict,
 };
 
+pub(crate) use self::retire::Retirements;
 use crate::account::{AccountTransaction, HostingState};
 use crate::lookup::Purpose;
 use crate::store::FlowRecord;
-use crate::timer::TimerKind;
 use crate::transaction::Transaction;
 use crate::{Output, Result, Rule};
 
@@ -160,6 +160,6 @@ impl IncomingFlow<'_, '_> {
         account.transaction.write_row(&account.storage.flow_record_key(self.id), &self.record);
         let deadline =
             self.record.highest_key().deadline(account.transaction.config.delivery_window);
-        account.arm_timer(TimerKind::Collect, deadline);
+        account.schedule_collection(deadline);
     }
 }

@@ -8,7 +8,7 @@ use vireo_reliability::Backoff;
 use vireo_state::ReadError;
 
 use super::scheduler::Scheduler;
-use crate::store::{OutboxId, build_queue_prefix};
+use crate::store::{OutboxId, OutgoingFlow, build_queue_prefix};
 use crate::transaction::Transaction;
 use crate::{LinkState, Result, TrafficClass};
 
@@ -23,7 +23,7 @@ pub(super) struct Backlog {
     resume_at: Duration,
     /// The number of consecutive scans that left a flow on disk.
     scan_count: u32,
-    was_unreachable: bool,
+    pub was_unreachable: bool,
 }
 
 impl Backlog {
@@ -92,6 +92,7 @@ impl Scheduler {
             result.is_err() || (backlog.is_scan_needed && backlog.cursor.is_some());
         let (ids, cursor) = result.unwrap_or_default();
         ids.iter().for_each(|id| self.load_flow(*id, peer, TrafficClass::Backlog, false));
+        let unreachable_peer_count = self.unreachable_peer_count;
         let backlog = self.get_backlog(peer);
         backlog.cursor = cursor;
         if backlog.cursor.is_none() {
@@ -101,6 +102,10 @@ impl Scheduler {
             backlog.scan_count = backlog.scan_count.saturating_add(1);
         } else if is_unreachable {
             backlog.resume_at = uptime + UNREACHABLE_PAGE_INTERVAL;
+        }
+        if is_unreachable && OutgoingFlow::is_relay(peer) {
+            let delay = UNREACHABLE_FLOW_INTERVAL * (ids.len() * unreachable_peer_count) as u32;
+            backlog.resume_at = backlog.resume_at.max(uptime + delay);
         }
         true
     }
@@ -149,3 +154,5 @@ const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(10);
 /// Limits the lookups for a peer that stays unreachable to one page per interval.
 const UNREACHABLE_PAGE_INTERVAL: Duration = Duration::from_secs(1);
+/// Limits the lookups for all unreachable peers together to one per interval.
+const UNREACHABLE_FLOW_INTERVAL: Duration = Duration::from_millis(1);

@@ -2,6 +2,10 @@
 //!
 //! A lost acknowledgement looks like a lost message, so only the recipient's home can expire a
 //! message that has been transmitted.
+//!
+//! Nearly every message is resolved long before its deadline, so it only arms its account's
+//! `Expiry` timer. That timer scans the account at most twice in a delivery window, and gives each
+//! unresolved flow its own timer.
 
 use std::time::Duration;
 
@@ -12,46 +16,64 @@ use vireo_state::ScanLimit;
 use super::outbox::Outbox;
 use super::scheduler::{Phase, Scheduler};
 use crate::account::AccountTransaction;
-use crate::store::{Destination, OutboxId, Table, WORK_LIMIT};
+use crate::store::{Destination, OutboxId, Table, Timer, WORK_LIMIT, parse_field};
 use crate::timer::{TimerKind, TimerProgress};
+use crate::transaction::Transaction;
 use crate::{Result, Rule, TrafficClass};
 
 impl Scheduler {
-    /// Expires the account's overdue messages that were never transmitted, and loads the flows
-    /// that must cancel the others.
+    /// Handles the overdue messages of each of the account's flows, and arms a timer for the others.
     pub fn expire_messages(
         &mut self,
         account: &mut AccountTransaction<'_>,
         progress: TimerProgress,
     ) -> Result {
-        let mut next_due_at = progress.next_due_at;
         let mut flows = Vec::new();
         let cursor = visit_pending_flows(account, progress.cursor, |outbox| {
-            if outbox.expire_untransmitted()? > 0 {
-                return Ok(Visit::Repeat);
-            }
-            if outbox
-                .find_pending_key(MessageKey::MIN)?
-                .is_some_and(|key| outbox.account.transaction.is_overdue(key))
-            {
+            if outbox.expire_overdue(outbox.flow.last_key)? {
                 flows.push((outbox.id, outbox.flow.peer()));
             }
-            if let Some(key) = outbox.find_pending_key(outbox.get_highest_overdue_key())? {
-                next_due_at = next_due_at
-                    .min(key.deadline(outbox.account.transaction.config.delivery_window));
-            }
-            Ok(Visit::Next)
+            Ok(())
         })?;
         for (id, peer) in flows {
             self.load_flow(id, peer, TrafficClass::Backlog, false);
         }
-        let minimum_interval =
-            (account.transaction.config.delivery_window / 10_000).max(MIN_EXPIRY_INTERVAL);
-        account.continue_scan(TimerKind::Expiry, cursor, next_due_at, minimum_interval);
+        match cursor {
+            Some(cursor) => account.continue_scan(
+                TimerKind::Expiry,
+                cursor,
+                progress.next_due_at,
+                Duration::ZERO,
+            ),
+            None => account.arm_timer(TimerKind::Expiry, progress.next_due_at),
+        }
         Ok(())
     }
 
-    /// Lists each unresolved flow of a newly active account in its peer's queue, and loads it.
+    /// Handles a `FlowExpiry` timer. That of an inactive account lapses, and `resume_flows` replaces it.
+    pub fn expire_flow(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        timer: Timer,
+        progress: &TimerProgress,
+    ) -> Result {
+        let hosting = transaction.find_active_hosting(timer.account)?;
+        let Some(hosting) = hosting.filter(|hosting| hosting.storage == timer.storage) else {
+            return Ok(());
+        };
+        let id = OutboxId::parse_row_key(timer.account, &progress.cursor)?;
+        let through = MessageKey(parse_field(&progress.cursor, id.outbox_prefix().len())?);
+        transaction.with_account(hosting, |account| {
+            let mut outbox = Outbox::open(account, id.flow)?;
+            if outbox.expire_overdue(through)? {
+                self.load_flow(id, outbox.flow.peer(), TrafficClass::Backlog, false);
+            }
+            Ok(())
+        })
+    }
+
+    /// Lists each unresolved flow of a newly active account in its peer's queue, arms its timer
+    /// and loads it.
     pub fn resume_flows(
         &mut self,
         account: &mut AccountTransaction<'_>,
@@ -64,7 +86,11 @@ impl Scheduler {
                 .transaction
                 .write_row(&outbox.id.queue_key(outbox.flow.peer()), &outbox.id.flow.sender);
             flows.push((outbox.id, outbox.flow.peer()));
-            Ok(Visit::Next)
+            if let Some(key) = outbox.find_pending_key(MessageKey::MIN)? {
+                let deadline = key.deadline(outbox.account.transaction.config.delivery_window);
+                outbox.arm_flow_timer(deadline, outbox.flow.last_key);
+            }
+            Ok(())
         })?;
         for (id, peer) in flows {
             self.load_flow(id, peer, TrafficClass::Live, true);
@@ -91,14 +117,10 @@ impl Scheduler {
             self.mark_ready(outbox.id);
             return Ok(());
         }
-        let key = transmitted_through.min(outbox.get_highest_overdue_key());
+        let through = transmitted_through.min(outbox.get_highest_overdue_key());
         // The key of a message, not a bound derived from this clock, is overdue soonest at the peer.
-        let envelopes = outbox.read_envelopes(MessageKey::MIN, WORK_LIMIT)?;
-        let key = envelopes
-            .iter()
-            .map(|envelope| envelope.message.key)
-            .rfind(|pending| *pending <= key)
-            .unwrap_or(first_key);
+        let envelopes = outbox.read_envelopes(MessageKey::MIN, through, WORK_LIMIT)?;
+        let key = envelopes.last().map_or(first_key, |envelope| envelope.message.key);
         self.get_loaded_flow(outbox.id).phase = Phase::Cancelling;
         self.send_flow_request(
             outbox,
@@ -115,12 +137,8 @@ impl Scheduler {
         delivered_through: MessageKey,
     ) -> Result {
         let through = cancelled_through.min(outbox.flow.transmitted_through);
-        outbox.resolve_range(MessageKey::MIN, |key| {
-            (key <= through).then_some(if key <= delivered_through {
-                MessageStatus::Delivered
-            } else {
-                EXPIRED
-            })
+        outbox.resolve_range(MessageKey::MIN, through, |key| {
+            if key <= delivered_through { MessageStatus::Delivered } else { EXPIRED }
         })?;
         self.get_loaded_flow(outbox.id).failure_count = 0;
         self.restart_flow(outbox.id, None);
@@ -129,9 +147,50 @@ impl Scheduler {
 }
 
 impl Outbox<'_, '_> {
+    /// Makes a timer fire by the deadline of the new message `key`.
+    pub(super) fn schedule_expiry(&mut self, key: MessageKey) {
+        let Transaction { config, runtime, .. } = self.account.transaction;
+        let deadline = key.deadline(config.delivery_window);
+        if deadline >= runtime.now + config.delivery_window / 2 {
+            self.account.arm_timer(TimerKind::Expiry, deadline);
+        } else {
+            self.arm_flow_timer(deadline, key);
+        }
+    }
+
+    /// Expires overdue messages that were never transmitted, and arms a timer for the next deadline of
+    /// the messages up to `through`. Returns whether the flow starts with an overdue message.
+    fn expire_overdue(&mut self, through: MessageKey) -> Result<bool> {
+        let Transaction { config, runtime, .. } = self.account.transaction;
+        self.expire_untransmitted()?;
+        let highest_overdue_key = self.get_highest_overdue_key();
+        let next_key =
+            self.find_pending_key(self.get_transmitted_through().min(highest_overdue_key))?;
+        match next_key.filter(|key| *key <= through) {
+            Some(key) if key <= highest_overdue_key => self.arm_flow_timer(runtime.now, through),
+            Some(key) => {
+                let interval = (config.delivery_window / 10_000).max(MIN_EXPIRY_INTERVAL);
+                let due_at = key.deadline(config.delivery_window).max(runtime.now + interval);
+                self.arm_flow_timer(due_at, through);
+            }
+            None => {}
+        }
+        Ok(self.find_pending_key(MessageKey::MIN)?.is_some_and(|key| key <= highest_overdue_key))
+    }
+
+    /// `through` is unique in the account, so it distinguishes the timers that are due together.
+    fn arm_flow_timer(&mut self, due_at: Timestamp, through: MessageKey) {
+        let OutboxId { storage, flow } = self.id;
+        let timer = Timer { kind: TimerKind::FlowExpiry, due_at, account: flow.sender, storage };
+        let cursor = Bytes::copy_from_slice(&self.id.outbox_key(through));
+        let progress = TimerProgress { cursor, ..TimerProgress::default() };
+        self.account.transaction.write_row(&timer.to_key().join(&through.0), &progress);
+        self.account.transaction.deferred.timers.push(timer);
+    }
+
     fn expire_untransmitted(&mut self) -> Result<usize> {
         let (after, through) = (self.get_transmitted_through(), self.get_highest_overdue_key());
-        let expired_count = self.resolve_range(after, |key| (key <= through).then_some(EXPIRED))?;
+        let expired_count = self.resolve_range(after, through, |_| EXPIRED)?;
         if expired_count > 0 {
             self.account.transaction.record_rule(Rule::ExpiredLocally);
         }
@@ -157,27 +216,22 @@ impl Outbox<'_, '_> {
 fn visit_pending_flows(
     account: &mut AccountTransaction<'_>,
     mut cursor: Bytes,
-    mut visit: impl FnMut(&mut Outbox<'_, '_>) -> Result<Visit>,
+    mut visit: impl FnMut(&mut Outbox<'_, '_>) -> Result,
 ) -> Result<Option<Bytes>> {
     let prefix = account.storage.table_prefix::<()>(Table::Outbox);
-    for _ in 0..MAX_VISITS_PER_STEP {
+    let max_work_count = *account.transaction.work_count + WORK_PER_STEP;
+    while *account.transaction.work_count < max_work_count {
         let (row_count, limit) = (account.header.outbox_count, ScanLimit::from_row_count(1));
         let page = account.transaction.scan_counted_rows(&prefix, row_count, &cursor, limit)?;
         let Some((key, _)) = page.rows.first() else { return Ok(None) };
         let id = OutboxId::parse_row_key(account.id(), key)?;
         let mut outbox = Outbox::open(account, id.flow)?;
-        if let Visit::Next = visit(&mut outbox)? {
-            cursor = Bytes::copy_from_slice(&id.outbox_key(MessageKey::MAX));
-        }
+        visit(&mut outbox)?;
+        cursor = Bytes::copy_from_slice(&id.outbox_key(MessageKey::MAX));
     }
     Ok(Some(cursor))
 }
 
-enum Visit {
-    Next,
-    Repeat,
-}
-
 const EXPIRED: MessageStatus = MessageStatus::Expired(ExpiryReason::Deadline);
-const MAX_VISITS_PER_STEP: usize = 32;
+const WORK_PER_STEP: usize = 1024;
 const MIN_EXPIRY_INTERVAL: Duration = Duration::from_millis(200);

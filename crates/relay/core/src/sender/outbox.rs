@@ -4,6 +4,7 @@ use vireo_protocol::{Envelope, Event, FlowId, MessageKey, MessageStatus};
 use vireo_state::ScanLimit;
 
 use crate::account::AccountTransaction;
+use crate::damage::ignore_damage;
 use crate::store::{OutboxId, OutgoingFlow, WORK_LIMIT, decode_row};
 use crate::{Output, Result, Rule};
 
@@ -34,38 +35,50 @@ impl<'o, 'a> Outbox<'o, 'a> {
         Ok(Self { account, id, flow })
     }
 
-    /// Reads the unresolved messages above `after`, in key order.
-    pub fn read_envelopes(&mut self, after: MessageKey, limit: ScanLimit) -> Result<Vec<Envelope>> {
-        let after = self.id.outbox_key(after.max(self.flow.resolved_through));
-        let page = self.account.transaction.scan_counted_rows(
-            &self.id.outbox_prefix(),
-            self.flow.pending_count,
-            &after,
-            limit,
-        )?;
-        page.rows.iter().map(|(_, value)| decode_row(value)).collect()
+    /// Reads the unresolved messages above `after` and at most `through`, in key order.
+    pub fn read_envelopes(
+        &mut self,
+        after: MessageKey,
+        through: MessageKey,
+        limit: ScanLimit,
+    ) -> Result<Vec<Envelope>> {
+        let (after, row_count) = (after.max(self.flow.resolved_through), self.flow.pending_count);
+        if row_count == 0 || after >= through.min(self.flow.last_key) {
+            return Ok(Vec::new());
+        }
+        let transaction = &mut self.account.transaction;
+        let (after, through) = (self.id.outbox_key(after), self.id.outbox_key(through));
+        let page = match ignore_damage(transaction.scan_range(after, through, limit))? {
+            Some(page) => page,
+            None => {
+                transaction.scan_counted_rows(&self.id.outbox_prefix(), row_count, &after, limit)?
+            }
+        };
+        let rows = page.rows.iter().take_while(|(key, _)| key[..] <= through[..]);
+        rows.map(|(_, value)| decode_row(value)).collect()
     }
 
     /// Returns the lowest unresolved key above `after`.
     pub fn find_pending_key(&mut self, after: MessageKey) -> Result<Option<MessageKey>> {
         Ok(self
-            .read_envelopes(after, ScanLimit::from_row_count(1))?
+            .read_envelopes(after, MessageKey::MAX, ScanLimit::from_row_count(1))?
             .first()
             .map(|envelope| envelope.message.key))
     }
 
-    /// Resolves a bounded number of consecutive messages above `after`, for as long as
-    /// `get_status` returns a status. Returns their number.
+    /// Resolves a bounded number of the first messages above `after` and at most `through`. Returns
+    /// their number.
     pub fn resolve_range(
         &mut self,
         after: MessageKey,
-        get_status: impl Fn(MessageKey) -> Option<MessageStatus>,
+        through: MessageKey,
+        get_status: impl Fn(MessageKey) -> MessageStatus,
     ) -> Result<usize> {
-        let envelopes = self.read_envelopes(after, WORK_LIMIT)?;
+        let envelopes = self.read_envelopes(after, through, WORK_LIMIT)?;
         let attach_status =
-            |envelope: &Envelope| Some((envelope.into(), get_status(envelope.message.key)?));
+            |envelope: &Envelope| (envelope.into(), get_status(envelope.message.key));
         let verdicts: Vec<(OutboxEntry, MessageStatus)> =
-            envelopes.iter().map_while(attach_status).collect();
+            envelopes.iter().map(attach_status).collect();
         self.resolve_entries(&verdicts, after <= self.flow.resolved_through)?;
         Ok(verdicts.len())
     }

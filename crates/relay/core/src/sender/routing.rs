@@ -44,10 +44,11 @@ impl Scheduler {
             .is_some_and(|previous| previous.incarnation != destination.incarnation)
         {
             let transmitted_through = outbox.flow.transmitted_through;
-            let get_status = |key| (key <= transmitted_through).then_some(MessageStatus::Unknown);
-            outbox.resolve_range(MessageKey::MIN, get_status)?;
-            has_unknown_messages =
-                outbox.find_pending_key(MessageKey::MIN)?.and_then(get_status).is_some();
+            outbox
+                .resolve_range(MessageKey::MIN, transmitted_through, |_| MessageStatus::Unknown)?;
+            has_unknown_messages = outbox
+                .find_pending_key(MessageKey::MIN)?
+                .is_some_and(|key| key <= transmitted_through);
         }
         // `transmitted_through` refers to the destination's incarnation, which must therefore stay
         // until later turns have resolved every message that was transmitted to it.
@@ -114,7 +115,7 @@ impl Scheduler {
             // A later message may have been sent after the recipient registered.
             LookupResult::NotFound if outbox.flow.destination.is_none() => {
                 let status = MessageStatus::Expired(ExpiryReason::AccountNotFound);
-                outbox.resolve_range(MessageKey::MIN, |key| (key <= last_key).then_some(status))?;
+                outbox.resolve_range(MessageKey::MIN, last_key, |_| status)?;
                 outbox.account.transaction.record_rule(Rule::ExpiredLocally);
                 self.restart_flow(id, None);
             }

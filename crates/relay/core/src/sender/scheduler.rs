@@ -21,6 +21,8 @@ pub(crate) struct Scheduler {
     pub(super) peers: BTreeMap<RelayId, PeerQueue>,
     /// For each traffic class, the peers that may have work, in round-robin order.
     runnable_peers: [VecDeque<RelayId>; 2],
+    /// As of the last tick.
+    pub(super) unreachable_peer_count: usize,
     /// The slots whose queue rows may name peers that `peers` lacks.
     pub(super) undiscovered_slots: Vec<u8>,
     /// The peers' queue scans, the undiscovered slots and the flows that wait after a cache miss.
@@ -222,6 +224,8 @@ impl Scheduler {
             let has_backlog = queue.backlog.reset_if_idle(uptime);
             has_backlog || queue.classes.iter().any(|queue| queue.loaded_count > 0)
         });
+        self.unreachable_peer_count =
+            self.peers.values().filter(|queue| queue.backlog.was_unreachable).count();
         let peers: Vec<RelayId> = self.peers.keys().copied().collect();
         peers.into_iter().for_each(|peer| self.schedule_peer(peer));
     }

@@ -14,7 +14,6 @@ use crate::account::{
     AccountTransaction, RequestError, RequestResult, create_closed_error, create_disk_full_error,
 };
 use crate::store::{KeyRecord, parse_field};
-use crate::timer::TimerKind;
 use crate::transaction::Transaction;
 use crate::{Result, Rule, TrafficClass};
 
@@ -100,8 +99,8 @@ impl Outbox<'_, '_> {
         header.outbox_bytes += envelope.byte_count() as u64;
 
         let deadline = key.deadline(transaction.config.delivery_window);
-        self.account.arm_timer(TimerKind::Expiry, deadline);
-        self.account.arm_timer(TimerKind::Collect, deadline);
+        self.schedule_expiry(key);
+        self.account.schedule_collection(deadline);
         Ok(())
     }
 }

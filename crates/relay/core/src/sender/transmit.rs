@@ -214,7 +214,7 @@ impl Scheduler {
         let earlier_keys = &self.get_loaded_flow(outbox.id).earlier_keys;
         let first_index = earlier_keys.len().checked_sub(unsent_count - 1);
         let Some(first_index) = first_index.filter(|_| unsent_count <= limit.row_count) else {
-            return outbox.read_envelopes(after, limit);
+            return outbox.read_envelopes(after, MessageKey::MAX, limit);
         };
         let (mut envelopes, mut byte_count) = (Vec::with_capacity(unsent_count), 0);
         for key in earlier_keys[first_index..].iter().copied().chain([outbox.flow.last_key]) {
@@ -224,7 +224,7 @@ impl Scheduler {
                     envelopes.push(envelope);
                 }
                 // Only if all of the newest messages are unresolved are they the unsent ones.
-                _ => return outbox.read_envelopes(after, limit),
+                _ => return outbox.read_envelopes(after, MessageKey::MAX, limit),
             }
         }
         Ok(envelopes)

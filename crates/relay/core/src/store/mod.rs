@@ -20,6 +20,7 @@ use crate::transaction::Transaction;
 
 impl Transaction<'_> {
     pub fn read_row<T: DeserializeOwned>(&mut self, key: &Key<T>) -> Result<Option<T>> {
+        *self.work_count += 1;
         key.read(self.state)
     }
 
@@ -48,6 +49,7 @@ impl Transaction<'_> {
     }
 
     fn record_write(&mut self, key: &[u8]) {
+        *self.work_count += 1;
         if let Some(keys) = &mut self.deferred.written_keys {
             keys.push(Bytes::copy_from_slice(key));
         }
@@ -61,9 +63,25 @@ impl Transaction<'_> {
         after: &[u8],
         limit: ScanLimit,
     ) -> Result<Page<T>> {
-        prefix.scan(self.state, after, limit)
+        *self.work_count += SCAN_COST;
+        prefix.scan(self.state, after, limit).inspect(|page| *self.work_count += page.rows.len())
+    }
+
+    /// Returns the rows above the key `after`, through the key `through`.
+    pub fn scan_range<T>(
+        &mut self,
+        after: Key<T>,
+        through: Key<T>,
+        limit: ScanLimit,
+    ) -> Result<Page<T>> {
+        let rows =
+            self.state.scan(after.keyspace(), &after.join(&[0]), &through.join(&[0]), limit)?;
+        *self.work_count += SCAN_COST + rows.len();
+        Ok(Page::new(rows, limit))
     }
 }
 
 /// Bounds the rows that one handler reads, and so the delay that it causes to other accounts.
 pub(crate) const WORK_LIMIT: ScanLimit = ScanLimit { row_count: 256, byte_count: 1 << 20 };
+/// What the start of a scan adds to `work_count`.
+const SCAN_COST: usize = 8;
