@@ -61,4 +61,8 @@ impl Signable for DeviceList {
     fn get_signer(&self) -> [u8; 32] {
         self.account.0
     }
+
+    fn list_authorized_keys(&self) -> impl IntoIterator<Item = [u8; 32]> {
+        self.devices.iter().map(|device| device.id.0)
+    }
 }

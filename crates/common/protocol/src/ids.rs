@@ -64,5 +64,30 @@ fn parse_id(text: &str, prefix: &str, description: &'static str) -> Result<[u8; 
         let cause = format!("expected the prefix `{prefix}1`, got `{actual_prefix}1`");
         return Err(ParseError::new(description, cause));
     }
-    convert_to_array(description, &parsed.byte_iter().collect::<Vec<u8>>())
+    let key = convert_to_array(description, &parsed.byte_iter().collect::<Vec<u8>>())?;
+    if has_small_order(&key) {
+        return Err(ParseError::new(description, "it is a small-order point, not a public key"));
+    }
+    Ok(key)
+}
+
+/// Returns whether `key` is any encoding of one of the eight small-order points of Ed25519.
+///
+/// Anyone can sign for such a key, and no secret key yields one. It is therefore refused in text,
+/// in signed records and in certificates, and may serve as a sentinel.
+pub fn has_small_order(key: &[u8; 32]) -> bool {
+    const SIGN_MASK: u128 = u128::MAX >> 1;
+    /// The high and the low half of each y coordinate.
+    const COORDINATES: [(u128, u128); 7] = [
+        (0, 0),
+        (0, 1),
+        // p - 1, and the unreduced p and p + 1, where p = 2^255 - 19.
+        (SIGN_MASK, u128::MAX - 19),
+        (SIGN_MASK, u128::MAX - 18),
+        (SIGN_MASK, u128::MAX - 17),
+        (0x05fc536d880238b13933c6d305acdfd5, 0xf098eff289f4c345b027b2c28f95e826),
+        (0x7a03ac9277fdc74ec6cc392cfa53202a, 0x0f67100d760b3cba4fd84d3d706a17c7),
+    ];
+    let [low, high] = [0, 1].map(|index| u128::from_le_bytes(key.as_chunks().0[index]));
+    COORDINATES.contains(&(high & SIGN_MASK, low))
 }

@@ -53,6 +53,10 @@ impl Signable for Route {
     fn get_signer(&self) -> [u8; 32] {
         self.account.0
     }
+
+    fn list_authorized_keys(&self) -> impl IntoIterator<Item = [u8; 32]> {
+        [self.home.0]
+    }
 }
 
 /// Checks the length of a list of standby routes.

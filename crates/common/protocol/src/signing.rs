@@ -62,6 +62,11 @@ pub trait Signable: Serialize {
 
     /// Returns the public key that must have signed the record.
     fn get_signer(&self) -> [u8; 32];
+
+    /// Returns the other signing keys that the record authorizes.
+    fn list_authorized_keys(&self) -> impl IntoIterator<Item = [u8; 32]> {
+        []
+    }
 }
 
 /// A record and its signer's signature, which may not have been verified.
@@ -86,6 +91,9 @@ impl<T> Deref for Signed<T> {
 impl<T: Signable> Verify for Signed<T> {
     fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
         checks.add_signature(T::DOMAIN, self.get_signer(), &self.record, self.signature);
+        for key in self.list_authorized_keys() {
+            checks.check_key(T::DOMAIN, &key);
+        }
     }
 }
 

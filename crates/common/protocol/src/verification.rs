@@ -7,7 +7,7 @@ use ed25519_zebra::batch;
 use serde::Serialize;
 
 use crate::signing::encode_signed_bytes;
-use crate::{CommittedRoute, FederationId, Route, Signature};
+use crate::{CommittedRoute, FederationId, Route, Signature, has_small_order};
 
 /// A value that contains signatures.
 pub trait Verify {
@@ -56,6 +56,7 @@ pub fn verify_batch<T: Verify>(
         items: Vec::new(),
         item_indexes: HashMap::new(),
         uses: Vec::new(),
+        errors: vec![None; values.len()],
         value_index: 0,
     };
     for value in &values {
@@ -64,7 +65,7 @@ pub fn verify_batch<T: Verify>(
     }
     let mut is_item_valid = vec![true; checks.items.len()];
     mark_invalid_items(&checks.items, &mut is_item_valid);
-    let mut errors = vec![None; values.len()];
+    let mut errors = checks.errors;
     for signature_use in checks.uses.iter().filter(|entry| !is_item_valid[entry.item_index]) {
         errors[signature_use.value_index] = Some(InvalidSignature { domain: signature_use.domain });
     }
@@ -100,7 +101,8 @@ impl<T> Deref for Verified<T> {
     }
 }
 
-/// A signature does not match its record, its signer or the federation.
+/// A signature does not match its record, its signer or the federation, or the record names a
+/// small-order key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the `{domain}` signature does not match its record, its signer and this federation")]
 pub struct InvalidSignature {
@@ -115,6 +117,8 @@ pub struct SignatureChecks<'a> {
     items: Vec<batch::Item>,
     item_indexes: HashMap<([u8; 32], Signature, Vec<u8>), usize>,
     uses: Vec<SignatureUse>,
+    /// One for each value.
+    errors: Vec<Option<InvalidSignature>>,
     value_index: usize,
 }
 
@@ -138,6 +142,13 @@ impl SignatureChecks<'_> {
         self.federation
     }
 
+    /// ZIP-215 accepts small-order keys, for which anyone can sign.
+    pub(crate) fn check_key(&mut self, domain: &'static str, key: &[u8; 32]) {
+        if has_small_order(key) {
+            self.errors[self.value_index] = Some(InvalidSignature { domain });
+        }
+    }
+
     pub(crate) fn add_signature(
         &mut self,
         domain: &'static str,
@@ -145,6 +156,7 @@ impl SignatureChecks<'_> {
         record: &impl Serialize,
         signature: Signature,
     ) {
+        self.check_key(domain, &signer);
         let signed_bytes = encode_signed_bytes(domain, self.federation, record);
         let entry = self.item_indexes.entry((signer, signature, signed_bytes));
         let item_index = *entry.or_insert_with_key(|(_, _, signed_bytes)| {

@@ -8,6 +8,7 @@ use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::server::ParsedCertificate;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, CommonState, ConfigBuilder, ServerConfig, WantsVerifier};
+use vireo_protocol::has_small_order;
 
 /// A raw Ed25519 public key.
 pub type PublicKey = [u8; 32];
@@ -67,7 +68,7 @@ pub fn get_peer_key(connection: &CommonState) -> Option<PublicKey> {
 
 pub(crate) fn parse_certificate_key(certificate: &CertificateDer<'_>) -> Option<PublicKey> {
     let key_info = ParsedCertificate::try_from(certificate).ok()?.subject_public_key_info();
-    key_info.strip_prefix(&SPKI_PREFIX)?.try_into().ok()
+    key_info.strip_prefix(&SPKI_PREFIX)?.try_into().ok().filter(|key| !has_small_order(key))
 }
 
 pub(crate) fn start_client_config() -> ConfigBuilder<ClientConfig, WantsVerifier> {
@@ -96,3 +97,21 @@ const PKCS8_PREFIX: [u8; 16] = *b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x
 
 /// The DER that precedes the key in an Ed25519 `SubjectPublicKeyInfo` (RFC 8410, section 4).
 const SPKI_PREFIX: [u8; 12] = *b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn certificate_with_a_small_order_key_has_no_key() {
+        let identity = Identity::from_seed(&[1; 32]);
+        let parse_with_key = |key: PublicKey| {
+            let mut certificate = identity.certified_key.cert[0].to_vec();
+            let offset = certificate.windows(32).position(|bytes| bytes == identity.public_key);
+            certificate[offset.unwrap()..][..32].copy_from_slice(&key);
+            parse_certificate_key(&certificate.into())
+        };
+        assert_eq!(parse_with_key([9; 32]), Some([9; 32]));
+        assert_eq!(parse_with_key([0; 32]), None);
+    }
+}
