@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountId, ApiError, Digest, ErrorCode, Timestamp, decode, encode};
-use vireo_state::{Keyspace, ScanLimit, State};
+use vireo_protocol::{AccountId, ApiError, Digest, ErrorCode, Timestamp};
+use vireo_state::{Key, ScanLimit, decode_row, prefixes};
 use vireo_storage::{Urgency, Writer};
 
 /// The stored record of an invite code.
@@ -49,7 +49,7 @@ pub struct CreatedInvite {
 pub struct Invites(Mutex<Writer>);
 
 impl Invites {
-    /// Uses `writer` for the keys of `Keyspace::Records` that start with 0xf0.
+    /// Uses `writer` for the rows of [`prefixes::relay::INVITES`].
     pub fn new(writer: Writer) -> Self {
         Self(Mutex::new(writer))
     }
@@ -91,7 +91,7 @@ impl Invites {
         self.run_transaction(|writer| {
             let result = read_invite(writer, id).transpose().ok_or(not_found)?;
             // An unreadable row is deleted too, because a read error may be temporary.
-            writer.delete(Keyspace::Records, &build_key(id));
+            build_key(id).delete(writer);
             result.map_err(|error| {
                 ApiError::new(error.code, format!("invite {id} is now revoked; {}", error.detail))
             })
@@ -134,52 +134,49 @@ impl Invites {
 
 /// Returns the invite `id` unless it has expired.
 fn read_invite(writer: &mut Writer, id: &str) -> Result<Option<Invite>, ApiError> {
-    let value = writer.get(Keyspace::Records, &build_key(id)).map_err(create_damage_error)?;
-    let invite = value.map(|value| decode::<Invite>(&value)).transpose();
-    Ok(invite.map_err(create_damage_error)?.filter(|invite| invite.expires_at > Timestamp::now()))
+    let invite = build_key(id).read(writer).map_err(create_damage_error)?;
+    Ok(invite.filter(|invite| invite.expires_at > Timestamp::now()))
 }
 
 /// Returns the remaining invites, without the unreadable ones, which admit no account.
 fn remove_expired_invites(writer: &mut Writer) -> Result<Vec<Invite>, ApiError> {
     let limit = ScanLimit::from_row_count(MAX_INVITE_COUNT);
-    let (start, end) = (&[KEY_PREFIX], &[KEY_PREFIX + 1]);
-    let rows = writer.scan(Keyspace::Records, start, end, limit).unwrap_or_else(|error| {
+    let page = INVITES.scan(writer, &[], limit).unwrap_or_else(|error| {
         tracing::error!(%error, "skipping unreadable invites");
-        writer.scan_readable(Keyspace::Records, start, end, limit)
+        INVITES.scan_readable(writer, &[], limit)
     });
     let mut invites = Vec::new();
-    for (key, value) in rows {
-        let Ok(invite) = decode::<Invite>(&value) else {
+    for (key, value) in page.rows {
+        let Ok(invite) = decode_row::<Invite>(&value) else {
             tracing::error!(?key, "skipping an invite that cannot be decoded");
             continue;
         };
         if invite.expires_at > Timestamp::now() {
             invites.push(invite);
         } else {
-            writer.delete(Keyspace::Records, &key);
+            build_key(&invite.id).delete(writer);
         }
     }
     Ok(invites)
 }
 
 fn write_invite(writer: &mut Writer, invite: &Invite) {
-    writer.put(Keyspace::Records, &build_key(&invite.id), encode(invite).into());
+    build_key(&invite.id).write(writer, invite);
 }
 
 fn compute_id(code: &str) -> String {
     hex::encode(&Digest::compute(&[code.trim().to_ascii_lowercase().as_bytes()]).0[..ID_BYTES])
 }
 
-fn build_key(id: &str) -> Vec<u8> {
-    [&[KEY_PREFIX], id.as_bytes()].concat()
+fn build_key(id: &str) -> Key<Invite> {
+    INVITES.join(id.as_bytes())
 }
 
 fn create_damage_error(error: impl std::error::Error) -> ApiError {
     ApiError::new(ErrorCode::DataDamaged, format!("cannot read an invite: {error}"))
 }
 
-/// Above every account slot.
-const KEY_PREFIX: u8 = 0xf0;
+const INVITES: Key<Invite> = Key::new(prefixes::relay::INVITES);
 const ID_BYTES: usize = 12;
 const MAX_INVITE_COUNT: usize = 10_000;
 const MAX_USE_COUNT: usize = 1000;

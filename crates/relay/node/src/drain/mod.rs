@@ -23,8 +23,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval};
 use vireo_core::{AdminQuery, AdminResponse, Statistics};
-use vireo_protocol::{ApiError, ErrorCode, Route, Signed, decode, encode};
-use vireo_state::{Keyspace, ReadError, State};
+use vireo_protocol::{ApiError, ErrorCode, Route, Signed};
+use vireo_state::{Key, prefixes};
 use vireo_storage::{Urgency, Writer};
 
 use crate::drain::driver::Driver;
@@ -126,7 +126,7 @@ impl Drain {
 
     /// Resumes a stored drain and serves the routes. Drop the future when the term ends.
     pub async fn run_term(&self, host: &impl DrainHost, mut writer: Writer) -> ! {
-        let settings = read_settings(&mut writer).unwrap_or_else(|error| {
+        let settings = SETTINGS.read(&mut writer).unwrap_or_else(|error| {
             tracing::error!(%error, "cannot read the drain's settings, so no drain is resumed");
             None
         });
@@ -181,13 +181,13 @@ async fn handle_command(
             };
             settings.accounts_per_second =
                 request.accounts_per_second.unwrap_or(settings.accounts_per_second);
-            writer.put(Keyspace::Records, SETTINGS_KEY, encode(&settings).into());
+            SETTINGS.write(writer, &settings);
             commit_writes(writer).await?;
             driver.get_or_insert_with(|| Driver::new(settings, host.partition_count())).settings =
                 settings;
         }
         Command::Cancel => {
-            writer.delete(Keyspace::Records, SETTINGS_KEY);
+            SETTINGS.delete(writer);
             commit_writes(writer).await?;
             *driver = None;
         }
@@ -197,13 +197,6 @@ async fn handle_command(
     Ok(Some(driver.get_progress(&host.collect_statistics().await?)))
 }
 
-fn read_settings(writer: &mut Writer) -> Result<Option<Settings>, ReadError> {
-    let value = writer.get(Keyspace::Records, SETTINGS_KEY)?;
-    value
-        .map(|value| decode(&value).map_err(|error| ReadError::Damaged(error.to_string())))
-        .transpose()
-}
-
 async fn commit_writes(writer: &mut Writer) -> Result<(), ApiError> {
     writer
         .commit(Urgency::Immediate)
@@ -211,7 +204,6 @@ async fn commit_writes(writer: &mut Writer) -> Result<(), ApiError> {
         .map_err(|error| ApiError::new(ErrorCode::Unavailable, error.to_string()))
 }
 
-/// Above every account slot.
-const SETTINGS_KEY: &[u8] = &[0xf9];
+const SETTINGS: Key<Settings> = Key::new(prefixes::relay::DRAIN_SETTINGS);
 /// About the duration of one small move in a data center.
 const STEP_INTERVAL: Duration = Duration::from_millis(40);

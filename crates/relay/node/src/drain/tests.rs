@@ -1,3 +1,4 @@
+use vireo_state::State;
 use vireo_storage::{Store, StoreConfig};
 
 use super::*;
@@ -7,7 +8,7 @@ async fn drain_can_start_although_its_stored_settings_are_unreadable() {
     let directory = tempfile::tempdir().unwrap();
     let store = Store::open(directory.path(), &StoreConfig::default()).unwrap();
     let mut writer = store.commit_queue().create_writer();
-    writer.put(Keyspace::Records, SETTINGS_KEY, vec![0xff].into());
+    writer.put(SETTINGS.keyspace(), &SETTINGS, vec![0xff].into());
 
     let drain = Drain::default();
     let command = Command::Start(DrainRequest { accounts_per_second: None });

@@ -1,9 +1,8 @@
 //! The peers that the operator has paused, with one stored row each.
 
-use bytes::Bytes;
 use vireo_core::Input;
 use vireo_protocol::RelayId;
-use vireo_state::{Keyspace, ScanLimit, State};
+use vireo_state::{Key, ScanLimit, prefixes};
 use vireo_storage::{Ticket, Urgency};
 
 use crate::Leader;
@@ -11,12 +10,11 @@ use crate::Leader;
 impl Leader {
     /// Stops or resumes deliveries to `id` at once. The ticket resolves when that is durable.
     pub(crate) fn set_peer_paused(&self, id: RelayId, is_paused: bool) -> Ticket {
-        let (key, mut writer) =
-            ([&[KEY_PREFIX], &id.0[..]].concat(), self.commit_queue.create_writer());
+        let (key, mut writer) = (PAUSED_PEERS.join(&id.0), self.commit_queue.create_writer());
         if is_paused {
-            writer.put(Keyspace::Records, &key, Bytes::new());
+            key.write(&mut writer, &());
         } else {
-            writer.delete(Keyspace::Records, &key);
+            key.delete(&mut writer);
         }
         let peer = self.links.get_peer(id);
         // The lock gives concurrent calls the same order in memory and in the log.
@@ -28,11 +26,11 @@ impl Leader {
 
     /// Restores the stored pauses. Call it before any partition runs.
     pub(crate) fn load_paused_peers(&self) {
-        let reader = self.relay.replica.database().reader();
+        let mut reader = self.relay.replica.database().reader();
         let limit = ScanLimit::from_row_count(usize::MAX);
-        match reader.scan(Keyspace::Records, &[KEY_PREFIX], &[KEY_PREFIX + 1], limit) {
-            Ok(rows) => {
-                for id in rows.iter().filter_map(|(key, _)| key.last_chunk()) {
+        match PAUSED_PEERS.scan(&mut reader, &[], limit) {
+            Ok(page) => {
+                for id in page.rows.iter().filter_map(|(key, _)| key.last_chunk()) {
                     self.links.get_peer(RelayId(*id)).state.lock().is_paused = true;
                 }
             }
@@ -44,5 +42,4 @@ impl Leader {
     }
 }
 
-/// Above every account slot.
-const KEY_PREFIX: u8 = 0xf1;
+const PAUSED_PEERS: Key<()> = Key::new(prefixes::relay::PAUSED_PEERS);
