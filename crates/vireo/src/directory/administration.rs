@@ -8,6 +8,7 @@ use vireo_config::{read_key_file, write_federation_file};
 use vireo_directory::DirectoryConfig;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::{FederationInfo, RelayId};
+use vireo_replication::NotReady;
 
 use crate::error::CodedError;
 use crate::output::Output;
@@ -45,6 +46,7 @@ impl Administrator {
                 format_args!("{:<12}  {}", if is_leader { "leader" } else { role }, member.address),
             )?;
         }
+        ensure!(status.leader.is_some(), CodedError::new("no_quorum", NotReady::NoQuorum));
         Ok(())
     }
 

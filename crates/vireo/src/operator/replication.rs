@@ -1,9 +1,11 @@
 //! Commands that manage a relay's replication group.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
-use vireo_replication::{Bootstrap, Member, ReplicationConfig, Role, Status, request_bootstrap};
+use vireo_replication::{
+    Bootstrap, Member, NotReady, ReplicationConfig, Role, Status, request_bootstrap,
+};
 
 use super::node::Node;
 use super::table::print_table;
@@ -87,7 +89,10 @@ async fn print_members(node: &Node) -> Result<()> {
         };
         let url = row.member.service_addresses.first().cloned().unwrap_or_default();
         vec![row.member.address.clone(), role.to_owned(), url]
-    })
+    })?;
+    let has_quorum = status.check_readiness() != Err(NotReady::NoQuorum);
+    ensure!(has_quorum, CodedError::new("no_quorum", NotReady::NoQuorum));
+    Ok(())
 }
 
 fn get_config(node: &Node) -> Result<&ReplicationConfig, CodedError> {
