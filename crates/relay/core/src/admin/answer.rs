@@ -13,8 +13,9 @@ use crate::account::separate_refusal;
 use crate::placement::Transfers;
 use crate::sender::{Outbox, Scheduler};
 use crate::store::{
-    AccountEntry, OutboxId, Table, Timer, build_counter_deltas_key, build_counters_key,
-    build_entry_key, build_entry_prefix, build_queue_prefix, build_timer_prefix, parse_field,
+    AccountEntry, OutboxId, OutgoingFlow, Table, Timer, build_counter_deltas_key,
+    build_counters_key, build_entry_key, build_entry_prefix, build_queue_prefix,
+    build_timer_prefix, parse_field,
 };
 use crate::timer::TimerKind;
 use crate::transaction::Transaction;
@@ -212,7 +213,7 @@ impl QueryHandler<'_> {
         })?;
         Ok(oldest_key.map(|oldest_key| QueuedFlow {
             flow: id.flow,
-            peer: flow.destination.map(|destination| destination.home),
+            peer: Some(flow.peer()).filter(|&peer| OutgoingFlow::is_relay(peer)),
             pending_count: flow.pending_count,
             oldest_key,
             transmitted_through: flow.transmitted_through,
