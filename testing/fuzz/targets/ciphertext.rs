@@ -1,4 +1,5 @@
 //! Message ciphertexts: a changed one never panics or yields other content, and later ones decrypt.
+//! A changed notice or copy never fails the profile.
 #![no_main]
 
 mod edit;
@@ -6,11 +7,16 @@ mod edit;
 use edit::{Edit, apply_edit};
 use vireo_client::TestDevice;
 
-libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Edit>)| {
-    let (has_session, edits) = input;
+libfuzzer_sys::fuzz_target!(|input: (bool, Option<u8>, Vec<Edit>)| {
+    let (has_session, control_index, edits) = input;
     let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
     if has_session {
         alice.open_message(&bob.seal_message(&alice, "first")).unwrap();
+    }
+    if let Some(index) = control_index {
+        let apply_edits =
+            |bytes| edits.iter().fold(bytes, |bytes: Vec<u8>, edit| apply_edit(&bytes, edit));
+        bob.receive_control_message(index.into(), apply_edits);
     }
     let mut message = alice.seal_message(&bob, "changed");
     for edit in &edits {

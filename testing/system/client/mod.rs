@@ -1,11 +1,13 @@
 //! The encrypted client library and the user commands.
 
 mod commands;
+mod conversation;
 mod device_clocks;
 mod devices;
 mod erasure;
 mod interruptions;
 mod messaging;
+mod outbox;
 mod processes;
 mod recovered_devices;
 mod relay_time;

@@ -2,19 +2,21 @@
 
 use rusqlite::Connection;
 use vireo_protocol::{
-    Device, DeviceList, FederationId, Message, MessageKey, Prekey, SecretKey, Timestamp,
+    Device, DeviceList, FederationId, Message, MessageKey, Prekey, SecretKey, Timestamp, encode,
 };
 
 use super::opener::{OpenError, Opener, Recipient};
-use super::payload::Purpose;
+use super::payload::{MessageId, Notice, Original, Purpose};
 use super::prekeys::{create_identity, create_prekey_upload};
 use super::ratchets::RunId;
 use super::sealer::{Sealer, Sender};
+use crate::entry::START_CURSOR;
 use crate::profile::MIGRATIONS;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::{insert_draft, load_sealed_row};
 use crate::profile::properties::Identity;
-use crate::{Draft, EntryKind};
+use crate::profile::sent::{SentRecord, store_own_record};
+use crate::{Draft, EntryKind, RepairFailure, SentStatus};
 
 pub(super) const FEDERATION: FederationId = FederationId([1; 32]);
 
@@ -105,6 +107,41 @@ impl TestDevice {
         self.seal_messages(&[recipient], text, 1).remove(0)
     }
 
+    /// Has another device of this account send a notice or copies, selected by `index`, whose
+    /// plaintext `edit` has changed. Panics if that fails the profile or is shown as a message.
+    pub fn receive_control_message(&self, index: usize, edit: impl Fn(Vec<u8>) -> Vec<u8>) {
+        let (account, device) = (self.identity.account, self.identity.to_device());
+        let other = Self::new_unlisted(self.account_key.clone());
+        other.set_devices(2, vec![device, other.identity.to_device()]);
+        self.open_message(&other.seal_message(self, "starts the session")).unwrap();
+        let (id, key) = (MessageId([1; 16]), MessageKey::new(Timestamp::now(), [1; 10]));
+        let content = Some(b"text".to_vec().into());
+        let record =
+            SentRecord { id, key, recipient: account, status: SentStatus::Pending, content };
+        store_own_record(&self.database, &record, &[], START_CURSOR).unwrap();
+
+        let (original, reason) = (Original { id, key }, RepairFailure::NotStored);
+        let status = SentStatus::Unreadable(reason);
+        let notices = [
+            Notice::RepairRequest { device: device.id, original },
+            Notice::RepairRefused { device: device.id, id, reason },
+            Notice::RepairEnded { sender: account, original, reason },
+            Notice::RepairAbandoned { original, reason },
+            Notice::CopyRequest { device: device.id, key },
+            Notice::Undelivered { recipient: account, key, outbox_id: Some(1), status },
+        ];
+        let (purpose, plaintext) = match notices.get(index % (notices.len() + 1)) {
+            Some(notice) => (Purpose::Notice, encode(notice)),
+            None => (Purpose::Copies, encode(&vec![record])),
+        };
+        let sender = other.to_sender();
+        let mut sealer = Sealer::new(&other.database, &sender).unwrap();
+        assert_eq!(sealer.select_sessions(account, &[device]).unwrap(), []);
+        sealer.encrypt_row(1, account, &[device], purpose, &edit(plaintext)).unwrap();
+        sealer.store_changes().unwrap();
+        self.open_message(&other.take_sealed_messages()[0]).unwrap_err();
+    }
+
     pub(super) fn take_sealed_messages(&self) -> Vec<Message> {
         let mut after = MessageKey::MIN;
         let load_next = || {
@@ -126,7 +163,7 @@ impl TestDevice {
             Ok(EntryKind::Message { content, .. }) => {
                 Ok(String::from_utf8(content.into()).unwrap())
             }
-            Ok(kind) => panic!("expected a message, got {kind:?}"),
+            Ok(kind) => Err(format!("expected a message, got {kind:?}")),
             Err(OpenError::Unreadable(reason)) => Err(reason),
             Err(OpenError::Profile(error)) => panic!("{error}"),
         }

@@ -4,8 +4,10 @@ mod account;
 mod chat;
 mod contact;
 mod content;
+mod conversation;
 mod device;
 mod invocation;
+mod outbox;
 mod passphrase;
 mod send;
 mod status;
@@ -24,6 +26,10 @@ pub(crate) enum Command {
     Status(WithTimeout<status::Arguments>),
     /// Fetch and print received messages
     Timeline(WithTimeout<timeline::Arguments>),
+    /// Print the messages to and from one contact, newest first
+    Conversation(WithTimeout<conversation::Arguments>),
+    /// List or cancel the messages that are not saved yet
+    Outbox(WithTimeout<Group<outbox::Command>>),
     /// Exchange messages with one contact interactively
     Chat(WithTimeout<chat::Arguments>),
     /// Name or block other accounts
@@ -52,6 +58,10 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> anyhow::
         Command::Send(command) => command.run(context, send::send_messages).await,
         Command::Status(command) => command.run(context, status::show_status).await,
         Command::Timeline(command) => command.run(context, timeline::print_timeline).await,
+        Command::Conversation(command) => {
+            command.run(context, conversation::print_conversation).await
+        }
+        Command::Outbox(command) => command.run(context, outbox::run_command).await,
         Command::Chat(command) => command.run(context, chat::run_chat).await,
         Command::Contact(command) => command.run(context, contact::run_command).await,
         Command::Device(command) => command.run(context, device::run_command).await,

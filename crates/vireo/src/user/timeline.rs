@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
-use vireo_client::{Client, Cursor, Entry, EntryKind};
+use vireo_client::{Client, Cursor, Entry, EntryKind, Timestamp};
 
 use super::Invocation;
 use super::contact::Contacts;
@@ -60,8 +60,7 @@ fn print_entry(invocation: &Invocation, contacts: &Contacts, entry: &Entry) -> R
             Cursor { incarnation: 1, position } => position.to_string(),
             Cursor { incarnation, position } => format!("{incarnation}:{position}"),
         };
-        let time = UNIX_EPOCH + Duration::from_millis(entry.appended_at.0.min(MAX_RFC3339_TIME_MS));
-        let time = humantime::format_rfc3339_seconds(time);
+        let time = format_time(entry.appended_at);
         write!(formatter, "{position:>4}  {time}  {}", describe_entry(contacts, entry))
     });
     invocation.output.print_result(&convert_to_json(entry), text)
@@ -70,12 +69,7 @@ fn print_entry(invocation: &Invocation, contacts: &Contacts, entry: &Entry) -> R
 pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {
     match &entry.kind {
         EntryKind::Message { sender, content, .. } => {
-            let text = match str::from_utf8(content) {
-                // The prefix keeps a line of the text from imitating another entry.
-                Ok(text) => text.replace('\n', "\n    | "),
-                Err(_) => format!("({} bytes of binary data; use --json)", content.len()),
-            };
-            format!("{}: {text}", contacts.format_account(*sender))
+            format!("{}: {}", contacts.format_account(*sender), describe_content(content))
         }
         EntryKind::Expired { recipient, key, reason } => {
             let recipient = contacts.format_account(*recipient);
@@ -105,7 +99,7 @@ pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {
             let [sender, recipient] = [sender, recipient].map(|id| contacts.format_account(*id));
             format!("* message {key} from {sender} to {recipient} stays unreadable: {reason}")
         }
-        EntryKind::Control => "* (used by the client)".to_owned(),
+        EntryKind::Control => "* control message between devices".to_owned(),
     }
 }
 
@@ -113,10 +107,7 @@ pub(super) fn convert_to_json(entry: &Entry) -> Value {
     let mut value = match &entry.kind {
         EntryKind::Message { sender, device, key, content } => {
             let mut value = json!({ "kind": "message", "sender": sender, "device": device, "message_key": key });
-            match str::from_utf8(content) {
-                Ok(text) => value["text"] = text.into(),
-                Err(_) => value["base64"] = BASE64_STANDARD.encode(content).into(),
-            }
+            add_content_field(&mut value, content);
             value
         }
         EntryKind::Expired { recipient, key, reason } => {
@@ -145,6 +136,26 @@ pub(super) fn convert_to_json(entry: &Entry) -> Value {
     value["position"] = entry.cursor.position.into();
     value["appended_at_ms"] = entry.appended_at.0.into();
     value
+}
+
+pub(super) fn format_time(time: Timestamp) -> impl fmt::Display {
+    let time = UNIX_EPOCH + Duration::from_millis(time.0.min(MAX_RFC3339_TIME_MS));
+    humantime::format_rfc3339_seconds(time)
+}
+
+pub(super) fn describe_content(content: &[u8]) -> String {
+    match str::from_utf8(content) {
+        // The prefix keeps a line of the text from imitating another entry.
+        Ok(text) => text.replace('\n', "\n    | "),
+        Err(_) => format!("({} bytes of binary data; use --json)", content.len()),
+    }
+}
+
+pub(super) fn add_content_field(value: &mut Value, content: &[u8]) {
+    match str::from_utf8(content) {
+        Ok(text) => value["text"] = text.into(),
+        Err(_) => value["base64"] = BASE64_STANDARD.encode(content).into(),
+    }
 }
 
 async fn resolve_cursor(client: &Client, arguments: &Arguments) -> Result<Option<Cursor>> {
@@ -177,8 +188,7 @@ mod tests {
             [(2, 1, "recovered"), (1, 1, "damage"), (2, 2, "damage")]
         {
             let cursor = Cursor { incarnation, position };
-            let entry =
-                Entry { cursor, appended_at: vireo_client::Timestamp(0), kind: EntryKind::Reset };
+            let entry = Entry { cursor, appended_at: Timestamp(0), kind: EntryKind::Reset };
             let text = describe_entry(&Contacts::default(), &entry);
             assert!(text.contains(expected), "{text}");
         }

@@ -1,0 +1,133 @@
+//! A message leaves the outbox only when it is saved, cancelled or reported.
+
+use futures_util::{StreamExt, stream};
+use serde_json::json;
+use vireo_client::{AccountId, Client, Draft, EntryKind, Error, ErrorCode, MAX_CONTENT_BYTES};
+use vireo_faults::{ActiveFault, Fault};
+
+use super::repair::{start_conversation, wait_for_texts};
+use super::{assert_conversation, read_entries, send_text};
+use crate::support::{TestFederation, apply_timeout, wait_until};
+
+const SHORT_PERIOD: std::time::Duration = std::time::Duration::from_secs(5);
+
+/// Leaves `text` encrypted in the outbox of `alice`, with her home killed before it has saved it.
+async fn leave_sealed_text(
+    federation: &TestFederation,
+    alice: &Client,
+    recipient: AccountId,
+    text: &'static str,
+) -> ActiveFault {
+    let pause = federation.inject_relay_fault(Fault::ProcessPause, 0).await;
+    alice.enqueue(vec![Draft::new(recipient, text)]).await.unwrap();
+    wait_until(async || alice.list_outbox().await.unwrap()[0].key.is_some()).await;
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    federation.remove_fault(pause).await.unwrap();
+    outage
+}
+
+#[tokio::test]
+async fn recovery_sends_the_unsaved_messages_and_reports_the_saved_one() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.lease_period = SHORT_PERIOD).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let recipient = bob.account();
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    let key = apply_timeout(alice.send(Draft::new(recipient, "saved"))).await.unwrap().key;
+    let _loss = leave_sealed_text(&federation, &alice, recipient, "sealed").await;
+    alice.enqueue(vec![Draft::new(recipient, "queued")]).await.unwrap();
+    federation.remove_fault(outage).await.unwrap();
+
+    apply_timeout(alice.recover_at(&federation.get_relay(1).url, None, &drop)).await.unwrap();
+    wait_for_texts(&bob, &["before", "sealed", "queued"]).await;
+    let report = EntryKind::Unknown { recipient, key };
+    wait_until(async || read_entries(&alice).await.contains(&report)).await;
+    assert_eq!(alice.list_outbox().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn message_with_a_key_that_is_too_old_becomes_an_entry() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.delivery_window = SHORT_PERIOD).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let recipient = bob.account();
+    federation.back_up_profile("alice", "other copy");
+    let outage = leave_sealed_text(&federation, &alice, recipient, "late").await;
+    let listed = alice.list_outbox().await.unwrap().remove(0);
+    drop(alice);
+    federation.remove_fault(outage).await.unwrap();
+    // Dropping the record of a later key raises the account's key floor.
+    let other = federation.open_client("other copy").await;
+    let key = apply_timeout(other.send(Draft::new(recipient, "later"))).await.unwrap().key;
+    wait_until(async || other.get_status(key).await.is_err()).await;
+
+    let alice = federation.open_client("alice").await;
+    let (key, outbox_id) = (listed.key.unwrap(), Some(listed.id));
+    let report = EntryKind::SendFailed { recipient, key, outbox_id, reason: ErrorCode::KeyTooOld };
+    wait_until(async || read_entries(&alice).await.contains(&report)).await;
+}
+
+#[tokio::test]
+async fn only_a_message_that_cannot_have_reached_the_home_is_cancelled() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let outage = leave_sealed_text(&federation, &alice, bob.account(), "sealed").await;
+    drop(alice);
+    let alice = federation.open_client("alice").await;
+    let draft = Draft::new(bob.account(), "cancelled").with_key("key");
+    let outgoing = alice.enqueue(vec![draft]).await.unwrap().remove(0);
+    let id = outgoing.outbox_id().unwrap();
+
+    let lines = federation.run_user_command("alice", &["outbox", "list"]).await.expect_success();
+    let queued = json!({
+        "id": id, "recipient": bob.account(), "state": "queued", "message_key": null,
+        "idempotency_key": "key", "length": 9, "excerpt": "cancelled",
+    });
+    assert_eq!((&lines[0]["state"], &lines[0]["excerpt"]), (&json!("sending"), &json!("sealed")));
+    assert_eq!(lines[1..], [queued]);
+    for (id, cause) in
+        [(lines[0]["id"].as_u64().unwrap(), "may have reached"), (u64::MAX, "no message")]
+    {
+        assert!(alice.cancel_message(id).await.unwrap_err().to_string().contains(cause));
+    }
+    federation
+        .run_user_command("alice", &["outbox", "cancel", &id.to_string()])
+        .await
+        .expect_success();
+    assert_eq!(apply_timeout(outgoing.wait_until_saved()).await, Err(Error::Cancelled));
+
+    federation.remove_fault(outage).await.unwrap();
+    apply_timeout(alice.send(Draft::new(bob.account(), "corrected").with_key("key")))
+        .await
+        .unwrap();
+    wait_for_texts(&bob, &["before", "sealed", "corrected"]).await;
+}
+
+#[tokio::test]
+async fn long_queue_leaves_room_for_another_recipient() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let carol = federation.create_client("carol", 1).await;
+    assert_conversation(&alice, &carol, "before").await;
+    let _pause = federation.inject_relay_fault(Fault::ProcessPause, 0).await;
+    alice.enqueue(vec![Draft::new(bob.account(), vec![0; MAX_CONTENT_BYTES]); 80]).await.unwrap();
+    // Each listing runs one transaction of the outbox.
+    for _ in 0..12 {
+        assert!(alice.list_outbox().await.unwrap()[79].key.is_none());
+    }
+    alice.enqueue(vec![Draft::new(carol.account(), "text")]).await.unwrap();
+    assert!(alice.list_outbox().await.unwrap()[80].key.is_some());
+}
+
+#[tokio::test]
+async fn first_messages_for_a_dead_relay_do_not_block_one_for_a_healthy_relay() {
+    let federation = TestFederation::start(2).await;
+    let (alice, carol) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("carol", 0));
+    let create_draft = async |_| Draft::new(federation.create_account(1).await.id, "first");
+    let drafts = stream::iter(0..1500).map(create_draft).buffer_unordered(32).collect().await;
+    let _outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    alice.enqueue(drafts).await.unwrap();
+    send_text(&alice, carol.account(), "first").await;
+    assert_eq!(alice.list_outbox().await.unwrap().len(), 1500);
+}
