@@ -84,11 +84,14 @@ impl Leader {
         let peer = self.links.get_peer(home);
         let (request_id, (sender, receiver)) = (rand::random(), oneshot::channel());
         {
-            let requests = &mut peer.state.lock().key_requests;
-            if requests.len() >= MAX_KEY_REQUESTS {
+            let mut state = peer.state.lock();
+            let max_count =
+                if state.is_key_query_failing { MAX_KEY_PROBES } else { MAX_KEY_REQUESTS };
+            let requests = &mut state.key_requests;
+            if requests.len() >= max_count {
                 requests.retain(|_, sender| !sender.is_closed());
             }
-            if requests.len() >= MAX_KEY_REQUESTS {
+            if requests.len() >= max_count {
                 return Err(ApiError::new(
                     ErrorCode::Overloaded,
                     "too many key queries wait for the peer",
@@ -99,6 +102,7 @@ impl Leader {
         self.send_frame(&peer, LinkFrame::KeyRequest(request_id, query));
         let response =
             tokio::time::timeout(KEY_REQUEST_TIMEOUT, receiver).await.ok().and_then(Result::ok);
+        peer.state.lock().is_key_query_failing = response.is_none();
         response.unwrap_or_else(|| {
             Err(ApiError::new(ErrorCode::Unavailable, "the peer did not answer"))
         })
@@ -106,4 +110,7 @@ impl Leader {
 }
 
 const MAX_KEY_REQUESTS: usize = 1024;
+/// The limit for a peer that does not answer (a circuit breaker). Each waiting query holds a share
+/// of a device's connection, which its queries for other relays need.
+const MAX_KEY_PROBES: usize = 2;
 const KEY_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);

@@ -40,6 +40,8 @@ pub(crate) struct PeerState {
     pub awaiting_since: Option<Instant>,
     pub last_used_at: Instant,
     pub key_requests: HashMap<u64, oneshot::Sender<Result<KeyBundle, ApiError>>>,
+    /// Whether the last key query that ended got no answer.
+    pub is_key_query_failing: bool,
     pub receipt: Option<Signed<Receipt>>,
     pub is_dialing: bool,
     /// Whether the link was needed since the last attempt to connect started.
@@ -80,6 +82,7 @@ impl Peer {
             awaiting_since: None,
             last_used_at: Instant::now(),
             key_requests: HashMap::new(),
+            is_key_query_failing: false,
             receipt: None,
             is_dialing: false,
             is_needed: false,
