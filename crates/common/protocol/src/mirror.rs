@@ -1,0 +1,336 @@
+//! The mirror register, and the messages between a relay and its mirrors.
+//!
+//! A connection is TLS 1.3, and the client's key names the *source*: the relay whose data it may
+//! write and read. Requests are pipelined and answered in order. See `docs/mirrors.md`.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, Receipt, RelayId, Signed};
+
+/// The ALPN identifier of the mirror protocol.
+pub const MIRROR_PROTOCOL: &[u8] = b"vireo-mirror/2";
+/// Maximum number of segments in a register. A source needs two for each graceful restart.
+pub const MAX_SEGMENT_COUNT: usize = 256;
+/// Maximum number of mirrors of one segment.
+pub const MAX_MIRROR_COUNT: usize = 3;
+/// Maximum length of a mirror's address: a host name and a port.
+pub const MAX_MIRROR_ADDRESS_BYTES: usize = 260;
+/// Maximum plaintext of a [`Block`]. It bounds a mirror's memory whatever the size of a commit.
+pub const MAX_BLOCK_BYTES: usize = 256 << 10;
+/// A frame ends with the block that reaches this length.
+pub const FRAME_BLOCK_BYTES: usize = 512 << 10;
+/// Maximum length of a frame.
+pub const MAX_MIRROR_FRAME_BYTES: usize = 1 << 20;
+
+/// The directory's record of where a relay's log is mirrored.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MirrorRegister {
+    /// Raised by each change of the writer or its mirrors.
+    pub epoch: u64,
+    /// Oldest first. Empty if the relay is not mirrored.
+    pub segments: Vec<Segment>,
+}
+
+/// A range of a relay's log that one process wrote to one set of mirrors.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Segment {
+    /// The random id, from which the relay derives the segment's key.
+    pub id: SegmentId,
+    /// The register's epoch once this segment is appended.
+    pub epoch: u64,
+    /// The random id of the start that proposed this segment. One writer's log never forks.
+    pub writer_id: u64,
+    /// The end of the earlier segments. Their records above it are void.
+    pub base: LogPosition,
+    /// Empty after a graceful stop.
+    pub mirrors: Vec<SegmentMirror>,
+    /// How many of `mirrors` must sync a commit.
+    pub quorum: usize,
+}
+
+/// The random id of a [`Segment`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId(pub u128);
+
+/// A record of a hash chain. Equal positions imply equal logs. The default is the empty log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The record's number, from 1.
+    pub index: u64,
+    /// The hash of the record's last block.
+    pub hash: u128,
+}
+
+/// One process of a mirror.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SegmentMirror {
+    /// The mirror.
+    pub address: MirrorAddress,
+    /// The random id of its start.
+    pub boot_id: u64,
+}
+
+/// Names one disk. The nodes of a group share a key, so the address is part of the name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MirrorAddress {
+    /// The type of node.
+    pub kind: MirrorKind,
+    /// The public key that the node proves.
+    pub key: RelayId,
+    /// The node's `host:port`.
+    pub address: String,
+}
+
+impl fmt::Display for MirrorAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { kind, key, address } = self;
+        match kind {
+            MirrorKind::Standalone => write!(formatter, "the standalone mirror at {address}"),
+            MirrorKind::Relay => write!(formatter, "the mirror on {key} at {address}"),
+            MirrorKind::Directory => write!(formatter, "the mirror on directory node {address}"),
+        }
+    }
+}
+
+/// The type of node that runs a mirror, in order of preference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MirrorKind {
+    /// `vireo mirror run`.
+    Standalone,
+    /// A node of another relay.
+    Relay,
+    /// A directory node.
+    Directory,
+}
+
+/// A relay's request about its own register. Each is safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum MirrorOperation {
+    /// Changes nothing.
+    Read,
+    /// Appends `segment` if its epoch follows the register's.
+    Append {
+        /// The new last segment.
+        segment: Segment,
+        /// Also drops all earlier segments, because the mirrors hold a checkpoint of the base.
+        is_self_contained: bool,
+    },
+    /// Drops the segments before `first_retained`, if the register's epoch is `epoch`.
+    DropBefore {
+        /// The expected epoch.
+        epoch: u64,
+        /// The oldest segment that is still needed.
+        first_retained: SegmentId,
+    },
+    /// Drops all segments and raises the epoch, if the register's epoch is `epoch`.
+    Clear {
+        /// The expected epoch.
+        epoch: u64,
+    },
+}
+
+/// The directory's answer to a [`MirrorOperation`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MirrorOperationResult {
+    /// The register after the operation, whether or not that took effect.
+    pub register: MirrorRegister,
+    /// The relay's stored receipt.
+    pub receipt: Option<Signed<Receipt>>,
+    /// Whether another connection is renewing the relay's lease.
+    pub has_running_copy: bool,
+}
+
+/// An encrypted piece of a record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// Authenticated, but not encrypted.
+    pub header: BlockHeader,
+    /// The plaintext under AES-256-GCM, followed by the tag.
+    pub ciphertext: Blob,
+}
+
+impl Block {
+    /// Returns a bound on the block's length in a frame or in a file.
+    pub fn get_max_encoded_length(&self) -> usize {
+        self.ciphertext.len() + 72
+    }
+}
+
+/// The position of a [`Block`] in its hash chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BlockHeader {
+    /// The index of the record.
+    pub index: u64,
+    /// The block's number in the record, from 0.
+    pub number: u32,
+    /// Whether the block ends the record.
+    pub is_last: bool,
+    /// The hash of the previous block.
+    pub previous_hash: u128,
+    /// A keyed hash of the other fields and the plaintext.
+    pub hash: u128,
+}
+
+/// What a writer presents to change a segment on one mirror.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SegmentHandle {
+    /// The segment.
+    pub id: SegmentId,
+    /// Its epoch.
+    pub epoch: u64,
+    /// The boot id that the segment names for this mirror.
+    pub boot_id: u64,
+}
+
+/// A frame from a source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MirrorRequest {
+    /// Answered with `Offer`.
+    GetOffer,
+    /// Creates the segment if necessary, and appends those `blocks` that its log lacks. Answered
+    /// with `Synced`.
+    Append {
+        /// The segment.
+        handle: SegmentHandle,
+        /// Echoed in the answer.
+        sequence: u64,
+        /// Consecutive blocks, or none to prove that the segment is not sealed.
+        blocks: Vec<Block>,
+    },
+    /// Seals the source's segments up to `epoch`. Answered with `Segments`.
+    Seal {
+        /// The epoch of the register's last segment.
+        epoch: u64,
+    },
+    /// Answered with `Segments`.
+    ListSegments,
+    /// Extends the connection's incomplete checkpoint part. Answered with `Done`.
+    WritePart {
+        /// The segment.
+        handle: SegmentHandle,
+        /// Consecutive blocks.
+        blocks: Vec<Block>,
+    },
+    /// Makes that part durable in the segment. Answered with `Done`.
+    FinishPart {
+        /// The segment.
+        handle: SegmentHandle,
+        /// The part's encrypted description.
+        label: Blob,
+    },
+    /// Deletes data that newer parts replace. Answered with `Done`.
+    Trim {
+        /// The writer's current segment.
+        handle: SegmentHandle,
+        /// The segment to trim.
+        segment: SegmentId,
+        /// The log is no longer needed up to this index.
+        through_index: u64,
+        /// The parts to delete.
+        part_ids: Vec<u64>,
+    },
+    /// Answered with any number of `Blocks`, and then `Done`.
+    Read(SegmentId, ReadRange),
+    /// Records that a block of the segment failed authentication. Answered with `Done`.
+    ReportDamage(SegmentId),
+}
+
+/// The records that a [`MirrorRequest::Read`] returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadRange {
+    /// Records of the log.
+    Log {
+        /// The first index.
+        first_index: u64,
+        /// The last index.
+        last_index: u64,
+    },
+    /// The whole checkpoint part with this id.
+    Part(u64),
+}
+
+/// A frame from a mirror.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MirrorResponse {
+    /// The request is complete and durable.
+    Done,
+    /// Answers no request: bytes of an incomplete frame are arriving.
+    Progress,
+    /// The request failed, and the mirror closes the connection.
+    Refused(MirrorRefusal),
+    /// What the mirror offers to this source.
+    Offer(MirrorOffer),
+    /// Consecutive appends, and all before them, are durable.
+    Synced {
+        /// The sequence of the last one.
+        sequence: u64,
+        /// How many appends this answers.
+        append_count: usize,
+    },
+    /// The source's segments on this mirror.
+    Segments(Vec<SegmentSummary>),
+    /// Consecutive blocks of a read.
+    Blocks(Vec<Block>),
+}
+
+/// A mirror's state as it concerns one source.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MirrorOffer {
+    /// The random id of the mirror's start.
+    pub boot_id: u64,
+    /// The mirror's `mirror.failure_domain`.
+    pub failure_domain: Option<String>,
+    /// The size of the source's data on this mirror.
+    pub stored_bytes: u64,
+    /// By how much that may grow.
+    pub available_bytes: u64,
+    /// The number of other sources.
+    pub other_source_count: usize,
+}
+
+/// What a mirror holds of one segment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SegmentSummary {
+    /// The segment.
+    pub id: SegmentId,
+    /// The index of the first record of the log; 0 if it has none.
+    pub first_index: u64,
+    /// The last complete record of the log.
+    pub tail: Option<LogPosition>,
+    /// The size of the log.
+    pub log_bytes: u64,
+    /// The checkpoint parts.
+    pub parts: Vec<StoredPart>,
+    /// Whether a check has found changed or missing bytes.
+    pub is_damaged: bool,
+}
+
+/// The rows of one key range at one index, as a hash chain of their own.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredPart {
+    /// Assigned by the mirror, in ascending order.
+    pub id: u64,
+    /// The size of the blocks.
+    pub byte_count: u64,
+    /// The encrypted description.
+    pub label: Blob,
+}
+
+/// Why a mirror refuses a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum MirrorRefusal {
+    #[error("the segment is sealed, by a restart of the mirror or by a start of the relay")]
+    Sealed,
+    #[error("its quota is exhausted")]
+    Full,
+    #[error("it no longer holds the requested data")]
+    NotFound,
+    #[error("its copy is damaged: {0}")]
+    Damaged(String),
+    #[error("the request is invalid: {0}")]
+    Invalid(String),
+}

@@ -1,0 +1,276 @@
+//! Which checkpoint parts and log ranges add up to a relay's state.
+//!
+//! A part holds the rows of one key range at one index. Commits only put and delete whole rows, so
+//! parts of different indexes that cover every key, followed by the log since the oldest of them,
+//! give exactly the state at the end of that log. A checkpoint can therefore be replaced part by
+//! part, and a mirror never holds two whole ones.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use vireo_protocol::mirror::{LogPosition, MirrorRegister, Segment, SegmentId, SegmentSummary, StoredPart};
+
+/// The description of a part, which only its source can read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartLabel {
+    /// The format version of the store.
+    pub format_version: u32,
+    /// The index of the last commit that the rows reflect.
+    pub index: u64,
+    /// The first key of the range.
+    pub start_key: Vec<u8>,
+    /// The key after the range, or `None` if it is unbounded.
+    pub end_key: Option<Vec<u8>>,
+    /// The last record of the part's own hash chain.
+    pub tail: LogPosition,
+    /// The size of the source's store at that time.
+    pub store_bytes: u64,
+}
+
+/// A part whose label is authentic.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// The part's id on its mirror.
+    pub id: u64,
+    /// The part's size.
+    pub byte_count: u64,
+    /// Its description.
+    pub label: PartLabel,
+}
+
+/// What one mirror holds of a registered segment, without its void records.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SegmentCopy {
+    /// The caller's index of the mirror.
+    pub mirror_index: usize,
+    /// The segment.
+    pub segment: SegmentId,
+    /// The segment's epoch.
+    pub epoch: u64,
+    /// The first index of the log.
+    pub first_index: u64,
+    /// The last index of the log; 0 if it is empty.
+    pub last_index: u64,
+    /// The size of the log.
+    pub log_bytes: u64,
+    /// The checkpoint parts.
+    pub parts: Vec<Part>,
+    /// Whether the mirror reports damage, or a label is not authentic.
+    pub is_damaged: bool,
+}
+
+impl SegmentCopy {
+    /// Converts a mirror's `summaries` of the segments that `register` lists.
+    pub fn from_summaries(
+        register: &MirrorRegister,
+        mirror_index: usize,
+        summaries: &[SegmentSummary],
+        decrypt_label: impl Fn(SegmentId, &StoredPart) -> Option<PartLabel>,
+    ) -> Vec<Self> {
+        let convert_summary = |summary: &SegmentSummary| {
+            let index = register.segments.iter().position(|segment| segment.id == summary.id)?;
+            let end_index = register.segments.get(index + 1).map_or(u64::MAX, |next| next.base.index);
+            let convert_part = |part: &StoredPart| {
+                let label = decrypt_label(summary.id, part)?;
+                Some(Part { id: part.id, byte_count: part.byte_count, label })
+            };
+            let mut parts: Vec<_> = summary.parts.iter().filter_map(convert_part).collect();
+            let is_damaged = summary.is_damaged || parts.len() < summary.parts.len();
+            parts.retain(|part| part.label.index <= end_index);
+            Some(Self {
+                mirror_index,
+                segment: summary.id,
+                epoch: register.segments[index].epoch,
+                first_index: summary.first_index.max(1),
+                last_index: summary.tail.map_or(0, |tail| tail.index.min(end_index)),
+                log_bytes: summary.log_bytes,
+                parts,
+                is_damaged,
+            })
+        };
+        summaries.iter().filter_map(convert_summary).collect()
+    }
+}
+
+/// Consecutive records of one copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogRange<'a> {
+    /// The copy.
+    pub copy: &'a SegmentCopy,
+    /// The first index.
+    pub first_index: u64,
+    /// The last index.
+    pub last_index: u64,
+}
+
+/// Data of one segment that newer parts replace.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trim {
+    /// The segment.
+    pub segment: SegmentId,
+    /// The log is not needed up to this index.
+    pub through_index: u64,
+    /// The replaced parts.
+    pub part_ids: Vec<u64>,
+}
+
+/// The newest data in a set of copies from which the state at one index follows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Coverage<'a> {
+    /// Whether `parts` and the log after `checkpoint_index` give the whole state.
+    pub is_complete: bool,
+    /// The parts that newer ones do not replace, in key order.
+    pub parts: Vec<(&'a SegmentCopy, &'a Part)>,
+    /// The log is needed after this index. A new part must have at least this index.
+    pub checkpoint_index: u64,
+    /// Where the next part starts: the first key that no part, or only the oldest, covers.
+    pub next_key: Vec<u8>,
+    /// The index of the state.
+    pub target_index: u64,
+    /// The longest log without a gap that ends at the target, in ascending order.
+    log: Vec<LogRange<'a>>,
+    log_start_index: u64,
+}
+
+impl<'a> Coverage<'a> {
+    /// Selects from `copies` the data for the state at `target_index`.
+    pub fn compute(copies: &'a [SegmentCopy], target_index: u64) -> Self {
+        let (mut log, mut log_start_index) = (Vec::new(), target_index);
+        while let Some(copy) = copies
+            .iter()
+            .filter(|copy| (copy.first_index..=copy.last_index).contains(&log_start_index))
+            .max_by_key(|copy| (copy.epoch, Reverse(copy.first_index)))
+        {
+            log.push(LogRange { copy, first_index: copy.first_index, last_index: log_start_index });
+            log_start_index = copy.first_index - 1;
+        }
+        log.reverse();
+
+        let mut candidates: Vec<_> = copies
+            .iter()
+            .flat_map(|copy| copy.parts.iter().map(move |part| (copy, part)))
+            .filter(|(_, part)| (log_start_index..=target_index).contains(&part.label.index))
+            .collect();
+        candidates.sort_by_key(|(copy, part)| Reverse((part.label.index, copy.epoch, part.id)));
+        let mut gaps = vec![(Bound::Key(&[]), Bound::End)];
+        let (mut parts, mut next_key) = (Vec::new(), Vec::new());
+        let mut checkpoint_index = log_start_index;
+        for (copy, part) in candidates {
+            let remaining_gaps = subtract_range(&gaps, &part.label);
+            if remaining_gaps != gaps {
+                gaps = remaining_gaps;
+                parts.push((copy, part));
+                match gaps.first() {
+                    Some((Bound::Key(key), _)) => next_key = key.to_vec(),
+                    _ => checkpoint_index = part.label.index,
+                }
+            }
+        }
+        parts.sort_by_key(|(_, part)| &part.label.start_key);
+        // The state at index 0 has no rows, so it needs no part.
+        let is_complete = gaps.is_empty() || log_start_index == 0;
+        Self { is_complete, parts, checkpoint_index, next_key, target_index, log, log_start_index }
+    }
+
+    /// Like [`Self::compute`], for the `copies` of one mirror of `last_segment`, up to its tail.
+    pub fn compute_for_mirror(copies: &'a [SegmentCopy], last_segment: &Segment) -> Self {
+        let last_indexes = copies.iter().map(|copy| copy.last_index);
+        Self::compute(copies, last_indexes.fold(last_segment.base.index, u64::max))
+    }
+
+    /// Returns what one mirror can delete from its `copies`: nothing, unless it is complete.
+    pub fn list_trims(&self, copies: &[SegmentCopy]) -> Vec<Trim> {
+        let create_trim = |copy: &SegmentCopy| {
+            let is_replaced = |id: &u64| self.parts.iter().all(|(_, part)| part.id != *id);
+            // A part that is ahead of a lagging mirror's log is not replaced.
+            let parts = copy.parts.iter().filter(|part| part.label.index <= self.target_index);
+            let part_ids = parts.map(|part| part.id).filter(is_replaced).collect();
+            Trim { segment: copy.segment, through_index: self.checkpoint_index, part_ids }
+        };
+        copies.iter().filter(|_| self.is_complete).map(create_trim).collect()
+    }
+
+    /// Returns the records between `index` and the target, or `None` if some are absent.
+    pub fn get_log_after(&self, index: u64) -> Option<Vec<LogRange<'a>>> {
+        let ranges = self.log.iter().filter(|range| range.last_index > index);
+        let ranges =
+            ranges.map(|&range| LogRange { first_index: range.first_index.max(index + 1), ..range });
+        (index >= self.log_start_index).then(|| ranges.collect())
+    }
+
+    /// Returns the lowest epoch of a segment that the register must keep: 0 unless the coverage is
+    /// complete, and `u64::MAX` if the state is empty.
+    pub fn get_first_needed_epoch(&self) -> u64 {
+        let log = self.log.iter().filter(|range| range.last_index > self.checkpoint_index);
+        let copies = log.map(|range| range.copy).chain(self.parts.iter().map(|(copy, _)| *copy));
+        let epoch = copies.map(|copy| copy.epoch).min().unwrap_or(u64::MAX);
+        if self.is_complete { epoch } else { 0 }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Bound<'a> {
+    Key(&'a [u8]),
+    End,
+}
+
+/// Returns the sorted, half-open `ranges` without the keys of `label`.
+fn subtract_range<'a>(
+    ranges: &[(Bound<'a>, Bound<'a>)],
+    label: &'a PartLabel,
+) -> Vec<(Bound<'a>, Bound<'a>)> {
+    let part_start = Bound::Key(&label.start_key);
+    let part_end = label.end_key.as_deref().map_or(Bound::End, Bound::Key);
+    let split_range = |&(start, end): &(Bound<'a>, Bound<'a>)| {
+        [(start, end.min(part_start)), (start.max(part_end), end)]
+    };
+    ranges.iter().flat_map(split_range).filter(|(start, end)| start < end).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_copy(epoch: u64, log: (u64, u64), parts: &[(u64, &str, Option<&str>)]) -> SegmentCopy {
+        let parts = (0..).zip(parts).map(|(id, &(index, start_key, end_key))| {
+            let (start_key, end_key) = (start_key.into(), end_key.map(Vec::from));
+            let label = PartLabel { index, start_key, end_key, ..PartLabel::default() };
+            Part { id, byte_count: 0, label }
+        });
+        SegmentCopy {
+            mirror_index: 0,
+            segment: SegmentId(epoch.into()),
+            epoch,
+            first_index: log.0,
+            last_index: log.1,
+            log_bytes: 0,
+            parts: parts.collect(),
+            is_damaged: false,
+        }
+    }
+
+    #[test]
+    fn newer_parts_replace_only_the_older_ones_that_they_cover() {
+        let old_parts = [(10, "", Some("f")), (12, "f", Some("p")), (14, "p", None)];
+        let copies =
+            [create_copy(1, (5, 20), &old_parts), create_copy(2, (21, 30), &[(25, "", Some("h"))])];
+        let coverage = Coverage::compute(&copies, 30);
+        let indexes: Vec<_> = coverage.parts.iter().map(|(_, part)| part.label.index).collect();
+        assert_eq!((coverage.is_complete, indexes), (true, vec![25, 12, 14]));
+        assert_eq!((coverage.checkpoint_index, &coverage.next_key[..]), (12, &b"h"[..]));
+        assert_eq!(coverage.get_first_needed_epoch(), 1);
+    }
+
+    #[test]
+    fn part_before_a_gap_in_the_log_is_not_used() {
+        let copies = [
+            create_copy(1, (5, 19), &[(10, "", None)]),
+            create_copy(2, (21, 30), &[(25, "", Some("h"))]),
+        ];
+        let coverage = Coverage::compute(&copies, 30);
+        assert_eq!((coverage.is_complete, &coverage.next_key[..]), (false, &b"h"[..]));
+        assert_eq!(coverage.get_first_needed_epoch(), 0);
+        assert_eq!(coverage.get_log_after(19), None);
+        assert_eq!(coverage.get_log_after(22).unwrap()[0].first_index, 23);
+    }
+}

@@ -1,0 +1,20 @@
+//! The rules of mirroring, as state machines without I/O, clocks or randomness.
+//!
+//! The directory runs [`apply_operation`], a mirror runs [`Mirror`], and a relay runs a [`Startup`]
+//! and then a [`Source`]. `docs/mirrors.md` states the rules, and `vireo-sim` checks them.
+
+mod catalog;
+mod cipher;
+mod coverage;
+mod mirror;
+mod register;
+mod source;
+mod startup;
+
+pub use catalog::{Catalog, Change, FileEffect, FileExtent, SegmentKey};
+pub use cipher::{ChainKey, Cipher, IntegrityError, Record, RecordDecoder};
+pub use coverage::{Coverage, LogRange, Part, PartLabel, SegmentCopy, Trim};
+pub use mirror::Mirror;
+pub use register::{InvalidSegment, apply_operation};
+pub use source::{RegisterOutcome, Source};
+pub use startup::{Adoption, LocalLog, Startup};

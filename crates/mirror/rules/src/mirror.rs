@@ -1,0 +1,172 @@
+//! A mirror's rules: what it appends, seals and deletes.
+
+use std::collections::BTreeMap;
+
+use vireo_protocol::RelayId;
+use vireo_protocol::mirror::{
+    BlockHeader, MAX_SEGMENT_COUNT, MirrorRefusal, MirrorRegister, SegmentHandle, SegmentId,
+    StoredPart,
+};
+
+use crate::{Catalog, Change, FileEffect, SegmentKey};
+
+/// One start of a mirror.
+///
+/// The caller makes the result of [`Self::take_changes`] durable before it sends any answer. If it
+/// cannot, it starts again from its disk with another boot id.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Mirror {
+    boot_id: u64,
+    catalog: Catalog,
+    /// One entry for each admitted relay at most. A restart seals everything, so it is not stored.
+    sealed_epochs: BTreeMap<RelayId, u64>,
+    changes: Vec<(SegmentKey, Change, FileEffect)>,
+}
+
+impl Mirror {
+    /// Starts a mirror. `boot_id` must differ from that of every earlier start.
+    pub fn new(boot_id: u64, catalog: Catalog) -> Self {
+        Self { boot_id, catalog, sealed_epochs: BTreeMap::new(), changes: Vec::new() }
+    }
+
+    /// Returns the id of this start.
+    pub fn boot_id(&self) -> u64 {
+        self.boot_id
+    }
+
+    /// Returns the metadata, including the changes that are not yet taken.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Returns the changes since the last call.
+    pub fn take_changes(&mut self) -> Vec<(SegmentKey, Change, FileEffect)> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Checks that the segment may be written, and creates it if necessary.
+    pub fn open_segment(
+        &mut self,
+        source: RelayId,
+        handle: SegmentHandle,
+    ) -> Result<SegmentKey, MirrorRefusal> {
+        let is_sealed = self.sealed_epochs.get(&source).is_some_and(|&epoch| handle.epoch <= epoch);
+        if is_sealed || handle.boot_id != self.boot_id {
+            return Err(MirrorRefusal::Sealed);
+        }
+        let key = (source, handle.id);
+        if !self.catalog.segments.contains_key(&key) {
+            if self.catalog.iterate_source(source).count() >= MAX_STORED_SEGMENT_COUNT {
+                return Err(MirrorRefusal::Full);
+            }
+            self.record_change(key, Change::Create { epoch: handle.epoch });
+        }
+        Ok(key)
+    }
+
+    /// Appends a block of `byte_count` bytes to the log. Returns false if the log already has it.
+    pub fn append_block(
+        &mut self,
+        source: RelayId,
+        handle: SegmentHandle,
+        header: BlockHeader,
+        byte_count: u64,
+    ) -> Result<bool, MirrorRefusal> {
+        let key = self.open_segment(source, handle)?;
+        let address = (header.index, header.number);
+        let is_next = match self.catalog.segments[&key].last_block {
+            None => header.number == 0,
+            Some(last) if address <= (last.index, last.number) => return Ok(false),
+            Some(last) if last.hash != header.previous_hash => false,
+            Some(last) if last.is_last => address == (last.index.wrapping_add(1), 0),
+            Some(last) => address == (last.index, last.number.wrapping_add(1)),
+        };
+        if !is_next {
+            let detail = format!("block {address:?} does not continue the hash chain");
+            return Err(MirrorRefusal::Invalid(detail));
+        }
+        self.record_change(key, Change::Append { header, byte_count });
+        Ok(true)
+    }
+
+    /// Returns an unused file number, which becomes the id of a part.
+    pub fn allocate_file(
+        &mut self,
+        source: RelayId,
+        handle: SegmentHandle,
+    ) -> Result<u64, MirrorRefusal> {
+        let key = self.open_segment(source, handle)?;
+        self.record_change(key, Change::AllocateFile);
+        Ok(self.catalog.last_file())
+    }
+
+    /// Lists a part whose file is durable.
+    pub fn add_part(
+        &mut self,
+        source: RelayId,
+        handle: SegmentHandle,
+        part: StoredPart,
+    ) -> Result<(), MirrorRefusal> {
+        let key = self.open_segment(source, handle)?;
+        let parts = self.catalog.iterate_source(source).flat_map(|(_, segment)| &segment.parts);
+        let sizes = parts.chain([&part]).map(|part| size_of::<StoredPart>() + part.label.len());
+        if sizes.sum::<usize>() > MAX_PART_LIST_BYTES {
+            return Err(MirrorRefusal::Full);
+        }
+        self.record_change(key, Change::AddPart(part));
+        Ok(())
+    }
+
+    /// Deletes data of `segment` on behalf of the writer of `handle`.
+    pub fn trim_segment(
+        &mut self,
+        source: RelayId,
+        handle: SegmentHandle,
+        segment: SegmentId,
+        through_index: u64,
+        part_ids: Vec<u64>,
+    ) -> Result<(), MirrorRefusal> {
+        self.open_segment(source, handle)?;
+        if self.catalog.segments.contains_key(&(source, segment)) {
+            self.record_change((source, segment), Change::Trim { through_index, part_ids });
+        }
+        Ok(())
+    }
+
+    /// Refuses all later writes to the segments of `source` up to `epoch`, known or not.
+    pub fn seal_segments(&mut self, source: RelayId, epoch: u64) {
+        let sealed_epoch = self.sealed_epochs.entry(source).or_default();
+        *sealed_epoch = epoch.max(*sealed_epoch);
+    }
+
+    /// Records that a file of the segment has changed or missing bytes. Returns whether that is new.
+    pub fn mark_damaged(&mut self, key: SegmentKey) -> bool {
+        let is_new = self.catalog.segments.get(&key).is_some_and(|segment| !segment.is_damaged);
+        if is_new {
+            self.record_change(key, Change::MarkDamaged);
+        }
+        is_new
+    }
+
+    /// Deletes the segments that `register`, which may be out of date, can never list again.
+    /// An empty one is deleted earlier, because a write creates it again.
+    pub fn delete_unlisted(&mut self, source: RelayId, register: &MirrorRegister) {
+        let segments = self.catalog.iterate_source(source).filter(|(id, stored)| {
+            (stored.epoch <= register.epoch || stored.iterate_files().next().is_none())
+                && register.segments.iter().all(|segment| segment.id != *id)
+        });
+        for id in segments.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.record_change((source, id), Change::Delete);
+        }
+    }
+
+    fn record_change(&mut self, key: SegmentKey, change: Change) {
+        let effect = self.catalog.apply_change(key, &change);
+        self.changes.push((key, change, effect));
+    }
+}
+
+/// For each source: a full register, and as many segments that await deletion.
+const MAX_STORED_SEGMENT_COUNT: usize = 2 * MAX_SEGMENT_COUNT;
+/// Keeps a source's list of segments within one frame. It admits over 2,500 parts.
+const MAX_PART_LIST_BYTES: usize = 768 << 10;

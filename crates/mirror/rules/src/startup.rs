@@ -1,0 +1,70 @@
+//! The rule of a start: which log a relay continues, whatever happened to its disk.
+
+use std::collections::BTreeMap;
+
+use vireo_protocol::mirror::{LogPosition, Segment};
+
+/// Collects the answers to the seals of the register's last segment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Startup {
+    segment: Segment,
+    /// The tail of each sealed mirror, by its index in the segment.
+    tails: BTreeMap<usize, Option<LogPosition>>,
+}
+
+/// The end of the log on the relay's own disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct LocalLog {
+    /// The last record.
+    pub tail: LogPosition,
+    /// The start that wrote or restored that record.
+    pub writer_id: u64,
+}
+
+/// The log with which a start continues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Adoption {
+    /// The end of the log. It includes every confirmed commit.
+    pub base: LogPosition,
+    /// The records between this position and `base` are on the local disk only.
+    pub mirrored: LogPosition,
+}
+
+impl Startup {
+    /// Starts from `segment`, the last one in the register.
+    pub fn new(segment: Segment) -> Self {
+        Self { segment, tails: BTreeMap::new() }
+    }
+
+    /// Records that a mirror is sealed. One that is declared lost counts as sealed and empty.
+    pub fn handle_sealed(&mut self, mirror_index: usize, tail: Option<LogPosition>) {
+        self.tails.insert(mirror_index, tail);
+    }
+
+    /// Returns whether every quorum of the segment contains a sealed mirror.
+    pub fn is_sealed(&self) -> bool {
+        let Segment { mirrors, quorum, .. } = &self.segment;
+        mirrors.is_empty() || self.tails.len() + quorum > mirrors.len()
+    }
+
+    /// Returns the longest log, once the segment [is sealed](Self::is_sealed).
+    pub fn choose_log(&self, local: LocalLog) -> Option<Adoption> {
+        let select_longer = |first: LogPosition, second: LogPosition| {
+            if second.index > first.index { second } else { first }
+        };
+        let mirrored = self.tails.values().flatten().copied().fold(self.segment.base, select_longer);
+        // Another writer's tail may be longer than the confirmed log without containing it.
+        let base = match local.writer_id == self.segment.writer_id {
+            true => select_longer(mirrored, local.tail),
+            false => mirrored,
+        };
+        self.is_sealed().then_some(Adoption { base, mirrored })
+    }
+}
+
+impl Adoption {
+    /// Returns whether the relay must read from its mirrors before it continues.
+    pub fn needs_restore(&self, local: LocalLog) -> bool {
+        local.tail != self.base
+    }
+}

@@ -1,0 +1,457 @@
+//! The steps of the simulated system. One that is not possible changes nothing.
+
+use vireo_mirror_rules::{
+    Adoption, Catalog, Coverage, LocalLog, Mirror, PartLabel, RegisterOutcome, Source, Startup,
+    apply_operation,
+};
+use vireo_protocol::encode;
+use vireo_protocol::mirror::{
+    LogPosition, MirrorOperation, MirrorRegister, SegmentHandle, SegmentId, StoredPart,
+};
+
+use super::Condition;
+use super::world::{
+    Disk, Entry, Process, RELAY, Transmission, World, Writer, create_handle, create_header,
+    get_node_index,
+};
+
+/// `mirrors` is a bit set of nodes, `mirror` is a node, and `slot` indexes a segment's mirrors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Action {
+    Write { machine: usize, is_barrier: bool },
+    SyncLocal { machine: usize },
+    DeliverAppend { segment: usize, slot: usize },
+    DeliverAcknowledgement { segment: usize, slot: usize },
+    /// A graceful stop if `mirrors` is 0.
+    Switch { machine: usize, mirrors: u8 },
+    DeliverProposal { segment: usize },
+    ReadRegister { machine: usize, is_stale: bool },
+    Crash { machine: usize },
+    Start { machine: usize },
+    Seal { machine: usize, slot: usize },
+    Adopt { machine: usize, mirrors: u8, copies_checkpoint: bool },
+    /// Uploads a checkpoint, and trims what it replaces.
+    Backfill { machine: usize, slot: usize },
+    DropSegments { machine: usize },
+    DeleteUnlisted { mirror: usize, is_stale: bool },
+    RestartMirror { mirror: usize },
+    TakeSnapshot(Disk),
+    RollBack { disk: Disk, is_erased: bool },
+}
+
+impl Action {
+    /// Returns the index of the variant, and how often a seeded walk takes it.
+    pub fn get_kind_and_weight(&self) -> (usize, u32) {
+        match self {
+            Self::Write { is_barrier: false, .. } => (0, 24),
+            Self::Write { .. } => (1, 4),
+            Self::SyncLocal { .. } => (2, 64),
+            Self::DeliverAppend { .. } => (3, 32),
+            Self::DeliverAcknowledgement { .. } => (4, 32),
+            Self::Switch { .. } => (5, 1),
+            Self::DeliverProposal { .. } => (6, 32),
+            Self::ReadRegister { .. } => (7, 16),
+            Self::Crash { .. } => (8, 3),
+            Self::Start { .. } => (9, 8),
+            Self::Seal { .. } => (10, 16),
+            Self::Adopt { .. } => (11, 16),
+            Self::Backfill { .. } => (12, 8),
+            Self::DropSegments { .. } => (13, 8),
+            Self::DeleteUnlisted { .. } => (14, 2),
+            Self::RestartMirror { .. } => (15, 1),
+            Self::TakeSnapshot(_) => (16, 3),
+            Self::RollBack { disk: Disk::Relay, .. } => (17, 4),
+            Self::RollBack { .. } => (18, 1),
+        }
+    }
+}
+
+impl World {
+    pub fn list_actions(&self) -> Vec<Action> {
+        let mut actions = Vec::new();
+        (0..self.machines.len()).for_each(|machine| self.add_relay_actions(machine, &mut actions));
+        for (segment, transmission) in self.transmissions.iter().enumerate() {
+            if transmission.segment.epoch > self.register.epoch {
+                actions.push(Action::DeliverProposal { segment });
+            }
+            let has_writer = matches!(&self.machines[transmission.machine].process,
+                Process::Running(writer) if writer.id == transmission.segment.writer_id);
+            for (slot, mirror) in transmission.segment.mirrors.iter().enumerate() {
+                let acknowledged_count = transmission.acknowledged_counts[slot];
+                let mut rules = self.mirrors[get_node_index(mirror)].rules.clone();
+                if acknowledged_count < transmission.entries.len()
+                    && rules.open_segment(RELAY, create_handle(&transmission.segment, mirror)).is_ok()
+                {
+                    actions.push(Action::DeliverAppend { segment, slot });
+                }
+                if has_writer && acknowledged_count > 0 {
+                    actions.push(Action::DeliverAcknowledgement { segment, slot });
+                }
+            }
+        }
+        let mut disks = vec![Disk::Relay];
+        for mirror in 0..self.mirrors.len() {
+            actions.extend([false, true].map(|is_stale| Action::DeleteUnlisted { mirror, is_stale }));
+            if self.bounds.mirror_restart_count > 0 {
+                actions.push(Action::RestartMirror { mirror });
+                disks.push(Disk::Mirror(mirror));
+            }
+        }
+        for disk in disks {
+            actions.extend((self.bounds.snapshot_count > 0).then_some(Action::TakeSnapshot(disk)));
+            actions.extend([false, true].map(|is_erased| Action::RollBack { disk, is_erased }));
+        }
+        actions
+    }
+
+    fn add_relay_actions(&self, machine: usize, actions: &mut Vec<Action>) {
+        let has_segments = self.bounds.segment_count > 0;
+        let mirror_sets = (1..1u8 << self.bounds.mirror_count)
+            .filter(|set| set.count_ones() == u32::from(self.bounds.segment_mirror_count));
+        match &self.machines[machine].process {
+            Process::Down => return actions.extend(has_segments.then_some(Action::Start { machine })),
+            Process::Sealing(register, startup) => {
+                let slots = 0..register.segments.last().map_or(0, |last| last.mirrors.len());
+                actions.extend(slots.map(|slot| Action::Seal { machine, slot }));
+                for mirrors in mirror_sets.filter(|_| has_segments && startup.is_sealed()) {
+                    let adopt = |copies_checkpoint| Action::Adopt { machine, mirrors, copies_checkpoint };
+                    actions.extend([false, true].map(adopt));
+                }
+            }
+            Process::Running(writer) => {
+                if writer.register.epoch < self.register.epoch {
+                    actions.extend([false, true].map(|is_stale| Action::ReadRegister { machine, is_stale }));
+                }
+                if let Some(segment) = writer.register.segments.last() {
+                    let writes = [false, true].map(|is_barrier| Action::Write { machine, is_barrier });
+                    actions.extend(writes.into_iter().filter(|_| self.bounds.entry_count > 0));
+                    if writer.synced_count < writer.entries.len() {
+                        actions.push(Action::SyncLocal { machine });
+                    }
+                    let sets = mirror_sets.chain([0]).filter(|_| has_segments);
+                    actions.extend(sets.map(|mirrors| Action::Switch { machine, mirrors }));
+                    let slots = 0..segment.mirrors.len();
+                    actions.extend(slots.map(|slot| Action::Backfill { machine, slot }));
+                    actions.push(Action::DropSegments { machine });
+                }
+            }
+        }
+        actions.push(Action::Crash { machine });
+    }
+
+    pub fn apply_action(&mut self, action: Action) {
+        self.try_action(action);
+        // A simulated mirror syncs within the step.
+        self.mirrors.iter_mut().for_each(|mirror| drop(mirror.rules.take_changes()));
+        self.violation = self.violation.or_else(|| self.check_durability().err());
+        if self.faulty_disk.is_some() && self.is_repaired() {
+            self.faulty_disk = None;
+        }
+    }
+
+    pub fn start_first_writer(&mut self) {
+        let empty = LogPosition::default();
+        let adoption = Adoption { base: empty, mirrored: empty };
+        self.machines[0].process =
+            Process::Running(Writer::new(1, Source::without_segment(1, 0, empty), adoption));
+        self.propose_segment(0, (1 << self.bounds.segment_mirror_count) - 1, false);
+        self.try_action(Action::DeliverProposal { segment: 0 });
+        self.apply_action(Action::ReadRegister { machine: 0, is_stale: false });
+    }
+
+    fn try_action(&mut self, action: Action) -> Option<()> {
+        match action {
+            Action::Write { machine, is_barrier } => self.write_entry(machine, is_barrier)?,
+            Action::SyncLocal { machine } => {
+                let writer = self.get_writer(machine)?;
+                let (entry, writer_id) = (*writer.entries.get(writer.synced_count)?, writer.id);
+                writer.synced_count += 1;
+                if entry.tail != self.machines[machine].disk.tail {
+                    self.machines[machine].disk = LocalLog { tail: entry.tail, writer_id };
+                }
+                self.update_source(machine, |source| source.handle_local_sync(entry.sequence))?;
+            }
+            Action::DeliverAppend { segment, slot } => self.deliver_append(segment, slot)?,
+            Action::DeliverAcknowledgement { segment, slot } => {
+                let Transmission { segment, machine, entries, acknowledged_counts, .. } =
+                    &self.transmissions[segment];
+                let (id, sequence) = (segment.id, entries[..acknowledged_counts[slot]].last()?.sequence);
+                self.update_source(*machine, |source| source.handle_mirror_sync(id, slot, sequence))?;
+            }
+            Action::Switch { machine, mirrors } => self.propose_segment(machine, mirrors, false)?,
+            Action::DeliverProposal { segment } => {
+                let Transmission { segment, is_self_contained, .. } = self.transmissions[segment].clone();
+                let previous = self.register.clone();
+                let operation = MirrorOperation::Append { segment, is_self_contained };
+                apply_operation(&mut self.register, operation).ok()?.then(|| self.stale_register = previous)?;
+            }
+            Action::ReadRegister { machine, is_stale } => self.handle_register(machine, self.read_register(is_stale))?,
+            Action::Crash { machine } => self.machines[machine].process = Process::Down,
+            Action::Start { machine } => self.start_process(machine)?,
+            Action::Seal { machine, slot } => self.seal_mirror(machine, slot)?,
+            Action::Adopt { machine, mirrors, copies_checkpoint } => {
+                self.adopt_log(machine, mirrors, copies_checkpoint)?;
+            }
+            Action::Backfill { machine, slot } => self.backfill_mirror(machine, slot)?,
+            Action::DropSegments { machine } => self.drop_segments(machine)?,
+            Action::DeleteUnlisted { mirror, is_stale } => {
+                let mut register = self.read_register(is_stale);
+                if self.lacks(Condition::DeleteAfterDecision) {
+                    register.epoch = u64::MAX;
+                }
+                self.mirrors[mirror].rules.delete_unlisted(RELAY, &register);
+            }
+            Action::RestartMirror { mirror } => {
+                self.restart_mirror(mirror, self.mirrors[mirror].rules.catalog().clone());
+            }
+            Action::TakeSnapshot(disk) => {
+                self.bounds.snapshot_count -= 1;
+                match disk {
+                    Disk::Relay => self.relay_snapshot = self.machines[self.get_owner()].disk,
+                    Disk::Mirror(index) => {
+                        self.mirrors[index].snapshot = self.mirrors[index].rules.catalog().clone();
+                    }
+                }
+            }
+            Action::RollBack { disk, is_erased } => self.roll_back_disk(disk, is_erased)?,
+        }
+        Some(())
+    }
+
+    fn read_register(&self, is_stale: bool) -> MirrorRegister {
+        if is_stale { self.stale_register.clone() } else { self.register.clone() }
+    }
+
+    fn write_entry(&mut self, machine: usize, is_barrier: bool) -> Option<()> {
+        let (required, record_bit) = (self.confirmed, 1 << self.record_count);
+        self.record_count += u32::from(!is_barrier);
+        self.bounds.entry_count = self.bounds.entry_count.saturating_sub(1);
+        let writer = self.get_writer(machine)?;
+        let mut tail = writer.get_tail();
+        if !is_barrier {
+            tail = LogPosition { index: tail.index + 1, hash: tail.hash | record_bit };
+        }
+        let entry = Entry { sequence: writer.source.add_entry(tail), tail, required };
+        writer.unsuspended_source.as_mut().map(|source| source.add_entry(tail));
+        writer.entries.push(entry);
+        let segment = writer.register.segments.last()?.id;
+        self.transmissions[segment.0 as usize].entries.push(entry);
+        if is_barrier && self.lacks(Condition::BarrierRoundTrip) {
+            let writer = self.get_writer(machine)?;
+            if writer.source.confirmed_position() == tail {
+                self.confirm_entry(entry);
+            }
+        }
+        Some(())
+    }
+
+    fn deliver_append(&mut self, segment: usize, slot: usize) -> Option<()> {
+        let Transmission { segment, entries, acknowledged_counts, .. } = &mut self.transmissions[segment];
+        let tail = entries.get(acknowledged_counts[slot])?.tail;
+        let handle = create_handle(segment, &segment.mirrors[slot]);
+        let rules = &mut self.mirrors[get_node_index(&segment.mirrors[slot])].rules;
+        rules.open_segment(RELAY, handle).ok()?;
+        if tail != segment.base {
+            rules.append_block(RELAY, handle, create_header(tail, tail.index), 1).ok()?;
+        }
+        acknowledged_counts[slot] += 1;
+        Some(())
+    }
+
+    /// Applies `update` to the source of `machine`, and checks the entries that it confirms.
+    fn update_source(&mut self, machine: usize, update: impl Fn(&mut Source)) -> Option<()> {
+        let writer = self.get_writer(machine)?;
+        let mut confirmed_entries = Vec::new();
+        for source in [&mut writer.source].into_iter().chain(&mut writer.unsuspended_source) {
+            let previous_count = source.confirmed_sequence() as usize;
+            update(source);
+            confirmed_entries.extend(&writer.entries[previous_count..source.confirmed_sequence() as usize]);
+        }
+        confirmed_entries.into_iter().for_each(|entry| self.confirm_entry(entry));
+        Some(())
+    }
+
+    fn propose_segment(&mut self, machine: usize, mask: u8, is_self_contained: bool) -> Option<()> {
+        let (id, mirrors) = (SegmentId(self.transmissions.len() as u128), self.list_mirrors(mask));
+        let quorum = mirrors.len().min(self.bounds.quorum.into());
+        let is_unsuspended = self.lacks(Condition::SuspendDuringProposal);
+        let writer = self.get_writer(machine)?;
+        let previous_source = is_unsuspended.then(|| writer.source.clone());
+        let segment = writer.source.propose_segment(id, mirrors, quorum)?;
+        (writer.proposal, writer.unsuspended_source) = (Some(id), previous_source);
+        self.bounds.segment_count = self.bounds.segment_count.saturating_sub(1);
+        self.transmissions.push(Transmission {
+            acknowledged_counts: vec![0; segment.mirrors.len()],
+            entries: Vec::new(),
+            segment,
+            is_self_contained,
+            machine,
+        });
+        Some(())
+    }
+
+    fn handle_register(&mut self, machine: usize, mut register: MirrorRegister) -> Option<()> {
+        let without = self.bounds.without;
+        let writer = self.get_writer(machine)?;
+        if let (Some(Condition::SegmentId), Some(id)) = (without, writer.proposal) {
+            register.segments.last_mut()?.id = id;
+        }
+        let outcome = writer.source.handle_register(&register);
+        let last = register.segments.last()?;
+        match outcome {
+            RegisterOutcome::Unchanged => {}
+            RegisterOutcome::Activated if !last.mirrors.is_empty() => {
+                let unconfirmed = writer.entries[writer.source.confirmed_sequence() as usize..].to_vec();
+                let index = last.id.0 as usize;
+                (writer.register, writer.proposal, writer.unsuspended_source) = (register, None, None);
+                self.transmissions[index].entries = unconfirmed;
+            }
+            RegisterOutcome::Superseded if without == Some(Condition::StopWhenSuperseded) => {
+                let base = writer.source.confirmed_position();
+                let adoption = Adoption { base, mirrored: base };
+                *writer = Writer::new(writer.id, Source::new(writer.id, register.epoch, adoption), adoption);
+                self.propose_segment(machine, (1 << self.bounds.segment_mirror_count) - 1, false)?;
+            }
+            _ => self.machines[machine].process = Process::Down,
+        }
+        Some(())
+    }
+
+    /// A start on the machine that is not the owner counts as a start from an old disk.
+    fn start_process(&mut self, machine: usize) -> Option<()> {
+        if machine != self.get_owner() {
+            self.add_fault(Disk::Relay)?;
+        }
+        let mut segment = self.get_last_segment().clone();
+        if self.lacks(Condition::SealQuorum) {
+            segment.quorum = segment.mirrors.len();
+        }
+        self.machines[machine].process = Process::Sealing(self.register.clone(), Startup::new(segment));
+        Some(())
+    }
+
+    fn seal_mirror(&mut self, machine: usize, slot: usize) -> Option<()> {
+        let Process::Sealing(register, _) = &self.machines[machine].process else { return None };
+        let segment = register.segments.last()?;
+        let (mirror, epoch) = (get_node_index(&segment.mirrors[slot]), segment.epoch);
+        let tail = self.get_mirror_tail(mirror, segment.id);
+        if !self.lacks(Condition::Seal) {
+            self.mirrors[mirror].rules.seal_segments(RELAY, epoch);
+        }
+        let Process::Sealing(_, startup) = &mut self.machines[machine].process else { return None };
+        startup.handle_sealed(slot, tail);
+        Some(())
+    }
+
+    /// Chooses the log, restores it, copies what is on the local disk only, and proposes it.
+    fn adopt_log(&mut self, machine: usize, mask: u8, copies_checkpoint: bool) -> Option<()> {
+        let Process::Sealing(register, startup) = &self.machines[machine].process else { return None };
+        let mut local = self.machines[machine].disk;
+        if self.lacks(Condition::AdoptLocalLog) {
+            local.writer_id = 0;
+        } else if self.lacks(Condition::SameWriterTail) {
+            local.writer_id = register.segments.last()?.writer_id;
+        }
+        let mut adoption = startup.choose_log(local)?;
+        if self.lacks(Condition::BaseHash) && local.tail.index == adoption.mirrored.index {
+            adoption = Adoption { base: local.tail, mirrored: local.tail };
+        }
+        let (id, base) = (SegmentId(self.transmissions.len() as u128), adoption.base);
+        if copies_checkpoint && base == adoption.mirrored {
+            return None;
+        }
+        let writer_id = id.0 as u64 + 1;
+        let mut source = Source::new(writer_id, register.epoch, adoption);
+        if adoption.needs_restore(local) {
+            self.can_restore(register, local.tail, base).then_some(())?;
+            self.machines[machine].disk = LocalLog { tail: base, writer_id };
+        }
+        if source.next_epoch() <= self.register.epoch {
+            // Its proposal could not be registered.
+            return self.try_action(Action::Crash { machine });
+        }
+        for mirror in self.list_mirrors(mask) {
+            let handle = SegmentHandle { id, epoch: source.next_epoch(), boot_id: mirror.boot_id };
+            let is_skipped = self.lacks(Condition::BaseOnTwoDisks);
+            let rules = &mut self.mirrors[get_node_index(&mirror)].rules;
+            if copies_checkpoint {
+                upload_checkpoint(rules, handle, base)?;
+            } else if !is_skipped {
+                for index in adoption.mirrored.index + 1..=base.index {
+                    rules.append_block(RELAY, handle, create_header(base, index), 1).ok()?;
+                }
+            }
+        }
+        source.handle_base_copied();
+        self.machines[machine].process = Process::Running(Writer::new(writer_id, source, adoption));
+        self.propose_segment(machine, mask, copies_checkpoint)
+    }
+
+    fn backfill_mirror(&mut self, machine: usize, slot: usize) -> Option<()> {
+        let writer = self.get_writer(machine)?;
+        let (register, confirmed) = (writer.register.clone(), writer.source.confirmed_position());
+        let segment = register.segments.last()?;
+        let (mirror, handle) =
+            (get_node_index(&segment.mirrors[slot]), create_handle(segment, &segment.mirrors[slot]));
+        let copies = self.list_copies(&register, [mirror]);
+        let mut parts = copies.iter().flat_map(|copy| &copy.parts);
+        if confirmed.index > 0 && parts.all(|part| part.label.index < confirmed.index) {
+            upload_checkpoint(&mut self.mirrors[mirror].rules, handle, confirmed)?;
+        }
+        let copies = self.list_copies(&register, [mirror]);
+        let coverage = Coverage::compute_for_mirror(&copies, segment);
+        for trim in coverage.list_trims(&copies) {
+            let rules = &mut self.mirrors[mirror].rules;
+            rules.trim_segment(RELAY, handle, trim.segment, trim.through_index, trim.part_ids).ok()?;
+        }
+        Some(())
+    }
+
+    fn drop_segments(&mut self, machine: usize) -> Option<()> {
+        let register = self.get_writer(machine)?.register.clone();
+        let last = register.segments.last()?;
+        let mut needed_epoch = last.epoch;
+        for mirror in last.mirrors.iter().filter(|_| !self.lacks(Condition::BackfillBeforeDrop)) {
+            let copies = self.list_copies(&register, [get_node_index(mirror)]);
+            let coverage = Coverage::compute_for_mirror(&copies, last);
+            needed_epoch = needed_epoch.min(coverage.get_first_needed_epoch());
+        }
+        let first_retained = register.segments.iter().find(|item| item.epoch >= needed_epoch)?.id;
+        let operation = MirrorOperation::DropBefore { epoch: register.epoch, first_retained };
+        apply_operation(&mut self.register, operation).ok().map(drop)
+    }
+
+    fn restart_mirror(&mut self, mirror: usize, catalog: Catalog) {
+        self.bounds.mirror_restart_count -= 1;
+        let boot_id = self.mirrors[mirror].rules.boot_id() + u64::from(!self.lacks(Condition::MirrorBootId));
+        self.mirrors[mirror].rules = Mirror::new(boot_id, catalog);
+    }
+
+    fn roll_back_disk(&mut self, disk: Disk, is_erased: bool) -> Option<()> {
+        match disk {
+            Disk::Relay => {
+                let owner = self.get_owner();
+                (self.machines[owner].process == Process::Down).then_some(())?;
+                self.add_fault(disk)?;
+                self.machines[owner].disk = if is_erased { LocalLog::default() } else { self.relay_snapshot };
+            }
+            Disk::Mirror(mirror) => {
+                self.add_fault(disk)?;
+                let snapshot = self.mirrors[mirror].snapshot.clone();
+                self.restart_mirror(mirror, if is_erased { Catalog::default() } else { snapshot });
+            }
+        }
+        Some(())
+    }
+
+    fn add_fault(&mut self, disk: Disk) -> Option<()> {
+        (*self.faulty_disk.get_or_insert(disk) == disk).then_some(())
+    }
+}
+
+/// Adds one part that covers every key. Its label's `tail` records the state that it holds.
+fn upload_checkpoint(mirror: &mut Mirror, handle: SegmentHandle, state: LogPosition) -> Option<()> {
+    let label = PartLabel { index: state.index, tail: state, ..PartLabel::default() };
+    let id = mirror.allocate_file(RELAY, handle).ok()?;
+    mirror.add_part(RELAY, handle, StoredPart { id, byte_count: 1, label: encode(&label).into() }).ok()
+}

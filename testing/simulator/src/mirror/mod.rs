@@ -1,0 +1,158 @@
+//! Checks the production rules of `vireo-mirror-rules`, by seeded walks and by exhaustive search.
+//!
+//! Two machines hold one relay's key. Each append, acknowledgement, proposal and register value
+//! stays deliverable once it is sent, which covers loss, delay and replay. A log is a set of
+//! increasing entry numbers, stored as the bits of its hash, so the hash shows the whole content.
+
+mod actions;
+mod checks;
+mod world;
+
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use self::actions::Action;
+use self::world::World;
+
+/// The size of the checked system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, clap::Args)]
+pub struct MirrorBounds {
+    /// The number of mirrors.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=4))]
+    pub mirror_count: u8,
+    /// The mirrors of each segment, at most --mirror-count.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=3))]
+    pub segment_mirror_count: u8,
+    /// How many of them must sync a commit.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=3))]
+    pub quorum: u8,
+    /// Records and barriers.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub entry_count: u8,
+    /// Segments after the first.
+    #[arg(long, default_value_t = 2)]
+    pub segment_count: u8,
+    /// Restarts of mirrors, with or without a lost disk.
+    #[arg(long, default_value_t = 1)]
+    pub mirror_restart_count: u8,
+    /// Copies of a disk, to which it can be rolled back. Any disk can also be erased.
+    #[arg(long, default_value_t = 0)]
+    pub snapshot_count: u8,
+    /// Removes one condition from the rules.
+    #[arg(long)]
+    pub without: Option<Condition>,
+}
+
+/// A condition of the rules. The simulation removes one by falsifying the input that it depends on,
+/// so the production code contains no mutant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, clap::ValueEnum)]
+pub enum Condition {
+    /// A local log must match the base's hash, not only its index.
+    BaseHash,
+    /// A restart of a mirror seals its segments.
+    MirrorBootId,
+    /// An answer that writes nothing takes a round trip.
+    BarrierRoundTrip,
+    /// A base is on two disks before it is proposed.
+    BaseOnTwoDisks,
+    /// Nothing is confirmed while a proposal is undecided.
+    SuspendDuringProposal,
+    /// A proposal has succeeded only if the register shows its id.
+    SegmentId,
+    /// After another party's change, only a start may continue.
+    StopWhenSuperseded,
+    /// A start seals the mirrors that it reads.
+    Seal,
+    /// A start seals a mirror of every quorum.
+    SealQuorum,
+    /// A start adopts the local log if that is the longest.
+    AdoptLocalLog,
+    /// A local tail counts only if the last segment's writer wrote it.
+    SameWriterTail,
+    /// Older segments are dropped only after the backfill.
+    BackfillBeforeDrop,
+    /// A mirror deletes a segment only once the register has reached its epoch.
+    DeleteAfterDecision,
+}
+
+/// Runs the walk of `seed` under faults, then ends the faults and checks that service returns.
+/// An error lists the actions and the violated property.
+pub fn run_mirror_seed(seed: u64, without: Option<Condition>) -> Result<(), String> {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let segment_mirror_count = *[1, 1, 2, 2, 3].choose(&mut random).expect("the array has items");
+    let mut world = World::new(MirrorBounds {
+        mirror_count: random.random_range(segment_mirror_count..=3),
+        segment_mirror_count,
+        quorum: random.random_range(1..=segment_mirror_count),
+        entry_count: 40,
+        segment_count: 20,
+        mirror_restart_count: 10,
+        snapshot_count: 20,
+        without,
+    });
+    // Each seed favors other kinds of actions, so that some seeds delay one kind for long.
+    let factors: [u32; 32] = std::array::from_fn(|_| 1 << random.random_range(0..5));
+    let mut trace = Vec::new();
+    while trace.len() < WALK_STEP_COUNT && world.violation.is_none() {
+        let actions = world.list_actions();
+        let get_weight = |action: &Action| {
+            let (kind_index, weight) = action.get_kind_and_weight();
+            weight * factors[kind_index]
+        };
+        let Ok(&action) = actions.choose_weighted(&mut random, get_weight) else { break };
+        trace.push(action);
+        world.apply_action(action);
+    }
+    match world.violation.or_else(|| world.check_liveness().err()) {
+        Some(violation) => Err(format_trace(world.bounds, &trace, violation)),
+        None => Ok(()),
+    }
+}
+
+/// Searches every behavior within `bounds`. Returns the number of states or a counterexample.
+pub fn check_mirror_model(bounds: MirrorBounds) -> Result<usize, String> {
+    if bounds.quorum > bounds.segment_mirror_count || bounds.segment_mirror_count > bounds.mirror_count {
+        return Err(format!("expected quorum <= segment_mirror_count <= mirror_count: {bounds:?}"));
+    }
+    let checker = MirrorModel(bounds).checker().threads(rayon::current_num_threads());
+    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    let Some(path) = checker.discovery(PROPERTY_NAME) else {
+        return Ok(checker.unique_state_count());
+    };
+    let violation = path.last_state().violation.unwrap_or_default();
+    Err(format_trace(bounds, &path.into_actions(), violation))
+}
+
+struct MirrorModel(MirrorBounds);
+
+impl Model for MirrorModel {
+    type State = World;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World::new(self.0)]
+    }
+
+    fn actions(&self, world: &World, actions: &mut Vec<Action>) {
+        actions.extend(world.list_actions());
+    }
+
+    fn next_state(&self, world: &World, action: Action) -> Option<World> {
+        let mut next = world.clone();
+        next.apply_action(action);
+        (next != *world).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![Property::always(PROPERTY_NAME, |_, world: &World| world.violation.is_none())]
+    }
+}
+
+fn format_trace(bounds: MirrorBounds, trace: &[Action], violation: &str) -> String {
+    let lines: Vec<_> = trace.iter().map(|action| format!("{action:?}")).collect();
+    format!("{bounds:?}\n{}\n{violation}", lines.join("\n"))
+}
+
+const PROPERTY_NAME: &str = "safety";
+const WALK_STEP_COUNT: usize = 300;

@@ -1,0 +1,37 @@
+//! The mirror rules hold under faults, and each of their conditions is necessary.
+
+use clap::ValueEnum;
+use rayon::prelude::*;
+use vireo_sim::{Condition, MirrorBounds, check_mirror_model, run_mirror_seed};
+
+#[test]
+fn seeded_walks_lose_nothing_and_return_to_service() {
+    let failure =
+        (0..2000).into_par_iter().find_map_first(|seed| run_mirror_seed(seed, None).err());
+    assert!(failure.is_none(), "{}", failure.unwrap());
+}
+
+#[test]
+fn removing_any_condition_gives_a_violation() {
+    for &condition in Condition::value_variants() {
+        let seed = (0..2000).find(|&seed| run_mirror_seed(seed, Some(condition)).is_err());
+        assert!(seed.is_some(), "no seed fails without {condition:?}");
+        println!("{condition:?}: seed {seed:?}");
+    }
+}
+
+#[test]
+fn exhaustive_search_finds_a_violation_only_without_a_condition() {
+    let bounds = MirrorBounds {
+        mirror_count: 2,
+        segment_mirror_count: 1,
+        quorum: 1,
+        entry_count: 2,
+        segment_count: 1,
+        mirror_restart_count: 1,
+        snapshot_count: 0,
+        without: None,
+    };
+    check_mirror_model(bounds).unwrap_or_else(|trace| panic!("{trace}"));
+    check_mirror_model(MirrorBounds { without: Some(Condition::Seal), ..bounds }).unwrap_err();
+}
