@@ -63,13 +63,25 @@ pub struct Accepted {
     pub round_trip: Duration,
 }
 
+impl Accepted {
+    /// Returns whether the peer has selected the ALPN `protocol`.
+    pub fn has_protocol(&self, protocol: &[u8]) -> bool {
+        self.stream.get_ref().1.alpn_protocol() == Some(protocol)
+    }
+}
+
 impl Listener {
     /// Listens on `address` as `identity`, for clients of the ALPN `protocol`.
     pub fn bind(address: SocketAddr, identity: &Identity, protocol: &[u8]) -> io::Result<Self> {
+        Self::bind_protocols(address, identity, &[protocol])
+    }
+
+    /// Like [`Self::bind`], for several protocols. [`Accepted::has_protocol`] tells them apart.
+    pub fn bind_protocols(address: SocketAddr, identity: &Identity, protocols: &[&[u8]]) -> io::Result<Self> {
         let mut config = start_server_config()
             .with_client_cert_verifier(Arc::new(ClientVerifier))
             .with_cert_resolver(identity.to_resolver());
-        config.alpn_protocols = vec![protocol.to_vec()];
+        config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
         config.send_tls13_tickets = 0;
         let (socket, config) = (bind_tcp_listener(address)?, Arc::new(config));
         Ok(Self { socket, config, tasks: JoinSet::new(), handshakes: HashMap::new() })

@@ -43,6 +43,8 @@ pub mod relay {
         ROLLBACK_EVIDENCE = Records, [0xf8, b'e'];
         /// One row: the latest receipt.
         RECEIPT_HEAD = Records, [0xf8, b'h'];
+        /// One row: the position of the last mirrored commit in its hash chain.
+        MIRROR_HEAD = Records, [0xf8, b'm'];
         /// One row, present while the relay drains.
         DRAIN_SETTINGS = Records, [0xf9];
     }
@@ -75,6 +77,8 @@ pub mod directory {
         CHANGE_SEQUENCE = Queues, *b"C";
         /// One row: the longest duration, in milliseconds, of a lease that may not have ended.
         LONGEST_LEASE = Queues, *b"l";
+        /// By relay id.
+        MIRROR_REGISTERS = Queues, *b"m";
         /// By the id of the claimed home, then account id.
         CLAIM_NOTICES = Queues, *b"n";
         /// By relay id.

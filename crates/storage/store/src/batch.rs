@@ -57,6 +57,11 @@ impl Operation<'_> {
     }
 }
 
+/// Adds a write of one row to `batch`.
+pub fn append_put(batch: &mut Vec<u8>, keyspace: Keyspace, key: &[u8], value: &[u8]) {
+    Operation { kind: OperationKind::Put, keyspace, key, value }.append_to(batch);
+}
+
 /// Removes the first operation from `batch`.
 pub(crate) fn take_operation<'a>(batch: &mut &'a [u8]) -> postcard::Result<Operation<'a>> {
     let (operation, remainder) = postcard::take_from_bytes::<Operation>(batch)?;

@@ -73,7 +73,7 @@ pub(crate) fn sync_parent(path: &Path) -> Result<(), StoreError> {
 }
 
 /// Returns, in ascending order, each `N` for which `directory` has an entry `{prefix}N`.
-pub(crate) fn list_numbered_entries(
+pub fn list_numbered_entries(
     directory: &Path,
     prefix: &str,
 ) -> Result<Vec<u64>, StoreError> {
@@ -88,7 +88,7 @@ pub(crate) fn list_numbered_entries(
 }
 
 /// Returns the free space of the file system that holds `path`.
-pub(crate) fn get_available_bytes(path: &Path) -> Result<u64, StoreError> {
+pub fn get_available_bytes(path: &Path) -> Result<u64, StoreError> {
     let status = rustix::fs::statvfs(path).map_err(std::io::Error::from);
     let status = status.map_err(StoreError::from_io("query the free space of", path))?;
     Ok(status.f_bavail.saturating_mul(status.f_frsize))

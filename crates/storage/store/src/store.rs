@@ -5,7 +5,7 @@ use std::thread::JoinHandle;
 
 use bytes::Bytes;
 
-use crate::{CommitError, CommitQueue, Database, Log, StoreConfig, StoreError, Urgency};
+use crate::{CommitError, CommitLog, CommitQueue, Database, StoreConfig, StoreError, Urgency};
 
 /// Dropping the store makes the queued commits durable and writes a checkpoint.
 pub struct Store {
@@ -18,12 +18,7 @@ impl Store {
     /// Opens or creates the store in `directory`, and replays its log.
     pub fn open(directory: &Path, config: &StoreConfig) -> Result<Self, StoreError> {
         let database = Database::open(directory, config)?;
-        let log = Log::open(
-            &directory.join("log"),
-            database.shared.budget.log_bytes / 8,
-            database.last_checkpoint().index + 1,
-            |location, payload| database.apply(location.index, &payload, Bytes::new()),
-        )?;
+        let log = CommitLog::open(&database, drop)?;
         let commit_queue = CommitQueue::new(&database);
         let log_thread = database.shared.spawn_thread("commit-log", {
             let (database, commit_queue) = (database.clone(), commit_queue.clone());
@@ -68,7 +63,7 @@ impl Drop for Store {
     }
 }
 
-fn run_log(mut log: Log, database: &Database, queue: &CommitQueue) -> Result<(), StoreError> {
+fn run_log(mut log: CommitLog, database: &Database, queue: &CommitQueue) -> Result<(), StoreError> {
     while let Some(group) = queue.take_group() {
         let result = commit_payload(&mut log, database, group.payload());
         group.complete(result.clone().map_err(|error| CommitError::Failed(error.to_string())));
@@ -77,12 +72,9 @@ fn run_log(mut log: Log, database: &Database, queue: &CommitQueue) -> Result<(),
     database.write_checkpoint()
 }
 
-fn commit_payload(log: &mut Log, database: &Database, payload: &Bytes) -> Result<(), StoreError> {
-    database.shared.check_failure()?;
+fn commit_payload(log: &mut CommitLog, database: &Database, payload: &Bytes) -> Result<(), StoreError> {
     if payload.is_empty() {
-        return Ok(());
+        return database.check_failure();
     }
-    log.purge_through(database.last_checkpoint().index)?;
-    let location = database.shared.retry_while_disk_full(|| log.append(payload))?;
-    database.apply(location.index, payload, Bytes::new())
+    database.apply(log.append(payload)?, payload, Bytes::new())
 }

@@ -11,8 +11,8 @@ use crate::{StoreError, read_checked_file, write_checked_file};
 
 /// The version of the data directory's layout and encodings that this release writes.
 pub const FORMAT_VERSION: u32 = 2;
-const FILE_NAME: &str = "manifest";
-const ENGINE_PREFIX: &str = "tables-";
+pub(super) const FILE_NAME: &str = "manifest";
+pub(super) const ENGINE_PREFIX: &str = "tables-";
 
 /// A point in the sequence of applied commits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod compaction;
+mod damage;
 mod manifest;
 mod reader;
 mod shared;
@@ -17,7 +18,7 @@ use manifest::Manifest;
 pub use manifest::{FORMAT_VERSION, Position};
 pub use reader::Reader;
 pub(crate) use shared::Shared;
-pub use snapshot::Snapshot;
+pub use snapshot::{CheckpointBatches, Snapshot};
 use vireo_state::Keyspace;
 
 use crate::engine::Engine;
@@ -145,6 +146,11 @@ impl Database {
         self.shared.progress.lock().statistics.commit_count
     }
 
+    /// Returns the index of the last applied commit.
+    pub fn applied_index(&self) -> u64 {
+        self.shared.progress.lock().applied.index
+    }
+
     /// Returns the position up to which the log is no longer needed.
     pub fn last_checkpoint(&self) -> Position {
         self.shared.progress.lock().manifest.checkpoint.clone()
@@ -158,6 +164,25 @@ impl Database {
     /// Resolves once a write has failed, after which nothing commits. The process should exit.
     pub async fn wait_for_failure(&self) -> StoreError {
         self.shared.failure.wait().await.clone()
+    }
+
+    /// Returns the error of [`Self::wait_for_failure`], if there is one already.
+    pub fn check_failure(&self) -> Result<(), StoreError> {
+        self.shared.check_failure()
+    }
+
+    /// Starts a thread whose error or panic fails the database.
+    pub fn spawn_thread(
+        &self,
+        name: &str,
+        run: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<JoinHandle<()>, StoreError> {
+        self.shared.spawn_thread(name, |_| run())
+    }
+
+    /// Ends background work and the waits for disk space, before a shutdown.
+    pub fn request_stop(&self) {
+        self.shared.request_stop();
     }
 
     /// Returns the current sizes and counters.

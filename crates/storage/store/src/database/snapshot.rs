@@ -1,7 +1,8 @@
-//! Streams a checkpoint to another database, for replication and backup.
+//! Streams a checkpoint to another database, for replication, mirrors and backup.
 
 use std::fs;
 use std::io::ErrorKind;
+use std::iter::Peekable;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::manifest::Manifest;
 use super::reader::Layers;
-use crate::batch::{Operation, OperationKind};
+use crate::batch::append_put;
 use crate::engine::Engine;
 use crate::files::rename_durably;
 use crate::memtable::Memtable;
@@ -23,12 +24,50 @@ use crate::{Database, FORMAT_VERSION, Position, StoreConfig, StoreError};
 const CHUNK_BYTES: usize = 1 << 20;
 const BACKUP_CONFIG: StoreConfig = StoreConfig { memory_mib: Some(128) };
 
-/// A checkpoint as a sequence of chunks. Its table files stay on disk until it is dropped.
+/// The rows of a checkpoint as write batches. Its table files stay on disk until it is dropped.
+///
+/// Rows are ordered by their *full key*: the number of the keyspace, followed by the key.
+pub struct CheckpointBatches {
+    manifest: Manifest,
+    rows: Peekable<Box<dyn Iterator<Item = (Keyspace, RowResult)> + Send>>,
+}
+
+impl CheckpointBatches {
+    /// Returns the position of the checkpoint.
+    pub fn position(&self) -> Position {
+        self.manifest.checkpoint.clone()
+    }
+
+    /// Returns the full key of the next row, if there is one.
+    pub fn peek_key(&mut self) -> Result<Option<Vec<u8>>, StoreError> {
+        let Some((keyspace, row)) = self.rows.peek().cloned() else { return Ok(None) };
+        Ok(Some([&[keyspace as u8][..], &row?.0].concat()))
+    }
+}
+
+impl Iterator for CheckpointBatches {
+    type Item = Result<Bytes, StoreError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut batch = Vec::new();
+        while batch.len() < CHUNK_BYTES
+            && let Some((keyspace, row)) = self.rows.next()
+        {
+            match row {
+                Ok((key, value)) => append_put(&mut batch, keyspace, &key, &value),
+                Err(error) => return Some(Err(error)),
+            }
+        }
+        (!batch.is_empty()).then(|| Ok(batch.into()))
+    }
+}
+
+/// All [`CheckpointBatches`] as a sequence of chunks, between a header and a checksum.
 pub struct Snapshot {
     position: Position,
     header: Option<Chunk>,
     /// `None` after the last chunk or an error.
-    rows: Option<Box<dyn Iterator<Item = (Keyspace, RowResult)> + Send>>,
+    batches: Option<CheckpointBatches>,
     checksum: u64,
 }
 
@@ -55,19 +94,12 @@ impl Snapshot {
         if let Some(header) = self.header.take() {
             return Ok(Some(header));
         }
-        let Some(mut rows) = self.rows.take() else { return Ok(None) };
-        let mut batch = Vec::new();
-        while batch.len() < CHUNK_BYTES
-            && let Some((keyspace, row)) = rows.next()
-        {
-            let (key, value) = &row?;
-            Operation { kind: OperationKind::Put, keyspace, key, value }.append_to(&mut batch);
-        }
-        if batch.is_empty() {
+        let Some(mut batches) = self.batches.take() else { return Ok(None) };
+        let Some(batch) = batches.next().transpose()? else {
             return Ok(Some(Chunk::End { checksum: self.checksum }));
-        }
-        self.rows = Some(rows);
-        Ok(Some(Chunk::Batch(batch.into())))
+        };
+        self.batches = Some(batches);
+        Ok(Some(Chunk::Batch(batch)))
     }
 }
 
@@ -86,20 +118,33 @@ impl Iterator for Snapshot {
 impl Database {
     /// Returns the last checkpoint. Blocks while a checkpoint is being written.
     pub fn open_snapshot(&self) -> Snapshot {
+        let batches = self.read_checkpoint(&[]);
+        let manifest = batches.manifest.clone();
+        Snapshot {
+            position: batches.position(),
+            header: Some(Chunk::Header { format_version: FORMAT_VERSION, manifest }),
+            batches: Some(batches),
+            checksum: 0,
+        }
+    }
+
+    /// Returns the last checkpoint from the full key `start_key` on. Blocks while a checkpoint is
+    /// being written.
+    pub fn read_checkpoint(&self, start_key: &[u8]) -> CheckpointBatches {
         let _checkpoint_guard = self.shared.checkpoint_lock.lock();
         let manifest = self.shared.progress.lock().manifest.clone();
         let engine = self.shared.get_engine();
-        let keyspaces = Keyspace::ALL.map(|keyspace| {
-            engine.get_tree(keyspace).iterate_rows().map(move |row| (keyspace, row))
-        });
+        let (&first_keyspace, mut start) = start_key.split_first().unwrap_or((&0, &[]));
+        let mut keyspaces = Vec::new();
+        for keyspace in Keyspace::ALL.into_iter().skip(first_keyspace.into()) {
+            let rows = engine.get_tree(keyspace).iterate_rows(std::mem::take(&mut start));
+            keyspaces.push(rows.map(move |row| (keyspace, row)));
+        }
         // After a failed checkpoint the engine's rows do not match `manifest`.
         let failure = self.shared.check_failure().err().map(|e| (Keyspace::Records, Err(e)));
-        Snapshot {
-            position: manifest.checkpoint.clone(),
-            header: Some(Chunk::Header { format_version: FORMAT_VERSION, manifest }),
-            rows: Some(Box::new(failure.into_iter().chain(keyspaces.into_iter().flatten()))),
-            checksum: 0,
-        }
+        let rows: Box<dyn Iterator<Item = _> + Send> =
+            Box::new(failure.into_iter().chain(keyspaces.into_iter().flatten()));
+        CheckpointBatches { manifest, rows: rows.peekable() }
     }
 
     /// Atomically replaces the whole state with the `chunks` of a [`Snapshot`].
@@ -109,12 +154,34 @@ impl Database {
         &self,
         chunks: impl Iterator<Item = Result<Bytes, StoreError>>,
     ) -> Result<(), StoreError> {
+        let mut decoder = ChunkDecoder { chunks, checksum: 0 };
+        let manifest = decoder.read_header()?;
+        self.replace_state(manifest, std::iter::from_fn(|| decoder.read_batch().transpose()))
+    }
+
+    /// Like [`Self::install_snapshot`], with the state of commit `index` that results from applying
+    /// `batches` to an empty database.
+    pub fn install_batches(
+        &self,
+        index: u64,
+        batches: impl Iterator<Item = Result<Bytes, StoreError>>,
+    ) -> Result<(), StoreError> {
+        let checkpoint = Position { index, metadata: Bytes::new() };
+        self.replace_state(Manifest { generation: 0, checkpoint, max_written_index: index }, batches)
+    }
+
+    fn replace_state(
+        &self,
+        manifest: Manifest,
+        batches: impl Iterator<Item = Result<Bytes, StoreError>>,
+    ) -> Result<(), StoreError> {
         let shared = &*self.shared;
         let _checkpoint_guard = shared.checkpoint_lock.lock();
         shared.check_failure()?;
         let previous_manifest = shared.progress.lock().manifest.clone();
         previous_manifest.remove_other_generations(&shared.directory)?;
-        let (manifest, engine) = self.build_engine(previous_manifest.generation + 1, chunks)?;
+        let manifest = Manifest { generation: previous_manifest.generation + 1, ..manifest };
+let engine = self.build_engine(&manifest, batches)?;
 
         let _engine_guard = shared.engine_lock.write();
         manifest.write_to(&shared.directory).map_err(|error| shared.fail(error))?;
@@ -151,14 +218,12 @@ impl Database {
 
     fn build_engine(
         &self,
-        generation: u64,
-        chunks: impl Iterator<Item = Result<Bytes, StoreError>>,
-    ) -> Result<(Manifest, Engine), StoreError> {
-        let mut decoder = ChunkDecoder { chunks, checksum: 0 };
-        let manifest = Manifest { generation, ..decoder.read_header()? };
+        manifest: &Manifest,
+        mut batches: impl Iterator<Item = Result<Bytes, StoreError>>,
+    ) -> Result<Engine, StoreError> {
         let budget = self.shared.budget;
         let engine = Engine::open(&manifest.get_engine_path(&self.shared.directory), budget)?;
-        let mut next_batch = decoder.read_batch()?;
+        let mut next_batch = batches.next().transpose()?;
         while next_batch.is_some() {
             let memtable = Memtable::new();
             let mut byte_count = 0;
@@ -166,7 +231,7 @@ impl Database {
                 && let Some(batch) = &next_batch
             {
                 byte_count += memtable.apply_batch(batch, false).map_err(create_stream_error)?;
-                next_batch = decoder.read_batch()?;
+                next_batch = batches.next().transpose()?;
             }
             for keyspace in Keyspace::ALL {
                 let changes = memtable.iterate_keyspace(keyspace);
@@ -174,7 +239,7 @@ impl Database {
                 while engine.get_tree(keyspace).compact_tables()? {}
             }
         }
-        Ok((manifest, engine))
+        Ok(engine)
     }
 }
 

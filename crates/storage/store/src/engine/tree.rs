@@ -36,6 +36,8 @@ pub(crate) struct Tree {
     disk_bytes: AtomicU64,
     /// Set once a compaction has found damage, after which the last level is never rewritten.
     is_quarantined: AtomicBool,
+    /// Set once a read has found damage.
+    has_damaged_read: Arc<AtomicBool>,
     /// Keeps an older `view` or `disk_bytes` from replacing a newer one.
     refresh_lock: Mutex<()>,
     /// Shared while new files are written; exclusive while incomplete ones are removed.
@@ -61,6 +63,7 @@ impl Tree {
             disk_bytes: inner.disk_space().into(),
             is_quarantined: quarantine::is_quarantined(&inner).into(),
             inner,
+            has_damaged_read: Arc::default(),
             refresh_lock: Mutex::default(),
             files_lock: RwLock::default(),
             relocator,
@@ -90,7 +93,7 @@ impl Tree {
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.view.load().get_value(key).map_err(convert_error(self.path()))
+        self.view.load().get_value(key).map_err(convert_read_error(self.path(), &self.has_damaged_read))
     }
 
     /// Returns the rows with `start <= key < end` after the newer `changes`, until `limit` is reached.
@@ -104,13 +107,18 @@ impl Tree {
         self.view
             .load()
             .scan_with_changes(changes, start, end, limit)
-            .map_err(convert_error(self.path()))
+            .map_err(convert_read_error(self.path(), &self.has_damaged_read))
     }
 
-    /// Iterates over the present rows, whatever is written later.
-    pub fn iterate_rows(&self) -> impl Iterator<Item = RowResult> + Send + use<> {
-        let path = self.path().to_owned();
-        self.inner.iter(SeqNo::MAX, None).map(move |guard| read_row(&path, guard))
+    /// Iterates over the present rows from `start` on, whatever is written later.
+    pub fn iterate_rows(&self, start: &[u8]) -> impl Iterator<Item = RowResult> + Send + use<> {
+        let (path, has_damaged_read) = (self.path().to_owned(), self.has_damaged_read.clone());
+        let rows = self.inner.range(start.., SeqNo::MAX, None).map(read_row);
+        rows.map(move |row| row.map_err(convert_read_error(&path, &has_damaged_read)))
+    }
+
+    pub fn has_found_damage(&self) -> bool {
+        self.is_quarantined() || self.has_damaged_read.load(Ordering::Relaxed)
     }
 
     /// Writes `changes`, which are sorted and end at commit `index`, atomically and durably.
@@ -258,9 +266,20 @@ impl Tree {
     }
 }
 
-fn read_row(path: &Path, guard: impl Guard) -> RowResult {
-    let (key, value) = guard.into_inner().map_err(convert_error(path))?;
+fn read_row(guard: impl Guard) -> lsm_tree::Result<(Bytes, Bytes)> {
+    let (key, value) = guard.into_inner()?;
     Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
+}
+
+fn convert_read_error(
+    path: &Path,
+    has_damaged_read: &AtomicBool,
+) -> impl FnOnce(lsm_tree::Error) -> StoreError {
+    move |error| {
+        let error = convert_error(path)(error);
+        has_damaged_read.fetch_or(matches!(error, StoreError::Damaged { .. }), Ordering::Relaxed);
+        error
+    }
 }
 
 fn convert_error(path: &Path) -> impl FnOnce(lsm_tree::Error) -> StoreError {

@@ -1,0 +1,49 @@
+//! The write-ahead log of a single node's database.
+
+use bytes::Bytes;
+
+use crate::{Database, Log, StoreError, remove_durably};
+
+pub(crate) const LOG_DIRECTORY_NAME: &str = "log";
+
+/// Makes commits durable until a checkpoint covers them. The caller applies them.
+pub struct CommitLog {
+    log: Log,
+    database: Database,
+}
+
+impl CommitLog {
+    /// Applies the logged commits that `database` lacks, and passes all since its last checkpoint
+    /// to `visit`. After an error, `database` holds the commits before the one that failed.
+    pub fn open(database: &Database, mut visit: impl FnMut(Bytes)) -> Result<Self, StoreError> {
+        let applied_index = database.applied_index();
+        let log = Log::open(
+            &database.shared.directory.join(LOG_DIRECTORY_NAME),
+            database.shared.budget.log_bytes / 8,
+            database.last_checkpoint().index + 1,
+            |location, payload| {
+                if location.index > applied_index {
+                    database.apply(location.index, &payload, Bytes::new())?;
+                }
+                visit(payload);
+                Ok(())
+            },
+        )?;
+        Ok(Self { log, database: database.clone() })
+    }
+
+    /// Makes `payload` durable, waiting while the disk is full, and returns its index.
+    pub fn append(&mut self, payload: &[u8]) -> Result<u64, StoreError> {
+        let Self { log, database } = self;
+        database.check_failure()?;
+        log.purge_through(database.last_checkpoint().index)?;
+        Ok(database.shared.retry_while_disk_full(|| log.append(payload))?.index)
+    }
+
+    /// Writes a checkpoint and removes the log, so that the next [`Self::open`] starts a new one
+    /// after whichever checkpoint is then the last.
+    pub fn remove(database: &Database) -> Result<(), StoreError> {
+        database.write_checkpoint()?;
+        remove_durably(&database.shared.directory.join(LOG_DIRECTORY_NAME))
+    }
+}
