@@ -9,6 +9,7 @@ mod checker;
 mod damage;
 mod directory;
 mod fixtures;
+mod mirror;
 mod model;
 mod modified_export;
 mod node;
@@ -17,6 +18,7 @@ mod simulation;
 
 pub use campaign::{Report, find_violation, run_campaign};
 pub use checker::{Property, Violation};
+pub use mirror::{Condition, MirrorBounds, check_mirror_model, run_mirror_seed};
 pub use model::{Bounds, ModelResult, check_model};
 pub use modified_export::import_modified_export;
 pub use simulation::{Options, Outcome, run_seed};

@@ -4,8 +4,12 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, Subcommand};
+use rayon::prelude::*;
 use vireo_core::Mutant;
-use vireo_sim::{Bounds, Options, check_model, run_campaign};
+use vireo_sim::{
+    Bounds, Condition, MirrorBounds, Options, check_mirror_model, check_model, run_campaign,
+    run_mirror_seed,
+};
 
 /// Simulates a federation under faults, once for each seed, and checks the five promises.
 #[derive(Parser)]
@@ -27,10 +31,24 @@ struct Arguments {
     command: Option<Command>,
 }
 
+impl Arguments {
+    fn get_seeds(&self) -> std::ops::Range<u64> {
+        self.first_seed..self.first_seed.saturating_add(self.seed_count)
+    }
+}
+
 #[derive(Subcommand)]
 enum Command {
     /// Searches every behavior within small bounds instead.
     Exhaustive(Bounds),
+    /// Simulates one relay and its mirrors instead, once for each seed.
+    Mirrors {
+        /// Removes one condition from the rules.
+        #[arg(long)]
+        without: Option<Condition>,
+    },
+    /// Searches every behavior of one relay and its mirrors within small bounds.
+    ExhaustiveMirrors(MirrorBounds),
 }
 
 fn main() -> ExitCode {
@@ -42,6 +60,17 @@ fn main() -> ExitCode {
     let started_at = Instant::now();
     let has_passed = match arguments.command {
         Some(Command::Exhaustive(bounds)) => report_model(bounds, arguments.mutant),
+        Some(Command::Mirrors { without }) => {
+            let seeds = arguments.get_seeds().into_par_iter();
+            let run_seed = |seed| {
+                run_mirror_seed(seed, without).map_err(|trace| format!("seed {seed}: {trace}"))
+            };
+            seeds.try_for_each(run_seed).inspect_err(|trace| println!("{trace}")).is_ok()
+        }
+        Some(Command::ExhaustiveMirrors(bounds)) => check_mirror_model(bounds)
+            .inspect(|state_count| println!("{state_count} states"))
+            .inspect_err(|trace| println!("{trace}"))
+            .is_ok(),
         None => report_campaign(&arguments),
     };
     println!("{} after {:.1?}", if has_passed { "pass" } else { "FAIL" }, started_at.elapsed());
@@ -49,7 +78,7 @@ fn main() -> ExitCode {
 }
 
 fn report_campaign(arguments: &Arguments) -> bool {
-    let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seed_count);
+    let seeds = arguments.get_seeds();
     let seed_count = seeds.end - seeds.start;
     let report =
         run_campaign(seeds, Options { mutant: arguments.mutant, is_traced: arguments.trace });

@@ -14,9 +14,8 @@ fn seeded_walks_lose_nothing_and_return_to_service() {
 #[test]
 fn removing_any_condition_gives_a_violation() {
     for &condition in Condition::value_variants() {
-        let seed = (0..2000).find(|&seed| run_mirror_seed(seed, Some(condition)).is_err());
-        assert!(seed.is_some(), "no seed fails without {condition:?}");
-        println!("{condition:?}: seed {seed:?}");
+        let has_violation = (0..2000).any(|seed| run_mirror_seed(seed, Some(condition)).is_err());
+        assert!(has_violation, "no seed fails without {condition:?}");
     }
 }
 

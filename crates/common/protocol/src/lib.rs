@@ -15,6 +15,7 @@ mod federation;
 mod ids;
 pub mod limits;
 mod message_key;
+pub mod mirror;
 mod peer;
 mod prekeys;
 mod register;

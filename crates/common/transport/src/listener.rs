@@ -77,7 +77,11 @@ impl Listener {
     }
 
     /// Like [`Self::bind`], for several protocols. [`Accepted::has_protocol`] tells them apart.
-    pub fn bind_protocols(address: SocketAddr, identity: &Identity, protocols: &[&[u8]]) -> io::Result<Self> {
+    pub fn bind_protocols(
+        address: SocketAddr,
+        identity: &Identity,
+        protocols: &[&[u8]],
+    ) -> io::Result<Self> {
         let mut config = start_server_config()
             .with_client_cert_verifier(Arc::new(ClientVerifier))
             .with_cert_resolver(identity.to_resolver());

@@ -43,12 +43,20 @@ pub struct FileExtent {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are those of the requests")]
 pub enum Change {
-    Create { epoch: u64 },
-    Append { header: BlockHeader, byte_count: u64 },
+    Create {
+        epoch: u64,
+    },
+    Append {
+        header: BlockHeader,
+        byte_count: u64,
+    },
     /// Assigns the number of a part's file.
     AllocateFile,
     AddPart(StoredPart),
-    Trim { through_index: u64, part_ids: Vec<u64> },
+    Trim {
+        through_index: u64,
+        part_ids: Vec<u64>,
+    },
     MarkDamaged,
     Delete,
 }
@@ -80,8 +88,8 @@ impl Catalog {
             Change::Create { epoch } => segment.epoch = *epoch,
             &Change::Append { header, byte_count } => {
                 let scale = 1 + segment.log_files.len() as u64 / 8;
-let max_file_bytes = MAX_LOG_FILE_BYTES.min(MIN_LOG_FILE_BYTES * scale);
-let last_file = segment.log_files.last();
+                let max_file_bytes = MAX_LOG_FILE_BYTES.min(MIN_LOG_FILE_BYTES * scale);
+                let last_file = segment.log_files.last();
                 let is_file_full = last_file.is_none_or(|file| file.1.byte_count >= max_file_bytes);
                 if is_file_full && header.number == 0 {
                     self.file_count += 1;
@@ -150,9 +158,9 @@ let last_file = segment.log_files.last();
 
     /// Returns whether the segment `key` still lists `file`.
     pub fn has_file(&self, key: SegmentKey, file: u64) -> bool {
-        self.segments.get(&key).is_some_and(|segment| {
-            segment.iterate_files().any(|extent| extent.file == file)
-        })
+        self.segments
+            .get(&key)
+            .is_some_and(|segment| segment.iterate_files().any(|extent| extent.file == file))
     }
 
     /// Describes the segments of `source`.
@@ -176,7 +184,8 @@ let last_file = segment.log_files.last();
                 Some(vec![get_part_extent(segment.parts.iter().find(|part| part.id == id)?)])
             }
             ReadRange::Log { first_index, last_index } => {
-                let indexes = segment.find_log_file(first_index)..=segment.find_log_file(last_index);
+                let indexes =
+                    segment.find_log_file(first_index)..=segment.find_log_file(last_index);
                 let files = segment.log_files.get(indexes)?;
                 (files.first()?.0 <= first_index && last_index <= segment.tail?.index)
                     .then(|| files.iter().map(|file| file.1).collect())

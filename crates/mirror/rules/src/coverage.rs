@@ -8,7 +8,9 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use vireo_protocol::mirror::{LogPosition, MirrorRegister, Segment, SegmentId, SegmentSummary, StoredPart};
+use vireo_protocol::mirror::{
+    LogPosition, MirrorRegister, Segment, SegmentId, SegmentSummary, StoredPart,
+};
 
 /// The description of a part, which only its source can read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +71,8 @@ impl SegmentCopy {
     ) -> Vec<Self> {
         let convert_summary = |summary: &SegmentSummary| {
             let index = register.segments.iter().position(|segment| segment.id == summary.id)?;
-            let end_index = register.segments.get(index + 1).map_or(u64::MAX, |next| next.base.index);
+            let end_index =
+                register.segments.get(index + 1).map_or(u64::MAX, |next| next.base.index);
             let convert_part = |part: &StoredPart| {
                 let label = decrypt_label(summary.id, part)?;
                 Some(Part { id: part.id, byte_count: part.byte_count, label })
@@ -193,8 +196,8 @@ impl<'a> Coverage<'a> {
     /// Returns the records between `index` and the target, or `None` if some are absent.
     pub fn get_log_after(&self, index: u64) -> Option<Vec<LogRange<'a>>> {
         let ranges = self.log.iter().filter(|range| range.last_index > index);
-        let ranges =
-            ranges.map(|&range| LogRange { first_index: range.first_index.max(index + 1), ..range });
+        let ranges = ranges
+            .map(|&range| LogRange { first_index: range.first_index.max(index + 1), ..range });
         (index >= self.log_start_index).then(|| ranges.collect())
     }
 
@@ -231,7 +234,11 @@ fn subtract_range<'a>(
 mod tests {
     use super::*;
 
-    fn create_copy(epoch: u64, log: (u64, u64), parts: &[(u64, &str, Option<&str>)]) -> SegmentCopy {
+    fn create_copy(
+        epoch: u64,
+        log: (u64, u64),
+        parts: &[(u64, &str, Option<&str>)],
+    ) -> SegmentCopy {
         let parts = (0..).zip(parts).map(|(id, &(index, start_key, end_key))| {
             let (start_key, end_key) = (start_key.into(), end_key.map(Vec::from));
             let label = PartLabel { index, start_key, end_key, ..PartLabel::default() };

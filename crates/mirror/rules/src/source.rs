@@ -33,7 +33,10 @@ enum Phase {
     Unmirrored,
     /// The register may or may not list the segment.
     Proposing(Segment),
-    Active { segment: Segment, synced_sequences: Vec<u64> },
+    Active {
+        segment: Segment,
+        synced_sequences: Vec<u64>,
+    },
     Superseded,
 }
 
@@ -68,7 +71,10 @@ impl Source {
     /// empty, it was confirmed without a mirror, and so is each commit until the first proposal.
     pub fn without_segment(writer_id: u64, epoch: u64, tail: LogPosition) -> Self {
         let phase = if tail.index == 0 { Phase::Starting } else { Phase::Unmirrored };
-        Self { phase, ..Self::new(writer_id, epoch, Adoption { base: tail, mirrored: tail }) }
+        Self {
+            phase,
+            ..Self::new(writer_id, epoch, Adoption { base: tail, mirrored: tail, writer_id })
+        }
     }
 
     /// Returns the id of this start.
@@ -109,7 +115,12 @@ impl Source {
     }
 
     /// Records that a mirror of `segment_id` has synced the entries up to `sequence`.
-    pub fn handle_mirror_sync(&mut self, segment_id: SegmentId, mirror_index: usize, sequence: u64) {
+    pub fn handle_mirror_sync(
+        &mut self,
+        segment_id: SegmentId,
+        mirror_index: usize,
+        sequence: u64,
+    ) {
         if let Phase::Active { segment, synced_sequences } = &mut self.phase
             && segment.id == segment_id
         {

@@ -17,7 +17,7 @@ pub struct Startup {
 pub struct LocalLog {
     /// The last record.
     pub tail: LogPosition,
-    /// The start that wrote or restored that record.
+    /// The start that wrote that record, or the [`Adoption::writer_id`] of its restore.
     pub writer_id: u64,
 }
 
@@ -28,6 +28,8 @@ pub struct Adoption {
     pub base: LogPosition,
     /// The records between this position and `base` are on the local disk only.
     pub mirrored: LogPosition,
+    /// The writer to store with restored records, so that they count if the mirror loses them.
+    pub writer_id: u64,
 }
 
 impl Startup {
@@ -52,13 +54,14 @@ impl Startup {
         let select_longer = |first: LogPosition, second: LogPosition| {
             if second.index > first.index { second } else { first }
         };
-        let mirrored = self.tails.values().flatten().copied().fold(self.segment.base, select_longer);
+        let mirrored =
+            self.tails.values().flatten().copied().fold(self.segment.base, select_longer);
         // Another writer's tail may be longer than the confirmed log without containing it.
         let base = match local.writer_id == self.segment.writer_id {
             true => select_longer(mirrored, local.tail),
             false => mirrored,
         };
-        self.is_sealed().then_some(Adoption { base, mirrored })
+        self.is_sealed().then_some(Adoption { base, mirrored, writer_id: self.segment.writer_id })
     }
 }
 

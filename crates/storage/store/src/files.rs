@@ -73,10 +73,7 @@ pub(crate) fn sync_parent(path: &Path) -> Result<(), StoreError> {
 }
 
 /// Returns, in ascending order, each `N` for which `directory` has an entry `{prefix}N`.
-pub fn list_numbered_entries(
-    directory: &Path,
-    prefix: &str,
-) -> Result<Vec<u64>, StoreError> {
+pub fn list_numbered_entries(directory: &Path, prefix: &str) -> Result<Vec<u64>, StoreError> {
     let mut numbers = Vec::new();
     for entry in fs::read_dir(directory).map_err(StoreError::from_io("list", directory))? {
         let name = entry.map_err(StoreError::from_io("list", directory))?.file_name();

@@ -23,13 +23,18 @@ mod store;
 mod writer;
 
 pub use batch::append_put;
-pub use commit_log::CommitLog;
 pub use commit::{CommitQueue, Group, Ticket, Urgency};
+pub use commit_log::CommitLog;
 pub use config::StoreConfig;
-pub use database::{CheckpointBatches, Database, FORMAT_VERSION, Position, Reader, Snapshot, Statistics};
+pub use database::{
+    CheckpointBatches, Database, FORMAT_VERSION, Position, Reader, Snapshot, Statistics,
+};
 pub use directory_lock::DirectoryLock;
 pub use error::{CommitError, StoreError};
-pub use files::{get_available_bytes, list_numbered_entries, create_directory, read_checked_file, remove_durably, write_checked_file};
+pub use files::{
+    create_directory, get_available_bytes, list_numbered_entries, read_checked_file,
+    remove_durably, write_checked_file,
+};
 pub use log::{Log, LogReader, RecordLocation, SurplusSegments};
 pub use store::Store;
 pub use writer::Writer;

@@ -72,7 +72,11 @@ fn run_log(mut log: CommitLog, database: &Database, queue: &CommitQueue) -> Resu
     database.write_checkpoint()
 }
 
-fn commit_payload(log: &mut CommitLog, database: &Database, payload: &Bytes) -> Result<(), StoreError> {
+fn commit_payload(
+    log: &mut CommitLog,
+    database: &Database,
+    payload: &Bytes,
+) -> Result<(), StoreError> {
     if payload.is_empty() {
         return database.check_failure();
     }

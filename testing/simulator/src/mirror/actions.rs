@@ -18,25 +18,68 @@ use super::world::{
 /// `mirrors` is a bit set of nodes, `mirror` is a node, and `slot` indexes a segment's mirrors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Action {
-    Write { machine: usize, is_barrier: bool },
-    SyncLocal { machine: usize },
-    DeliverAppend { segment: usize, slot: usize },
-    DeliverAcknowledgement { segment: usize, slot: usize },
+    Write {
+        machine: usize,
+        is_barrier: bool,
+    },
+    SyncLocal {
+        machine: usize,
+    },
+    DeliverAppend {
+        segment: usize,
+        slot: usize,
+    },
+    DeliverAcknowledgement {
+        segment: usize,
+        slot: usize,
+    },
     /// A graceful stop if `mirrors` is 0.
-    Switch { machine: usize, mirrors: u8 },
-    DeliverProposal { segment: usize },
-    ReadRegister { machine: usize, is_stale: bool },
-    Crash { machine: usize },
-    Start { machine: usize },
-    Seal { machine: usize, slot: usize },
-    Adopt { machine: usize, mirrors: u8, copies_checkpoint: bool },
+    Switch {
+        machine: usize,
+        mirrors: u8,
+    },
+    DeliverProposal {
+        segment: usize,
+    },
+    ReadRegister {
+        machine: usize,
+        is_stale: bool,
+    },
+    Crash {
+        machine: usize,
+    },
+    Start {
+        machine: usize,
+    },
+    Seal {
+        machine: usize,
+        slot: usize,
+    },
+    Adopt {
+        machine: usize,
+        mirrors: u8,
+        copies_checkpoint: bool,
+    },
     /// Uploads a checkpoint, and trims what it replaces.
-    Backfill { machine: usize, slot: usize },
-    DropSegments { machine: usize },
-    DeleteUnlisted { mirror: usize, is_stale: bool },
-    RestartMirror { mirror: usize },
+    Backfill {
+        machine: usize,
+        slot: usize,
+    },
+    DropSegments {
+        machine: usize,
+    },
+    DeleteUnlisted {
+        mirror: usize,
+        is_stale: bool,
+    },
+    RestartMirror {
+        mirror: usize,
+    },
     TakeSnapshot(Disk),
-    RollBack { disk: Disk, is_erased: bool },
+    RollBack {
+        disk: Disk,
+        is_erased: bool,
+    },
 }
 
 impl Action {
@@ -80,7 +123,9 @@ impl World {
                 let acknowledged_count = transmission.acknowledged_counts[slot];
                 let mut rules = self.mirrors[get_node_index(mirror)].rules.clone();
                 if acknowledged_count < transmission.entries.len()
-                    && rules.open_segment(RELAY, create_handle(&transmission.segment, mirror)).is_ok()
+                    && rules
+                        .open_segment(RELAY, create_handle(&transmission.segment, mirror))
+                        .is_ok()
                 {
                     actions.push(Action::DeliverAppend { segment, slot });
                 }
@@ -91,7 +136,8 @@ impl World {
         }
         let mut disks = vec![Disk::Relay];
         for mirror in 0..self.mirrors.len() {
-            actions.extend([false, true].map(|is_stale| Action::DeleteUnlisted { mirror, is_stale }));
+            actions
+                .extend([false, true].map(|is_stale| Action::DeleteUnlisted { mirror, is_stale }));
             if self.bounds.mirror_restart_count > 0 {
                 actions.push(Action::RestartMirror { mirror });
                 disks.push(Disk::Mirror(mirror));
@@ -109,21 +155,27 @@ impl World {
         let mirror_sets = (1..1u8 << self.bounds.mirror_count)
             .filter(|set| set.count_ones() == u32::from(self.bounds.segment_mirror_count));
         match &self.machines[machine].process {
-            Process::Down => return actions.extend(has_segments.then_some(Action::Start { machine })),
+            Process::Down => {
+                return actions.extend(has_segments.then_some(Action::Start { machine }));
+            }
             Process::Sealing(register, startup) => {
                 let slots = 0..register.segments.last().map_or(0, |last| last.mirrors.len());
                 actions.extend(slots.map(|slot| Action::Seal { machine, slot }));
                 for mirrors in mirror_sets.filter(|_| has_segments && startup.is_sealed()) {
-                    let adopt = |copies_checkpoint| Action::Adopt { machine, mirrors, copies_checkpoint };
+                    let adopt =
+                        |copies_checkpoint| Action::Adopt { machine, mirrors, copies_checkpoint };
                     actions.extend([false, true].map(adopt));
                 }
             }
             Process::Running(writer) => {
                 if writer.register.epoch < self.register.epoch {
-                    actions.extend([false, true].map(|is_stale| Action::ReadRegister { machine, is_stale }));
+                    actions.extend(
+                        [false, true].map(|is_stale| Action::ReadRegister { machine, is_stale }),
+                    );
                 }
                 if let Some(segment) = writer.register.segments.last() {
-                    let writes = [false, true].map(|is_barrier| Action::Write { machine, is_barrier });
+                    let writes =
+                        [false, true].map(|is_barrier| Action::Write { machine, is_barrier });
                     actions.extend(writes.into_iter().filter(|_| self.bounds.entry_count > 0));
                     if writer.synced_count < writer.entries.len() {
                         actions.push(Action::SyncLocal { machine });
@@ -151,7 +203,7 @@ impl World {
 
     pub fn start_first_writer(&mut self) {
         let empty = LogPosition::default();
-        let adoption = Adoption { base: empty, mirrored: empty };
+        let adoption = Adoption { base: empty, mirrored: empty, writer_id: 0 };
         self.machines[0].process =
             Process::Running(Writer::new(1, Source::without_segment(1, 0, empty), adoption));
         self.propose_segment(0, (1 << self.bounds.segment_mirror_count) - 1, false);
@@ -175,17 +227,25 @@ impl World {
             Action::DeliverAcknowledgement { segment, slot } => {
                 let Transmission { segment, machine, entries, acknowledged_counts, .. } =
                     &self.transmissions[segment];
-                let (id, sequence) = (segment.id, entries[..acknowledged_counts[slot]].last()?.sequence);
-                self.update_source(*machine, |source| source.handle_mirror_sync(id, slot, sequence))?;
+                let (id, sequence) =
+                    (segment.id, entries[..acknowledged_counts[slot]].last()?.sequence);
+                self.update_source(*machine, |source| {
+                    source.handle_mirror_sync(id, slot, sequence)
+                })?;
             }
             Action::Switch { machine, mirrors } => self.propose_segment(machine, mirrors, false)?,
             Action::DeliverProposal { segment } => {
-                let Transmission { segment, is_self_contained, .. } = self.transmissions[segment].clone();
+                let Transmission { segment, is_self_contained, .. } =
+                    self.transmissions[segment].clone();
                 let previous = self.register.clone();
                 let operation = MirrorOperation::Append { segment, is_self_contained };
-                apply_operation(&mut self.register, operation).ok()?.then(|| self.stale_register = previous)?;
+                apply_operation(&mut self.register, operation)
+                    .ok()?
+                    .then(|| self.stale_register = previous)?;
             }
-            Action::ReadRegister { machine, is_stale } => self.handle_register(machine, self.read_register(is_stale))?,
+            Action::ReadRegister { machine, is_stale } => {
+                self.handle_register(machine, self.read_register(is_stale))?
+            }
             Action::Crash { machine } => self.machines[machine].process = Process::Down,
             Action::Start { machine } => self.start_process(machine)?,
             Action::Seal { machine, slot } => self.seal_mirror(machine, slot)?,
@@ -246,7 +306,8 @@ impl World {
     }
 
     fn deliver_append(&mut self, segment: usize, slot: usize) -> Option<()> {
-        let Transmission { segment, entries, acknowledged_counts, .. } = &mut self.transmissions[segment];
+        let Transmission { segment, entries, acknowledged_counts, .. } =
+            &mut self.transmissions[segment];
         let tail = entries.get(acknowledged_counts[slot])?.tail;
         let handle = create_handle(segment, &segment.mirrors[slot]);
         let rules = &mut self.mirrors[get_node_index(&segment.mirrors[slot])].rules;
@@ -265,7 +326,8 @@ impl World {
         for source in [&mut writer.source].into_iter().chain(&mut writer.unsuspended_source) {
             let previous_count = source.confirmed_sequence() as usize;
             update(source);
-            confirmed_entries.extend(&writer.entries[previous_count..source.confirmed_sequence() as usize]);
+            confirmed_entries
+                .extend(&writer.entries[previous_count..source.confirmed_sequence() as usize]);
         }
         confirmed_entries.into_iter().for_each(|entry| self.confirm_entry(entry));
         Some(())
@@ -301,15 +363,21 @@ impl World {
         match outcome {
             RegisterOutcome::Unchanged => {}
             RegisterOutcome::Activated if !last.mirrors.is_empty() => {
-                let unconfirmed = writer.entries[writer.source.confirmed_sequence() as usize..].to_vec();
+                let unconfirmed =
+                    writer.entries[writer.source.confirmed_sequence() as usize..].to_vec();
                 let index = last.id.0 as usize;
-                (writer.register, writer.proposal, writer.unsuspended_source) = (register, None, None);
+                (writer.register, writer.proposal, writer.unsuspended_source) =
+                    (register, None, None);
                 self.transmissions[index].entries = unconfirmed;
             }
             RegisterOutcome::Superseded if without == Some(Condition::StopWhenSuperseded) => {
                 let base = writer.source.confirmed_position();
-                let adoption = Adoption { base, mirrored: base };
-                *writer = Writer::new(writer.id, Source::new(writer.id, register.epoch, adoption), adoption);
+                let adoption = Adoption { base, mirrored: base, writer_id: 0 };
+                *writer = Writer::new(
+                    writer.id,
+                    Source::new(writer.id, register.epoch, adoption),
+                    adoption,
+                );
                 self.propose_segment(machine, (1 << self.bounds.segment_mirror_count) - 1, false)?;
             }
             _ => self.machines[machine].process = Process::Down,
@@ -326,7 +394,8 @@ impl World {
         if self.lacks(Condition::SealQuorum) {
             segment.quorum = segment.mirrors.len();
         }
-        self.machines[machine].process = Process::Sealing(self.register.clone(), Startup::new(segment));
+        self.machines[machine].process =
+            Process::Sealing(self.register.clone(), Startup::new(segment));
         Some(())
     }
 
@@ -345,7 +414,9 @@ impl World {
 
     /// Chooses the log, restores it, copies what is on the local disk only, and proposes it.
     fn adopt_log(&mut self, machine: usize, mask: u8, copies_checkpoint: bool) -> Option<()> {
-        let Process::Sealing(register, startup) = &self.machines[machine].process else { return None };
+        let Process::Sealing(register, startup) = &self.machines[machine].process else {
+            return None;
+        };
         let mut local = self.machines[machine].disk;
         if self.lacks(Condition::AdoptLocalLog) {
             local.writer_id = 0;
@@ -354,18 +425,24 @@ impl World {
         }
         let mut adoption = startup.choose_log(local)?;
         if self.lacks(Condition::BaseHash) && local.tail.index == adoption.mirrored.index {
-            adoption = Adoption { base: local.tail, mirrored: local.tail };
+            adoption = Adoption { base: local.tail, mirrored: local.tail, ..adoption };
         }
         let (id, base) = (SegmentId(self.transmissions.len() as u128), adoption.base);
         if copies_checkpoint && base == adoption.mirrored {
             return None;
         }
         let writer_id = id.0 as u64 + 1;
-        let mut source = Source::new(writer_id, register.epoch, adoption);
+        let epoch = register.epoch;
         if adoption.needs_restore(local) {
             self.can_restore(register, local.tail, base).then_some(())?;
+            let writer_id = if self.lacks(Condition::RestoredTailWriter) {
+                writer_id
+            } else {
+                adoption.writer_id
+            };
             self.machines[machine].disk = LocalLog { tail: base, writer_id };
         }
+        let mut source = Source::new(writer_id, epoch, adoption);
         if source.next_epoch() <= self.register.epoch {
             // Its proposal could not be registered.
             return self.try_action(Action::Crash { machine });
@@ -391,8 +468,10 @@ impl World {
         let writer = self.get_writer(machine)?;
         let (register, confirmed) = (writer.register.clone(), writer.source.confirmed_position());
         let segment = register.segments.last()?;
-        let (mirror, handle) =
-            (get_node_index(&segment.mirrors[slot]), create_handle(segment, &segment.mirrors[slot]));
+        let (mirror, handle) = (
+            get_node_index(&segment.mirrors[slot]),
+            create_handle(segment, &segment.mirrors[slot]),
+        );
         let copies = self.list_copies(&register, [mirror]);
         let mut parts = copies.iter().flat_map(|copy| &copy.parts);
         if confirmed.index > 0 && parts.all(|part| part.label.index < confirmed.index) {
@@ -402,7 +481,9 @@ impl World {
         let coverage = Coverage::compute_for_mirror(&copies, segment);
         for trim in coverage.list_trims(&copies) {
             let rules = &mut self.mirrors[mirror].rules;
-            rules.trim_segment(RELAY, handle, trim.segment, trim.through_index, trim.part_ids).ok()?;
+            rules
+                .trim_segment(RELAY, handle, trim.segment, trim.through_index, trim.part_ids)
+                .ok()?;
         }
         Some(())
     }
@@ -423,7 +504,8 @@ impl World {
 
     fn restart_mirror(&mut self, mirror: usize, catalog: Catalog) {
         self.bounds.mirror_restart_count -= 1;
-        let boot_id = self.mirrors[mirror].rules.boot_id() + u64::from(!self.lacks(Condition::MirrorBootId));
+        let boot_id =
+            self.mirrors[mirror].rules.boot_id() + u64::from(!self.lacks(Condition::MirrorBootId));
         self.mirrors[mirror].rules = Mirror::new(boot_id, catalog);
     }
 
@@ -433,7 +515,8 @@ impl World {
                 let owner = self.get_owner();
                 (self.machines[owner].process == Process::Down).then_some(())?;
                 self.add_fault(disk)?;
-                self.machines[owner].disk = if is_erased { LocalLog::default() } else { self.relay_snapshot };
+                self.machines[owner].disk =
+                    if is_erased { LocalLog::default() } else { self.relay_snapshot };
             }
             Disk::Mirror(mirror) => {
                 self.add_fault(disk)?;
@@ -453,5 +536,7 @@ impl World {
 fn upload_checkpoint(mirror: &mut Mirror, handle: SegmentHandle, state: LogPosition) -> Option<()> {
     let label = PartLabel { index: state.index, tail: state, ..PartLabel::default() };
     let id = mirror.allocate_file(RELAY, handle).ok()?;
-    mirror.add_part(RELAY, handle, StoredPart { id, byte_count: 1, label: encode(&label).into() }).ok()
+    mirror
+        .add_part(RELAY, handle, StoredPart { id, byte_count: 1, label: encode(&label).into() })
+        .ok()
 }

@@ -21,10 +21,13 @@ impl World {
     }
 
     pub fn check_durability(&self) -> Result<(), &'static str> {
-        let local = self.machines[self.get_owner()].disk.tail;
+        let (disk, last) = (self.machines[self.get_owner()].disk, self.get_last_segment());
+        // A store cannot undo commits, so a tail that no start adopts makes the whole disk useless.
+        let is_usable = disk.writer_id == last.writer_id || disk.tail.index <= last.base.index;
+        let local = if is_usable { disk.tail } else { LogPosition::default() };
         let is_stored = |log| is_prefix(log, local) || self.can_restore(&self.register, local, log);
         // A start adopts at least the base, and a checkpoint of the base replaces older states.
-        let base = self.get_last_segment().base;
+        let base = last.base;
         match is_prefix(self.confirmed, base) {
             true if !is_stored(base) => Err("the registered base cannot be restored"),
             false if !is_stored(self.confirmed) => Err("a confirmed commit cannot be restored"),
@@ -33,7 +36,12 @@ impl World {
     }
 
     /// Returns whether the data that [`Coverage`] selects turns the log `local` into `target`.
-    pub fn can_restore(&self, register: &MirrorRegister, local: LogPosition, target: LogPosition) -> bool {
+    pub fn can_restore(
+        &self,
+        register: &MirrorRegister,
+        local: LogPosition,
+        target: LogPosition,
+    ) -> bool {
         let copies = self.list_copies(register, 0..self.mirrors.len());
         let coverage = Coverage::compute(&copies, target.index);
         let has_log_after = |index| {
@@ -53,14 +61,15 @@ impl World {
     /// Returns whether the owner serves, and each of its open mirrors holds every confirmed commit.
     pub fn is_repaired(&self) -> bool {
         let (last, owner) = (self.get_last_segment(), self.get_owner());
-        matches!(&self.machines[owner].process, Process::Running(writer) if writer.register.epoch == last.epoch)
-            && !matches!(&self.machines[1 - owner].process, Process::Sealing(register, _) if register.epoch == last.epoch)
+        matches!(&self.machines[owner].process, Process::Running(writer) if writer.register.epoch == self.register.epoch)
+            && !matches!(&self.machines[1 - owner].process, Process::Sealing(register, _) if register.epoch >= last.epoch)
             && last.mirrors.iter().all(|mirror| {
                 let index = get_node_index(mirror);
                 let copies = self.list_copies(&self.register, [index]);
                 let mut rules = self.mirrors[index].rules.clone();
                 rules.open_segment(RELAY, create_handle(last, mirror)).is_ok()
-                    && Coverage::compute(&copies, self.confirmed.index.max(last.base.index)).is_complete
+                    && Coverage::compute(&copies, self.confirmed.index.max(last.base.index))
+                        .is_complete
             })
     }
 
@@ -82,7 +91,9 @@ impl World {
                     Action::Switch { mirrors: set, .. } => is_timeout && set == mirrors,
                     Action::Crash { .. } => is_timeout && is_sealing,
                     Action::Start { machine } => machine == owner,
-                    Action::RestartMirror { .. } | Action::TakeSnapshot(_) | Action::RollBack { .. } => false,
+                    Action::RestartMirror { .. }
+                    | Action::TakeSnapshot(_)
+                    | Action::RollBack { .. } => false,
                     _ => true,
                 };
                 if is_taken {
@@ -90,7 +101,10 @@ impl World {
                 }
             }
             self.violation.map_or(Ok(()), Err)?;
-            if self.confirmed.hash > old_records && self.is_repaired() && !self.has_unlisted_segments() {
+            if self.confirmed.hash > old_records
+                && self.is_repaired()
+                && !self.has_unlisted_segments()
+            {
                 return Ok(());
             }
         }
@@ -98,7 +112,8 @@ impl World {
     }
 
     fn has_unlisted_segments(&self) -> bool {
-        let mut stored = self.mirrors.iter().flat_map(|mirror| mirror.rules.catalog().list_segments(RELAY));
+        let mut stored =
+            self.mirrors.iter().flat_map(|mirror| mirror.rules.catalog().list_segments(RELAY));
         stored.any(|summary| self.register.segments.iter().all(|segment| segment.id != summary.id))
     }
 }

@@ -70,6 +70,8 @@ pub enum Condition {
     AdoptLocalLog,
     /// A local tail counts only if the last segment's writer wrote it.
     SameWriterTail,
+    /// Restored records count as those of the last segment's writer.
+    RestoredTailWriter,
     /// Older segments are dropped only after the backfill.
     BackfillBeforeDrop,
     /// A mirror deletes a segment only once the register has reached its epoch.
@@ -94,15 +96,19 @@ pub fn run_mirror_seed(seed: u64, without: Option<Condition>) -> Result<(), Stri
     // Each seed favors other kinds of actions, so that some seeds delay one kind for long.
     let factors: [u32; 32] = std::array::from_fn(|_| 1 << random.random_range(0..5));
     let mut trace = Vec::new();
-    while trace.len() < WALK_STEP_COUNT && world.violation.is_none() {
+    for _ in 0..WALK_STEP_COUNT {
         let actions = world.list_actions();
         let get_weight = |action: &Action| {
             let (kind_index, weight) = action.get_kind_and_weight();
             weight * factors[kind_index]
         };
         let Ok(&action) = actions.choose_weighted(&mut random, get_weight) else { break };
-        trace.push(action);
+        let previous = world.clone();
         world.apply_action(action);
+        trace.extend((world != previous).then_some(action));
+        if world.violation.is_some() {
+            break;
+        }
     }
     match world.violation.or_else(|| world.check_liveness().err()) {
         Some(violation) => Err(format_trace(world.bounds, &trace, violation)),
@@ -112,7 +118,9 @@ pub fn run_mirror_seed(seed: u64, without: Option<Condition>) -> Result<(), Stri
 
 /// Searches every behavior within `bounds`. Returns the number of states or a counterexample.
 pub fn check_mirror_model(bounds: MirrorBounds) -> Result<usize, String> {
-    if bounds.quorum > bounds.segment_mirror_count || bounds.segment_mirror_count > bounds.mirror_count {
+    if bounds.quorum > bounds.segment_mirror_count
+        || bounds.segment_mirror_count > bounds.mirror_count
+    {
         return Err(format!("expected quorum <= segment_mirror_count <= mirror_count: {bounds:?}"));
     }
     let checker = MirrorModel(bounds).checker().threads(rayon::current_num_threads());

@@ -93,7 +93,8 @@ pub(super) struct Transmission {
 impl World {
     /// Returns a new relay that serves with its first segment.
     pub fn new(bounds: MirrorBounds) -> Self {
-        let mirror = MirrorNode { rules: Mirror::new(0, Catalog::default()), snapshot: Catalog::default() };
+        let mirror =
+            MirrorNode { rules: Mirror::new(0, Catalog::default()), snapshot: Catalog::default() };
         let mut world = Self {
             bounds,
             register: MirrorRegister::default(),
@@ -154,7 +155,9 @@ impl World {
     ) -> Vec<SegmentCopy> {
         let list_mirror = |index: usize| {
             let summaries = self.mirrors[index].rules.catalog().list_segments(RELAY);
-            SegmentCopy::from_summaries(register, index, &summaries, |_, part| decode(&part.label).ok())
+            SegmentCopy::from_summaries(register, index, &summaries, |_, part| {
+                decode(&part.label).ok()
+            })
         };
         indexes.into_iter().flat_map(list_mirror).collect()
     }

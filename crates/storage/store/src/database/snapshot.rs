@@ -167,7 +167,10 @@ impl Database {
         batches: impl Iterator<Item = Result<Bytes, StoreError>>,
     ) -> Result<(), StoreError> {
         let checkpoint = Position { index, metadata: Bytes::new() };
-        self.replace_state(Manifest { generation: 0, checkpoint, max_written_index: index }, batches)
+        self.replace_state(
+            Manifest { generation: 0, checkpoint, max_written_index: index },
+            batches,
+        )
     }
 
     fn replace_state(
@@ -181,7 +184,7 @@ impl Database {
         let previous_manifest = shared.progress.lock().manifest.clone();
         previous_manifest.remove_other_generations(&shared.directory)?;
         let manifest = Manifest { generation: previous_manifest.generation + 1, ..manifest };
-let engine = self.build_engine(&manifest, batches)?;
+        let engine = self.build_engine(&manifest, batches)?;
 
         let _engine_guard = shared.engine_lock.write();
         manifest.write_to(&shared.directory).map_err(|error| shared.fail(error))?;

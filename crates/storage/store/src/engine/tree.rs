@@ -93,7 +93,10 @@ impl Tree {
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.view.load().get_value(key).map_err(convert_read_error(self.path(), &self.has_damaged_read))
+        self.view
+            .load()
+            .get_value(key)
+            .map_err(convert_read_error(self.path(), &self.has_damaged_read))
     }
 
     /// Returns the rows with `start <= key < end` after the newer `changes`, until `limit` is reached.
