@@ -1,5 +1,6 @@
 //! Full mailboxes and outboxes delay messages and never drop them, and archives are bounded.
 
+use vireo_client::session::Push;
 use vireo_faults::Fault;
 use vireo_protocol::{AccountRequest, Cursor, ErrorCode, MessageKey, MessageStatus, Timestamp};
 
@@ -48,18 +49,52 @@ async fn mailbox_usage_returns_to_zero_after_the_retention_period() {
 }
 
 #[tokio::test]
-async fn full_mailbox_keeps_the_messages_of_an_offline_device() {
+async fn full_mailbox_keeps_the_messages_that_no_device_has_read() {
     let (federation, alice, bob) = start_federation().await;
-    let offline_bob = bob.add_device().await;
+    let idle_bob = bob.add_device().await;
     alice.deliver_text(bob.id, &generate_large_text()).await;
-    acknowledge_position(&bob, 1).await;
     let key = alice.send_text(bob.id, "deferred").await;
     wait_until(async || federation.get_rule_count(1, "deliver_deferred").await >= 3).await;
     assert_eq!(alice.get_status(key).await, MessageStatus::Pending);
+    assert!(idle_bob.read_texts().await == [generate_large_text()]);
 
-    assert!(offline_bob.read_texts().await == [generate_large_text()]);
-    acknowledge_position(&offline_bob, 1).await;
+    acknowledge_position(&bob, 1).await;
     assert_eq!(alice.wait_for_resolution(key).await, MessageStatus::Delivered);
+}
+
+#[tokio::test]
+async fn idle_device_loses_only_the_read_entries_that_exceed_the_quota() {
+    let (_federation, alice, bob) = start_federation().await;
+    let idle_bob = bob.add_device().await;
+    for position in 1..=12 {
+        alice.deliver_text(bob.id, &"x".repeat(45_000)).await;
+        acknowledge_position(&bob, position).await;
+        let page = idle_bob.read_page(0).await.unwrap();
+        assert_eq!(page.first_retained_position, position.saturating_sub(4).max(1));
+    }
+}
+
+#[tokio::test]
+async fn slow_subscriber_is_told_of_each_entry_that_is_dropped_ahead_of_it() {
+    let (_federation, alice, bob) = start_federation().await;
+    let slow_bob = bob.add_device().await;
+    let mut pushes = slow_bob.session.subscribe(Cursor { incarnation: 1, position: 0 }, 1);
+    // More than the buffers between the relay and the subscriber hold.
+    let last_position = 120;
+    for position in 1..=last_position {
+        alice.deliver_text(bob.id, &generate_large_text()).await;
+        acknowledge_position(&bob, position).await;
+    }
+    let mut expected = 1;
+    while expected <= last_position {
+        expected = match apply_timeout(pushes.recv()).await.unwrap() {
+            Push::Started { first_retained_position, .. } => expected.max(first_retained_position),
+            Push::Entry(entry) => {
+                assert_eq!(entry.position, expected);
+                expected + 1
+            }
+        };
+    }
 }
 
 #[tokio::test]

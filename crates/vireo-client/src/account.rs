@@ -128,7 +128,12 @@ impl Client {
 
     /// Closes the account permanently. Messages to it expire with the reason `account_closed`.
     pub async fn close_account(&self) -> Result<()> {
-        self.context.session.update_account(AccountRequest::CloseAccount).await
+        let (key, home) =
+            (self.context.get_account_key()?, self.context.session.state().borrow().home);
+        let config = crate::session::DeviceConfig::new(self.account(), key.clone(), home, 0);
+        crate::session::DeviceSession::start(&self.context.federation, config)
+            .update_account(AccountRequest::CloseAccount)
+            .await
     }
 }
 

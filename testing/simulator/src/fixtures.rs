@@ -8,6 +8,8 @@ use vireo_protocol::{
 /// The wall-clock time at which every run starts.
 pub const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
 pub const DEVICES_PER_ACCOUNT: usize = 2;
+/// The only timeline quota that a simulated account reaches.
+pub const SMALL_TIMELINE_QUOTA: u64 = 2000;
 
 pub fn create_relay_id(index: usize) -> RelayId {
     RelayId([index as u8 + 1; 32])

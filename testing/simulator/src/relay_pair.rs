@@ -33,7 +33,11 @@ impl RelayPair {
             Self { nodes, registers: Registers::default(), report_count: 0, last_error: None };
         for account in ACCOUNTS {
             let placement = create_initial_placement(Route::new(account, create_relay_id(0)));
-            pair.deliver_input(0, Some(Input::Place { request_id: 0, placement }), |_| {});
+            pair.deliver_input(
+                0,
+                Some(Input::Place { request_id: 0, placement, settings: None }),
+                |_| {},
+            );
         }
         pair
     }
@@ -72,7 +76,7 @@ impl RelayPair {
         let route = Route::new(account, create_relay_id(0)).move_to(create_relay_id(1));
         self.deliver_input(
             1,
-            Some(Input::Place { request_id: 0, placement: create_move(route) }),
+            Some(Input::Place { request_id: 0, placement: create_move(route), settings: None }),
             modify,
         );
         self.nodes[1].get_served_route(account) == Some(route)
@@ -145,7 +149,11 @@ mod tests {
         for archive_count in 0..=64 {
             route = route.recover_at(home);
             let placement = create_initial_placement(route);
-            pair.deliver_input(0, Some(Input::Place { request_id: 0, placement }), |_| {});
+            pair.deliver_input(
+                0,
+                Some(Input::Place { request_id: 0, placement, settings: None }),
+                |_| {},
+            );
             pair.run_for(Duration::from_secs(5));
             let is_served = pair.nodes[0].get_served_route(route.account) == Some(route);
             assert_eq!(is_served, archive_count < 64, "archive_count is {archive_count}");

@@ -1,9 +1,10 @@
 //! The requests of a device, each paired with the type of its result.
 
 use crate::{
-    AccountInfo, AccountRequest, AccountResponse, ApiError, ErrorCode, KeyBundle, KeyQuery, Login,
-    MessageKey, MessageStatus, Placement, PlacementStatus, ReadTimeline, RelayDescriptor, RelayId,
-    Request, Response, Signed, Submit, TimelinePage, Timestamp,
+    AccountInfo, AccountRequest, AccountResponse, ApiError, ErrorCode, InitialSettings, KeyBundle,
+    KeyQuery, Login, MessageKey, MessageStatus, Placement, PlacementStatus, ReadTimeline,
+    RelayDescriptor, RelayId, Request, Response, SettingsPage, SettingsQuery, Signed, Submit,
+    TimelinePage, Timestamp,
 };
 
 /// A request whose response holds an `Output`.
@@ -59,6 +60,11 @@ pub fn get_account() -> AccountCall<Box<AccountInfo>> {
     Call { request: AccountRequest::GetAccount, parse_response: Response::into_account }
 }
 
+/// [`AccountRequest::GetSettings`].
+pub fn get_settings(query: SettingsQuery) -> AccountCall<SettingsPage> {
+    Call { request: AccountRequest::GetSettings(query), parse_response: Response::into_settings }
+}
+
 /// A `request` that is answered with `Done`.
 pub fn update_account(request: AccountRequest) -> AccountCall<()> {
     Call { request, parse_response: Response::into_done }
@@ -77,6 +83,18 @@ pub fn get_keys(query: KeyQuery) -> Call<KeyBundle> {
 /// [`Request::Place`].
 pub fn place_account(placement: Placement, invite: Option<String>) -> Call<PlacementStatus> {
     Call { request: Request::Place { placement, invite }, parse_response: Response::into_placement }
+}
+
+/// [`Request::Recover`].
+pub fn recover_account(
+    placement: Placement,
+    invite: Option<String>,
+    settings: Signed<InitialSettings>,
+) -> Call<PlacementStatus> {
+    Call {
+        request: Request::Recover { placement, invite, settings },
+        parse_response: Response::into_placement,
+    }
 }
 
 /// [`Request::GetRelay`].
@@ -118,6 +136,9 @@ define_parsers! {
     }
     into_placement -> PlacementStatus {
         "Placement", Self::Account(AccountResponse::Placement(status)) => status
+    }
+    into_settings -> SettingsPage {
+        "Settings", Self::Account(AccountResponse::Settings(page)) => page
     }
     into_keys -> KeyBundle { "Keys", Self::Account(AccountResponse::Keys(bundle)) => bundle }
     into_relays -> Vec<Signed<RelayDescriptor>> { "Relays", Self::Relays(relays) => relays }

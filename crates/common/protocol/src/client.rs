@@ -5,7 +5,8 @@ use utoipa::ToSchema;
 
 use crate::{
     AccountId, Blob, CommittedRoute, DeviceList, Envelope, KeyBundle, MessageKey, MessageStatus,
-    Prekey, RelayId, Route, SignatureChecks, Signed, TimelinePage, Verify,
+    Prekey, RelayId, Route, SettingsPage, SettingsQuery, SignatureChecks, Signed, TimelinePage,
+    Verify,
 };
 
 /// A request of a logged-in device to its account's home.
@@ -36,8 +37,10 @@ pub enum AccountRequest {
     },
     /// Sets or removes this device's wake-up endpoint. Answered with `Done`.
     SetPushSubscription(Option<PushSubscription>),
-    /// Closes the account permanently. Answered with `Done`.
+    /// Closes the account permanently; needs a login with the account key. Answered with `Done`.
     CloseAccount,
+    /// Answered with `Settings`.
+    GetSettings(SettingsQuery),
 }
 
 impl Verify for AccountRequest {
@@ -53,6 +56,7 @@ impl Verify for AccountRequest {
             | Self::AddPrekeys(_)
             | Self::SetBlocked { .. }
             | Self::SetPushSubscription(_)
+            | Self::GetSettings(_)
             | Self::CloseAccount => {}
         }
     }
@@ -158,6 +162,8 @@ pub enum AccountResponse {
     Placement(PlacementStatus),
     /// An account's device list and prekeys.
     Keys(KeyBundle),
+    /// One page of the account's settings.
+    Settings(SettingsPage),
 }
 
 /// An account as one of its devices sees it.

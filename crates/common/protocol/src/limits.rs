@@ -22,6 +22,8 @@ pub const MAX_PREKEYS_PER_DEVICE: usize = 200;
 pub const MAX_STANDBY_ROUTES: usize = 3;
 /// Maximum number of senders that an account blocks.
 pub const MAX_BLOCKED_SENDERS: u64 = 100_000;
+/// Maximum number of blocked senders in one page of an account's settings.
+pub const MAX_PAGE_BLOCKED_SENDERS: usize = 4096;
 /// Maximum length of a Web Push endpoint URL.
 pub const MAX_PUSH_ENDPOINT_BYTES: usize = 2048;
 /// Maximum number of accounts in one route lookup.

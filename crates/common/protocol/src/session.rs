@@ -8,8 +8,8 @@ use utoipa::ToSchema;
 
 use crate::{
     AccountId, AccountRequest, AccountResponse, ApiError, Cursor, DeviceId, FederationInfo,
-    KeyQuery, MessageKey, MessageStatus, Nonce, Placement, Receipt, RelayDescriptor, RelayId,
-    Signable, Signed, TimelineEntry, Timestamp,
+    InitialSettings, KeyQuery, MessageKey, MessageStatus, Nonce, Placement, Receipt,
+    RelayDescriptor, RelayId, Signable, Signed, TimelineEntry, Timestamp,
 };
 
 /// A frame from a device.
@@ -48,6 +48,15 @@ pub enum Request {
     PresentReceipt(Signed<Receipt>),
     /// Reads the relay's clock, as in `Hello`; needs no login. Answered with `Time`.
     GetTime,
+    /// Like `Place`, for a recovery whose settings apply from its first moment.
+    Recover {
+        /// The request.
+        placement: Placement,
+        /// An invite code, if the relay requires one.
+        invite: Option<String>,
+        /// The account's settings.
+        settings: Signed<InitialSettings>,
+    },
 }
 
 /// The successful result of a [`Request`].

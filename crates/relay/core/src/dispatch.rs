@@ -53,11 +53,16 @@ impl StateMachines {
                 device,
                 request,
             ),
-            Input::Place { request_id, ref placement } => self.transfers.with_placement(
-                transaction,
-                placement.route.account,
-                |handler, entry| handler.handle_placement(entry, request_id, placement),
-            ),
+            Input::Place { request_id, ref placement, ref settings } => self
+                .transfers
+                .with_placement(transaction, placement.route.account, |handler, entry| {
+                    handler.handle_placement(
+                        entry,
+                        request_id,
+                        placement,
+                        settings.as_ref().map(|signed| &signed.record),
+                    )
+                }),
             Input::GetKeys { request_id, ref query } => {
                 handle_key_query(transaction, request_id, query)
             }

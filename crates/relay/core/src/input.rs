@@ -1,9 +1,9 @@
 //! The events that drive a partition.
 
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, CommittedRoute, DeviceId, ErrorCode, KeyQuery,
-    PeerMessage, Placement, PullResult, Register, RelayId, Route, SignatureChecks, Signed, Verdict,
-    Verify,
+    AccountId, AccountRequest, ApiError, CommittedRoute, DeviceId, ErrorCode, InitialSettings,
+    KeyQuery, PeerMessage, Placement, PullResult, Register, RelayId, Route, SignatureChecks,
+    Signed, Verdict, Verify,
 };
 
 use crate::partition::{SLOT_COUNT, get_slot, get_slot_owner};
@@ -36,6 +36,8 @@ pub enum Input {
         request_id: RequestId,
         /// The request.
         placement: Placement,
+        /// The settings with which a recovered account starts.
+        settings: Option<Box<Signed<InitialSettings>>>,
     },
     /// A query for the keys of an account at this relay. For another account the reply is `moved`.
     GetKeys {
@@ -151,7 +153,10 @@ impl Verify for Input {
     fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
         match self {
             Self::Request { request, .. } => request.add_checks(checks),
-            Self::Place { placement, .. } => placement.add_checks(checks),
+            Self::Place { placement, settings, .. } => {
+                placement.add_checks(checks);
+                settings.iter().for_each(|settings| settings.add_checks(checks));
+            }
             Self::Peer { message, .. } => {
                 message.add_checks(checks);
                 add_row_checks(message, checks);

@@ -8,8 +8,8 @@ use futures_util::future::BoxFuture;
 use tokio::time::{Instant, timeout_at};
 use vireo_core::{Input, RequestId};
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, KeyBundle, KeyQuery, Placement,
-    Receipt, RelayInfo, Signed,
+    AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, InitialSettings, KeyBundle, KeyQuery,
+    Placement, Receipt, RelayInfo, Signed,
 };
 
 use crate::Relay;
@@ -73,8 +73,17 @@ impl Backend for Relay {
         });
     }
 
-    fn send_placement(&self, placement: Placement, reply: Reply) {
-        self.forward_request(reply, |request_id| Input::Place { request_id, placement });
+    fn send_placement(
+        &self,
+        placement: Placement,
+        settings: Option<Signed<InitialSettings>>,
+        reply: Reply,
+    ) {
+        self.forward_request(reply, |request_id| Input::Place {
+            request_id,
+            placement,
+            settings: settings.map(Box::new),
+        });
     }
 
     fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>> {

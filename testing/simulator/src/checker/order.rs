@@ -7,7 +7,7 @@ use vireo_protocol::{
 };
 
 use super::{CheckResult, ensure};
-use crate::fixtures::{DEVICES_PER_ACCOUNT, get_device_index};
+use crate::fixtures::{DEVICES_PER_ACCOUNT, SMALL_TIMELINE_QUOTA, get_device_index};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct OrderChecker(BTreeMap<(AccountId, u64), Timeline>);
@@ -67,8 +67,11 @@ impl OrderChecker {
         let Timeline { events, acknowledged_positions, .. } =
             self.0.get(&(account, page.incarnation)).unwrap_or(&empty_timeline);
         let trimmed_position = page.first_retained_position - 1;
+        let has_read = |position: &u64| trimmed_position <= *position;
         ensure!(
-            acknowledged_positions.iter().all(|position| trimmed_position <= *position),
+            acknowledged_positions.iter().all(has_read)
+                || acknowledged_positions.iter().any(has_read)
+                    && is_near_quota(&events[trimmed_position as usize - 1..]),
             ExactlyOnce,
             "position {trimmed_position} was dropped, but the devices acknowledged {acknowledged_positions:?}"
         );
@@ -84,13 +87,22 @@ impl OrderChecker {
     }
 }
 
+/// Returns whether a full timeline may drop the first of `events`.
+fn is_near_quota(events: &[Event]) -> bool {
+    let get_bytes = |event: &Event| match event {
+        Event::Message(envelope) => envelope.byte_count() as u64,
+        _ => 128,
+    };
+    events.iter().map(get_bytes).sum::<u64>() >= SMALL_TIMELINE_QUOTA * 15 / 16
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::fixtures::{create_account_id, create_device_id};
 
     #[test]
-    fn entry_may_be_dropped_only_after_every_device_has_acknowledged_it() {
+    fn entry_below_the_quota_may_be_dropped_only_after_every_device_has_acknowledged_it() {
         let (account, mut checker) = (create_account_id(0), OrderChecker::default());
         checker.0.entry((account, 2)).or_default().events.push(Event::Reset);
         let page = TimelinePage {

@@ -85,8 +85,8 @@ impl State {
                 create_account_id(index),
                 create_relay_id(index),
             ));
-            let registration =
-                state.run_node(index, Some(Input::Place { request_id: 0, placement }));
+            let registration = state
+                .run_node(index, Some(Input::Place { request_id: 0, placement, settings: None }));
             let result = registration
                 .and_then(|()| state.apply_action(Action::Receive(state.packets[0].clone())));
             result.expect("a registration violates nothing");
@@ -142,7 +142,10 @@ impl State {
                     *recovery_count -= 1;
                     create_initial_placement(route.recover_at(create_relay_id(destination)))
                 };
-                self.run_node(destination, Some(Input::Place { request_id: 0, placement }))
+                self.run_node(
+                    destination,
+                    Some(Input::Place { request_id: 0, placement, settings: None }),
+                )
             }
             Action::Tick { relay } => {
                 self.remaining.tick_count -= 1;

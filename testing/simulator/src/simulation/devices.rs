@@ -66,6 +66,7 @@ impl Clients {
             Input::Place {
                 request_id: index as RequestId,
                 placement: create_initial_placement(route),
+                settings: None,
             }
         };
         Self {
@@ -143,7 +144,8 @@ impl Simulation {
                 self.send_request(route.account, device, request);
             }
             Action::Close => {
-                self.send_request(route.account, device, AccountRequest::CloseAccount);
+                let account_key = vireo_protocol::DeviceId(route.account.0);
+                self.send_request(route.account, account_key, AccountRequest::CloseAccount);
             }
         }
     }
@@ -284,7 +286,7 @@ impl Simulation {
 
     fn start_placement(&mut self, placement: Placement) {
         let request_id = self.clients.requests.len() as RequestId;
-        self.clients.requests.push(Input::Place { request_id, placement });
+        self.clients.requests.push(Input::Place { request_id, placement, settings: None });
         self.clients.outstanding_ids.push(request_id);
         self.transmit_request(request_id);
     }

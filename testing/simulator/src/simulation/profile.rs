@@ -49,7 +49,8 @@ impl Profile {
             ..defaults
         };
         if !fault_duration.is_zero() && random.random_bool(0.15) {
-            (config.max_timeline_bytes, config.max_outbox_bytes) = (2000, 1000);
+            (config.max_timeline_bytes, config.max_outbox_bytes) =
+                (crate::fixtures::SMALL_TIMELINE_QUOTA, 1000);
             config.max_flow_records = 3;
         }
         let mut actions = vec![Action::Send; 30];

@@ -52,7 +52,7 @@ impl AccountTransaction<'_> {
         for device in
             current.iter_active().map(|device| device.id).filter(|id| !devices.is_active(*id))
         {
-            self.transaction.delete_row(&self.storage.cursor_key(device));
+            self.delete_cursor(device)?;
             self.transaction.delete_row(&self.storage.prekeys_key(device));
             self.set_push_subscription(device, None)?;
             let error = create_unauthorized_error(self.id(), device);

@@ -57,12 +57,7 @@ pub(crate) fn handle_request(
     }
     serve_account(transaction, request_id, account, |account| {
         let devices = account.transaction.read_devices(account.storage)?;
-        // The account key signs the device list, so it may also read and replace it.
-        let is_account_key = device.0 == account.id().0
-            && matches!(request, AccountRequest::GetAccount | AccountRequest::SetDevices(_));
-        if !devices.is_active(device) && !is_account_key {
-            return Err(create_unauthorized_error(account.id(), device).into());
-        }
+        account.authorize_request(&devices, device, request)?;
         match *request {
             AccountRequest::Submit(ref submit) => scheduler.submit_message(account, device, submit),
             AccountRequest::GetStatus(key) => {
@@ -82,6 +77,7 @@ pub(crate) fn handle_request(
             AccountRequest::SetPushSubscription(ref subscription) => {
                 account.set_push_subscription(device, subscription.clone())
             }
+            AccountRequest::GetSettings(query) => account.read_settings(query),
             AccountRequest::CloseAccount => account.close_account(),
         }
     })
@@ -125,13 +121,44 @@ fn send_result(
 }
 
 impl AccountTransaction<'_> {
+    /// Returns the id with which the account key logs in.
+    pub(super) fn to_key_id(&self) -> DeviceId {
+        DeviceId(self.id().0)
+    }
+
+    fn authorize_request(
+        &self,
+        devices: &DeviceList,
+        device: DeviceId,
+        request: &AccountRequest,
+    ) -> Result<(), ApiError> {
+        let is_account_key = device == self.to_key_id();
+        match request {
+            AccountRequest::GetAccount
+            | AccountRequest::GetSettings(_)
+            | AccountRequest::SetDevices(_)
+            | AccountRequest::CloseAccount
+                if is_account_key =>
+            {
+                Ok(())
+            }
+            _ if !devices.is_active(device) => Err(create_unauthorized_error(self.id(), device)),
+            AccountRequest::CloseAccount => {
+                let detail =
+                    format!("closing an account needs a login with the account key; got {device}");
+                Err(ApiError::new(ErrorCode::Unauthorized, detail))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn describe_account(&mut self, device: DeviceId, devices: Signed<DeviceList>) -> RequestResult {
         let prekeys = self.transaction.read_or_default(&self.storage.prekeys_key(device))?;
         Ok(AccountResponse::Account(Box::new(AccountInfo {
             route: self.route,
             devices,
             last_position: self.header.last_position,
-            acknowledged_position: self.update_cursor(device, 0)?,
+            acknowledged_position: self.record_activity(device)?,
             pending_message_count: self.header.outbox_count,
             timeline_bytes: self.header.timeline_bytes,
             prekey_count: prekeys.one_time_keys.len() as u32,

@@ -7,6 +7,7 @@ use vireo_protocol::{DeviceId, Timestamp};
 
 use super::AccountTransaction;
 use super::timeline::get_event_bytes;
+use crate::damage::ignore_damage;
 use crate::store::{WORK_LIMIT, parse_position};
 use crate::timer::{TimerKind, TimerProgress};
 use crate::{Result, Rule};
@@ -29,6 +30,45 @@ impl AccountTransaction<'_> {
             self.transaction.write_row(&key, &cursor);
         }
         Ok(cursor.acknowledged_position)
+    }
+
+    /// Deletes the cursor of a device that is no longer active. That of the account key keeps its position.
+    pub(super) fn delete_cursor(&mut self, device: DeviceId) -> Result {
+        let key = self.storage.cursor_key(device);
+        // A damaged cursor must not prevent a revocation.
+        let cursor = ignore_damage(self.transaction.read_or_default(&key))?.unwrap_or_default();
+        self.transaction.delete_row(&key);
+        ignore_damage(self.update_cursor(self.to_key_id(), cursor.acknowledged_position)).map(drop)
+    }
+
+    /// Records that `device` is in use, and returns its position: for the account key, that of any device.
+    pub(super) fn record_activity(&mut self, device: DeviceId) -> Result<u64> {
+        if device == self.to_key_id()
+            && !self.transaction.read_devices(self.storage)?.is_active(device)
+        {
+            return Ok(self.read_acknowledged_positions()?.0);
+        }
+        self.update_cursor(device, 0)
+    }
+
+    /// Returns whether the timeline is below its quota. If it is not, this first deletes the oldest
+    /// entries that any device has acknowledged, so that an idle device does not block deliveries.
+    pub fn reclaim_timeline_quota(&mut self) -> Result<bool> {
+        let max_bytes = self.transaction.config.max_timeline_bytes;
+        if self.header.timeline_bytes < max_bytes {
+            return Ok(true);
+        }
+        let (read_by_any, _) = self.read_acknowledged_positions()?;
+        for _ in 0..MAX_EVICTION_BATCHES {
+            // An unreadable entry has no known size, so its deletion would free no quota.
+            let Some(entry_sizes) = self.read_oldest_sizes(read_by_any)? else { break };
+            // The margin shares the scan of one batch among the following deliveries.
+            self.delete_entries(entry_sizes, max_bytes - max_bytes / 16);
+            if self.header.timeline_bytes < max_bytes {
+                return Ok(true);
+            }
+        }
+        self.schedule_trim(Duration::ZERO).map(|()| false)
     }
 
     /// Arms the timer that deletes, after `retention`, the entries that no device retains now.
@@ -63,7 +103,9 @@ impl AccountTransaction<'_> {
 
     /// Returns the highest position that any device has acknowledged, and the highest that none retains.
     fn read_acknowledged_positions(&mut self) -> Result<(u64, u64)> {
-        let (mut read_by_any, mut read_by_active) = (0, u64::MAX);
+        let removed =
+            self.transaction.read_or_default(&self.storage.cursor_key(self.to_key_id()))?;
+        let (mut read_by_any, mut read_by_active) = (removed.acknowledged_position, u64::MAX);
         for device in self.transaction.read_devices(self.storage)?.iter_active() {
             let cursor = self.transaction.read_or_default(&self.storage.cursor_key(device.id))?;
             read_by_any = read_by_any.max(cursor.acknowledged_position);
@@ -82,21 +124,34 @@ impl AccountTransaction<'_> {
 
     pub fn trim_timeline(&mut self, progress: TimerProgress) -> Result {
         let through = parse_position(&progress.cursor).min(self.header.last_position);
-        let entry_sizes = match self.transaction.read_entries(
-            self.storage,
-            self.header.trimmed_position,
-            through,
-            WORK_LIMIT,
-        ) {
-            Ok(entries) => entries.iter().map(|entry| get_event_bytes(&entry.event)).collect(),
-            Err(error) => {
-                // No device needs the entry. It counts against the quota until the timeline is empty.
-                self.transaction.report_damage(error)?;
-                vec![0]
+        // No device needs an unreadable entry. It counts against the quota until the timeline is empty.
+        let entry_sizes = self.read_oldest_sizes(through)?.unwrap_or(vec![0]);
+        self.delete_entries(entry_sizes, 0);
+        if self.header.trimmed_position < through {
+            self.arm_timer_with(TimerKind::Trim, self.transaction.runtime.now, &progress);
+        }
+        self.schedule_trim(self.transaction.config.timeline_retention)
+    }
+
+    /// Returns the sizes of one batch of the oldest entries up to `through`, unless the first is unreadable.
+    fn read_oldest_sizes(&mut self, through: u64) -> Result<Option<Vec<u64>>> {
+        let (after, through) =
+            (self.header.trimmed_position, through.min(self.header.last_position));
+        match self.transaction.read_entries(self.storage, after, through, WORK_LIMIT) {
+            Ok(entries) => {
+                Ok(Some(entries.iter().map(|entry| get_event_bytes(&entry.event)).collect()))
             }
-        };
+            Err(error) => self.transaction.report_damage(error).map(|()| None),
+        }
+    }
+
+    /// Deletes the oldest entries, which have `entry_sizes`, while the timeline has `min_bytes`.
+    fn delete_entries(&mut self, entry_sizes: Vec<u64>, min_bytes: u64) {
         for byte_count in entry_sizes {
             let header = &mut self.header;
+            if header.timeline_bytes < min_bytes {
+                break;
+            }
             header.trimmed_position += 1;
             header.timeline_bytes = header.timeline_bytes.saturating_sub(byte_count);
             self.transaction.delete_row(&self.storage.timeline_key(header.trimmed_position));
@@ -105,13 +160,11 @@ impl AccountTransaction<'_> {
         if self.header.trimmed_position == self.header.last_position {
             self.header.timeline_bytes = 0;
         }
-        if self.header.trimmed_position < through {
-            self.arm_timer_with(TimerKind::Trim, self.transaction.runtime.now, &progress);
-        }
-        self.schedule_trim(self.transaction.config.timeline_retention)
     }
 }
 
+/// Enough entries of the smallest size to outweigh the largest, by which a timeline can exceed its quota.
+const MAX_EVICTION_BATCHES: usize = 9;
 /// After this time without a login or an acknowledgement, a device stops retaining entries that
 /// another device has read.
 const DEVICE_IDLE_TIMEOUT: Duration = Duration::from_secs(90 * 24 * 3600);

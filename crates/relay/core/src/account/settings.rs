@@ -1,13 +1,45 @@
 //! Account settings: standby routes, blocked senders, wake-up endpoints and closure.
 
-use vireo_protocol::limits::{MAX_BLOCKED_SENDERS, MAX_PUSH_ENDPOINT_BYTES};
+use vireo_protocol::limits::{
+    MAX_ACTIVE_DEVICES, MAX_BLOCKED_SENDERS, MAX_PAGE_BLOCKED_SENDERS, MAX_PUSH_ENDPOINT_BYTES,
+};
 use vireo_protocol::{
-    AccountId, AccountResponse, ApiError, DeviceId, ErrorCode, PushSubscription, Route, Signed,
+    AccountId, AccountResponse, AccountSettings, ApiError, DeviceId, DeviceList, ErrorCode,
+    InitialSettings, Placement, PushSubscription, Route, SettingsPage, SettingsQuery, Signed,
     check_standby_route_count,
 };
+use vireo_state::{ReadError, ScanLimit};
 
 use super::{AccountTransaction, RequestResult};
 use crate::Result;
+use crate::store::{Header, StorageId, Table};
+use crate::transaction::Transaction;
+
+impl Transaction<'_> {
+    /// Stores the header and the `settings` of a new copy, which has `devices`.
+    pub fn insert_settings(
+        &mut self,
+        storage: StorageId,
+        settings: &AccountSettings,
+        devices: &DeviceList,
+    ) {
+        for &sender in &settings.blocked_senders {
+            self.insert_row(&storage.blocked_sender_key(sender), &());
+        }
+        let mut subscriptions = Vec::from_iter(settings.push_subscriptions.clone());
+        subscriptions.retain(|(device, _)| devices.is_active(*device));
+        if !subscriptions.is_empty() {
+            self.insert_row(&storage.push_subscriptions_key(), &subscriptions);
+        }
+        let header = Header {
+            blocked_sender_count: settings.blocked_senders.len() as u64,
+            has_push_subscriptions: !subscriptions.is_empty(),
+            is_closed: settings.closed,
+            ..Header::default()
+        };
+        self.insert_row(&storage.header_key(), &header);
+    }
+}
 
 impl AccountTransaction<'_> {
     /// Returns the standby routes that are valid for the account's current route.
@@ -63,6 +95,33 @@ impl AccountTransaction<'_> {
         Ok(AccountResponse::Done)
     }
 
+    pub(super) fn read_settings(&mut self, query: SettingsQuery) -> RequestResult {
+        let mut settings =
+            AccountSettings { closed: self.header.is_closed, ..AccountSettings::default() };
+        if self.header.has_push_subscriptions {
+            settings
+                .push_subscriptions
+                .extend(self.transaction.read_or_default(&self.storage.push_subscriptions_key())?);
+        }
+        if self.header.blocked_sender_count > 0 {
+            let prefix = self.storage.table_prefix::<()>(Table::BlockedSenders);
+            let after =
+                query.after.map_or(prefix, |sender| self.storage.blocked_sender_key(sender));
+            let limit = ScanLimit { row_count: MAX_PAGE_BLOCKED_SENDERS, byte_count: usize::MAX };
+            for (key, _) in self.transaction.scan_prefix(&prefix, &after, limit)?.rows {
+                let sender = key[prefix.len()..]
+                    .try_into()
+                    .map_err(|_| ReadError::Damaged(format!("{key:?} names no blocked sender")))?;
+                settings.blocked_senders.insert(AccountId(sender));
+            }
+        }
+        let settings = (query.known_digest != Some(settings.compute_digest())).then_some(settings);
+        Ok(AccountResponse::Settings(SettingsPage {
+            incarnation: self.route.incarnation,
+            settings,
+        }))
+    }
+
     /// A closed account still resolves its saved messages, and its devices can read to the end.
     pub(super) fn close_account(&mut self) -> RequestResult {
         self.header.is_closed = true;
@@ -74,6 +133,33 @@ pub(crate) fn validate_push_subscription(subscription: &PushSubscription) -> Res
     let PushSubscription { endpoint, vapid_key } = subscription;
     ApiError::check_limit("endpoint length", endpoint.len(), MAX_PUSH_ENDPOINT_BYTES)?;
     ApiError::check_limit("vapid_key length", vapid_key.as_ref().map_or(0, |key| key.len()), 32)
+}
+
+pub(crate) fn validate_initial_settings(
+    placement: &Placement,
+    initial: &InitialSettings,
+) -> Result<(), ApiError> {
+    let InitialSettings { account, incarnation, settings } = initial;
+    let route = &placement.route;
+    if (*account, *incarnation) != (route.account, route.incarnation)
+        || placement.initial_state.is_none()
+    {
+        let detail = format!(
+            "settings for incarnation {incarnation} of {account} need its route and an initial_state"
+        );
+        return Err(ApiError::new(ErrorCode::InvalidRequest, detail));
+    }
+    ApiError::check_limit(
+        "blocked sender count",
+        settings.blocked_senders.len(),
+        MAX_PAGE_BLOCKED_SENDERS,
+    )?;
+    ApiError::check_limit(
+        "push subscription count",
+        settings.push_subscriptions.len(),
+        MAX_ACTIVE_DEVICES,
+    )?;
+    settings.push_subscriptions.values().try_for_each(validate_push_subscription)
 }
 
 pub(crate) fn validate_standby_routes(

@@ -1,13 +1,13 @@
 //! The life cycle of one copy of an account's data: creation, activation, release and deletion.
 
 use strum::VariantArray;
-use vireo_protocol::{ApiError, CommittedRoute, Event, InitialState};
+use vireo_protocol::{AccountSettings, ApiError, CommittedRoute, Event, InitialState};
 
 use super::PlacementHandler;
 use crate::partition::get_slot;
 use crate::store::{
-    AccountEntry, Header, Hosting, OutboxId, OutgoingFlow, Stage, StorageId, Table, Timer,
-    WORK_LIMIT, build_counters_key, decode_row,
+    AccountEntry, Hosting, OutboxId, OutgoingFlow, Stage, StorageId, Table, Timer, WORK_LIMIT,
+    build_counters_key, decode_row,
 };
 use crate::timer::{TimerKind, TimerProgress};
 use crate::transaction::Transaction;
@@ -23,9 +23,13 @@ impl PlacementHandler<'_> {
     }
 
     /// Creates the data of a registered or recovered account.
-    pub(super) fn create_copy(&mut self, initial_state: &InitialState) -> Result<StorageId> {
+    pub(super) fn create_copy(
+        &mut self,
+        initial_state: &InitialState,
+        settings: &AccountSettings,
+    ) -> Result<StorageId> {
         let storage = self.allocate_storage()?;
-        self.transaction.insert_row(&storage.header_key(), &Header::default());
+        self.transaction.insert_settings(storage, settings, &initial_state.devices);
         self.transaction.insert_row(&storage.standby_routes_key(), &initial_state.standby_routes);
         self.transaction.write_devices(storage, None, &initial_state.devices);
         Ok(storage)

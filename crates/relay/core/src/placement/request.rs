@@ -1,14 +1,15 @@
 //! Requests to become an account's home, and their answers.
 
 use vireo_protocol::{
-    AccountResponse, ApiError, CommittedRoute, ErrorCode, Placement, PlacementStatus, Route, Signed,
+    AccountResponse, AccountSettings, ApiError, CommittedRoute, ErrorCode, InitialSettings,
+    Placement, PlacementStatus, Route, Signed,
 };
 
 use super::PlacementHandler;
 use super::import::Import;
 use crate::account::{
     RequestError, create_disk_full_error, create_moving_error, separate_refusal, validate_devices,
-    validate_standby_routes,
+    validate_initial_settings, validate_standby_routes,
 };
 use crate::damage::ignore_damage;
 use crate::store::{AccountEntry, PendingRoute, Stage};
@@ -20,13 +21,17 @@ impl PlacementHandler<'_> {
         mut entry: AccountEntry,
         request_id: RequestId,
         placement: &Placement,
+        settings: Option<&InitialSettings>,
     ) -> Result {
         let route = placement.route.record;
-        if let Err(error) = separate_refusal(self.admit_placement(&entry, placement))? {
+        let validity =
+            settings.map_or(Ok(()), |settings| validate_initial_settings(placement, settings));
+        if let Err(error) = validity.and(separate_refusal(self.admit_placement(&entry, placement))?)
+        {
             self.transaction.send_reply(request_id, Err(error));
             return Ok(());
         }
-        self.start_placement(&mut entry, placement)?;
+        self.start_placement(&mut entry, placement, settings.map(|initial| &initial.settings))?;
         if find_outcome(&entry, &route).is_none()
             && entry.retry_at.is_some()
             && self.waiters.len() < MAX_WAITERS_PER_ACCOUNT
@@ -41,7 +46,7 @@ impl PlacementHandler<'_> {
     pub fn handle_move_offer(&mut self, mut entry: AccountEntry, route: Signed<Route>) -> Result {
         let placement = Placement { route, initial_state: None };
         if separate_refusal(self.admit_placement(&entry, &placement))?.is_ok() {
-            self.start_placement(&mut entry, &placement)?;
+            self.start_placement(&mut entry, &placement, None)?;
         }
         Ok(())
     }
@@ -154,7 +159,12 @@ impl PlacementHandler<'_> {
     }
 
     /// Durably notes the route, unless it is decided or another one must be decided first.
-    fn start_placement(&mut self, entry: &mut AccountEntry, placement: &Placement) -> Result {
+    fn start_placement(
+        &mut self,
+        entry: &mut AccountEntry,
+        placement: &Placement,
+        settings: Option<&AccountSettings>,
+    ) -> Result {
         let route = placement.route;
         let is_renewal = is_renewal(entry, &route);
         // Only a copy can be aborted: in every other stage the directory may commit the route.
@@ -171,7 +181,9 @@ impl PlacementHandler<'_> {
             None => PendingRoute { route, storage: None, stage: Stage::Copy },
             Some(initial_state) => {
                 let stage = if route.version == 1 { Stage::Create } else { Stage::Claim(None) };
-                PendingRoute { route, storage: Some(self.create_copy(initial_state)?), stage }
+                let storage = self
+                    .create_copy(initial_state, settings.unwrap_or(&AccountSettings::default()))?;
+                PendingRoute { route, storage: Some(storage), stage }
             }
         };
         self.fail_placement(entry, &create_moving_error());

@@ -1,7 +1,5 @@
 //! The rules that decide a message's outcome: `Deliver` and `Cancel`.
 
-use std::time::Duration;
-
 use vireo_protocol::{Envelope, Event, ExpiryReason, MessageKey, Verdict};
 
 use super::IncomingFlow;
@@ -44,12 +42,7 @@ impl IncomingFlow<'_, '_> {
         }
 
         let refusal_reason = self.find_refusal_reason()?;
-        let is_full = refusal_reason.is_none()
-            && self.account.header.timeline_bytes
-                >= self.account.transaction.config.max_timeline_bytes;
-        if is_full {
-            self.account.schedule_trim(Duration::ZERO)?;
-        }
+        let is_full = refusal_reason.is_none() && !self.account.reclaim_timeline_quota()?;
         if is_full
             || self.is_over_flow_quota()
             || self.account.transaction.is_in_future(key)

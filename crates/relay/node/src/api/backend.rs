@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, DeviceId, KeyBundle, KeyQuery, Placement, Receipt,
-    RelayInfo, Signed,
+    AccountId, AccountRequest, ApiError, DeviceId, InitialSettings, KeyBundle, KeyQuery, Placement,
+    Receipt, RelayInfo, Signed,
 };
 
 use crate::api::{Invites, Reply, Sessions};
@@ -37,7 +37,12 @@ pub trait Backend: Send + Sync + 'static {
     );
 
     /// Queues an admitted registration, move or recovery.
-    fn send_placement(&self, placement: Placement, reply: Reply);
+    fn send_placement(
+        &self,
+        placement: Placement,
+        settings: Option<Signed<InitialSettings>>,
+        reply: Reply,
+    );
 
     /// Gets an account's keys from its home.
     fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>>;

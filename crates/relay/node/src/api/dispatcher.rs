@@ -181,7 +181,12 @@ async fn run_relay_request(service: &Service, request: Request) -> Result<Respon
             Response::Account(AccountResponse::Keys(service.backend.get_keys(query).await?))
         }
         Request::Place { placement, invite } => {
-            let status = service.place_account(placement, invite.as_deref()).await?;
+            let status = service.place_account(placement, None, invite.as_deref()).await?;
+            Response::Account(AccountResponse::Placement(status))
+        }
+        Request::Recover { placement, invite, settings } => {
+            let status =
+                service.place_account(placement, Some(settings), invite.as_deref()).await?;
             Response::Account(AccountResponse::Placement(status))
         }
         Request::GetRelay(relay) => Response::Relays(vec![service.get_descriptor(relay).await?]),
@@ -200,6 +205,7 @@ async fn run_relay_request(service: &Service, request: Request) -> Result<Respon
 fn estimate_response_bytes(request: &Request) -> usize {
     match request {
         Request::Account(AccountRequest::ReadTimeline(_)) => MAX_FRAME_BYTES,
+        Request::Account(AccountRequest::GetSettings(_)) => 200 * 1024,
         // A full device list has 66 KiB.
         Request::Account(AccountRequest::GetAccount) | Request::SampleRelays => 64 * 1024,
         // Less, so that a sender can query the members of a group concurrently.

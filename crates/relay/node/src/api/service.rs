@@ -5,8 +5,8 @@ use std::sync::Arc;
 use vireo_directory_client::{DescriptorCache, DirectoryClient};
 use vireo_protocol::call::AccountCall;
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, CommittedRoute, ErrorCode, FederationId, Placement,
-    PlacementStatus, Receipt, RelayDescriptor, RelayId, Response, Signed, Verify,
+    AccountId, AccountRequest, ApiError, CommittedRoute, ErrorCode, FederationId, InitialSettings,
+    Placement, PlacementStatus, Receipt, RelayDescriptor, RelayId, Response, Signed, Verify,
     check_standby_route_count,
 };
 
@@ -74,6 +74,7 @@ impl Service {
     pub(crate) async fn place_account(
         &self,
         placement: Placement,
+        settings: Option<Signed<InitialSettings>>,
         invite: Option<&str>,
     ) -> Result<PlacementStatus, ApiError> {
         if let Some(initial_state) = &placement.initial_state {
@@ -82,7 +83,7 @@ impl Service {
         }
         self.check_admission(&placement, invite).await?;
         let (reply, response) = Reply::channel();
-        self.backend.send_placement(placement, reply);
+        self.backend.send_placement(placement, settings, reply);
         Ok(Response::Account(response.await?).into_placement()?)
     }
 

@@ -236,6 +236,17 @@ impl SendQueue {
         let Some(subscription) = &mut self.subscription else { return };
         subscription.is_reading = false;
         match result {
+            // Only the response to `Subscribe` can report dropped entries.
+            Ok(page)
+                if request.request_id.is_none()
+                    && page.first_retained_position > subscription.pushed.position + 1 =>
+            {
+                let detail = format!(
+                    "the entries below position {} were dropped; subscribe again",
+                    page.first_retained_position
+                );
+                self.close(Some(ApiError::new(ErrorCode::Unavailable, detail)));
+            }
             Ok(page) => {
                 let newest = Cursor { incarnation: page.incarnation, position: page.last_position };
                 subscription.newest = subscription.newest.max(newest);

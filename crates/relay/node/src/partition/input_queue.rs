@@ -144,7 +144,7 @@ fn get_request_bytes(input: &Input) -> usize {
             submit.envelope.byte_count()
         }
         Input::Request { request, .. } => encode(request).len(),
-        Input::Place { placement, .. } => encode(placement).len(),
+        Input::Place { placement, settings, .. } => encode(&(placement, settings)).len(),
         Input::GetKeys { query, .. } => encode(query).len(),
         _ => 0,
     };

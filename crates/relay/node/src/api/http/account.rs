@@ -3,20 +3,21 @@
 use axum::Json;
 use axum::response::NoContent;
 use serde::Deserialize;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 use vireo_protocol::{
     AccountId, AccountInfo, AccountRequest, DeviceList, KeyBundle, KeyQuery, PrekeyUpload,
-    PushSubscription, Route, Signed, call,
+    PushSubscription, Route, SettingsPage, SettingsQuery, Signed, call,
 };
 
-use super::extract::{JsonBody, Path};
+use super::extract::{JsonBody, Path, Query};
 use super::{Problem, Routes, ServiceState};
 use crate::api::login::Caller;
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(get_account))
+        .routes(routes!(get_settings))
         .routes(routes!(close_account))
         .routes(routes!(set_devices))
         .routes(routes!(add_prekeys))
@@ -43,7 +44,29 @@ async fn get_account(service: ServiceState, caller: Caller) -> Result<Json<Accou
     Ok(Json(*service.call_partition(caller, call::get_account()).await?))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct SettingsParameters {
+    /// The last blocked sender of the previous page.
+    #[param(inline)]
+    after: Option<AccountId>,
+}
+
+/// Gets one page of the blocked senders, with the push subscriptions and the closure.
+#[utoipa::path(get, path = "/v1/account/settings", params(SettingsParameters),
+    responses((status = OK, body = SettingsPage)))]
+async fn get_settings(
+    service: ServiceState,
+    caller: Caller,
+    Query(SettingsParameters { after }): Query<SettingsParameters>,
+) -> Result<Json<SettingsPage>, Problem> {
+    let request = call::get_settings(SettingsQuery { after, known_digest: None });
+    Ok(Json(service.call_partition(caller, request).await?))
+}
+
 /// Closes the account permanently. Its timeline stays readable.
+///
+/// The token must be from a login with the account key.
 #[utoipa::path(post, path = "/v1/account/closure", responses((status = NO_CONTENT)))]
 async fn close_account(service: ServiceState, caller: Caller) -> UpdateResult {
     update_account(service, caller, AccountRequest::CloseAccount).await

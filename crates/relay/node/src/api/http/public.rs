@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 use vireo_protocol::{
-    AccountId, CommittedRoute, Cursor, Login, Nonce, Placement, PlacementStatus, ReadTimeline,
-    Receipt, RelayDescriptor, RelayId, RelayInfo, Signed, Timestamp, call,
+    AccountId, CommittedRoute, Cursor, InitialSettings, Login, Nonce, Placement, PlacementStatus,
+    ReadTimeline, Receipt, RelayDescriptor, RelayId, RelayInfo, Signed, Timestamp, call,
 };
 
 use super::extract::{JsonBody, Path};
@@ -72,6 +72,8 @@ struct PlacementRequest {
     placement: Placement,
     /// An invite code, if the relay requires one.
     invite: Option<String>,
+    /// For a recovery, the settings that apply from its first moment.
+    settings: Option<Signed<InitialSettings>>,
 }
 
 /// Registers, moves or recovers an account.
@@ -83,7 +85,11 @@ async fn place_account(
     service: ServiceState,
     JsonBody(request): JsonBody<PlacementRequest>,
 ) -> Result<Json<PlacementStatus>, Problem> {
-    Ok(Json(service.place_account(request.placement, request.invite.as_deref()).await?))
+    Ok(Json(
+        service
+            .place_account(request.placement, request.settings, request.invite.as_deref())
+            .await?,
+    ))
 }
 
 /// A challenge for one login within 60 seconds.
