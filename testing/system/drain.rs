@@ -32,6 +32,28 @@ async fn accounts_spread_over_admitting_destinations_and_outlive_the_source() {
 }
 
 #[tokio::test]
+async fn decommission_and_reset_refuse_while_accounts_remain() {
+    let federation = TestFederation::start(2).await;
+    let (contact, accounts) = create_accounts(&federation, 3, &[]).await;
+    accounts[0].0.move_to(federation.get_relay(1).id).await.unwrap();
+    let config = federation.get_node(0).config_path.to_str().unwrap();
+    let run_command = async |arguments: &[&str]| {
+        run_cli(&[&["relay"], arguments, &["--yes", "--config", config]].concat(), "").await
+    };
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    for command in ["decommission", "reset"] {
+        let detail = run_command(&[command]).await.expect_error("accounts_remaining");
+        assert!(detail.contains(" 2 account"), "{detail}");
+    }
+    federation.remove_fault(outage).await.unwrap();
+    contact.deliver_text(accounts[1].0.id, "still served").await;
+
+    federation.get_node(0).kill().await.unwrap();
+    run_command(&["decommission", "--discard-accounts"]).await.expect_success();
+    run_command(&["decommission"]).await.expect_success();
+}
+
+#[tokio::test]
 async fn drain_resumes_after_power_loss_of_the_source_and_of_a_destination() {
     let federation = TestFederation::start(3).await;
     let (contact, accounts) = create_accounts(&federation, 60, &[1, 2]).await;

@@ -11,7 +11,9 @@ use vireo_faults::Fault;
 use vireo_protocol::{Receipt, Request, SecretKey};
 
 use crate::recovery::{assert_conversation_resumes, start_conversation};
-use crate::support::{BINARY, RawSocket, TIMEOUT, TestFederation, run_cli, stop_node, wait_until};
+use crate::support::{
+    BINARY, RawSocket, TIMEOUT, TestAccount, TestFederation, run_cli, stop_node, wait_until,
+};
 
 #[tokio::test]
 async fn older_copy_is_refused_and_the_newest_data_directory_still_serves() {
@@ -33,6 +35,91 @@ async fn older_copy_is_refused_and_the_newest_data_directory_still_serves() {
     fs::rename(newest, &node.data_directory).unwrap();
     node.start().unwrap();
     assert_eq!(alice.read_texts().await, ["after the snapshot"]);
+}
+
+#[tokio::test]
+async fn newest_data_starts_after_a_stale_copy_that_the_directory_accepted_is_refused() {
+    let federation = TestFederation::start(1).await;
+    let (relay, node) = (federation.get_relay(0), federation.get_node(0));
+    let alice = federation.create_account(0).await;
+    let directory_nodes = federation.cluster().directory_nodes();
+    for directory_node in directory_nodes {
+        directory_node.kill().await.unwrap();
+    }
+    let other_copy = take_snapshot(node);
+    // The device's first receipt may be older than the snapshot, and the next was possibly in it.
+    let (mut texts, mut receipts) = (Vec::new(), Vec::new());
+    wait_until(async || {
+        texts.push(texts.len().to_string());
+        alice.deliver_text(alice.id, texts.last().unwrap()).await;
+        receipts.extend(alice.session.state().borrow().receipt);
+        receipts.dedup();
+        receipts.len() == 4
+    })
+    .await;
+    let (account_key, device_key, route) =
+        (alice.account_key.clone(), alice.device_key.clone(), alice.route());
+    drop(alice);
+    node.kill().await.unwrap();
+    directory_nodes.iter().for_each(|node| node.start().unwrap());
+    let swap_copies = || {
+        let temporary = node.root_directory.join("temporary");
+        fs::rename(&node.data_directory, &temporary).unwrap();
+        fs::rename(&other_copy, &node.data_directory).unwrap();
+        fs::rename(&temporary, &other_copy).unwrap();
+    };
+    let start_node = async || {
+        node.start().unwrap();
+        node.wait_until_ready(TIMEOUT).await.unwrap();
+    };
+    let present_receipt = async |receipt| {
+        RawSocket::connect(relay).await.send_request(Request::PresentReceipt(receipt)).await
+    };
+
+    swap_copies();
+    start_node().await;
+    let stale_receipt =
+        create_directory_client(&federation, 0).renew_lease(None).await.unwrap().receipt.unwrap();
+    node.kill().await.unwrap();
+    // Nothing has exposed the stale copy yet, so the newest data records a rollback.
+    swap_copies();
+    assert_start_is_refused(node).await;
+    swap_copies();
+    start_node().await;
+    present_receipt(receipts[3]).await.unwrap_err();
+    assert!(!node.wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert_start_is_refused(node).await;
+
+    swap_copies();
+    start_node().await;
+    present_receipt(stale_receipt).await.unwrap();
+    let alice = TestAccount::log_in(&federation.client, account_key, device_key, route).await;
+    assert_eq!(alice.read_texts().await, texts);
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    alice.deliver_text(alice.id, "after a restart").await;
+    node.kill().await.unwrap();
+    swap_copies();
+    assert_start_is_refused(node).await;
+}
+
+#[tokio::test]
+async fn mistyped_data_directory_is_named_and_leaves_the_data_usable() {
+    let federation = TestFederation::start(1).await;
+    let (node, alice) = (federation.get_node(0), federation.create_account(0).await);
+    stop_node(node).await;
+    let mut config: toml::Table = fs::read_to_string(&node.config_path).unwrap().parse().unwrap();
+    config["data_directory"] = "mistyped".into();
+    let config_path = node.root_directory.join("edited.toml");
+    fs::write(&config_path, config.to_string()).unwrap();
+
+    let output = run_cli(&["relay", "run", "--config", config_path.to_str().unwrap()], "").await;
+    let detail = output.expect_error("failed");
+    assert!(
+        detail.contains("mistyped: rollback detected") && !detail.contains("reset"),
+        "{detail}"
+    );
+    node.start().unwrap();
+    alice.deliver_text(alice.id, "still served").await;
 }
 
 #[tokio::test]
@@ -142,9 +229,7 @@ async fn original_stops_if_its_copy_renews_first_at_a_new_directory_leader() {
     let federation = TestFederation::start(2).await;
     let (node, directory_nodes) = (federation.get_node(1), federation.cluster().directory_nodes());
     let (config_path, _ports) = create_exact_copy(&federation, node).await;
-    let key = federation.get_relay(1).key.clone();
-    let options = ClientOptions { key, source_address: None, timeout: TIMEOUT };
-    let directory = DirectoryClient::new(federation.cluster().federation().clone(), options);
+    let directory = create_directory_client(&federation, 1);
     let read_boot_id = async || directory.renew_lease(None).await.unwrap().receipt.unwrap().boot_id;
     let original_boot_id = read_boot_id().await;
     node.send_signal(Signal::STOP).unwrap();
@@ -182,6 +267,12 @@ async fn receipt_from_a_device_stops_the_relay_permanently_only_if_the_relay_sig
     assert_start_is_refused(node).await;
 }
 
+fn create_directory_client(federation: &TestFederation, relay_index: usize) -> DirectoryClient {
+    let key = federation.get_relay(relay_index).key.clone();
+    let options = ClientOptions { key, source_address: None, timeout: TIMEOUT };
+    DirectoryClient::new(federation.cluster().federation().clone(), options)
+}
+
 async fn assert_start_is_refused(node: &Node) {
     let log_length = fs::read(node.log_path()).unwrap().len();
     node.start().unwrap();
@@ -192,7 +283,8 @@ async fn assert_start_is_refused(node: &Node) {
     .await;
     assert!(!node.exit_status().unwrap().success());
     let log = fs::read_to_string(node.log_path()).unwrap().split_off(log_length);
-    assert!(log.contains("rollback detected") && log.contains("vireo relay reset"), "{log}");
+    let expected = format!("data_directory {}: rollback detected", node.data_directory.display());
+    assert!(log.contains(&expected) && !log.contains("relay reset"), "{log}");
 }
 
 /// Returns the config of a copy of the idle `node`, and its API, peer and metrics ports.

@@ -10,8 +10,8 @@ use vireo_relay::{LinkFrame, create_link_codec};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check_round_trip::<RelayFrame>(bytes);
-    check_round_trip::<vireo_directory_client::Request>(bytes);
-    check_round_trip::<vireo_directory_client::Response>(bytes);
+    check_round_trip::<directory::Request>(bytes);
+    check_round_trip::<directory::Response>(bytes);
     match check_round_trip::<LinkFrame>(bytes) {
         Some(LinkFrame::Message(message)) => drop(verify_value(message)),
         Some(LinkFrame::Receipt(receipt)) => drop(verify_value(receipt)),

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use vireo_directory_client::{ClientOptions, Consistency, DirectoryClient};
+use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::{Fault, Target};
+use vireo_protocol::directory::Consistency;
 
 use super::MockRelay;
 use crate::replication::verify_old_disk_waits;

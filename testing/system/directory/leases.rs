@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use vireo_directory_client::ReceiptUpdate;
 use vireo_faults::{Fault, Target};
+use vireo_protocol::directory::ReceiptUpdate;
 use vireo_protocol::{ErrorCode, Receipt, RegisterOperation, Route, Signed};
 
 use super::{MockRelay, get_refusal_code};

@@ -95,6 +95,32 @@ async fn operator_creates_a_federation_admits_a_relay_and_replaces_every_node() 
 }
 
 #[tokio::test]
+async fn admission_after_a_revocation_restores_service_without_a_restart() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.lease_period = std::time::Duration::from_secs(5)
+    })
+    .await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    alice.deliver_text(bob.id, "before").await;
+    let (config, relay) =
+        (&federation.cluster().directory_nodes()[0].config_path, federation.get_relay(1).id);
+    let peer_api = HttpClient::new(federation.get_relay(0));
+    for outlasts_lease in [false, true] {
+        run_command(config, &format!("revoke {relay} --config ROOT")).await.expect_success();
+        wait_until(async || peer_api.get("/v1/relays").await.1["relays"] == serde_json::json!([]))
+            .await;
+        let key = alice.send_text(bob.id, "during").await;
+        wait_until(async || !outlasts_lease || !federation.get_node(1).is_ready().await).await;
+
+        run_command(config, &format!("admit {relay} --config ROOT")).await.expect_success();
+        federation.wait_for_descriptors().await;
+        assert_eq!(alice.wait_for_resolution(key).await, vireo_protocol::MessageStatus::Delivered);
+        bob.deliver_text(alice.id, "after").await;
+    }
+    assert_eq!(bob.read_texts().await, ["before", "during", "during"]);
+}
+
+#[tokio::test]
 async fn running_relay_learns_the_membership_and_restarts_without_the_nodes_of_its_file() {
     let federation = TestFederation::start(1).await;
     let (cluster, relay_node) = (federation.cluster(), federation.get_node(0));

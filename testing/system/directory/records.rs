@@ -2,7 +2,8 @@
 
 use tokio::net::TcpListener;
 use vireo_cluster::PortReservation;
-use vireo_directory_client::{Change, ChangeFeed, DescriptorCache};
+use vireo_directory_client::{ChangeFeed, DescriptorCache};
+use vireo_protocol::directory::Change;
 use vireo_protocol::{
     AccountId, Digest, ErrorCode, RegisterOperation, Release, Route, SecretKey, Verify,
 };

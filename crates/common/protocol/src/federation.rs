@@ -66,3 +66,5 @@ impl Signable for Receipt {
         self.relay.0
     }
 }
+#[path = "directory/mod.rs"]
+pub mod directory;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use vireo_protocol::directory::*;
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
 use vireo_protocol::{
     AccountId, ApiError, CommittedRoute, ErrorCode, FederationId, FederationInfo, InvalidSignature,
@@ -13,10 +14,6 @@ use vireo_protocol::{
 use vireo_transport::{DialPolicy, Dialer, Identity};
 
 use crate::nodes::NodePool;
-use crate::{
-    ChangePage, Consistency, MAX_OPERATION_COUNT, MAX_RELAY_COUNT, NodeStatus, OperationResult,
-    ProbeResult, Query, ReceiptUpdate, RelayRecord, RelayRequest, Renewal, Request, Response,
-};
 
 /// A client of one directory. Clones share its connections, which open on demand.
 ///
@@ -99,10 +96,7 @@ impl DirectoryClient {
 
     /// Returns the status of a ready node.
     pub async fn get_status(&self) -> Result<NodeStatus, DirectoryError> {
-        match self.execute_request(Request::GetStatus).await? {
-            Response::Status(status) => Ok(status),
-            _ => Err(DirectoryError::UnexpectedResponse),
-        }
+        self.execute_request(GetStatus).await
     }
 
     /// Returns the current route of `account`, with verified signatures.
@@ -154,7 +148,8 @@ impl DirectoryClient {
         let mut records: Vec<RelayRecord> = Vec::new();
         while records.len() <= MAX_RELAY_COUNT {
             let after = records.last().map(|record| record.relay);
-            let page = self.read_relays(Query::Relays { after }, Consistency::Linearizable).await?;
+            let page = self.execute_request(ListRelays { after }).await?;
+            Vec::from_iter(page.iter().map(|record| &record.descriptor)).verify(self.federation)?;
             if page.is_empty() {
                 return Ok(records);
             }
@@ -171,12 +166,11 @@ impl DirectoryClient {
     ) -> Result<Vec<OperationResult>, DirectoryError> {
         let mut calls = Vec::new();
         for chunk in operations.chunks(MAX_OPERATION_COUNT) {
-            let request = Request::Relay(RelayRequest::ApplyOperations(chunk.to_vec()));
             calls.push(async move {
-                match self.execute_request(request).await? {
-                    Response::Registers(results) if results.len() == chunk.len() => Ok(results),
-                    _ => Err(DirectoryError::UnexpectedResponse),
-                }
+                check_length(
+                    self.execute_request(ApplyOperations(chunk.to_vec())).await?,
+                    chunk.len(),
+                )
             });
         }
         Ok(try_join_all(calls).await?.concat())
@@ -187,7 +181,7 @@ impl DirectoryClient {
         &self,
         descriptor: Signed<RelayDescriptor>,
     ) -> Result<(), DirectoryError> {
-        self.execute_write(Request::Relay(RelayRequest::PublishDescriptor(descriptor))).await
+        self.execute_request(PublishDescriptor(descriptor)).await
     }
 
     /// Renews this relay's lease. The caller verifies the signatures in the answer.
@@ -195,18 +189,33 @@ impl DirectoryClient {
         &self,
         update: Option<ReceiptUpdate>,
     ) -> Result<Renewal, DirectoryError> {
-        match self.execute_request(Request::Relay(RelayRequest::RenewLease(update))).await? {
-            Response::Renewal(renewal) => Ok(renewal),
-            _ => Err(DirectoryError::UnexpectedResponse),
+        self.execute_request(RenewLease(update)).await
+    }
+
+    /// Reports that this relay's store is rolled back, and returns the relay's withdrawn boot ids.
+    pub async fn report_rollback(
+        &self,
+        report: ReportRollback,
+    ) -> Result<Vec<u64>, DirectoryError> {
+        self.execute_request(report).await
+    }
+
+    /// Returns the number of accounts whose home is this relay. The directory reads every account.
+    pub async fn count_accounts(&self) -> Result<u64, DirectoryError> {
+        let (mut account_count, mut after) = (0, None);
+        loop {
+            let page = self.execute_request(CountAccounts { after }).await?;
+            account_count += page.account_count;
+            after = page.cursor;
+            if after.is_none() {
+                return Ok(account_count);
+            }
         }
     }
 
     /// Returns whether the directory can reach each address that this relay has published.
     pub async fn probe_relay(&self) -> Result<Vec<ProbeResult>, DirectoryError> {
-        match self.execute_request(Request::Relay(RelayRequest::ProbeAddresses)).await? {
-            Response::Probes(results) => Ok(results),
-            _ => Err(DirectoryError::UnexpectedResponse),
-        }
+        self.execute_request(ProbeAddresses).await
     }
 
     /// Ends this relay's membership permanently, so that its accounts recover without waiting for
@@ -215,7 +224,7 @@ impl DirectoryClient {
         &self,
         successor: Option<RelayId>,
     ) -> Result<(), DirectoryError> {
-        self.execute_write(Request::Relay(RelayRequest::Decommission { successor })).await
+        self.execute_request(Decommission { successor }).await
     }
 
     /// Admits `relay` or revokes its admission. Needs the federation's key.
@@ -224,25 +233,12 @@ impl DirectoryClient {
         relay: RelayId,
         is_admitted: bool,
     ) -> Result<(), DirectoryError> {
-        self.execute_write(Request::SetAdmission { relay, is_admitted }).await
+        self.execute_request(SetAdmission { relay, is_admitted }).await
     }
 
     /// Removes the node at `address`, if it is a member. Needs the federation's key.
     pub async fn remove_member(&self, address: String) -> Result<(), DirectoryError> {
-        self.execute_write(Request::RemoveMember { address }).await
-    }
-
-    pub(crate) async fn read_changes(
-        &self,
-        after: Option<u64>,
-    ) -> Result<ChangePage, DirectoryError> {
-        match self
-            .execute_request(Request::Read(Query::Changes { after }, Consistency::Stale))
-            .await?
-        {
-            Response::Changes(page) => Ok(page),
-            _ => Err(DirectoryError::UnexpectedResponse),
-        }
+        self.execute_request(RemoveMember { address }).await
     }
 
     /// Returns a route of each account, in order. The caller verifies the signatures. With
@@ -254,13 +250,8 @@ impl DirectoryClient {
     ) -> Result<Vec<Option<CommittedRoute>>, DirectoryError> {
         let mut routes = Vec::with_capacity(accounts.len());
         for chunk in accounts.chunks(MAX_LOOKUP_ACCOUNTS) {
-            match self
-                .execute_request(Request::Read(Query::Routes(chunk.to_vec()), consistency))
-                .await?
-            {
-                Response::Routes(page) if page.len() == chunk.len() => routes.extend(page),
-                _ => return Err(DirectoryError::UnexpectedResponse),
-            }
+            let request = ReadRoutes { accounts: chunk.to_vec(), consistency };
+            routes.extend(check_length(self.execute_request(request).await?, chunk.len())?);
         }
         let mut pairs = accounts.iter().zip(&routes);
         if pairs.any(|(&account, route)| route.is_some_and(|route| route.account != account)) {
@@ -269,48 +260,36 @@ impl DirectoryClient {
         Ok(routes)
     }
 
-    pub(crate) async fn read_relay(
+    /// Returns the record of `relay`, with a verified descriptor.
+    pub async fn read_relay(
         &self,
         relay: RelayId,
         consistency: Consistency,
     ) -> Result<Option<RelayRecord>, DirectoryError> {
-        let record = self.read_relays(Query::Relay(relay), consistency).await?.pop();
+        let record = self.execute_request(ReadRelay { relay, consistency }).await?;
         let descriptor = record.as_ref().and_then(|record| record.descriptor.as_ref());
         if descriptor.is_some_and(|descriptor| descriptor.relay != relay) {
             return Err(DirectoryError::UnexpectedResponse);
         }
+        descriptor.verify(self.federation)?;
         Ok(record)
     }
 
-    async fn read_relays(
+    pub(crate) async fn execute_request<R: TypedRequest>(
         &self,
-        query: Query,
-        consistency: Consistency,
-    ) -> Result<Vec<RelayRecord>, DirectoryError> {
-        let Response::Relays(records) =
-            self.execute_request(Request::Read(query, consistency)).await?
-        else {
-            return Err(DirectoryError::UnexpectedResponse);
-        };
-        let descriptors: Vec<_> = records.iter().map(|record| &record.descriptor).collect();
-        descriptors.verify(self.federation)?;
-        Ok(records)
-    }
-
-    async fn execute_write(&self, request: Request) -> Result<(), DirectoryError> {
-        match self.execute_request(request).await? {
-            Response::Done => Ok(()),
-            _ => Err(DirectoryError::UnexpectedResponse),
-        }
-    }
-
-    async fn execute_request(&self, request: Request) -> Result<Response, DirectoryError> {
+        request: R,
+    ) -> Result<R::Output, DirectoryError> {
         let Ok(result) =
-            tokio::time::timeout(self.timeout, self.pool.execute_request(request)).await
+            tokio::time::timeout(self.timeout, self.pool.execute_request(request.into())).await
         else {
             let cause = self.pool.get_last_error().unwrap_or_else(|| "no response".to_owned());
             return Err(DirectoryError::Unavailable { timeout: self.timeout, cause });
         };
-        result.map_err(DirectoryError::Refused)
+        R::extract_output(result.map_err(DirectoryError::Refused)?)
+            .ok_or(DirectoryError::UnexpectedResponse)
     }
+}
+
+fn check_length<T>(items: Vec<T>, expected: usize) -> Result<Vec<T>, DirectoryError> {
+    if items.len() == expected { Ok(items) } else { Err(DirectoryError::UnexpectedResponse) }
 }

@@ -10,10 +10,9 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 use tokio_util::codec::Framed;
 use vireo_protocol::ApiError;
+use vireo_protocol::directory::{NodeStatus, Request, RequestFrame, Response, ResponseFrame};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_transport::{ClientStream, FrameCodec};
-
-use crate::{NodeStatus, Request, RequestFrame, Response, ResponseFrame};
 
 /// A request and the destination of its result.
 pub(crate) type Call = (Request, oneshot::Sender<Result<Response, ApiError>>);
@@ -35,7 +34,7 @@ pub(crate) async fn run_connection(
             let permit = permits.acquire().await;
             let Some((request, reply)) = calls.recv().await else { break };
             // Serving calls that have timed out would keep an overloaded node overloaded.
-            if reply.is_closed() && request != Request::GetStatus {
+            if reply.is_closed() && !matches!(request, Request::GetStatus(_)) {
                 continue;
             }
             pending.lock().insert(request_id, (reply, Instant::now(), permit));
@@ -54,7 +53,7 @@ pub(crate) async fn run_connection(
             let ResponseFrame { request_id, result } =
                 frame.ok_or(io::ErrorKind::UnexpectedEof)??;
             let call = pending.lock().remove(&request_id);
-            if let Ok(Response::Status(status)) = &result {
+            if let Ok(Response::GetStatus(status)) = &result {
                 handle_status(status, call.as_ref().map(|(_, sent, _)| sent.elapsed()));
             }
             if let Some((reply, ..)) = call {

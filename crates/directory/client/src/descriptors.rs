@@ -6,11 +6,12 @@ use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
+use vireo_protocol::directory::{Admission, Consistency, RelayRecord};
 use vireo_protocol::{RelayDescriptor, RelayId, Signed};
 
-use crate::{Admission, Consistency, DirectoryClient, DirectoryError, RelayRecord};
+use crate::{DirectoryClient, DirectoryError};
 
-/// Verified descriptors of admitted relays, so at most [`crate::MAX_RELAY_COUNT`]. Clones share them.
+/// Verified descriptors of admitted relays, so at most `MAX_RELAY_COUNT`. Clones share them.
 #[derive(Clone)]
 pub struct DescriptorCache {
     client: DirectoryClient,

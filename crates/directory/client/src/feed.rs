@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
+use vireo_protocol::directory::{Change, ReadChanges};
 
-use crate::{Change, DirectoryClient};
+use crate::DirectoryClient;
 
 /// Follows the directory's changes from the time of its first answer, across failovers and outages.
 pub struct ChangeFeed {
@@ -40,7 +41,8 @@ impl ChangeFeed {
     async fn poll_changes(&mut self) -> Vec<Change> {
         sleep_until(self.next_poll_time).await;
         self.next_poll_time = Instant::now() + POLL_INTERVAL;
-        let Ok(page) = self.client.read_changes(self.sequence).await else { return Vec::new() };
+        let request = ReadChanges { after: self.sequence };
+        let Ok(page) = self.client.execute_request(request).await else { return Vec::new() };
         self.sequence = Some(page.sequence);
         if page.has_more {
             self.next_poll_time = Instant::now();

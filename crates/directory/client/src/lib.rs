@@ -1,4 +1,4 @@
-//! The client of a federation's directory, and the messages that it exchanges with the nodes.
+//! The client of a federation's directory.
 //!
 //! `docs/directory.md` is the specification.
 
@@ -6,11 +6,9 @@ mod client;
 mod connection;
 mod descriptors;
 mod feed;
-mod messages;
 mod nodes;
 mod topology;
 
 pub use client::{ClientOptions, DirectoryClient, DirectoryError};
 pub use descriptors::DescriptorCache;
 pub use feed::ChangeFeed;
-pub use messages::*;

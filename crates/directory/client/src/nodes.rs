@@ -9,12 +9,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
+use vireo_protocol::directory::{DIRECTORY_PROTOCOL, GetStatus, NodeStatus, Request, Response};
 use vireo_protocol::{ApiError, ErrorCode, FederationId};
 use vireo_transport::{Backoff, Dialer};
 
 use crate::connection::{Call, MAX_PENDING_CALL_COUNT, run_connection};
 use crate::topology::{Node, Topology};
-use crate::{Consistency, NodeStatus, Request, Response};
 
 /// The known nodes of one directory, and the connections to them.
 pub(crate) struct NodePool {
@@ -47,8 +47,7 @@ impl NodePool {
         self: &Arc<Self>,
         request: Request,
     ) -> Result<Response, ApiError> {
-        let needs_leader =
-            !matches!(request, Request::GetStatus | Request::Read(_, Consistency::Stale));
+        let needs_leader = request.needs_leader();
         let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, PROBE_INTERVAL);
         loop {
             self.probe_nodes(IDLE_PROBE_INTERVAL);
@@ -127,7 +126,7 @@ impl NodePool {
     }
 
     fn probe_node(self: &Arc<Self>, address: &str, node: &mut Node) {
-        let probe = (Request::GetStatus, oneshot::channel().0);
+        let probe = (GetStatus.into(), oneshot::channel().0);
         let is_sent = self.get_connection(address, node).try_send(probe).is_ok();
         node.unanswered_probe_time = is_sent.then(Instant::now);
     }
@@ -168,7 +167,7 @@ async fn serve_calls(
             pool.topology_changed.notify_waiters();
         }
     };
-    let result = match dialer.dial(&address, &federation.0, crate::DIRECTORY_PROTOCOL).await {
+    let result = match dialer.dial(&address, &federation.0, DIRECTORY_PROTOCOL).await {
         Ok(stream) => run_connection(stream, &mut calls, handle_status)
             .await
             .map_err(|error| format!("the connection to {address} failed: {error}")),

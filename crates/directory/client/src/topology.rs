@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
+use vireo_protocol::directory::NodeStatus;
 
-use crate::NodeStatus;
 use crate::connection::Call;
 
 #[derive(Default)]
@@ -139,9 +139,9 @@ const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(15);
 #[cfg(test)]
 mod tests {
     use vireo_protocol::Timestamp;
+    use vireo_protocol::directory::DirectoryMember;
 
     use super::*;
-    use crate::DirectoryMember;
 
     /// The first of `addresses` is the leader.
     fn create_status(term: u64, addresses: &[&str]) -> NodeStatus {

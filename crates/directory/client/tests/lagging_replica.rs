@@ -6,6 +6,7 @@ use futures_util::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use tokio_util::codec::Framed;
 use vireo_directory_client::*;
+use vireo_protocol::directory::*;
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{
     CommittedRoute, FederationInfo, RelayDescriptor, Route, SecretKey, Timestamp,
@@ -29,10 +30,10 @@ async fn revoked_relay_is_not_cached_until_the_leader_admits_it_again() {
     let current_record = Arc::new(Mutex::new(admitted.clone()));
     let (stale_record, leader_record) = (admitted.clone(), current_record.clone());
     let cache = DescriptorCache::new(start_directory(&key, move |consistency| {
-        Response::Relays(vec![match consistency {
+        Response::ReadRelay(Some(match consistency {
             Consistency::Stale => stale_record.clone(),
             Consistency::Linearizable => leader_record.lock().clone(),
-        }])
+        }))
     }));
     assert_eq!(cache.get(relay).await.unwrap(), descriptor);
 
@@ -55,7 +56,7 @@ async fn only_a_superseded_route_is_read_again_from_the_leader() {
     let signature = key.sign(key.to_id(), outdated).signature;
     let client = start_directory(&key, move |consistency| {
         let route = if consistency == Consistency::Stale { outdated } else { current };
-        Response::Routes(vec![Some(CommittedRoute {
+        Response::ReadRoutes(vec![Some(CommittedRoute {
             route,
             account_signature: signature,
             directory_signature: signature,
@@ -91,8 +92,9 @@ fn start_directory(
         let mut connection = Framed::new(listener.accept().await.stream, codec);
         while let Some(Ok(RequestFrame { request_id, request })) = connection.next().await {
             let result = Ok(match request {
-                Request::Read(_, consistency) => answer_read(consistency),
-                _ => Response::Status(status.clone()),
+                Request::ReadRelay(ReadRelay { consistency, .. })
+                | Request::ReadRoutes(ReadRoutes { consistency, .. }) => answer_read(consistency),
+                _ => Response::GetStatus(status.clone()),
             });
             connection.send(ResponseFrame { request_id, result }).await.unwrap();
         }

@@ -1,15 +1,15 @@
 //! The directory node. `docs/directory.md` describes its data and its protocol.
 //!
+//! It runs the rules of `vireo-directory-core` on a replicated store.
 //! Every node answers queries from its applied state. The leader also owns the one writer, and
 //! answers a write only once it is durable on a quorum.
 
 mod config;
+mod connections;
 mod leader;
 mod metrics;
 mod node;
-mod queries;
 mod reachability;
-mod rows;
 mod server;
 mod service;
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use tokio_util::sync::CancellationToken;
 use vireo_config::{ConfigError, read_key_file};
-use vireo_directory_client::DIRECTORY_PROTOCOL;
 use vireo_metrics::serve_metrics;
 use vireo_protocol::FederationId;
+use vireo_protocol::directory::DIRECTORY_PROTOCOL;
 use vireo_replication::{Replica, ReplicaOptions, ReplicationError};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
@@ -37,7 +37,14 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
         let Some(listener) = metrics_listener else { return std::future::pending().await };
         let (registry, service) =
             (service.metrics.build_registry(&service.replica), service.clone());
-        let check_readiness = move || service.check_readiness().map_err(|error| error.detail);
+        let check_readiness = move || {
+            service
+                .replica
+                .subscribe_status()
+                .borrow()
+                .check_readiness()
+                .map_err(|error| error.to_string())
+        };
         serve_metrics(listener, registry, check_readiness).await
     };
     let result = tokio::select! {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use vireo_directory_client::ProbeResult;
 use vireo_protocol::RelayDescriptor;
+use vireo_protocol::directory::ProbeResult;
 use vireo_transport::DialPolicy;
 
 /// Opens and closes a TCP connection to each address of `descriptor`, without sending any data.

@@ -10,11 +10,15 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, FramedWrite};
-use vireo_directory_client::{Request, RequestFrame, ResponseFrame, UNSOLICITED_REQUEST_ID};
+use vireo_directory_core::Caller;
+use vireo_protocol::RelayId;
+use vireo_protocol::directory::{
+    Request, RequestFrame, Response, ResponseFrame, UNSOLICITED_REQUEST_ID,
+};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_transport::{Accepted, FrameCodec, Listener};
 
-use crate::service::{Caller, Service};
+use crate::service::Service;
 
 /// The limits of a class of clients. Devices cannot exhaust those of the relays.
 struct Limits {
@@ -77,7 +81,9 @@ async fn serve_connection(
     service: Arc<Service>,
     class: Arc<ClientClass>,
 ) -> io::Result<()> {
-    let caller = Caller { key: accepted.peer_key, connection: Arc::new(()) };
+    let connection = service.connections.add_connection();
+    let caller = Caller { relay: RelayId(accepted.peer_key), connection: connection.id };
+    let get_status = || service.get_status().map(Response::GetStatus);
     let (reader, writer) = tokio::io::split(accepted.stream);
     let mut frames =
         FramedRead::new(reader, FrameCodec::<RequestFrame>::new(class.limits.request_bytes));
@@ -91,10 +97,10 @@ async fn serve_connection(
                     return Ok(());
                 };
                 // A probe measures the network, so it does not queue behind other requests.
-                if request == Request::GetStatus {
-                    (request_id, service.get_status(), None)
+                if let Request::GetStatus(_) = request {
+                    (request_id, get_status(), None)
                 } else {
-                    let (service, caller) = (service.clone(), caller.clone());
+                    let service = service.clone();
                     let permit = class.request_permits.clone().acquire_owned();
                     requests.spawn(async move {
                         let permit = permit.await.ok();
@@ -104,7 +110,7 @@ async fn serve_connection(
                 }
             }
             Some(response) = requests.join_next() => response?,
-            Ok(()) = status.changed() => (UNSOLICITED_REQUEST_ID, service.get_status(), None),
+            Ok(()) = status.changed() => (UNSOLICITED_REQUEST_ID, get_status(), None),
         };
         timeout(WRITE_TIMEOUT, responses.send(ResponseFrame { request_id, result })).await??;
     }

@@ -1,31 +1,28 @@
 //! Authorizes each request and runs it on the reader or the leader, with bounded concurrency.
 
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use vireo_directory_client::{
-    Admission, Consistency, DirectoryMember, MAX_OPERATION_COUNT, NodeStatus, Query, RelayRequest,
-    Request, Response,
-};
-use vireo_protocol::{ApiError, ErrorCode, RegisterOperation, RelayId, SecretKey, Timestamp};
+use vireo_directory_core::{Caller, RequestError, Transaction, prepare_operations, queries};
+use vireo_protocol::directory::*;
+use vireo_protocol::{ApiError, CommittedRoute, ErrorCode, RelayId, SecretKey, Timestamp};
 use vireo_replication::{Member, Replica, ReplicationError, Role};
-use vireo_storage::Urgency;
+use vireo_storage::{Reader, Urgency};
 use vireo_transport::PublicKey;
 
 use crate::DirectoryConfig;
-use crate::leader::{Leader, LeaderHandle, prepare_operations};
+use crate::connections::OpenConnections;
+use crate::leader::LeaderHandle;
 use crate::metrics::Metrics;
-use crate::queries::answer_query;
 use crate::reachability::probe_descriptor;
-use crate::rows::{CHANGE_SEQUENCE, RELAYS};
 
 /// The state that all connections of a node share.
 pub(crate) struct Service {
     pub replica: Replica,
     pub metrics: Metrics,
-    config: Arc<DirectoryConfig>,
+    pub connections: OpenConnections,
+    config: DirectoryConfig,
     key: SecretKey,
     leader: Mutex<Option<LeaderHandle>>,
     query_permits: Semaphore,
@@ -34,20 +31,8 @@ pub(crate) struct Service {
     /// One for each register operation, held until it is durable.
     operation_permits: Semaphore,
     probe_permits: Semaphore,
-}
-
-/// An authenticated client.
-#[derive(Clone)]
-pub(crate) struct Caller {
-    pub key: PublicKey,
-    /// Identifies the connection, and is dropped with it.
-    pub connection: Arc<()>,
-}
-
-impl Caller {
-    pub fn relay(&self) -> RelayId {
-        RelayId(self.key)
-    }
+    /// One, held while a page of all registers is in memory.
+    scan_permits: Semaphore,
 }
 
 impl Service {
@@ -56,10 +41,12 @@ impl Service {
         Self {
             replica,
             metrics: Metrics::default(),
-            config: Arc::new(config),
+            connections: OpenConnections::default(),
+            config,
             key,
             leader: Mutex::new(None),
             probe_permits: Semaphore::new(MAX_CONCURRENT_PROBE_COUNT),
+            scan_permits: Semaphore::new(1),
             query_permits: Semaphore::new(MAX_CONCURRENT_QUERY_COUNT),
             compute_permits: Semaphore::new(core_count),
             operation_permits: Semaphore::new(MAX_PENDING_OPERATION_COUNT),
@@ -74,11 +61,14 @@ impl Service {
                 Err(error) => return error,
             };
             let writer = term.commit_queue().create_writer();
-            let (leader, thread) =
-                match LeaderHandle::start(self.config.clone(), self.key.clone(), writer) {
-                    Ok(started) => started,
-                    Err(error) => return ReplicationError::Failed(error.detail),
-                };
+            let (key, connections) = (self.key.clone(), self.connections.clone());
+            let (leader, thread) = match LeaderHandle::start(&self.config, key, connections, writer)
+            {
+                Ok(started) => started,
+                Err(error) => {
+                    return ReplicationError::Failed(convert_request_error(error.into()).detail);
+                }
+            };
             *self.leader.lock() = Some(leader);
             tracing::info!("this node leads the directory");
             tokio::select! {
@@ -94,44 +84,53 @@ impl Service {
         caller: Caller,
         request: Request,
     ) -> Result<Response, ApiError> {
-        match request {
-            Request::GetStatus => self.get_status(),
-            Request::Read(query, consistency) => self.handle_query(query, consistency).await,
-            Request::Relay(request) => self.handle_relay_request(caller, request).await,
-            _ if caller.key != self.key.to_id::<PublicKey>() => Err(ApiError::new(
-                ErrorCode::Unauthorized,
-                "the request needs the federation's key",
-            )),
-            Request::SetAdmission { relay, is_admitted } => {
-                let admission = if is_admitted { Admission::Admitted } else { Admission::Revoked };
-                self.run_on_leader(Urgency::Immediate, move |leader| {
-                    leader.set_admission(relay, admission)
-                })
-                .await
-            }
-            Request::RemoveMember { address } => self.remove_member(&address).await,
+        macro_rules! dispatch {
+            ($($name:ident => $handler:ident,)+) => {
+                match request {
+                    Request::GetStatus(_) => self.get_status().map(Response::GetStatus),
+                    $(Request::$name(request) => {
+                        self.$handler(caller, request).await.map(Response::$name)
+                    })+
+                }
+            };
+        }
+        dispatch! {
+            ReadRoutes => read_routes,
+            ReadRelay => read_relay,
+            ListRelays => list_relays,
+            ReadChanges => read_changes,
+            CountAccounts => count_accounts,
+            ApplyOperations => apply_operations,
+            PublishDescriptor => publish_descriptor,
+            RenewLease => renew_lease,
+            ReportRollback => report_rollback,
+            Decommission => decommission_relay,
+            ProbeAddresses => probe_addresses,
+            SetAdmission => set_admission,
+            RemoveMember => remove_member,
         }
     }
 
-    pub fn get_status(&self) -> Result<Response, ApiError> {
+    pub fn get_status(&self) -> Result<NodeStatus, ApiError> {
         let status = self.replica.subscribe_status().borrow().clone();
         let describe_member = |member: &Member| {
             let address = member.service_addresses.first()?.clone();
             Some(DirectoryMember { address, is_voter: member.role == Role::Voter })
         };
-        let change_sequence = CHANGE_SEQUENCE.get(&mut self.replica.database().reader(), &[])?;
-        Ok(Response::Status(NodeStatus {
+        let change_sequence = queries::read_change_sequence(&mut self.replica.database().reader())
+            .map_err(convert_request_error)?;
+        Ok(NodeStatus {
             is_ready: status.is_ready,
             term: status.term,
             leader: status.leader.as_ref().and_then(describe_member).map(|leader| leader.address),
             members: status.members.iter().filter_map(describe_member).collect(),
-            change_sequence: change_sequence.unwrap_or(0),
+            change_sequence,
             delivery_window_ms: self.config.delivery_window_ms(),
             time: Timestamp::now(),
-        }))
+        })
     }
 
-    pub fn check_readiness(&self) -> Result<(), ApiError> {
+    fn check_caught_up(&self) -> Result<(), ApiError> {
         match self.replica.subscribe_status().borrow().is_ready {
             true => Ok(()),
             false => Err(create_unavailable_error("the node has not caught up with the directory")),
@@ -140,103 +139,158 @@ impl Service {
 
     /// Returns whether `key` is the federation's or may act as a relay.
     pub fn is_federation_member(&self, key: PublicKey) -> bool {
-        let record = RELAYS.get(&mut self.replica.database().reader(), &key).unwrap_or_default();
+        let record = self.read_applied_record(RelayId(key)).unwrap_or_default();
         key == self.key.to_id::<PublicKey>()
             || record.map_or(self.config.open_admission, |record| {
                 record.admission == Admission::Admitted
             })
     }
 
-    async fn handle_query(
+    async fn read_routes(
         &self,
-        query: Query,
-        consistency: Consistency,
-    ) -> Result<Response, ApiError> {
-        match consistency {
-            Consistency::Stale => self.check_readiness()?,
-            Consistency::Linearizable => self.confirm_leadership().await?,
-        }
-        let account_count = if let Query::Routes(accounts) = &query { accounts.len() } else { 0 };
+        _: Caller,
+        ReadRoutes { accounts, consistency }: ReadRoutes,
+    ) -> Result<Vec<Option<CommittedRoute>>, ApiError> {
+        let mut reader = self.open_reader(consistency).await?;
+        let account_count = accounts.len();
         self.metrics.lookups.inc_by(account_count as u64);
-        let mut reader = self.replica.database().reader();
-        run_work(account_count, &self.query_permits, move || answer_query(&mut reader, query))
+        let read_routes = move || queries::read_routes(&mut reader, &accounts);
+        run_work(account_count, &self.query_permits, read_routes)
             .await?
+            .map_err(convert_request_error)
     }
 
-    async fn handle_relay_request(
+    async fn read_relay(
         &self,
-        caller: Caller,
-        request: RelayRequest,
-    ) -> Result<Response, ApiError> {
-        let relay = caller.relay();
-        match request {
-            RelayRequest::ApplyOperations(operations) => {
-                self.apply_operations(relay, operations).await
-            }
-            RelayRequest::PublishDescriptor(descriptor) => {
-                self.run_on_leader(Urgency::Immediate, move |leader| {
-                    leader.publish_descriptor(relay, descriptor)
-                })
-                .await
-            }
-            RelayRequest::RenewLease(update) => {
-                self.metrics.lease_renewals.inc();
-                // Routine renewals of all relays share an fsync. A relay that starts waits for its own.
-                let is_starting = update.is_some_and(|update| update.expected.is_some());
-                let urgency = if is_starting { Urgency::Immediate } else { Urgency::Lazy };
-                self.run_on_leader(urgency, move |leader| leader.renew_lease(&caller, update)).await
-            }
-            RelayRequest::ProbeAddresses => self.probe_addresses(relay).await,
-            RelayRequest::Decommission { successor } => {
-                self.run_on_leader(Urgency::Immediate, move |leader| {
-                    leader.decommission_relay(&caller, successor)
-                })
-                .await
-            }
-        }
+        _: Caller,
+        request: ReadRelay,
+    ) -> Result<Option<RelayRecord>, ApiError> {
+        let mut reader = self.open_reader(request.consistency).await?;
+        queries::read_relay(&mut reader, request.relay).map_err(convert_request_error)
+    }
+
+    async fn list_relays(
+        &self,
+        _: Caller,
+        request: ListRelays,
+    ) -> Result<Vec<RelayRecord>, ApiError> {
+        let mut reader = self.open_reader(Consistency::Linearizable).await?;
+        queries::list_relays(&mut reader, request.after).map_err(convert_request_error)
+    }
+
+    async fn read_changes(&self, _: Caller, request: ReadChanges) -> Result<ChangePage, ApiError> {
+        let mut reader = self.open_reader(Consistency::Stale).await?;
+        queries::read_changes(&mut reader, request.after).map_err(convert_request_error)
+    }
+
+    async fn count_accounts(
+        &self,
+        Caller { relay, .. }: Caller,
+        request: CountAccounts,
+    ) -> Result<AccountCountPage, ApiError> {
+        self.check_admission(relay).await?;
+        let mut reader = self.open_reader(Consistency::Linearizable).await?;
+        let count_accounts = move || queries::count_accounts(&mut reader, relay, request.after);
+        run_work(usize::MAX, &self.scan_permits, count_accounts)
+            .await?
+            .map_err(convert_request_error)
     }
 
     async fn apply_operations(
         &self,
-        caller: RelayId,
-        operations: Vec<RegisterOperation>,
-    ) -> Result<Response, ApiError> {
+        Caller { relay, .. }: Caller,
+        ApplyOperations(operations): ApplyOperations,
+    ) -> Result<Vec<OperationResult>, ApiError> {
         ApiError::check_limit("operation count", operations.len(), MAX_OPERATION_COUNT)?;
         self.get_leader()?;
-        if !self.is_federation_member(caller.0) {
+        if !self.is_federation_member(relay.0) {
             // The refusal precedes any signature work.
-            self.check_admission(caller).await?;
+            self.check_admission(relay).await?;
         }
         self.metrics.register_operations.inc_by(operations.len() as u64);
         let _permits = self.operation_permits.acquire_many(operations.len() as u32).await;
         let (operation_count, key) = (operations.len(), self.key.clone());
         let prepare = move || prepare_operations(&key, operations);
         let operations = run_work(operation_count, &self.compute_permits, prepare).await?;
-        self.run_on_leader(Urgency::Immediate, move |leader| {
-            leader.apply_operations(caller, operations)
+        self.run_on_leader(Urgency::Immediate, move |transaction| {
+            transaction.apply_operations(relay, operations)
         })
         .await
     }
 
-    async fn probe_addresses(&self, relay: RelayId) -> Result<Response, ApiError> {
+    async fn publish_descriptor(
+        &self,
+        caller: Caller,
+        PublishDescriptor(descriptor): PublishDescriptor,
+    ) -> Result<(), ApiError> {
+        self.run_on_leader(Urgency::Immediate, move |transaction| {
+            transaction.publish_descriptor(caller.relay, descriptor)
+        })
+        .await
+    }
+
+    async fn renew_lease(
+        &self,
+        caller: Caller,
+        RenewLease(update): RenewLease,
+    ) -> Result<Renewal, ApiError> {
+        self.metrics.lease_renewals.inc();
+        // Routine renewals of all relays share an fsync. A relay that starts waits for its own.
+        let is_starting = update.is_some_and(|update| update.expected.is_some());
+        let urgency = if is_starting { Urgency::Immediate } else { Urgency::Lazy };
+        self.run_on_leader(urgency, move |transaction| transaction.renew_lease(caller, update))
+            .await
+    }
+
+    async fn report_rollback(
+        &self,
+        caller: Caller,
+        report: ReportRollback,
+    ) -> Result<Vec<u64>, ApiError> {
+        self.run_on_leader(Urgency::Immediate, move |transaction| {
+            transaction.report_rollback(caller, report)
+        })
+        .await
+    }
+
+    async fn decommission_relay(
+        &self,
+        caller: Caller,
+        request: Decommission,
+    ) -> Result<(), ApiError> {
+        self.run_on_leader(Urgency::Immediate, move |transaction| {
+            transaction.decommission_relay(caller, request.successor)
+        })
+        .await
+    }
+
+    async fn probe_addresses(
+        &self,
+        Caller { relay, .. }: Caller,
+        _: ProbeAddresses,
+    ) -> Result<Vec<ProbeResult>, ApiError> {
         self.check_admission(relay).await?;
-        let record = RELAYS.get(&mut self.replica.database().reader(), &relay.0)?;
+        let record = self.read_applied_record(relay)?;
         let Some(descriptor) = record.and_then(|record| record.descriptor) else {
             return Err(ApiError::new(ErrorCode::NotFound, format!("{relay} has no descriptor")));
         };
         let _permit = self.probe_permits.acquire().await;
-        Ok(Response::Probes(probe_descriptor(&self.config.address, &descriptor).await))
+        Ok(probe_descriptor(&self.config.address, &descriptor).await)
     }
 
-    async fn check_admission(&self, relay: RelayId) -> Result<Response, ApiError> {
-        self.run_on_leader(Urgency::Lazy, move |leader| {
-            leader.authorize_relay(relay).map(|_| Response::Done)
+    async fn set_admission(&self, caller: Caller, request: SetAdmission) -> Result<(), ApiError> {
+        self.authorize_administrator(caller)?;
+        let admission = if request.is_admitted { Admission::Admitted } else { Admission::Revoked };
+        self.run_on_leader(Urgency::Immediate, move |transaction| {
+            transaction.set_admission(request.relay, admission)
         })
         .await
     }
 
-    async fn remove_member(&self, address: &String) -> Result<Response, ApiError> {
+    async fn remove_member(&self, caller: Caller, request: RemoveMember) -> Result<(), ApiError> {
+        self.authorize_administrator(caller)?;
         self.confirm_leadership().await?;
+        let address = &request.address;
         let members = self.replica.subscribe_status().borrow().members.clone();
         for member in members.iter().filter(|member| member.service_addresses.contains(address)) {
             self.replica.remove_member(&member.address).await.map_err(|error| match error {
@@ -246,19 +300,47 @@ impl Service {
                 error => create_unavailable_error(error),
             })?;
         }
-        Ok(Response::Done)
+        Ok(())
+    }
+
+    fn authorize_administrator(&self, caller: Caller) -> Result<(), ApiError> {
+        if caller.relay != self.key.to_id() {
+            return Err(ApiError::new(
+                ErrorCode::Unauthorized,
+                "the request needs the federation's key",
+            ));
+        }
+        Ok(())
+    }
+
+    async fn check_admission(&self, relay: RelayId) -> Result<(), ApiError> {
+        self.run_on_leader(Urgency::Lazy, move |transaction| transaction.authorize_relay(relay))
+            .await
+    }
+
+    fn read_applied_record(&self, relay: RelayId) -> Result<Option<RelayRecord>, ApiError> {
+        queries::read_relay(&mut self.replica.database().reader(), relay)
+            .map_err(convert_request_error)
+    }
+
+    async fn open_reader(&self, consistency: Consistency) -> Result<Reader, ApiError> {
+        match consistency {
+            Consistency::Stale => self.check_caught_up()?,
+            Consistency::Linearizable => self.confirm_leadership().await?,
+        }
+        Ok(self.replica.database().reader())
     }
 
     /// On success, the applied state includes every write that completed before the call.
     async fn confirm_leadership(&self) -> Result<(), ApiError> {
-        self.run_on_leader(Urgency::Immediate, |_| Ok(Response::Done)).await.map(drop)
+        self.run_on_leader(Urgency::Immediate, |_| Ok(())).await
     }
 
-    async fn run_on_leader(
+    async fn run_on_leader<T: Send + 'static>(
         &self,
         urgency: Urgency,
-        handle_request: impl FnOnce(&mut Leader) -> Result<Response, ApiError> + Send + 'static,
-    ) -> Result<Response, ApiError> {
+        handle_request: impl FnOnce(&mut Transaction) -> Result<T, RequestError> + Send + 'static,
+    ) -> Result<T, ApiError> {
         self.get_leader()?.run_transaction(urgency, handle_request).await
     }
 
@@ -282,6 +364,13 @@ async fn run_work<T: Send + 'static>(
     }
     let _permit = permits.acquire().await;
     tokio::task::spawn_blocking(work).await.map_err(create_unavailable_error)
+}
+
+pub(crate) fn convert_request_error(error: RequestError) -> ApiError {
+    if let RequestError::Read(error) = &error {
+        tracing::error!(%error, "cannot read a row; erase this node's data directory to rebuild it");
+    }
+    error.into()
 }
 
 pub(crate) fn create_unavailable_error(cause: impl ToString) -> ApiError {

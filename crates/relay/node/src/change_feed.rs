@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use vireo_directory_client::{Change, ChangeFeed};
+use vireo_directory_client::ChangeFeed;
 use vireo_protocol::RelayId;
+use vireo_protocol::directory::Change;
 
 use crate::Relay;
 

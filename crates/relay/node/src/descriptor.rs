@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use vireo_directory_client::DirectoryError;
+use vireo_protocol::directory::Consistency;
 use vireo_protocol::{PROTOCOL_VERSION, RelayDescriptor, Timestamp};
 use vireo_replication::Status;
 
@@ -16,15 +17,29 @@ impl Relay {
         // A second copy of the relay gets no lease, and so cannot replace the addresses of the first.
         self.lease.wait_until_valid().await;
         let mut status = self.replica.subscribe_status();
+        let mut stored_versions = self.lease.subscribe_descriptor_version();
         loop {
             let descriptor = self.build_descriptor(&status.borrow_and_update());
             *self.descriptor.write() = Some(self.key.sign(self.federation, descriptor.clone()));
             self.info_changed.notify_waiters();
-            if let Err(error) = self.publish_descriptor(descriptor).await {
-                tracing::warn!(%error, "cannot publish the relay's descriptor");
-                tokio::time::sleep(PUBLISH_RETRY_DELAY).await;
-            } else if status.changed().await.is_err() {
-                return;
+            let version = match self.publish_descriptor(descriptor).await {
+                Ok(version) => version,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot publish the relay's descriptor");
+                    tokio::time::sleep(PUBLISH_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            // A revocation deletes the stored descriptor, and a delayed request can replace it.
+            stored_versions.mark_unchanged();
+            let wait_for_other_version = async {
+                while stored_versions.changed().await.is_ok()
+                    && *stored_versions.borrow() == Some(version)
+                {}
+            };
+            tokio::select! {
+                Ok(()) = status.changed() => {}
+                () = wait_for_other_version => {}
             }
         }
     }
@@ -47,11 +62,14 @@ impl Relay {
         }
     }
 
+    /// Returns the version of the published descriptor.
     async fn publish_descriptor(
         &self,
         mut descriptor: RelayDescriptor,
-    ) -> Result<(), DirectoryError> {
-        let published = self.directory.get_descriptor(self.id).await?;
+    ) -> Result<u64, DirectoryError> {
+        // A stale record could equal `descriptor` although a later one has replaced it.
+        let record = self.directory.read_relay(self.id, Consistency::Linearizable).await?;
+        let published = record.and_then(|record| record.descriptor);
         let signed = match published {
             Some(published)
                 if *published
@@ -67,9 +85,10 @@ impl Relay {
                 signed
             }
         };
+        let version = signed.version;
         *self.descriptor.write() = Some(signed);
         self.is_descriptor_published.store(true, Relaxed);
-        Ok(())
+        Ok(version)
     }
 }
 

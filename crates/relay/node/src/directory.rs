@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::{StreamExt, stream};
 use tokio::sync::mpsc::Receiver;
 use vireo_core::{Input, LookupResult, REFRESH_LOOKUP_ID, get_partition_index};
-use vireo_directory_client::MAX_OPERATION_COUNT;
+use vireo_protocol::directory::MAX_OPERATION_COUNT;
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
 use vireo_protocol::{AccountId, RegisterOperation};
 

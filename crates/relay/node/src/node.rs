@@ -13,7 +13,7 @@ use vireo_protocol::{ApiError, ErrorCode};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
 use crate::link::{PEER_PROTOCOL, accept_links};
-use crate::relay::create_not_leader_error;
+use crate::relay::{create_no_lease_error, create_not_leader_error};
 use crate::{Leader, Relay, RelayConfig};
 
 /// Runs a node until `shutdown` is cancelled or the node fails.
@@ -126,7 +126,11 @@ async fn renew_lease(relay: Arc<Relay>) -> anyhow::Result<()> {
             }
         }
     };
-    Err(relay.lease.run(record_claims).await.into())
+    let error = relay.lease.run(record_claims).await;
+    Err(error).context(format!(
+        "cannot serve from data_directory {}",
+        relay.config.data_directory.display()
+    ))
 }
 
 async fn monitor_disk(relay: Arc<Relay>) -> anyhow::Result<()> {
@@ -146,24 +150,29 @@ async fn monitor_disk(relay: Arc<Relay>) -> anyhow::Result<()> {
     }
 }
 
-/// A follower is ready once it has caught up; a leader once others can find it and it serves.
+/// A follower is ready once it has caught up and holds a lease;
+/// a leader once others can find it and it serves.
 fn check_readiness(relay: &Relay) -> Result<(), String> {
     let status = relay.replica.subscribe_status().borrow().clone();
-    if !status.is_ready {
-        Err("the node has not caught up with its replication group".into())
-    } else if status.is_replicated && !status.is_leader {
-        Ok(())
+    status.check_readiness().map_err(|error| error.to_string())?;
+    if status.is_replicated && !status.is_leader {
+        if relay.lease.is_valid() { Ok(()) } else { Err(relay.describe_missing_lease()) }
     } else {
         relay.check_serving()
     }
 }
 
 impl Relay {
+    fn describe_missing_lease(&self) -> String {
+        self.lease
+            .get_last_error()
+            .map_or(create_no_lease_error().detail, |error| error.to_string())
+    }
+
     /// Tells the operator why devices and peers cannot use this node.
     pub(crate) fn check_serving(&self) -> Result<(), String> {
         self.get_leader().map_err(|error| error.detail)?;
-        self.get_serving_leader()
-            .map_err(|error| self.lease.get_last_error().unwrap_or(error.detail))?;
+        self.get_serving_leader().map_err(|_| self.describe_missing_lease())?;
         if !self.is_descriptor_published.load(Relaxed) {
             return Err("the relay's descriptor is not yet in the directory".into());
         }

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde_json::json;
 use vireo_config::{read_federation_file, read_key_file, write_key_file};
-use vireo_directory_client::{ClientOptions, DirectoryClient};
-use vireo_protocol::{RelayId, SecretKey};
+use vireo_directory_client::{ClientOptions, DirectoryClient, DirectoryError};
+use vireo_protocol::{ErrorCode, RelayId, SecretKey};
 use vireo_relay::RelayConfig;
-use vireo_replication::{Bootstrap, request_bootstrap};
+use vireo_replication::{Bootstrap, Replica, ReplicaOptions, request_bootstrap};
 
 use crate::error::CodedError;
 use crate::output::Output;
@@ -20,14 +20,20 @@ pub(crate) struct Options {
     /// Configuration file of the stopped node
     #[arg(long, env = "VIREO_CONFIG", value_name = "FILE")]
     config: PathBuf,
-    /// Confirm that the key can never serve again, and that its remaining accounts lose their messages
+    /// Confirm that the key can never serve again
     #[arg(long, required = true)]
     yes: bool,
+    /// Continue although accounts remain, which lose their unread and unsent messages
+    #[arg(long)]
+    discard_accounts: bool,
 }
 
 pub(super) async fn decommission_relay(options: Options, output: Output) -> Result<()> {
     let config = RelayConfig::load(&options.config)?;
     let _lock = lock_data_directory(&config.data_directory)?;
+    if !options.discard_accounts {
+        check_no_accounts(&config).await?;
+    }
     let relay = decommission_key(&config, None).await?;
     output.print_result(
         &json!({ "decommissioned": relay }),
@@ -39,6 +45,10 @@ pub(super) async fn decommission_relay(options: Options, output: Output) -> Resu
 pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> {
     let config = RelayConfig::load(&options.config)?;
     let RelayConfig { key_file, data_directory, .. } = &config;
+    // The accounts of a store that is lost or rolled back have nothing left to lose.
+    if !options.discard_accounts && has_usable_store(&config).await? {
+        check_no_accounts(&config).await?;
+    }
     let lock = lock_data_directory(data_directory)?;
     let new_key_file = key_file.with_added_extension("new");
     if !new_key_file.exists() {
@@ -72,14 +82,54 @@ pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> 
     )
 }
 
+/// Asks the directory, whose count does not depend on the state or the spelling of `data_directory`.
+async fn check_no_accounts(config: &RelayConfig) -> Result<()> {
+    let account_count = match create_directory_client(config)?.count_accounts().await {
+        Ok(0) => return Ok(()),
+        // An earlier run has decommissioned the key.
+        Err(DirectoryError::Refused(error)) if error.code == ErrorCode::Unauthorized => {
+            return Ok(());
+        }
+        result => result?,
+    };
+    let detail = format!(
+        "this relay is still the home of {account_count} account(s), which would lose their unread \
+         and unsent messages. Start the relay and run `vireo admin drain --wait`, or repeat this \
+         command with --discard-accounts"
+    );
+    Err(CodedError::new("accounts_remaining", detail).into())
+}
+
+/// Returns false for a replicated relay, because one node need not know of its group's rollback.
+async fn has_usable_store(config: &RelayConfig) -> Result<bool> {
+    let has_files = config.data_directory.read_dir().is_ok_and(|mut files| files.next().is_some());
+    if config.replication.is_some() || !has_files {
+        return Ok(false);
+    }
+    let options = ReplicaOptions {
+        data_directory: config.data_directory.clone(),
+        store: config.storage.clone(),
+        replication: None,
+        seed: read_key_file(&config.key_file)?.to_seed(),
+        source_address: None,
+        service_addresses: Vec::new(),
+    };
+    let Ok(replica) = Replica::open(options).await else { return Ok(false) };
+    let result = vireo_lease::has_usable_history(&mut replica.database().reader());
+    replica.shut_down().await;
+    Ok(result.unwrap_or(false))
+}
+
 async fn decommission_key(config: &RelayConfig, successor: Option<RelayId>) -> Result<RelayId> {
+    create_directory_client(config)?.decommission_relay(successor).await?;
+    Ok(read_key_file(&config.key_file)?.to_id())
+}
+
+fn create_directory_client(config: &RelayConfig) -> Result<DirectoryClient> {
     let key = read_key_file(&config.key_file)?;
-    let relay = key.to_id();
     let options =
         ClientOptions { key, source_address: config.peers.source_address, ..Default::default() };
-    let directory = DirectoryClient::new(read_federation_file(&config.federation_file)?, options);
-    directory.decommission_relay(successor).await?;
-    Ok(relay)
+    Ok(DirectoryClient::new(read_federation_file(&config.federation_file)?, options))
 }
 
 /// Takes the lock that a running node holds.

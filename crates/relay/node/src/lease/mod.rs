@@ -1,64 +1,61 @@
-//! The relay's permission to serve: its lease, its clock, and the check for a rollback.
-//!
-//! A renewal extends the lease only if the directory's receipt lies in this store's history and
-//! the claims that it carries are durably recorded. So the first lease is also the start-up check.
-//! `docs/recovery.md` describes the protocol.
+//! Runs the rules of `vireo-lease` against the node's store, clocks and directory client.
 
-mod clock;
 mod error;
 mod history;
+mod host;
 mod renewal;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::time::{MissedTickBehavior, interval, timeout};
-use vireo_directory_client::{DirectoryClient, ReceiptUpdate};
-use vireo_protocol::{FederationId, Receipt, Route, SecretKey, Signed, Verify};
+use tokio::time::timeout;
+use vireo_directory_client::{DirectoryClient, DirectoryError};
+use vireo_lease::{LeaseClock, LeaseError, LeaseHolder};
+use vireo_protocol::directory::ReceiptUpdate;
+use vireo_protocol::{Receipt, Route, SecretKey, Signed};
 use vireo_replication::{Replica, Term};
 
-use crate::lease::clock::LeaseClock;
-pub use crate::lease::error::LeaseError;
-use crate::lease::history::History;
+use self::error::LeaseTaskError;
+use self::history::Command;
+use self::host::LeaseHost;
 
 /// The lease of this process. Clones share it.
 #[derive(Clone)]
 pub struct Lease(Arc<Shared>);
 
 struct Shared {
-    key: SecretKey,
-    federation: FederationId,
+    host: LeaseHost,
     directory: DirectoryClient,
     replica: Replica,
+    holder: RwLock<LeaseHolder>,
     clock: LeaseClock,
     extended: Notify,
     /// The newest receipt, sent once in each renewal interval while this node leads.
     receipt: watch::Sender<Option<Signed<Receipt>>>,
     /// The commands of the current or last term.
     commands: Mutex<Option<mpsc::Sender<Command>>>,
-    last_error: Mutex<Option<String>>,
-}
-
-/// Work for the task that owns the history's writer.
-enum Command {
-    IssueReceipt(oneshot::Sender<Signed<Receipt>>),
-    ConfirmRollback(Receipt),
+    /// The version of the descriptor in the directory, sent with each renewal.
+    descriptor_version: watch::Sender<Option<u64>>,
+    last_error: Mutex<Option<DirectoryError>>,
 }
 
 impl Lease {
     /// Creates a lease that is invalid until [`Self::run`] has renewed it.
     pub fn new(key: SecretKey, directory: DirectoryClient, replica: Replica) -> Self {
+        let federation = directory.get_federation();
+        let host = LeaseHost { key, federation: federation.id };
         Self(Arc::new(Shared {
-            key,
-            federation: directory.get_federation().id,
+            holder: RwLock::new(LeaseHolder::new(federation.delivery_window_ms)),
+            clock: LeaseClock::new(&host),
+            host,
             directory,
             replica,
-            clock: LeaseClock::new(),
             extended: Notify::new(),
             receipt: watch::Sender::new(None),
             commands: Mutex::new(None),
+            descriptor_version: watch::Sender::new(None),
             last_error: Mutex::new(None),
         }))
     }
@@ -69,34 +66,44 @@ impl Lease {
     pub async fn run<F: Future<Output = bool>>(
         &self,
         record_claims: impl Fn(Vec<Signed<Route>>) -> F,
-    ) -> LeaseError {
+    ) -> LeaseTaskError {
         loop {
             let term = tokio::select! {
                 biased;
-                term = self.0.replica.wait_for_term() => term.map_err(LeaseError::from),
-                Err(error) = self.renew_as_follower() => Err(error),
+                term = self.0.replica.wait_for_term() => term.map_err(LeaseTaskError::from),
+                Err(error) = self.renew_as_follower() => Err(error.into()),
             };
             let result = async { self.run_term(&term?, &record_claims).await };
             if let Err(error) = result.await {
                 self.0.clock.end_lease();
-                return error;
+                let LeaseTaskError::Lease(LeaseError::Rollback(evidence)) = error else {
+                    return error;
+                };
+                if let Err(error) = self.report_rollback(evidence).await {
+                    return error.into();
+                }
             }
         }
     }
 
     /// Returns whether the relay may serve its accounts.
     pub fn is_valid(&self) -> bool {
-        !self.get_remaining_duration().is_zero()
+        self.0.clock.has_lease(&self.0.host)
     }
 
     /// Returns for how long the relay can serve without reaching the directory.
     pub fn get_remaining_duration(&self) -> Duration {
-        self.0.clock.get_remaining_lease()
+        self.0.clock.get_remaining_lease(&self.0.host)
     }
 
     /// Returns why the last renewal failed, if it did.
-    pub fn get_last_error(&self) -> Option<String> {
+    pub fn get_last_error(&self) -> Option<DirectoryError> {
         self.0.last_error.lock().clone()
+    }
+
+    /// Returns a receiver of the descriptor version that each renewal reports.
+    pub fn subscribe_descriptor_version(&self) -> watch::Receiver<Option<u64>> {
+        self.0.descriptor_version.subscribe()
     }
 
     /// Waits until [`Self::is_valid`].
@@ -113,13 +120,13 @@ impl Lease {
     /// Returns whether the wall clock is within 5 minutes of the directory's. A step of the wall
     /// clock is detected at once, also while the directory is unreachable.
     pub fn is_clock_synchronized(&self) -> bool {
-        self.0.clock.is_synchronized()
+        self.0.clock.is_synchronized(&self.0.host)
     }
 
     /// Returns the wall clock while it is synchronized. Otherwise extrapolates from the last time
     /// that it was, if any, so that devices derive no message key from a stepped clock.
     pub fn estimate_time(&self) -> Option<vireo_protocol::Timestamp> {
-        self.0.clock.estimate_time()
+        self.0.clock.estimate_time(&self.0.host)
     }
 
     /// Returns the newest receipt, for peers and devices to keep.
@@ -130,8 +137,14 @@ impl Lease {
     /// Returns false if `receipt`, which a peer or device presents, proves a rollback. The node then
     /// stops. A receipt that this relay did not sign proves nothing.
     pub fn check_receipt(&self, receipt: Signed<Receipt>) -> bool {
+        let mut reader = self.0.replica.database().reader();
         // The renewal loop stops the node if the history cannot be read.
-        let is_evidence = self.is_outside_history(receipt).unwrap_or(false);
+        let is_evidence = self
+            .0
+            .holder
+            .read()
+            .is_rollback_evidence(&receipt, &mut reader, &self.0.host)
+            .unwrap_or(false);
         if is_evidence {
             self.send_command(Command::ConfirmRollback(receipt.record));
         }
@@ -156,70 +169,20 @@ impl Lease {
         &self,
         term: &Term,
         record_claims: &impl Fn(Vec<Signed<Route>>) -> F,
-    ) -> Result<(), LeaseError> {
+    ) -> Result<(), LeaseTaskError> {
         let (sender, commands) = mpsc::channel(MAX_COMMAND_COUNT);
         *self.0.commands.lock() = Some(sender);
         self.0.receipt.send_replace(None);
         let error = tokio::select! {
             () = term.wait_for_end() => return Ok(()),
             Err(error) = self.issue_receipts(term, commands) => error,
-            Err(error) = self.renew_as_leader(record_claims) => error,
+            Err(error) = self.renew_as_leader(record_claims) => error.into(),
         };
-        let LeaseError::Commit(_) = error else { return Err(error) };
+        let LeaseTaskError::Commit(_) = error else { return Err(error) };
         tokio::select! {
             () = term.wait_for_end() => Ok(()),
             error = self.0.replica.wait_for_failure() => Err(error.into()),
         }
-    }
-
-    async fn issue_receipts(
-        &self,
-        term: &Term,
-        mut commands: mpsc::Receiver<Command>,
-    ) -> Result<(), LeaseError> {
-        let Shared { key, federation, directory, replica, .. } = &*self.0;
-        self.load_stored_state()?;
-        let mut history = History::start_boot(key.to_id(), replica, term).await?;
-        let mut receipt = key.sign(*federation, history.get_receipt());
-        let mut ticks = interval(RENEWAL_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            let command = tokio::select! {
-                _ = ticks.tick() => None,
-                Some(command) = commands.recv() => Some(command),
-            };
-            if let Some(Command::ConfirmRollback(evidence)) = command {
-                history.confirm_rollback(evidence).await?;
-            }
-            // An unchecked history must not grow to contain the receipt that would expose it.
-            if self.is_valid() && history.advance_index().await? {
-                receipt = key.sign(*federation, history.get_receipt());
-            }
-            if let Some(Command::IssueReceipt(reply)) = command {
-                // The caller may have timed out.
-                let _ = reply.send(receipt);
-            }
-            self.0.receipt.send_replace(Some(receipt));
-            if self.is_valid() {
-                history.save_directory_addresses(directory.get_federation().directory_addresses)?;
-            }
-        }
-    }
-
-    /// Fails if a rollback has been recorded. Restores the directory addresses of the last run.
-    fn load_stored_state(&self) -> Result<(), LeaseError> {
-        let reader = self.0.replica.database().reader();
-        history::check_no_rollback(&reader)?;
-        if !self.0.clock.has_held_lease() {
-            self.0.directory.add_addresses(&history::read_directory_addresses(&reader)?);
-        }
-        Ok(())
-    }
-
-    fn is_outside_history(&self, receipt: Signed<Receipt>) -> Result<bool, LeaseError> {
-        Ok(receipt.relay == self.0.key.to_id()
-            && !history::contains_receipt(&self.0.replica.database().reader(), &receipt)?
-            && receipt.verify(self.0.federation).is_ok())
     }
 
     fn send_command(&self, command: Command) {

@@ -1,24 +1,30 @@
-//! Operations on account registers.
+//! Operations on account registers, with the claim notices and changes that they cause.
 
-use vireo_core::apply_register_operation;
-use vireo_directory_client::{Change, OperationResult, Response};
+use vireo_protocol::directory::{Change, OperationResult};
 use vireo_protocol::{
-    ApiError, CommittedRoute, InvalidSignature, RegisterOperation, RelayId, SecretKey, Verified,
+    CommittedRoute, InvalidSignature, Register, RegisterOperation, RelayId, SecretKey, Verified,
     verify_batch,
 };
+use vireo_state::ReadError;
 
-use super::Leader;
 use crate::rows::REGISTERS;
+use crate::{RequestError, Transaction, apply_register_operation};
 
 /// An operation whose cryptography is done.
-pub(crate) struct PreparedOperation {
+pub struct PreparedOperation {
     operation: Verified<RegisterOperation>,
     /// The operation's route as it would be committed. It is discarded if the condition fails.
     committed_route: Option<CommittedRoute>,
 }
 
+impl From<Verified<RegisterOperation>> for PreparedOperation {
+    fn from(operation: Verified<RegisterOperation>) -> Self {
+        Self { operation, committed_route: None }
+    }
+}
+
 /// Verifies `operations` and signs their routes. This is most of their cost, and needs no lock.
-pub(crate) fn prepare_operations(
+pub fn prepare_operations(
     key: &SecretKey,
     operations: Vec<RegisterOperation>,
 ) -> Vec<Result<PreparedOperation, InvalidSignature>> {
@@ -36,12 +42,13 @@ pub(crate) fn prepare_operations(
     results.map(|result| result.map(prepare_operation).map_err(|(_, error)| error)).collect()
 }
 
-impl Leader {
+impl Transaction<'_> {
+    /// Applies `operations` in order, and returns one result for each.
     pub fn apply_operations(
         &mut self,
         caller: RelayId,
         operations: Vec<Result<PreparedOperation, InvalidSignature>>,
-    ) -> Result<Response, ApiError> {
+    ) -> Result<Vec<OperationResult>, RequestError> {
         self.authorize_relay(caller)?;
         let mut results = Vec::with_capacity(operations.len());
         for operation in operations {
@@ -50,13 +57,17 @@ impl Leader {
                 Err(error) => Err(error.into()),
             });
         }
-        Ok(Response::Registers(results))
+        Ok(results)
     }
 
-    fn apply_operation(&mut self, caller: RelayId, prepared: PreparedOperation) -> OperationResult {
+    fn apply_operation(
+        &mut self,
+        caller: RelayId,
+        prepared: PreparedOperation,
+    ) -> Result<Option<Register>, ReadError> {
         let PreparedOperation { operation, committed_route } = prepared;
         let account = operation.account();
-        let current = REGISTERS.get(&mut self.writer, &account.0)?;
+        let current = REGISTERS.join(&account.0).read(self.state)?;
         let is_lease_over = match (*operation, current) {
             (RegisterOperation::Claim(_), Some(register)) if register.claim.is_some() => {
                 self.is_lease_over(register.route.home, account)?
@@ -66,8 +77,7 @@ impl Leader {
         if let RegisterOperation::AcknowledgeClaim { version, .. } = *operation {
             self.delete_claim_notice(caller, account, version)?;
         }
-        let sign_route =
-            |route| committed_route.unwrap_or_else(|| CommittedRoute::sign(route, &self.key));
+        let sign_route = |route| committed_route.unwrap_or_else(|| self.host.sign_route(route));
         let Some(register) = apply_register_operation(
             current.as_ref(),
             caller,
@@ -77,7 +87,7 @@ impl Leader {
         ) else {
             return Ok(current);
         };
-        REGISTERS.put(&mut self.writer, &account.0, &register);
+        REGISTERS.join(&account.0).write(self.state, &register);
         match (current, register.claim) {
             (Some(current), _) if current.route.version < register.route.version => {
                 self.append_change(Change::Route { account, version: register.route.version })?;

@@ -1,108 +1,18 @@
-//! Messages between a directory node and its clients.
-//!
-//! A connection is TLS 1.3. The node proves the federation's key, and the client's key decides
-//! what it may request. Requests are pipelined, may complete in any order, and are idempotent.
+//! The values in the directory's requests and responses.
 
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{
-    AccountId, ApiError, CommittedRoute, Receipt, Register, RegisterOperation, RelayDescriptor,
-    RelayId, Route, Signed, Timestamp,
+
+use crate::{
+    AccountId, ApiError, Receipt, Register, RelayDescriptor, RelayId, Route, Signed, Timestamp,
 };
 
-/// The ALPN identifier of the directory protocol.
-pub const DIRECTORY_PROTOCOL: &[u8] = b"vireo-directory/1";
-/// Maximum number of operations in one request.
-pub const MAX_OPERATION_COUNT: usize = 1024;
-/// Maximum number of relays that a directory has ever admitted.
-pub const MAX_RELAY_COUNT: usize = 65_536;
-/// The request id of a [`Response::Status`] that a node sends because its status changed.
-pub const UNSOLICITED_REQUEST_ID: u64 = 0;
-
-/// A frame from a client.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestFrame {
-    /// Chosen by the client, from 1, and echoed in the response.
-    pub request_id: u64,
-    /// The request.
-    pub request: Request,
-}
-
-/// A frame from a node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ResponseFrame {
-    /// The id of the request.
-    pub request_id: u64,
-    /// The result. After the code `unavailable` the client tries another node.
-    pub result: Result<Response, ApiError>,
-}
-
-/// A request to the directory.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Request {
-    /// From any client to any node. Answered with `Status`.
-    GetStatus,
-    /// From any client.
-    Read(Query, Consistency),
-    /// From an admitted relay to the leader.
-    Relay(RelayRequest),
-    /// From a holder of the federation's key to the leader. Answered with `Done`.
-    SetAdmission {
-        /// The relay.
-        relay: RelayId,
-        /// Whether to admit the relay or to revoke its admission.
-        is_admitted: bool,
-    },
-    /// From a holder of the federation's key to the leader. Answered with `Done`.
-    RemoveMember {
-        /// The node's `address`.
-        address: String,
-    },
-}
-
-/// How recent the answer to a [`Query`] is.
+/// How recent the answer to a read is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Consistency {
     /// Any node answers, from committed state that may be out of date.
     Stale,
     /// The leader answers, and the answer includes every change that completed before the request.
     Linearizable,
-}
-
-/// A read of public data.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Query {
-    /// Answered with `Routes`.
-    Routes(Vec<AccountId>),
-    /// Answered with `Relays`, which has one record or none.
-    Relay(RelayId),
-    /// Answered with `Relays`: one page in id order, which is empty after the last relay.
-    Relays {
-        /// The last relay of the previous page.
-        after: Option<RelayId>,
-    },
-    /// Answered with `Changes`.
-    Changes {
-        /// The `sequence` of the previous page. If absent, the page is empty and has the newest one.
-        after: Option<u64>,
-    },
-}
-
-/// A request of a relay on its own behalf.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RelayRequest {
-    /// Applies the operations in order. Answered with `Registers`.
-    ApplyOperations(Vec<RegisterOperation>),
-    /// Stores the descriptor if its version is higher than the stored one. Answered with `Done`.
-    PublishDescriptor(Signed<RelayDescriptor>),
-    /// Renews the lease, and may replace the stored receipt. Answered with `Renewal`.
-    RenewLease(Option<ReceiptUpdate>),
-    /// Ends the relay's membership and its lease permanently. Answered with `Done`.
-    Decommission {
-        /// A new relay that inherits the admission.
-        successor: Option<RelayId>,
-    },
-    /// Makes the leader connect to each address of the relay's descriptor. Answered with `Probes`.
-    ProbeAddresses,
 }
 
 /// A conditional write of a relay's receipt.
@@ -115,27 +25,6 @@ pub struct ReceiptUpdate {
     pub receipt: Signed<Receipt>,
     /// The stored receipt that the relay has found in its own history.
     pub expected: Option<Receipt>,
-}
-
-/// The successful result of a [`Request`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Response {
-    /// The change is durable.
-    Done,
-    /// The status of the answering node.
-    Status(NodeStatus),
-    /// The route of each requested account, in order.
-    Routes(Vec<Option<CommittedRoute>>),
-    /// Relay records.
-    Relays(Vec<RelayRecord>),
-    /// A page of the change feed.
-    Changes(ChangePage),
-    /// The result of each operation, in order.
-    Registers(Vec<OperationResult>),
-    /// The answer to a lease renewal.
-    Renewal(Renewal),
-    /// The result for each probed address.
-    Probes(Vec<ProbeResult>),
 }
 
 /// Whether the directory can open a TCP connection to one address of a relay.
@@ -212,6 +101,15 @@ pub struct ChangePage {
     pub has_more: bool,
 }
 
+/// The number of a relay's accounts in one range of account ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountCountPage {
+    /// The accounts in the range whose committed route names the relay.
+    pub account_count: u64,
+    /// The last account of the range, unless no later one exists.
+    pub cursor: Option<AccountId>,
+}
+
 /// A hint that a cached value is out of date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -237,8 +135,12 @@ pub struct Renewal {
     pub claims: Vec<Signed<Route>>,
     /// The stored receipt, after any update.
     pub receipt: Option<Signed<Receipt>>,
+    /// Boots of stale copies that have stopped. Their receipts show no rollback.
+    pub withdrawn_boot_ids: Vec<u64>,
     /// Whether the update was ignored because a process with another boot id is renewing the lease.
     pub has_running_copy: bool,
+    /// The version of the stored descriptor, so that the relay notices when it must publish again.
+    pub descriptor_version: Option<u64>,
     /// The federation's delivery window.
     pub delivery_window_ms: u64,
     /// The leader's clock.

@@ -1,0 +1,180 @@
+//! Each request to the directory, paired with the type of its response.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    AccountCountPage, ChangePage, Consistency, NodeStatus, OperationResult, ProbeResult,
+    ReceiptUpdate, RelayRecord, Renewal,
+};
+use crate::{
+    AccountId, CommittedRoute, Receipt, RegisterOperation, RelayDescriptor, RelayId, Signed,
+};
+
+/// A request with the type of its response.
+pub trait TypedRequest: Into<Request> {
+    /// The successful result.
+    type Output;
+
+    /// Returns `None` if `response` answers another kind of request.
+    fn extract_output(response: Response) -> Option<Self::Output>;
+}
+
+macro_rules! define_requests {
+    ($($name:ident -> $output:ty,)+) => {
+        /// The wire form of a [`TypedRequest`].
+        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[allow(missing_docs, reason = "each variant has the name of its documented type")]
+        pub enum Request {
+            $($name($name),)+
+        }
+
+        /// The successful result of the [`Request`] of the same name.
+        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[allow(missing_docs, reason = "each variant has the name of its documented request")]
+        pub enum Response {
+            $($name($output),)+
+        }
+
+        $(
+            impl From<$name> for Request {
+                fn from(request: $name) -> Self {
+                    Self::$name(request)
+                }
+            }
+
+            impl TypedRequest for $name {
+                type Output = $output;
+
+                fn extract_output(response: Response) -> Option<$output> {
+                    if let Response::$name(output) = response { Some(output) } else { None }
+                }
+            }
+        )+
+    };
+}
+
+define_requests! {
+    GetStatus -> NodeStatus,
+    ReadRoutes -> Vec<Option<CommittedRoute>>,
+    ReadRelay -> Option<RelayRecord>,
+    ListRelays -> Vec<RelayRecord>,
+    ReadChanges -> ChangePage,
+    CountAccounts -> AccountCountPage,
+    ApplyOperations -> Vec<OperationResult>,
+    PublishDescriptor -> (),
+    RenewLease -> Renewal,
+    ReportRollback -> Vec<u64>,
+    Decommission -> (),
+    ProbeAddresses -> Vec<ProbeResult>,
+    SetAdmission -> (),
+    RemoveMember -> (),
+}
+
+impl Request {
+    /// Returns false if any ready node can answer the request.
+    pub fn needs_leader(&self) -> bool {
+        match self {
+            Self::GetStatus(_) | Self::ReadChanges(_) => false,
+            Self::ReadRoutes(ReadRoutes { consistency, .. })
+            | Self::ReadRelay(ReadRelay { consistency, .. }) => {
+                *consistency == Consistency::Linearizable
+            }
+            _ => true,
+        }
+    }
+}
+
+/// From any client: reads the status of the answering node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetStatus;
+
+/// From any client: reads the route of each account, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadRoutes {
+    /// The accounts.
+    pub accounts: Vec<AccountId>,
+    /// How recent the routes are.
+    pub consistency: Consistency,
+}
+
+/// From any client: reads the record of one relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadRelay {
+    /// The relay.
+    pub relay: RelayId,
+    /// How recent the record is.
+    pub consistency: Consistency,
+}
+
+/// From any client: reads one linearizable page of relays in id order, empty after the last relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListRelays {
+    /// The last relay of the previous page.
+    pub after: Option<RelayId>,
+}
+
+/// From any client: reads a page of the change feed, which may be out of date.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadChanges {
+    /// The `sequence` of the previous page. If absent, the page is empty and has the newest one.
+    pub after: Option<u64>,
+}
+
+/// From an admitted relay: counts the accounts whose home it is, in one linearizable page of all
+/// accounts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CountAccounts {
+    /// The `cursor` of the previous page.
+    pub after: Option<AccountId>,
+}
+
+/// From an admitted relay: applies the operations in order, with one result for each.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApplyOperations(pub Vec<RegisterOperation>);
+
+/// From an admitted relay: stores its descriptor if the version is higher than the stored one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishDescriptor(pub Signed<RelayDescriptor>);
+
+/// From an admitted relay: renews its lease, and may replace its stored receipt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenewLease(pub Option<ReceiptUpdate>);
+
+/// From an admitted relay that has stopped because its store lacks a receipt. Answered with all of
+/// the relay's withdrawn boot ids.
+///
+/// If the stored receipt is of one of `forked_boot_ids`, those are withdrawn and `evidence` replaces it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportRollback {
+    /// The receipt that the store lacks.
+    pub evidence: Signed<Receipt>,
+    /// The boots that the store has started since it was copied from the one that issued `evidence`.
+    pub forked_boot_ids: Vec<u64>,
+}
+
+/// From an admitted relay: ends its membership and its lease permanently.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decommission {
+    /// A new relay that inherits the admission.
+    pub successor: Option<RelayId>,
+}
+
+/// From an admitted relay: makes the leader connect to each address of the relay's descriptor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeAddresses;
+
+/// From a holder of the federation's key: admits a relay or revokes its admission.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetAdmission {
+    /// The relay.
+    pub relay: RelayId,
+    /// False to revoke the admission.
+    pub is_admitted: bool,
+}
+
+/// From a holder of the federation's key: removes a node from the directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemoveMember {
+    /// The node's `address`.
+    pub address: String,
+}

@@ -1,0 +1,53 @@
+//! The reasons for which a request fails.
+
+use vireo_protocol::{ApiError, ErrorCode, InvalidSignature, RelayId};
+use vireo_state::ReadError;
+
+/// Why a request has no effect. The caller rolls back its writes.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum RequestError {
+    #[error(
+        "the federation has not admitted this relay; ask the directory's operator to run `vireo \
+         directory admit {0}`"
+    )]
+    NotAdmitted(RelayId),
+    #[error("{0} is permanently decommissioned")]
+    Decommissioned(RelayId),
+    #[error("{0} has never been admitted")]
+    UnknownRelay(RelayId),
+    #[error("a process of {0} is running and renews its lease; stop it first")]
+    RelayRunning(RelayId),
+    #[error("the descriptor names {named}, but the caller is {caller}")]
+    ForeignDescriptor { named: RelayId, caller: RelayId },
+    #[error(transparent)]
+    LimitExceeded(ApiError),
+    #[error(transparent)]
+    InvalidSignature(#[from] InvalidSignature),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+}
+
+impl RequestError {
+    pub(crate) fn check_limit(name: &str, actual: usize, maximum: usize) -> Result<(), Self> {
+        ApiError::check_limit(name, actual, maximum).map_err(Self::LimitExceeded)
+    }
+}
+
+impl From<RequestError> for ApiError {
+    fn from(error: RequestError) -> Self {
+        let code = match error {
+            RequestError::NotAdmitted(_) => ErrorCode::NotAdmitted,
+            RequestError::Decommissioned(_) => ErrorCode::Unauthorized,
+            RequestError::UnknownRelay(_) => ErrorCode::NotFound,
+            RequestError::RelayRunning(_) | RequestError::ForeignDescriptor { .. } => {
+                ErrorCode::InvalidRequest
+            }
+            // The client repeats the request at another node.
+            RequestError::Read(_) => ErrorCode::Unavailable,
+            RequestError::LimitExceeded(error) => return error,
+            RequestError::InvalidSignature(error) => return error.into(),
+        };
+        Self::new(code, error.to_string())
+    }
+}

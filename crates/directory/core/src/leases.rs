@@ -1,0 +1,133 @@
+//! Leases, and the claim notices that renewals carry.
+//!
+//! A renewal grants a lease only together with every unacknowledged claim against the relay, and
+//! the relay records those before it uses the lease. A claim may therefore commit once the last
+//! lease granted *before* the claim has ended, however often the relay renews afterwards.
+
+use std::collections::HashMap;
+
+use vireo_protocol::directory::{Admission, ReceiptUpdate, Renewal};
+use vireo_protocol::{AccountId, RelayId, Route, Signed};
+use vireo_state::{ReadError, ScanLimit, State};
+
+use crate::rows::{
+    CLAIM_NOTICES, ClaimNotice, LONGEST_LEASE, RECEIPTS, RelayRow, WITHDRAWN_BOOTS,
+    build_notice_key,
+};
+use crate::{Caller, RequestError, Transaction};
+
+/// The leases of one term. Times are milliseconds on the term's clock.
+pub(crate) struct Leases {
+    clock_id: u64,
+    /// The end of any lease that an earlier leader granted.
+    inherited_end_ms: u64,
+    /// The end of each admitted relay's newest lease.
+    end_times_ms: HashMap<RelayId, u64>,
+}
+
+impl Leases {
+    pub fn new(clock_id: u64, state: &mut dyn State) -> Result<Self, ReadError> {
+        let inherited_end_ms = add_drift_margin(LONGEST_LEASE.read(state)?.unwrap_or(0));
+        Ok(Self { clock_id, inherited_end_ms, end_times_ms: HashMap::new() })
+    }
+}
+
+impl Transaction<'_> {
+    /// Applies `update` to the caller's receipt, and grants a lease with the caller's claims.
+    pub fn renew_lease(
+        &mut self,
+        caller: Caller,
+        update: Option<ReceiptUpdate>,
+    ) -> Result<Renewal, RequestError> {
+        let RelayRow { relay, descriptor, .. } = self.read_admitted_relay(caller.relay)?;
+        let has_running_copy = match update {
+            Some(update) => !self.update_receipt(caller, update)?,
+            None => false,
+        };
+        let limit = ScanLimit::from_row_count(MAX_CLAIM_COUNT);
+        let notices = CLAIM_NOTICES.join(&relay.0).scan(self.state, &[], limit)?;
+        let is_granted = !has_running_copy && notices.cursor.is_none();
+        Ok(Renewal {
+            lease_ms: is_granted.then(|| self.grant_lease(relay)).transpose()?,
+            claims: notices.decode_rows()?.into_iter().map(|(_, notice)| notice.claim).collect(),
+            receipt: RECEIPTS.join(&relay.0).read(self.state)?,
+            withdrawn_boot_ids: WITHDRAWN_BOOTS
+                .join(&relay.0)
+                .read(self.state)?
+                .unwrap_or_default(),
+            has_running_copy,
+            descriptor_version: descriptor.map(|descriptor| descriptor.version),
+            delivery_window_ms: self.leader.config.delivery_window.as_millis() as u64,
+            time: self.host.read_wall_clock(),
+        })
+    }
+
+    pub(crate) fn add_claim_notice(
+        &mut self,
+        home: RelayId,
+        claim: Signed<Route>,
+    ) -> Result<(), ReadError> {
+        if self.get_admission(home)? != Some(Admission::Decommissioned) {
+            let Leases { clock_id, inherited_end_ms, ref end_times_ms } = self.leader.leases;
+            let granted_end_ms = end_times_ms.get(&home).copied().unwrap_or(0);
+            let notice =
+                ClaimNotice { claim, clock_id, lease_end_ms: granted_end_ms.max(inherited_end_ms) };
+            build_notice_key(home, claim.account).write(self.state, &notice);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn delete_claim_notice(
+        &mut self,
+        home: RelayId,
+        account: AccountId,
+        acknowledged_version: u64,
+    ) -> Result<(), ReadError> {
+        let key = build_notice_key(home, account);
+        let notice = key.read(self.state)?;
+        if notice.is_some_and(|notice| notice.claim.version <= acknowledged_version) {
+            key.delete(self.state);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `home` cannot be serving `account` without knowing of its pending claim.
+    pub(crate) fn is_lease_over(
+        &mut self,
+        home: RelayId,
+        account: AccountId,
+    ) -> Result<bool, ReadError> {
+        let lease_end_ms = match build_notice_key(home, account).read(self.state)? {
+            Some(notice) if notice.clock_id == self.leader.leases.clock_id => notice.lease_end_ms,
+            _ => self.leader.leases.inherited_end_ms,
+        };
+        Ok(self.read_term_clock_ms() > lease_end_ms
+            || self.get_admission(home)? == Some(Admission::Decommissioned))
+    }
+
+    /// Returns the duration of the lease in milliseconds.
+    fn grant_lease(&mut self, relay: RelayId) -> Result<u64, ReadError> {
+        let lease_ms = self.leader.config.lease_duration.as_millis() as u64;
+        let now_ms = self.read_term_clock_ms();
+        let leases = &mut self.leader.leases;
+        // The next leader must wait for this lease to end, even if its `lease_duration` is shorter.
+        let longest_ms = LONGEST_LEASE.read(self.state)?.unwrap_or(0);
+        if lease_ms > longest_ms || (lease_ms < longest_ms && now_ms > leases.inherited_end_ms) {
+            LONGEST_LEASE.write(self.state, &lease_ms);
+        }
+        leases.end_times_ms.insert(relay, now_ms + add_drift_margin(lease_ms));
+        Ok(lease_ms)
+    }
+
+    fn read_term_clock_ms(&self) -> u64 {
+        self.host.read_term_clock().as_millis() as u64
+    }
+}
+
+/// Allows for a relay's clock that runs up to 1% slower than the leader's.
+fn add_drift_margin(lease_ms: u64) -> u64 {
+    lease_ms + lease_ms.div_ceil(99)
+}
+
+/// Claims in one renewal. A relay with more acknowledges these first.
+const MAX_CLAIM_COUNT: usize = 4096;

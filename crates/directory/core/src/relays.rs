@@ -1,0 +1,104 @@
+//! Admission and descriptors of relays.
+
+use vireo_protocol::directory::{Admission, Change, MAX_RELAY_COUNT};
+use vireo_protocol::{RelayDescriptor, RelayId, Signed, Verify, encode};
+use vireo_state::ReadError;
+
+use crate::rows::{RELAY_COUNT, RELAYS, RelayRow};
+use crate::{Caller, RequestError, Transaction};
+
+impl Transaction<'_> {
+    /// Stores the caller's descriptor if its version is higher than the stored one.
+    pub fn publish_descriptor(
+        &mut self,
+        caller: RelayId,
+        descriptor: Signed<RelayDescriptor>,
+    ) -> Result<(), RequestError> {
+        let row = self.read_admitted_relay(caller)?;
+        if descriptor.relay != caller {
+            return Err(RequestError::ForeignDescriptor { named: descriptor.relay, caller });
+        }
+        let byte_count = encode(&descriptor).len();
+        RequestError::check_limit("descriptor size", byte_count, MAX_DESCRIPTOR_BYTES)?;
+        let descriptor = descriptor.verify(self.leader.config.federation)?.into_inner();
+        if row.descriptor.is_none_or(|stored| stored.version < descriptor.version) {
+            self.write_relay(RelayRow { descriptor: Some(descriptor), ..row })?;
+        }
+        Ok(())
+    }
+
+    /// Changes the admission of `relay`, which deletes its descriptor.
+    pub fn set_admission(
+        &mut self,
+        relay: RelayId,
+        admission: Admission,
+    ) -> Result<(), RequestError> {
+        match self.get_admission(relay)? {
+            Some(current) if current == admission => Ok(()),
+            Some(Admission::Decommissioned) => Err(RequestError::Decommissioned(relay)),
+            None if admission != Admission::Admitted => Err(RequestError::UnknownRelay(relay)),
+            _ => self.write_relay(RelayRow { relay, admission, descriptor: None }),
+        }
+    }
+
+    /// Ends the caller's admission permanently, and admits `successor` if it is a new relay.
+    pub fn decommission_relay(
+        &mut self,
+        caller: Caller,
+        successor: Option<RelayId>,
+    ) -> Result<(), RequestError> {
+        let relay = caller.relay;
+        let new_relay = match successor {
+            Some(successor) if self.get_admission(successor)?.is_none() => Some(successor),
+            _ => None,
+        };
+        // A repeated request succeeds, but a decommissioned relay admits no further successor.
+        if new_relay.is_none() && self.get_admission(relay)? == Some(Admission::Decommissioned) {
+            return Ok(());
+        }
+        self.authorize_relay(relay)?;
+        if self.has_other_process(caller) {
+            return Err(RequestError::RelayRunning(relay));
+        }
+        if let Some(new_relay) = new_relay {
+            self.set_admission(new_relay, Admission::Admitted)?;
+        }
+        self.set_admission(relay, Admission::Decommissioned)
+    }
+
+    /// Fails unless `relay` is admitted, which open admission makes an unknown relay.
+    pub fn authorize_relay(&mut self, relay: RelayId) -> Result<(), RequestError> {
+        self.read_admitted_relay(relay).map(drop)
+    }
+
+    pub(crate) fn read_admitted_relay(&mut self, relay: RelayId) -> Result<RelayRow, RequestError> {
+        match RELAYS.join(&relay.0).read(self.state)? {
+            Some(row) if row.admission == Admission::Admitted => Ok(row),
+            Some(row) if row.admission == Admission::Decommissioned => {
+                Err(RequestError::Decommissioned(relay))
+            }
+            None if self.leader.config.open_admission => {
+                self.set_admission(relay, Admission::Admitted)?;
+                self.read_admitted_relay(relay)
+            }
+            _ => Err(RequestError::NotAdmitted(relay)),
+        }
+    }
+
+    pub(crate) fn get_admission(&mut self, relay: RelayId) -> Result<Option<Admission>, ReadError> {
+        Ok(RELAYS.join(&relay.0).read(self.state)?.map(|row| row.admission))
+    }
+
+    fn write_relay(&mut self, row: RelayRow) -> Result<(), RequestError> {
+        if self.get_admission(row.relay)?.is_none() {
+            let relay_count = RELAY_COUNT.read(self.state)?.unwrap_or(0) + 1;
+            RequestError::check_limit("relay count", relay_count, MAX_RELAY_COUNT)?;
+            RELAY_COUNT.write(self.state, &relay_count);
+        }
+        RELAYS.join(&row.relay.0).write(self.state, &row);
+        Ok(self.append_change(Change::Relay(row.relay))?)
+    }
+}
+
+/// Every relay holds every descriptor in memory.
+const MAX_DESCRIPTOR_BYTES: usize = 2048;

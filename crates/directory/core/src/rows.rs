@@ -1,0 +1,48 @@
+//! The directory's storage format. `tests.rs` fixes its bytes, with those of the embedded records.
+
+use serde::{Deserialize, Serialize};
+use vireo_protocol::directory::{Admission, Change, RelayRecord};
+use vireo_protocol::{AccountId, Receipt, Register, RelayDescriptor, RelayId, Route, Signed};
+use vireo_state::Key;
+use vireo_state::prefixes::directory as prefixes;
+
+pub(crate) const REGISTERS: Key<Register> = Key::new(prefixes::REGISTERS);
+pub(crate) const RELAYS: Key<RelayRow> = Key::new(prefixes::RELAYS);
+pub(crate) const RELAY_COUNT: Key<usize> = Key::new(prefixes::RELAY_COUNT);
+pub(crate) const RECEIPTS: Key<Signed<Receipt>> = Key::new(prefixes::RECEIPTS);
+pub(crate) const WITHDRAWN_BOOTS: Key<Vec<u64>> = Key::new(prefixes::RECEIPTS).join(b"w");
+pub(crate) const CLAIM_NOTICES: Key<ClaimNotice> = Key::new(prefixes::CLAIM_NOTICES);
+pub(crate) const LONGEST_LEASE: Key<u64> = Key::new(prefixes::LONGEST_LEASE);
+pub(crate) const CHANGES: Key<Change> = Key::new(prefixes::CHANGES);
+pub(crate) const CHANGE_SEQUENCE: Key<u64> = Key::new(prefixes::CHANGE_SEQUENCE);
+
+pub(crate) fn build_change_key(sequence: u64) -> Key<Change> {
+    CHANGES.join(&sequence.to_be_bytes())
+}
+
+pub(crate) fn build_notice_key(home: RelayId, account: AccountId) -> Key<ClaimNotice> {
+    CLAIM_NOTICES.join(&home.0).join(&account.0)
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RelayRow {
+    pub relay: RelayId,
+    pub admission: Admission,
+    pub descriptor: Option<Signed<RelayDescriptor>>,
+}
+
+impl From<RelayRow> for RelayRecord {
+    fn from(RelayRow { relay, admission, descriptor }: RelayRow) -> Self {
+        Self { relay, admission, descriptor }
+    }
+}
+
+/// A claim that the claimed home has not acknowledged.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ClaimNotice {
+    pub claim: Signed<Route>,
+    /// Identifies the leadership term whose monotonic clock `lease_end_ms` refers to.
+    pub clock_id: u64,
+    /// The end of the home's last lease that was granted without this notice.
+    pub lease_end_ms: u64,
+}

@@ -1,0 +1,217 @@
+//! The rules on a manual clock, and the stored bytes.
+
+use std::time::Duration;
+
+use vireo_protocol::directory::{Admission, ReceiptUpdate, Renewal, ReportRollback};
+use vireo_protocol::{
+    CommittedRoute, Receipt, Register, RegisterOperation, RelayDescriptor, RelayId, Route,
+    SecretKey, Signed, Timestamp,
+};
+use vireo_state::{Keyspace, MemoryState};
+
+use crate::*;
+
+#[test]
+fn claim_commits_after_the_last_lease_that_was_granted_without_it() {
+    let mut directory = TestDirectory::with_claim();
+    directory.host.term_clock = Duration::from_millis(10_000);
+    assert_eq!(directory.renew_lease(1, None).claims.len(), 1);
+    assert_eq!(directory.claim_account().route.version, 1);
+    directory.host.term_clock = Duration::from_millis(10_001);
+    assert_eq!(directory.claim_account().route.version, 2);
+}
+
+#[test]
+fn new_leader_with_a_shorter_lease_waits_for_the_longer_one() {
+    let mut directory = TestDirectory::with_claim();
+    let config = Config { lease_duration: Duration::from_secs(2), ..directory.leader.config };
+    directory.leader = Leader::new(config, 8, &mut directory.state).unwrap();
+    directory.host.term_clock = Duration::from_millis(10_000);
+    assert_eq!(directory.claim_account().route.version, 1);
+    directory.host.term_clock = Duration::from_millis(10_001);
+    assert_eq!(directory.claim_account().route.version, 2);
+}
+
+#[test]
+fn new_boot_needs_the_stored_receipt_and_a_silent_predecessor() {
+    let mut directory = TestDirectory::with_claim();
+    let (stored, receipt) = (sign_receipt(5, 6), sign_receipt(9, 7));
+    let update = ReceiptUpdate { receipt, expected: Some(stored.record) };
+    let renewal = directory.renew_lease(2, Some(update));
+    assert_eq!((renewal.has_running_copy, renewal.lease_ms), (true, None));
+    directory.host.term_clock = Duration::from_millis(2500);
+    let unconditional_update = ReceiptUpdate { receipt, expected: None };
+    assert_eq!(directory.renew_lease(2, Some(unconditional_update)).receipt, Some(stored));
+    assert_eq!(directory.renew_lease(2, Some(update)).receipt, Some(receipt));
+}
+
+#[test]
+fn only_the_copy_that_holds_the_stored_receipt_is_withdrawn() {
+    let mut directory = TestDirectory::with_claim();
+    let caller = Caller { relay: create_key(HOME).to_id(), connection: ConnectionId(2) };
+    let evidence = sign_receipt(4, 8);
+    for (forked_boot_ids, expected_ids, expected_receipt) in [
+        (vec![9], vec![], sign_receipt(5, 6)),
+        (vec![5, 9], vec![5, 9], evidence),
+        (vec![5, 9], vec![5, 9], evidence),
+    ] {
+        let report = ReportRollback { evidence, forked_boot_ids };
+        assert_eq!(directory.begin_transaction().report_rollback(caller, report), Ok(expected_ids));
+        assert_eq!(directory.renew_lease(2, None).receipt, Some(expected_receipt));
+    }
+}
+
+#[test]
+fn accounts_of_one_home_are_counted_across_pages() {
+    let register = TestDirectory::with_claim().claim_account();
+    let (mut state, home) = (MemoryState::default(), register.route.home);
+    let page_length = queries::REGISTER_PAGE_LIMIT.row_count as u64;
+    for index in 0..page_length + 3 {
+        let mut register = register;
+        register.route.route.account.0[..8].copy_from_slice(&index.to_be_bytes());
+        register.route.route.home.0[0] ^= u8::from(index == 1);
+        rows::REGISTERS.join(&register.route.account.0).write(&mut state, &register);
+    }
+    let first = queries::count_accounts(&mut state, home, None).unwrap();
+    let second = queries::count_accounts(&mut state, home, first.cursor).unwrap();
+    assert_eq!(
+        (first.account_count, second.account_count, second.cursor),
+        (page_length - 1, 3, None)
+    );
+}
+
+/// A failure means that existing directories need a migration.
+#[test]
+fn stored_bytes_are_unchanged() {
+    let mut directory = TestDirectory::with_claim();
+    let [home, destination, account] =
+        [HOME, DESTINATION, ACCOUNT].map(|seed| create_key(seed).to_id::<RelayId>().0);
+    let descriptor = RelayDescriptor {
+        relay: RelayId(home),
+        version: 3,
+        client_urls: vec!["u".into()],
+        peer_addresses: vec!["p".into()],
+        protocol_versions: vec![1],
+    };
+    let descriptor = create_key(HOME).sign(create_key(FEDERATION).to_id(), descriptor);
+    directory.begin_transaction().publish_descriptor(RelayId(home), descriptor.clone()).unwrap();
+    let Register { route, claim, .. } = directory.claim_account();
+    directory.begin_transaction().set_admission(RelayId(destination), Admission::Revoked).unwrap();
+
+    let route_signatures = [route.account_signature.0, route.directory_signature.0].concat();
+    let route = [&account[..], &[1, 1], &home, &[0], &route_signatures].concat();
+    let claim = [&account[..], &[2, 2], &destination, &[0], &claim.unwrap().signature.0].concat();
+    let assert_row = |state: &MemoryState, keyspace, key: &[&[u8]], expected: &[&[u8]]| {
+        assert_eq!(state.rows(keyspace)[&key.concat()[..]], expected.concat(), "key {key:?}");
+    };
+    let (state, queues) = (&directory.state, Keyspace::Queues);
+    assert_row(state, Keyspace::Records, &[b"a", &account], &[&route, &[0, 1], &claim]);
+    assert_row(state, queues, &[b"n", &home, &account], &[&claim, &[7, 0x90, 0x4e]]);
+    assert_row(state, queues, &[b"l"], &[&[0xac, 0x4d]]);
+    assert_row(state, queues, &[b"p", &home], &[&home, &[5, 6], &sign_receipt(5, 6).signature.0]);
+    let descriptor =
+        [&home[..], b"\x03\x01\x01u\x01\x01p\x01\x01", &descriptor.signature.0].concat();
+    assert_row(state, queues, &[b"r", &home], &[&home, &[0, 1], &descriptor]);
+    assert_row(state, queues, &[b"r", &destination], &[&destination, &[1, 0]]);
+    assert_row(state, queues, &[b"R"], &[&[2]]);
+    assert_row(state, queues, &[b"c", &1_u64.to_be_bytes()], &[&[1], &home]);
+    assert_row(state, queues, &[b"C"], &[&[4]]);
+
+    directory.begin_transaction().set_admission(RelayId(destination), Admission::Admitted).unwrap();
+    directory.host.term_clock = Duration::from_secs(11);
+    directory.claim_account();
+    assert_row(&directory.state, queues, &[b"c", &6_u64.to_be_bytes()], &[&[0], &account, &[2]]);
+}
+
+struct TestDirectory {
+    leader: Leader,
+    state: MemoryState,
+    host: TestHost,
+}
+
+impl TestDirectory {
+    /// At time 0, the home renews a lease of 10 s with its margin, and its account is claimed.
+    fn with_claim() -> Self {
+        let config = Config {
+            federation: create_key(FEDERATION).to_id(),
+            delivery_window: Duration::from_secs(60),
+            lease_duration: Duration::from_millis(9900),
+            open_admission: true,
+        };
+        let mut state = MemoryState::default();
+        let leader = Leader::new(config, 7, &mut state).unwrap();
+        let mut directory = Self { leader, state, host: TestHost { term_clock: Duration::ZERO } };
+        let update = ReceiptUpdate { receipt: sign_receipt(5, 6), expected: None };
+        directory.renew_lease(1, Some(update));
+        directory.apply_route(create_first_route(), RegisterOperation::Create);
+        directory.claim_account();
+        directory
+    }
+
+    fn begin_transaction(&mut self) -> Transaction<'_> {
+        self.leader.begin_transaction(&mut self.state, &self.host)
+    }
+
+    fn renew_lease(&mut self, connection: u64, update: Option<ReceiptUpdate>) -> Renewal {
+        let caller =
+            Caller { relay: create_key(HOME).to_id(), connection: ConnectionId(connection) };
+        self.begin_transaction().renew_lease(caller, update).unwrap()
+    }
+
+    fn claim_account(&mut self) -> Register {
+        let claim = create_first_route().recover_at(create_key(DESTINATION).to_id());
+        self.apply_route(claim, RegisterOperation::Claim)
+    }
+
+    fn apply_route(
+        &mut self,
+        route: Route,
+        create_operation: fn(Signed<Route>) -> RegisterOperation,
+    ) -> Register {
+        let key = create_key(FEDERATION);
+        let operation = create_operation(create_key(ACCOUNT).sign(key.to_id(), route));
+        let operations = prepare_operations(&key, vec![operation]);
+        let results = self.begin_transaction().apply_operations(route.home, operations);
+        results.unwrap().remove(0).unwrap().unwrap()
+    }
+}
+
+struct TestHost {
+    term_clock: Duration,
+}
+
+impl Host for TestHost {
+    fn read_term_clock(&self) -> Duration {
+        self.term_clock
+    }
+
+    fn read_wall_clock(&self) -> Timestamp {
+        Timestamp(0)
+    }
+
+    fn is_connection_open(&self, _: ConnectionId) -> bool {
+        true
+    }
+
+    fn sign_route(&self, route: Signed<Route>) -> CommittedRoute {
+        CommittedRoute::sign(route, &create_key(FEDERATION))
+    }
+}
+
+fn create_first_route() -> Route {
+    Route::new(create_key(ACCOUNT).to_id(), create_key(HOME).to_id())
+}
+
+fn sign_receipt(boot_id: u64, durable_index: u64) -> Signed<Receipt> {
+    let key = create_key(HOME);
+    key.sign(create_key(FEDERATION).to_id(), Receipt { relay: key.to_id(), boot_id, durable_index })
+}
+
+fn create_key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+const FEDERATION: u8 = 1;
+const HOME: u8 = 2;
+const DESTINATION: u8 = 3;
+const ACCOUNT: u8 = 4;

@@ -1,0 +1,182 @@
+//! The store's record of every receipt that the relay can have issued.
+//!
+//! The rows commit in order with all other state. A store that contains a receipt's row therefore
+//! contains every commit that was durable before the receipt was issued.
+
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{Receipt, RelayId};
+use vireo_state::prefixes::relay as prefixes;
+use vireo_state::{Key, ReadError, RowSource, ScanLimit, State};
+
+use crate::{Host, LeaseClock, LeaseError};
+
+/// The writer of the history during one leadership term.
+pub struct History {
+    head: Head,
+}
+
+impl History {
+    /// Starts a boot whose id is derived from `random_value`. A replication group keeps one boot
+    /// through all of its terms, so that a failover does not need the directory.
+    ///
+    /// Call it only after [`crate::LeaseHolder::check_recorded_evidence`] has succeeded.
+    pub fn start_boot(
+        state: &mut impl State,
+        relay: RelayId,
+        is_replicated: bool,
+        random_value: u64,
+    ) -> Result<Self, LeaseError> {
+        let head = match HEAD.read(state)? {
+            Some(head) if head.receipt.relay != relay => {
+                return Err(LeaseError::OtherRelay {
+                    stored: head.receipt.relay,
+                    configured: relay,
+                });
+            }
+            Some(head) if head.is_replicated && is_replicated => head,
+            previous => {
+                let durable_index = previous.map_or(0, |head| head.receipt.durable_index) + 1;
+                let boot_id = random_value % MAX_JSON_INTEGER;
+                Head { receipt: Receipt { relay, boot_id, durable_index }, is_replicated }
+            }
+        };
+        EVIDENCE.delete(state);
+        let history = Self { head };
+        history.write_head(state);
+        Ok(history)
+    }
+
+    /// Returns the newest receipt, which the caller signs only once this history's writes are durable.
+    pub fn get_receipt(&self) -> Receipt {
+        self.head.receipt
+    }
+
+    /// Raises the index to cover every commit so far. Returns false, unchanged, without a lease: an
+    /// unchecked history must not grow to contain the receipt that would expose it.
+    pub fn advance_index(
+        &mut self,
+        state: &mut impl State,
+        clock: &LeaseClock,
+        host: &impl Host,
+    ) -> bool {
+        if !clock.has_lease(host) {
+            return false;
+        }
+        self.head.receipt.durable_index += 1;
+        self.write_head(state);
+        true
+    }
+
+    /// Records `evidence` and returns true, unless the history contains it.
+    ///
+    /// The rollback is confirmed, for every later start too, once that write is durable. Its commit
+    /// fails on a former leader, whose history lacks the receipts of its successor.
+    pub fn record_evidence(
+        &self,
+        state: &mut impl State,
+        evidence: Receipt,
+    ) -> Result<bool, ReadError> {
+        let is_evidence = !contains_receipt(state, &evidence)?;
+        if is_evidence {
+            EVIDENCE.write(state, &evidence);
+        }
+        Ok(is_evidence)
+    }
+
+    fn write_head(&self, state: &mut impl State) {
+        HEAD.write(state, &self.head);
+        build_boot_key(self.head.receipt.boot_id).write(state, &self.head.receipt.durable_index);
+    }
+}
+
+/// Returns whether a relay has started on this store, and has not refused it as rolled back.
+pub fn has_usable_history(source: &mut impl RowSource) -> Result<bool, ReadError> {
+    Ok(HEAD.read(source)?.is_some() && EVIDENCE.read(source)?.is_none())
+}
+
+/// Returns the boots that this store has started after it was copied from the store that issued
+/// `evidence`. Once they are withdrawn at the directory, that store can serve again.
+pub fn list_forked_boots(
+    source: &mut impl RowSource,
+    evidence: Receipt,
+) -> Result<Vec<u64>, LeaseError> {
+    let Some(fork_index) = build_boot_key(evidence.boot_id).read(source)? else {
+        return Ok(Vec::new());
+    };
+    let boots = BOOTS.scan(source, &[], ScanLimit::from_row_count(usize::MAX))?;
+    let mut boot_ids = Vec::new();
+    // The index increases across boots.
+    for (key, last_index) in boots.decode_rows()? {
+        if last_index > evidence.durable_index.saturating_add(MAX_FORK_LEAD) {
+            return Err(LeaseError::Diverged(evidence));
+        }
+        if last_index > fork_index {
+            boot_ids.push(u64::from_be_bytes(*key.last_chunk().expect("the key ends with the id")));
+        }
+    }
+    Ok(boot_ids)
+}
+
+pub(crate) fn contains_receipt(
+    source: &mut impl RowSource,
+    receipt: &Receipt,
+) -> Result<bool, ReadError> {
+    let last_index = build_boot_key(receipt.boot_id).read(source)?;
+    Ok(last_index.is_some_and(|last_index| receipt.durable_index <= last_index))
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Head {
+    receipt: Receipt,
+    is_replicated: bool,
+}
+
+/// The row holds the boot's last index. It is never deleted, because a device keeps a receipt for
+/// any length of time; each start adds about 20 bytes.
+fn build_boot_key(boot_id: u64) -> Key<u64> {
+    BOOTS.join(&boot_id.to_be_bytes())
+}
+
+pub(crate) const EVIDENCE: Key<Receipt> = Key::new(prefixes::ROLLBACK_EVIDENCE);
+const BOOTS: Key<u64> = Key::new(prefixes::BOOTS);
+const HEAD: Key<Head> = Key::new(prefixes::RECEIPT_HEAD);
+/// Devices keep receipts as JSON.
+const MAX_JSON_INTEGER: u64 = (1 << 53) - 1;
+/// An index covers a second of commits. A copy that is further ahead of the store that it was
+/// copied from is not withdrawn, because that store would then be the greater rollback.
+const MAX_FORK_LEAD: u64 = 60;
+
+#[cfg(test)]
+mod tests {
+    use vireo_state::{Keyspace, MemoryState};
+
+    use super::*;
+
+    const RELAY: RelayId = RelayId([7; 32]);
+
+    #[test]
+    fn stored_bytes_are_unchanged() {
+        let mut state = MemoryState::default();
+        let history = History::start_boot(&mut state, RELAY, false, 9).unwrap();
+        let evidence = Receipt { durable_index: 2, ..history.get_receipt() };
+        assert_eq!(history.record_evidence(&mut state, evidence), Ok(true));
+        let rows = state.rows(Keyspace::Records);
+        assert_eq!(rows[&b"\xf8b\0\0\0\0\0\0\0\x09"[..]][..], [1]);
+        assert_eq!(rows[&b"\xf8e"[..]], [&RELAY.0[..], &[9, 2]].concat());
+        assert_eq!(rows[&b"\xf8h"[..]], [&RELAY.0[..], &[9, 1, 0]].concat());
+    }
+
+    #[test]
+    fn boots_after_the_fork_are_withdrawn_until_they_lead_by_the_maximum() {
+        let mut state = MemoryState::default();
+        let evidence = Receipt { relay: RELAY, boot_id: 2, durable_index: 3 };
+        let mut start_boot = |boot_id| {
+            History::start_boot(&mut state, RELAY, false, boot_id).unwrap();
+            list_forked_boots(&mut state, evidence)
+        };
+        for boot_id in 1..=3 + MAX_FORK_LEAD {
+            assert_eq!(start_boot(boot_id), Ok(Vec::from_iter(3..=boot_id)));
+        }
+        assert_eq!(start_boot(1000), Err(LeaseError::Diverged(evidence)));
+    }
+}

@@ -1,0 +1,160 @@
+//! Decides what each renewal and each presented receipt means for the relay.
+
+use vireo_protocol::directory::{ReceiptUpdate, Renewal};
+use vireo_protocol::{Receipt, Route, Signed};
+use vireo_state::{ReadError, RowSource};
+
+use crate::history::{EVIDENCE, contains_receipt};
+use crate::{Host, LeaseClock, LeaseError};
+
+/// The renewal state of one process. It reads the history from durable state only.
+pub struct LeaseHolder {
+    delivery_window_ms: u64,
+    /// The directory's receipt of an earlier boot, which the next request replaces.
+    expected_receipt: Option<Receipt>,
+    /// The uptime at which a renewal of this term first reported a running copy.
+    conflict_start_ms: Option<u64>,
+    /// Boots of stale copies, whose receipts prove nothing. The directory bounds their number.
+    withdrawn_boot_ids: Vec<u64>,
+}
+
+/// A renewal that the caller sends to the directory.
+#[derive(Clone, Copy, Debug)]
+pub struct RenewalRequest {
+    /// The argument of `RenewLease`.
+    pub update: Option<ReceiptUpdate>,
+    uptime_ms: u64,
+}
+
+/// What the caller does after a renewal.
+#[derive(Debug, PartialEq, Eq)]
+pub enum RenewalAction {
+    /// Nothing until the next periodic renewal.
+    Wait,
+    /// Renew again at once.
+    RenewNow,
+    /// Pass the receipt to [`crate::History::record_evidence`].
+    ConfirmRollback(Receipt),
+    /// Make `claims` durable, and only then pass `grant` to [`LeaseClock::extend_lease`].
+    Accept {
+        /// Always empty on a follower.
+        claims: Vec<Signed<Route>>,
+        /// Absent if the directory has further claims.
+        grant: Option<LeaseGrant>,
+    },
+}
+
+/// A lease whose renewal has passed the rollback check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LeaseGrant {
+    pub(crate) end_uptime_ms: u64,
+}
+
+impl LeaseHolder {
+    /// `delivery_window_ms` is the value in the relay's federation file.
+    pub fn new(delivery_window_ms: u64) -> Self {
+        Self {
+            delivery_window_ms,
+            expected_receipt: None,
+            conflict_start_ms: None,
+            withdrawn_boot_ids: Vec::new(),
+        }
+    }
+
+    /// Discards the state of an earlier leadership term.
+    pub fn start_term(&mut self) {
+        (self.expected_receipt, self.conflict_start_ms) = (None, None);
+    }
+
+    /// A leader passes its newest durable `receipt`, and a follower none.
+    pub fn create_request(
+        &self,
+        receipt: Option<Signed<Receipt>>,
+        host: &impl Host,
+    ) -> RenewalRequest {
+        let update =
+            receipt.map(|receipt| ReceiptUpdate { receipt, expected: self.expected_receipt });
+        RenewalRequest { update, uptime_ms: host.read_uptime_ms() }
+    }
+
+    /// Handles the directory's answer to a `request` of this process.
+    pub fn handle_renewal(
+        &mut self,
+        request: RenewalRequest,
+        renewal: Renewal,
+        source: &mut impl RowSource,
+        clock: &LeaseClock,
+        host: &impl Host,
+    ) -> Result<RenewalAction, LeaseError> {
+        // Checked at start-up only, so that one misconfigured directory node stops no running relay.
+        let (local_ms, directory_ms) = (self.delivery_window_ms, renewal.delivery_window_ms);
+        if local_ms != directory_ms && !clock.has_held_lease() {
+            return Err(LeaseError::DeliveryWindow { local_ms, directory_ms });
+        }
+        clock.set_directory_time(request.uptime_ms, renewal.time, host);
+        self.handle_withdrawn_boots(renewal.withdrawn_boot_ids);
+        let Some(stored) = renewal.receipt else { return Ok(RenewalAction::Wait) };
+        let is_evidence = self.is_rollback_evidence(&stored, source, host)?;
+        match request.update {
+            // A follower keeps a lease for a failover during a directory outage. It cannot record
+            // claims, so it uses only renewals without any: the group has recorded all earlier ones.
+            None if is_evidence || !renewal.claims.is_empty() => Ok(RenewalAction::Wait),
+            Some(_) if is_evidence => Ok(RenewalAction::ConfirmRollback(stored.record)),
+            Some(_) if renewal.has_running_copy => self.handle_running_copy(host.read_uptime_ms()),
+            Some(update) if update.receipt.boot_id != stored.boot_id => {
+                let is_new = self.expected_receipt.replace(stored.record) != Some(stored.record);
+                Ok(if is_new { RenewalAction::RenewNow } else { RenewalAction::Wait })
+            }
+            _ => {
+                self.expected_receipt = None;
+                // The lease counts from the request, because the answer may have been delayed.
+                let grant = renewal.lease_ms.map(|lease_ms| LeaseGrant {
+                    end_uptime_ms: request.uptime_ms.saturating_add(lease_ms),
+                });
+                Ok(RenewalAction::Accept { claims: renewal.claims, grant })
+            }
+        }
+    }
+
+    /// Handles the directory's list of withdrawn boots, which only grows.
+    pub fn handle_withdrawn_boots(&mut self, boot_ids: Vec<u64>) {
+        if boot_ids.len() > self.withdrawn_boot_ids.len() {
+            self.withdrawn_boot_ids = boot_ids;
+        }
+    }
+
+    /// Returns whether `receipt`, from the directory, a peer or a device, shows a rollback.
+    pub fn is_rollback_evidence(
+        &self,
+        receipt: &Signed<Receipt>,
+        source: &mut impl RowSource,
+        host: &impl Host,
+    ) -> Result<bool, ReadError> {
+        Ok(!self.withdrawn_boot_ids.contains(&receipt.boot_id)
+            && !contains_receipt(source, receipt)?
+            && host.is_own_receipt(receipt))
+    }
+
+    /// Fails if a rollback has been recorded, unless its evidence is known to be withdrawn.
+    pub fn check_recorded_evidence(&self, source: &mut impl RowSource) -> Result<(), LeaseError> {
+        EVIDENCE.read(source)?.map_or(Ok(()), |evidence| self.check_evidence(evidence))
+    }
+
+    /// Fails unless the recorded `evidence` is known to be withdrawn.
+    pub fn check_evidence(&self, evidence: Receipt) -> Result<(), LeaseError> {
+        match self.withdrawn_boot_ids.contains(&evidence.boot_id) {
+            true => Ok(()),
+            false => Err(LeaseError::Rollback(evidence)),
+        }
+    }
+
+    fn handle_running_copy(&mut self, uptime_ms: u64) -> Result<RenewalAction, LeaseError> {
+        if uptime_ms - *self.conflict_start_ms.get_or_insert(uptime_ms) > CONFLICT_TIMEOUT_MS {
+            return Err(LeaseError::RunningCopy);
+        }
+        Ok(RenewalAction::Wait)
+    }
+}
+
+/// After a power loss the directory needs 2.5 s to notice that the previous process has ended.
+const CONFLICT_TIMEOUT_MS: u64 = 5000;
