@@ -8,7 +8,10 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
     /// Blocks traffic between the targets and all other nodes. Devices still reach every node.
+    /// Like the other network faults, it spares the connections between relays and their mirrors.
     Partition,
+    /// Blocks only the targets' mirror connections, as sources and as mirrors.
+    MirrorPartition,
     /// Blocks only what the targets send to other nodes.
     OutboundPartition,
     /// Blocks traffic between the targets and the directory.
@@ -55,6 +58,7 @@ impl Fault {
         matches!(
             self,
             Self::Partition
+                | Self::MirrorPartition
                 | Self::OutboundPartition
                 | Self::LookupOutage
                 | Self::BandwidthLimit { .. }

@@ -16,11 +16,13 @@ use crate::shared_counters::SharedCounters;
 pub(crate) struct Link {
     pub(crate) source: usize,
     pub(crate) destination: usize,
+    /// Connections of the mirror protocol form links of their own.
+    pub(crate) is_mirror: bool,
 }
 
 impl Link {
     pub(crate) fn reverse(self) -> Self {
-        Self { source: self.destination, destination: self.source }
+        Self { source: self.destination, destination: self.source, ..self }
     }
 }
 
@@ -32,7 +34,8 @@ pub(crate) struct LinkTable {
 impl LinkTable {
     pub(crate) fn create(path: &Path, endpoint_count: usize) -> Result<Self> {
         // The last counter is the block generation.
-        let count = endpoint_count * (ENDPOINT_FIELD_COUNT + endpoint_count * LINK_FIELD_COUNT) + 1;
+        let count =
+            endpoint_count * (ENDPOINT_FIELD_COUNT + 2 * endpoint_count * LINK_FIELD_COUNT) + 1;
         Ok(Self { counters: SharedCounters::create(path, count)?, endpoint_count })
     }
 
@@ -122,7 +125,8 @@ impl LinkTable {
     }
 
     fn get_link_field(&self, link: Link, field: LinkField) -> &AtomicI64 {
-        let link_index = link.source * self.endpoint_count + link.destination;
+        let pair_index = link.source * self.endpoint_count + link.destination;
+        let link_index = 2 * pair_index + usize::from(link.is_mirror);
         &self.counters[self.endpoint_count * ENDPOINT_FIELD_COUNT
             + link_index * LINK_FIELD_COUNT
             + field as usize]

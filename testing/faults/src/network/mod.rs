@@ -69,6 +69,7 @@ impl Network {
                     node_index,
                     proxy_address,
                     node_address: listener.listen_address,
+                    has_tls: true,
                 });
             }
         }
@@ -77,6 +78,7 @@ impl Network {
         for (link, source, destination) in network.list_links() {
             if matches!((source, destination), (Endpoint::Relay { .. }, Endpoint::Relay { .. }))
                 && source != destination
+                && !link.is_mirror
             {
                 network.table.set_metered(link);
             }
@@ -134,6 +136,8 @@ impl Network {
         {
             let is_blocked = match active.fault {
                 Fault::PowerLoss => true,
+                Fault::MirrorPartition => link.is_mirror,
+                _ if link.is_mirror => false,
                 Fault::LookupOutage => matches!(destination, Endpoint::Directory { .. }),
                 _ => destination != Endpoint::Devices,
             };
@@ -158,7 +162,11 @@ impl Network {
     fn list_links(&self) -> impl Iterator<Item = (Link, Endpoint, Endpoint)> {
         let count = self.endpoints.len();
         let links = (0..count).flat_map(move |source| {
-            (0..count).map(move |destination| Link { source, destination })
+            (0..2 * count).map(move |index| Link {
+                source,
+                destination: index / 2,
+                is_mirror: index % 2 == 1,
+            })
         });
         links.map(|link| (link, self.endpoints[link.source], self.endpoints[link.destination]))
     }

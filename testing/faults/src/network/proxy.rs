@@ -52,6 +52,8 @@ pub(crate) struct Forward {
     pub(crate) node_index: usize,
     pub(crate) proxy_address: SocketAddr,
     pub(crate) node_address: SocketAddr,
+    /// Whether a connection from another node starts with a TLS `ClientHello`.
+    pub(crate) has_tls: bool,
 }
 
 /// Binds every listener and returns their tasks. A task ends only if the proxy itself fails.
@@ -103,9 +105,22 @@ async fn accept_connections(
         let link = Link {
             source: source.unwrap_or(source_addresses.len()),
             destination: forward.node_index,
+            is_mirror: false,
         };
-        connections.spawn(forward_connection(stream, forward.node_address, link, links.clone()));
+        let (links, may_be_mirror) = (links.clone(), source.is_some() && forward.has_tls);
+        connections.spawn(async move {
+            let is_mirror = may_be_mirror && detect_mirror_protocol(&stream).await?;
+            forward_connection(stream, forward.node_address, Link { is_mirror, ..link }, links)
+                .await
+        });
     }
+}
+
+/// Looks for the ALPN identifier in the `ClientHello`, which a node sends with one write.
+async fn detect_mirror_protocol(client: &TcpStream) -> io::Result<bool> {
+    let mut hello = vec![0; 2048];
+    let length = client.peek(&mut hello).await?;
+    Ok(memchr::memmem::find(&hello[..length], vireo_protocol::mirror::MIRROR_PROTOCOL).is_some())
 }
 
 /// Returns whether `error` is the proxy's own, which would otherwise look like a fault of the node.
@@ -221,7 +236,7 @@ mod tests {
 
     use super::*;
 
-    const CLIENT_TO_SERVER: Link = Link { source: 0, destination: 1 };
+    const CLIENT_TO_SERVER: Link = Link { source: 0, destination: 1, is_mirror: false };
     const OBSERVATION_PERIOD: Duration = Duration::from_millis(200);
 
     struct Fixture {
@@ -241,6 +256,7 @@ mod tests {
             node_index: 1,
             proxy_address: reservation.address(),
             node_address: listener.local_addr()?,
+            has_tls: false,
         };
         let source_addresses = vec!["127.1.0.1".parse()?, "127.1.0.2".parse()?];
         let tasks = start_proxy(&ProxyConfig {
@@ -273,7 +289,7 @@ mod tests {
     #[tokio::test]
     async fn abandoned_attempt_on_a_blocked_link_is_closed_and_never_forwarded() -> Result<()> {
         let fixture = connect_through_proxy().await?;
-        let device_to_server = Link { source: 2, destination: 1 };
+        let device_to_server = Link { source: 2, destination: 1, is_mirror: false };
         fixture.table.add_block_count(device_to_server, 1);
         let mut abandoned = TcpStream::connect(fixture.client.peer_addr()?).await?;
         let mut waiting = TcpStream::connect(fixture.client.peer_addr()?).await?;
