@@ -4,6 +4,8 @@
 //! Networks, disks, clocks, devices and the directory's consensus are simulated. Signatures are not
 //! computed.
 
+#[cfg(test)]
+mod background_work;
 mod campaign;
 mod checker;
 mod damage;

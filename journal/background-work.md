@@ -1,0 +1,34 @@
+# Background work after a long partition
+
+Problem: in `overload/expiry_scan_overload.toml`, a relay stayed at 100% CPU after a partition had healed, and
+65,351 of the next 69,906 messages expired. `testing/simulator/src/background_work.rs` reproduces each cause by counting work.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| Each deadline rescanned all unresolved flows of its account | A timer for each flow | 435 reads per expired message | 55 |
+| An old key armed the collection timer at its own deadline, and a collection scans all flows | At least one interval until a collection | 1,639 reads per message, with the first change applied | 53 |
+| A poll fired 16 timers from each of 96 queues | One budget, and queues take turns | 55,472 reads in one poll | 2,463 |
+| Each collection repeated every `Retire` (20,000 records, peer gone for 8 days) | Credit and backoff for each peer | 200,000 requests, 160,000 lookups | 11,264 and 8,192 |
+| Each of 40 unreachable peers had its own lookup rate | One rate for all | 1,648 lookups/s | 848 |
+
+The second cause was not found by reading. A test with keys close to their deadline showed it. Every `Cancel` of a
+stored flow has such a key, so a healed partition started a collection for each.
+
+## Options for expiry
+
+Only the last was built.
+
+- An index row for each unresolved flow, by deadline. It adds two writes to nearly every message, although almost none expires, and needs a migration.
+- The key records, which are in deadline order already. They do not name their flow, and 64 more bytes would more than double the most numerous row.
+- Flow timers that the account's timer creates on demand. A message costs what it did, and a stored account timer needs no migration.
+
+## Options for `Retire`
+
+- Backoff in each flow record needs a new row format, and a write for each retry.
+- Pausing all collection while one peer lacks credit lets a slow peer stop it for every account.
+- Built: an account's collection waits for a peer that answers, and skips the records of one that does not.
+
+## Left as they are
+
+An undecided move retries each second for as long as its source is gone. A collection still reads the records of a silent
+peer, 8 times in a window. Each tick checks the timeouts of all loaded flows, of which there are about 32,000 at most.

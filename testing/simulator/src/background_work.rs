@@ -1,0 +1,282 @@
+//! Background work costs in proportion to what is due. The tests count reads and messages.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use vireo_core::{Config, Input, LinkState, LookupResult, Output, Rule};
+use vireo_protocol::{
+    AccountId, AccountRequest, CommittedRoute, FlowId, FlowOperation, FlowReply, FlowRequest,
+    MessageKey, PeerMessage, Register, RegisterOperation, RelayId, Route, Submit, Verdict,
+};
+
+use crate::fixtures::*;
+use crate::node::{Batch, Node};
+
+const SECOND: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[test]
+fn expiry_reads_a_constant_number_of_rows_for_each_message() {
+    const FLOW_COUNT: u32 = 2000;
+    // A key of the second age is submitted shortly before its deadline.
+    for (window, key_age) in
+        [(18 * SECOND, Duration::ZERO), (WEEK, Duration::ZERO), (WEEK, WEEK - 100 * SECOND)]
+    {
+        let mut relay = ScriptedRelay::new(window, 1, 1);
+        relay.set_link_states(LinkState::Connecting);
+        for index in 0..FLOW_COUNT {
+            relay.submit_message(0, index, Duration::ZERO);
+            relay.submit_message(0, FLOW_COUNT + index, key_age);
+            relay.run_steps(1, window / FLOW_COUNT);
+        }
+        relay.run_steps(FLOW_COUNT * 8 / 7, window / FLOW_COUNT);
+        let (work, message_count) = (relay.take_work(), 2 * FLOW_COUNT as usize);
+        assert_eq!(work.count_rule(Rule::ResolvedExpired), message_count);
+        let reads_per_message = work.batch.read_count / message_count;
+        println!("window {window:?}, key age {key_age:?}: {reads_per_message} reads per message");
+        assert!(reads_per_message <= 80, "{reads_per_message} reads per message");
+    }
+}
+
+#[test]
+fn each_untransmitted_message_expires_at_its_deadline() {
+    let mut relay = ScriptedRelay::new(100 * SECOND, 1, 1);
+    relay.set_link_states(LinkState::Connecting);
+    let mut deadlines = Vec::new();
+    for second in 0..500 {
+        if second < 400 {
+            // Each of the 70 flows has its own key age, and some have two unresolved messages.
+            let flow_index = second % 70;
+            relay.submit_message(0, flow_index, flow_index * SECOND);
+            deadlines.push(second + 100 - flow_index);
+        }
+        relay.run_steps(1, SECOND);
+        let expected = deadlines.iter().filter(|deadline| **deadline <= second + 1).count();
+        assert_eq!(relay.work.count_rule(Rule::ResolvedExpired), expected, "second {second}");
+    }
+}
+
+#[test]
+fn poll_reads_a_bounded_number_of_rows_however_much_is_due() {
+    let mut relay = ScriptedRelay::new(WEEK, 128, 1);
+    relay.set_link_states(LinkState::Connecting);
+    for index in 0..128 * 100 {
+        relay.submit_message(index as usize % 128, index, Duration::ZERO);
+    }
+    relay.run_steps(1, 8 * DAY);
+    let work = relay.take_work();
+    assert_eq!(work.count_rule(Rule::ResolvedExpired), 128 * 100);
+    println!("{} reads in one poll", work.max_poll_read_count);
+    assert!(work.max_poll_read_count <= 5000, "{} reads in one poll", work.max_poll_read_count);
+}
+
+#[test]
+fn retire_backs_off_while_a_peer_is_gone_and_completes_when_it_returns() {
+    const FLOW_COUNT: u32 = 20_000;
+    for link_state in [LinkState::Unreachable, LinkState::Up] {
+        let mut relay = ScriptedRelay::new(WEEK, 1, 1);
+        (0..FLOW_COUNT).for_each(|index| relay.receive_message(index));
+        relay.set_link_states(link_state);
+        relay.run_steps(1, WEEK);
+        relay.run_steps(30, SECOND);
+        relay.run_steps(8 * 24 * 60, 60 * SECOND);
+        let Work { retire_count, lookup_count, .. } = relay.take_work();
+        println!("{retire_count} requests and {lookup_count} lookups in 8 days");
+        assert!((1..FLOW_COUNT as usize).contains(&retire_count), "{retire_count} requests");
+        assert!(lookup_count < FLOW_COUNT as usize, "{lookup_count} lookups");
+
+        relay.set_link_states(LinkState::Up);
+        relay.are_peers_answering = true;
+        relay.run_steps(2 * 24 * 60, 60 * SECOND);
+        let work = relay.take_work();
+        assert_eq!(work.count_rule(Rule::FlowRetired), FLOW_COUNT as usize);
+        assert_eq!(work.retire_count, FLOW_COUNT as usize);
+    }
+}
+
+#[test]
+fn queues_of_unreachable_peers_are_polled_at_a_bounded_rate_until_they_return() {
+    const FLOW_COUNT: u32 = 40 * 500;
+    let mut relay = ScriptedRelay::new(WEEK, 1, 40);
+    (0..FLOW_COUNT).for_each(|index| relay.submit_message(0, index, Duration::ZERO));
+    relay.set_link_states(LinkState::Unreachable);
+    relay.run_steps(8, DAY);
+    relay.run_steps(100, SECOND / 10);
+    assert_eq!(relay.take_work().count_rule(Rule::ResolvedExpired), 0);
+    relay.run_steps(2000, SECOND / 10);
+    let lookups_per_second = relay.take_work().lookup_count / 200;
+    println!("{lookups_per_second} lookups per second");
+    assert!((1..=1024).contains(&lookups_per_second), "{lookups_per_second} lookups per second");
+
+    relay.are_peers_answering = true;
+    relay.set_link_states(LinkState::Up);
+    relay.run_steps(10, SECOND / 10);
+    assert_eq!(relay.take_work().count_rule(Rule::ResolvedExpired), FLOW_COUNT as usize);
+    relay.run_steps(14, DAY);
+    assert_eq!(relay.take_work().count_rule(Rule::KeyCollected), FLOW_COUNT as usize);
+    relay.run_steps(100, DAY);
+    assert_eq!(relay.take_work().batch.read_count, 0);
+}
+
+/// One relay whose directory and peers answer at once.
+struct ScriptedRelay {
+    node: Node,
+    peer_count: usize,
+    are_peers_answering: bool,
+    work: Work,
+}
+
+#[derive(Default)]
+struct Work {
+    batch: Batch,
+    max_poll_read_count: usize,
+    retire_count: usize,
+    lookup_count: usize,
+}
+
+impl Work {
+    fn count_rule(&self, rule: Rule) -> usize {
+        self.batch.rule_counts[rule as usize] as usize
+    }
+}
+
+impl ScriptedRelay {
+    fn new(delivery_window: Duration, account_count: usize, peer_count: usize) -> Self {
+        let node = Node::new(Config::new(create_relay_id(0), delivery_window), 1, None);
+        let mut relay =
+            Self { node, peer_count, are_peers_answering: false, work: Work::default() };
+        for account in (0..account_count).map(create_account_id) {
+            let placement = create_initial_placement(Route::new(account, create_relay_id(0)));
+            relay.run_until_idle([Input::Place {
+                request_id: 0,
+                placement,
+                settings: Default::default(),
+            }]);
+        }
+        relay
+    }
+
+    fn take_work(&mut self) -> Work {
+        std::mem::take(&mut self.work)
+    }
+
+    fn set_link_states(&mut self, state: LinkState) {
+        for peer in (1..=self.peer_count).map(create_relay_id) {
+            self.node.shared.link_states.insert(peer, state);
+            self.run_until_idle([Input::LinkChanged(peer)]);
+        }
+    }
+
+    fn submit_message(&mut self, sender_index: usize, recipient_index: u32, key_age: Duration) {
+        let (sender, recipient) =
+            (create_account_id(sender_index), create_remote_account(recipient_index));
+        let flow = FlowId { sender, device: create_device_id(0), recipient };
+        let mut key_suffix = [0; 10];
+        key_suffix[6..].copy_from_slice(&recipient_index.to_be_bytes());
+        let key = MessageKey::new(self.node.runtime.now - key_age, key_suffix);
+        let submit =
+            Submit { envelope: create_envelope(flow, key, 0), after: None, incarnation: 1 };
+        let request = AccountRequest::Submit(submit);
+        self.run_until_idle([Input::Request {
+            request_id: 0,
+            account: sender,
+            device: flow.device,
+            request,
+        }]);
+    }
+
+    fn receive_message(&mut self, sender_index: u32) {
+        let sender = create_remote_account(sender_index);
+        let flow = FlowId { sender, device: create_device_id(0), recipient: create_account_id(0) };
+        let envelope = create_envelope(flow, MessageKey::new(self.node.runtime.now, [0; 10]), 0);
+        let operation = FlowOperation::Deliver { envelope, previous_key: None };
+        self.run_until_idle([self.create_flow_request(sender, operation)]);
+    }
+
+    fn run_steps(&mut self, step_count: u32, step_duration: Duration) {
+        for _ in 0..step_count {
+            self.node.runtime.uptime += step_duration;
+            self.node.runtime.now = START_TIME + self.node.runtime.uptime;
+            self.run_until_idle([]);
+        }
+    }
+
+    fn run_until_idle<const N: usize>(&mut self, inputs: [Input; N]) {
+        let mut inputs = VecDeque::from(inputs);
+        for _ in 0..100_000 {
+            let Work { batch, max_poll_read_count, .. } = &mut self.work;
+            inputs.drain(..).for_each(|input| self.node.handle_input(&input, batch));
+            let read_count = batch.read_count;
+            let delay = self.node.poll_partitions(batch);
+            *max_poll_read_count = (batch.read_count - read_count).max(*max_poll_read_count);
+            self.node.disk.sync();
+            for effect in std::mem::take(&mut batch.effects) {
+                inputs.extend(self.answer_output(effect.output));
+            }
+            if inputs.is_empty() && !delay.is_zero() {
+                return;
+            }
+        }
+        panic!("the relay is still busy after 100,000 polls");
+    }
+
+    fn answer_output(&mut self, output: Output) -> Option<Input> {
+        match output {
+            Output::Directory(RegisterOperation::Create(route)) => {
+                let register = Register { route: commit_route(route), fence_epoch: 0, claim: None };
+                Some(Input::Register { account: route.account, register: Some(register) })
+            }
+            Output::LookUp { lookup_id, account } => {
+                self.work.lookup_count += 1;
+                let result = LookupResult::Found(self.get_remote_route(account));
+                Some(Input::LookedUp { lookup_id, account, result })
+            }
+            Output::Send { peer, message } => {
+                self.work.retire_count +=
+                    usize::from(matches!(message, PeerMessage::Retire { .. }));
+                self.are_peers_answering.then(|| self.answer_message(peer, message))
+            }
+            Output::Reply { result: Err(error), .. } => panic!("a request failed: {error:?}"),
+            _ => None,
+        }
+    }
+
+    fn answer_message(&self, peer: RelayId, message: PeerMessage) -> Input {
+        match message {
+            PeerMessage::Retire { flow, highest_key: key, .. } => {
+                self.create_flow_request(flow.sender, FlowOperation::ConfirmRetire { flow, key })
+            }
+            PeerMessage::FlowRequest(FlowRequest {
+                operation: FlowOperation::Cancel { flow, key },
+                incarnation,
+                attempt,
+                ..
+            }) => {
+                let verdict = Verdict::Cancelled { delivered_through: MessageKey::MIN };
+                let reply = FlowReply { flow, key, incarnation, attempt, verdict };
+                Input::Peer { peer, message: PeerMessage::FlowReply(reply) }
+            }
+            message => panic!("expected Retire or Cancel, got {message:?}"),
+        }
+    }
+
+    fn create_flow_request(&self, sender: AccountId, operation: FlowOperation) -> Input {
+        let sender_route = self.get_remote_route(sender);
+        let request =
+            FlowRequest { sender_route, incarnation: 1, attempt: 0, backlog: false, operation };
+        Input::Peer { peer: sender_route.home, message: PeerMessage::FlowRequest(request) }
+    }
+
+    fn get_remote_route(&self, account: AccountId) -> CommittedRoute {
+        let index = u32::from_le_bytes(*account.0.first_chunk().unwrap());
+        let home = create_relay_id(1 + index as usize % self.peer_count);
+        commit_route(sign_record(Route::new(account, home)))
+    }
+}
+
+fn create_remote_account(index: u32) -> AccountId {
+    let mut bytes = [0xff; 32];
+    bytes[..4].copy_from_slice(&index.to_le_bytes());
+    AccountId(bytes)
+}
