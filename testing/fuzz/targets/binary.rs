@@ -6,7 +6,7 @@ use std::fmt::Debug;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio_util::codec::Decoder;
 use vireo_protocol::*;
-use vireo_relay::{LinkFrame, create_link_codec};
+use vireo_relay::create_link_codec;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check_round_trip::<RelayFrame>(bytes);

@@ -6,9 +6,10 @@ use futures_util::{SinkExt, StreamExt};
 use tokio_util::codec::Framed;
 use vireo_faults::{ActiveFault, Fault};
 use vireo_protocol::{
-    CommittedRoute, FlowOperation, FlowRequest, PROTOCOL_VERSION, PeerMessage, Verdict,
+    CommittedRoute, FlowOperation, FlowRequest, LinkFrame, PEER_PROTOCOL, PROTOCOL_VERSION,
+    PeerMessage, Verdict,
 };
-use vireo_relay::{LinkFrame, PEER_PROTOCOL, create_link_codec};
+use vireo_relay::create_link_codec;
 use vireo_transport::{ClientStream, DialPolicy, Dialer, FrameCodec, Identity};
 
 use super::{TestFederation, apply_timeout};
@@ -81,7 +82,7 @@ impl RawPeer {
             loop {
                 match self.link.next().await.expect("the relay closed the link").unwrap() {
                     LinkFrame::Message(message) => return message,
-                    LinkFrame::Ping => self.link.send(UNLIMITED_CREDIT).await.unwrap(),
+                    LinkFrame::Ping => self.link.send(LinkFrame::Pong).await.unwrap(),
                     _ => {}
                 }
             }

@@ -14,6 +14,7 @@ mod error;
 mod federation;
 mod ids;
 pub mod limits;
+mod link;
 mod message_key;
 pub mod mirror;
 mod peer;
@@ -34,6 +35,7 @@ pub use envelope::*;
 pub use error::*;
 pub use federation::*;
 pub use ids::*;
+pub use link::*;
 pub use message_key::*;
 pub use peer::*;
 pub use prekeys::*;
@@ -46,5 +48,5 @@ pub use time::*;
 pub use timeline::*;
 pub use verification::*;
 
-/// The protocol version that this crate implements.
-pub const PROTOCOL_VERSION: u32 = 1;
+/// The version of the protocol between relays that this crate implements.
+pub const PROTOCOL_VERSION: u32 = 2;

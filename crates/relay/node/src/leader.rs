@@ -43,7 +43,9 @@ impl Leader {
         let (operations, operation_receiver) = mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS);
         let (own_id, descriptors) = (relay.id, relay.descriptors.clone());
         let leader = Arc::new(Self {
-            links: Links::new(move |id| id == own_id || descriptors.get_cached(id).is_some()),
+            links: Links::new(own_id, relay.partition_count, move |id| {
+                id == own_id || descriptors.get_cached(id).is_some()
+            }),
             commit_queue: commit_queue.clone(),
             invites: Arc::new(Invites::new(commit_queue.create_writer())),
             input_queues: (0..relay.partition_count).map(|_| InputQueue::default()).collect(),

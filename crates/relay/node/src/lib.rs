@@ -24,6 +24,6 @@ mod routes;
 
 pub use config::{LimitsConfig, PeersConfig, RelayConfig};
 use leader::Leader;
-pub use link::{LinkFrame, PEER_PROTOCOL, create_link_codec};
+pub use link::create_link_codec;
 pub use node::run;
 use relay::Relay;

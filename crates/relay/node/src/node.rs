@@ -12,7 +12,7 @@ use vireo_metrics::Registry;
 use vireo_protocol::{ApiError, ErrorCode};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
-use crate::link::{PEER_PROTOCOL, accept_links};
+use crate::link::accept_links;
 use crate::relay::{create_no_lease_error, create_not_leader_error};
 use crate::{Leader, Relay, RelayConfig};
 
@@ -42,8 +42,8 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
     let config = &relay.config;
     let mut services = JoinSet::new();
     let identity = Identity::from_seed(&relay.key.to_seed());
-    let listener =
-        Listener::bind(config.peers.listen, &identity, PEER_PROTOCOL).context("peers.listen")?;
+    let listener = Listener::bind(config.peers.listen, &identity, vireo_protocol::PEER_PROTOCOL)
+        .context("peers.listen")?;
     let links = accept_links(relay.clone(), listener);
     services.spawn(async {
         links.await;

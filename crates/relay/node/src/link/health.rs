@@ -3,13 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use vireo_core::{Input, LinkState};
+use vireo_link::{Link, compute_windows};
 use vireo_protocol::RelayId;
 
-use super::budget::update_windows;
-use super::connection::Connection;
-use super::frame::LinkFrame;
 use super::peer::Peer;
 use crate::Leader;
 
@@ -32,77 +30,57 @@ impl Leader {
     /// Lists the peers that this term has dealt with.
     pub fn list_peers(&self) -> Vec<PeerStatus> {
         let get_status = |peer: Arc<Peer>| {
-            let state = peer.state.lock();
-            PeerStatus {
+            let last_error = peer.describe_last_error();
+            peer.read_link(|link, now| PeerStatus {
                 id: peer.id,
-                state: state.get_link_state(),
-                is_paused: state.is_paused,
-                last_error: state.last_error.clone(),
-                retry_delay: state
-                    .retry_at
-                    .filter(|_| state.is_dialing)
-                    .map(|retry_at| retry_at - Instant::now()),
-            }
+                state: link.get_state(),
+                is_paused: link.is_paused(),
+                last_error,
+                retry_delay: link.get_retry_delay(now),
+            })
         };
         self.links.list_peers().into_iter().map(get_status).collect()
     }
 
     /// Ends the backoff of the link to `id` and of its flows.
     pub fn retry_peer(self: &Arc<Self>, id: RelayId) {
-        let peer = self.links.get_peer(id);
-        peer.state.lock().backoff.reset();
-        self.open_link(id);
-        peer.retry_requested.notify_waiters();
+        self.links.get_peer(id).update_link(self, Link::retry);
         self.broadcast_input(&Input::LinkChanged(id));
     }
 
     /// Closes the link to a relay that has lost its admission.
-    pub(crate) fn disconnect_peer(&self, id: RelayId) {
-        self.close_connection(id, &mut self.links.get_peer(id).state.lock(), None);
+    pub(crate) fn disconnect_peer(self: &Arc<Self>, id: RelayId) {
+        self.links.get_peer(id).update_link(self, |link, _| link.close());
     }
 
-    /// Closes silent and idle links, and divides the receive budget among the active ones.
+    /// Runs the links' timeouts, and divides the receive budget among the connected peers.
     ///
     /// One timer serves all links, and an idle link carries no traffic.
     pub(crate) async fn monitor_links(self: Arc<Self>) {
         loop {
             self.links.remove_unused_peers();
             let peers = self.links.list_peers();
-            let connections = peers.iter().filter_map(|peer| self.check_link(peer));
-            update_windows(&connections.collect::<Vec<_>>(), self.input_queues.len());
+            let (connected_peers, demands): (Vec<_>, Vec<_>) =
+                peers.iter().filter_map(|peer| Some((peer, self.check_link(peer)?))).unzip();
+            let windows = compute_windows(&demands, self.partition_count());
+            for (peer, window_bytes) in connected_peers.into_iter().zip(windows) {
+                peer.update_link(&self, |link, _| link.set_window(window_bytes));
+            }
             sleep(CHECK_INTERVAL).await;
         }
     }
 
-    /// Returns the peer's connection, if it is still open.
-    fn check_link(&self, peer: &Peer) -> Option<Arc<Connection>> {
-        let mut state = peer.state.lock();
-        state.connection.as_ref()?;
-        let silence = state.awaiting_since.map_or(Duration::ZERO, |since| since.elapsed());
-        if silence >= REPLICATED_SILENCE_TIMEOUT / 4 {
-            let timeout = if self.is_peer_replicated(peer.id) {
-                REPLICATED_SILENCE_TIMEOUT
-            } else {
-                SILENCE_TIMEOUT
-            };
-            if silence >= timeout {
-                self.close_connection(
-                    peer.id,
-                    &mut state,
-                    Some(format!("no answer within {timeout:?}")),
-                );
-            } else if silence >= timeout / 4 {
-                state.queue_frame(LinkFrame::Ping, false);
-            }
-        } else if state.last_used_at.elapsed() >= IDLE_TIMEOUT {
-            self.close_connection(peer.id, &mut state, None);
-        }
-        state.connection.clone()
+    /// Returns the peer's demand for credit, if it is connected.
+    fn check_link(self: &Arc<Self>, peer: &Arc<Peer>) -> Option<u64> {
+        let descriptor = self.relay.descriptors.get_cached(peer.id);
+        let is_replicated =
+            descriptor.is_some_and(|descriptor| descriptor.peer_addresses.len() > 1);
+        peer.update_link(self, |link, now| {
+            link.set_replicated(is_replicated);
+            link.handle_timeout(now);
+            link.take_demand()
+        })
     }
 }
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
-/// About one election, after which another of the peer's nodes can answer.
-const REPLICATED_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(600);

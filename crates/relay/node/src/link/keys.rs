@@ -1,14 +1,21 @@
 //! Key queries, which a relay forwards to the account's home on behalf of its devices.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::api::Reply;
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
 use vireo_core::Input;
-use vireo_protocol::{AccountResponse, ApiError, ErrorCode, KeyBundle, KeyQuery, RelayId, Verify};
+use vireo_protocol::{
+    AccountResponse, ApiError, ErrorCode, KeyBundle, KeyQuery, LinkFrame, RelayId, Verify,
+};
+use vireo_reliability::PendingRequests;
 
-use super::{LinkFrame, Permit};
+use super::Permit;
 use crate::Leader;
 
 impl Leader {
@@ -68,10 +75,7 @@ impl Leader {
                 AccountResponse::Keys(bundle) => bundle,
                 _ => unreachable!("a key query is answered with keys"),
             });
-            leader.send_frame(
-                &leader.links.get_peer(peer),
-                LinkFrame::KeyResponse(link_request_id, result),
-            );
+            leader.send_frame(peer, LinkFrame::KeyResponse(link_request_id, result));
             drop(permit);
         });
     }
@@ -82,30 +86,59 @@ impl Leader {
         query: KeyQuery,
     ) -> Result<KeyBundle, ApiError> {
         let peer = self.links.get_peer(home);
-        let (request_id, (sender, receiver)) = (rand::random(), oneshot::channel());
-        {
-            let mut state = peer.state.lock();
-            let max_count =
-                if state.is_key_query_failing { MAX_KEY_PROBES } else { MAX_KEY_REQUESTS };
-            let requests = &mut state.key_requests;
-            if requests.len() >= max_count {
-                requests.retain(|_, sender| !sender.is_closed());
+        let (sender, mut receiver) = oneshot::channel();
+        let request_id = peer.key_requests.add_request(sender)?;
+        self.send_frame(home, LinkFrame::KeyRequest(request_id, query));
+        let sent_at = Instant::now();
+        let get_deadline = || sent_at + KEY_REQUEST_TIMEOUT + peer.get_transit_time();
+        let response = loop {
+            match timeout_at(get_deadline(), &mut receiver).await {
+                Ok(response) => break response.ok(),
+                Err(_) if get_deadline() <= Instant::now() => break None,
+                Err(_) => {}
             }
-            if requests.len() >= max_count {
-                return Err(ApiError::new(
-                    ErrorCode::Overloaded,
-                    "too many key queries wait for the peer",
-                ));
-            }
-            requests.insert(request_id, sender);
-        }
-        self.send_frame(&peer, LinkFrame::KeyRequest(request_id, query));
-        let response =
-            tokio::time::timeout(KEY_REQUEST_TIMEOUT, receiver).await.ok().and_then(Result::ok);
-        peer.state.lock().is_key_query_failing = response.is_none();
+        };
+        peer.key_requests.is_failing.store(response.is_none(), Relaxed);
         response.unwrap_or_else(|| {
             Err(ApiError::new(ErrorCode::Unavailable, "the peer did not answer"))
         })
+    }
+}
+
+/// The key queries that wait for one peer.
+#[derive(Default)]
+pub(super) struct KeyRequests {
+    requests: Mutex<PendingRequests<KeyReply>>,
+    /// Whether the last query that ended got no answer.
+    is_failing: AtomicBool,
+}
+
+type KeyReply = oneshot::Sender<Result<KeyBundle, ApiError>>;
+
+impl KeyRequests {
+    pub fn complete_request(&self, request_id: u64, result: Result<KeyBundle, ApiError>) {
+        // The requester may have timed out.
+        if let Some(sender) = self.requests.lock().remove(request_id) {
+            let _ = sender.send(result);
+        }
+    }
+
+    pub fn fail_all(&self) {
+        self.requests.lock().drain().for_each(drop);
+    }
+
+    fn add_request(&self, sender: KeyReply) -> Result<u64, ApiError> {
+        let max_count =
+            if self.is_failing.load(Relaxed) { MAX_KEY_PROBES } else { MAX_KEY_REQUESTS };
+        let mut requests = self.requests.lock();
+        if requests.len() >= max_count {
+            requests.retain(|sender| !sender.is_closed());
+        }
+        if requests.len() >= max_count {
+            let detail = "too many key queries wait for the peer";
+            return Err(ApiError::new(ErrorCode::Overloaded, detail));
+        }
+        Ok(requests.insert(sender))
     }
 }
 

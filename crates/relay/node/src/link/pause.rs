@@ -1,6 +1,7 @@
 //! The peers that the operator has paused, with one stored row each.
 
-use vireo_core::Input;
+use std::sync::Arc;
+
 use vireo_protocol::RelayId;
 use vireo_state::{Key, ScanLimit, prefixes};
 use vireo_storage::{Ticket, Urgency};
@@ -9,7 +10,7 @@ use crate::Leader;
 
 impl Leader {
     /// Stops or resumes deliveries to `id` at once. The ticket resolves when that is durable.
-    pub(crate) fn set_peer_paused(&self, id: RelayId, is_paused: bool) -> Ticket {
+    pub(crate) fn set_peer_paused(self: &Arc<Self>, id: RelayId, is_paused: bool) -> Ticket {
         let (key, mut writer) = (PAUSED_PEERS.join(&id.0), self.commit_queue.create_writer());
         if is_paused {
             key.write(&mut writer, &());
@@ -18,20 +19,22 @@ impl Leader {
         }
         let peer = self.links.get_peer(id);
         // The lock gives concurrent calls the same order in memory and in the log.
-        let mut state = peer.state.lock();
-        state.is_paused = is_paused;
-        self.broadcast_input(&Input::CreditAvailable(id));
-        writer.commit(Urgency::Immediate)
+        peer.update_link(self, |link, _| {
+            link.set_paused(is_paused);
+            writer.commit(Urgency::Immediate)
+        })
     }
 
     /// Restores the stored pauses. Call it before any partition runs.
-    pub(crate) fn load_paused_peers(&self) {
+    pub(crate) fn load_paused_peers(self: &Arc<Self>) {
         let mut reader = self.relay.replica.database().reader();
         let limit = ScanLimit::from_row_count(usize::MAX);
         match PAUSED_PEERS.scan(&mut reader, &[], limit) {
             Ok(page) => {
                 for id in page.rows.iter().filter_map(|(key, _)| key.last_chunk()) {
-                    self.links.get_peer(RelayId(*id)).state.lock().is_paused = true;
+                    self.links
+                        .get_peer(RelayId(*id))
+                        .update_link(self, |link, _| link.set_paused(true));
                 }
             }
             Err(error) => {

@@ -51,17 +51,13 @@ impl ReadLimits {
 
 impl ReadGuard<'_> {
     /// Waits until one more frame may be read.
-    pub async fn admit_frame(
-        &mut self,
-        frames_per_second: NonZeroU32,
-        get_max_bytes: impl Fn() -> u64,
-    ) {
+    pub async fn admit_frame(&mut self, frames_per_second: NonZeroU32, max_bytes: u64) {
         if self.period.frame_count >= frames_per_second.get() {
             sleep_until(self.period.started_at + Duration::from_secs(1)).await;
             *self.period = Period { started_at: Instant::now(), frame_count: 0 };
         }
         // This, not the peer's respect for its credit, bounds the memory that it can use.
-        while self.limits.unprocessed_bytes.load(Relaxed) > get_max_bytes() {
+        while self.limits.unprocessed_bytes.load(Relaxed) > max_bytes {
             self.limits.input_processed.notified().await;
         }
         self.period.frame_count += 1;
@@ -75,7 +71,7 @@ mod tests {
     use super::*;
 
     async fn admit_frame_on_new_connection(limits: &ReadLimits) {
-        limits.lock().await.admit_frame(NonZeroU32::new(3).unwrap(), || 100).await;
+        limits.lock().await.admit_frame(NonZeroU32::new(3).unwrap(), 100).await;
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,19 +5,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use vireo_link::{Link, get_min_window_bytes};
 use vireo_protocol::RelayId;
 
 use super::peer::Peer;
 
 /// An imported flow can name any id as its peer, so ids that are not known relays are bounded.
 pub(crate) struct Links {
+    own_id: RelayId,
+    partition_count: usize,
     peers: RwLock<HashMap<RelayId, Arc<Peer>>>,
     is_known_relay: Box<dyn Fn(RelayId) -> bool + Send + Sync>,
 }
 
 impl Links {
-    pub fn new(is_known_relay: impl Fn(RelayId) -> bool + Send + Sync + 'static) -> Self {
-        Self { peers: RwLock::default(), is_known_relay: Box::new(is_known_relay) }
+    pub fn new(
+        own_id: RelayId,
+        partition_count: usize,
+        is_known_relay: impl Fn(RelayId) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            own_id,
+            partition_count,
+            peers: RwLock::default(),
+            is_known_relay: Box::new(is_known_relay),
+        }
     }
 
     /// In a full table, an unknown id gets a temporary entry that is unreachable and not dialed.
@@ -25,14 +37,14 @@ impl Links {
         if let Some(peer) = self.peers.read().get(&id) {
             return peer.clone();
         }
-        let (peer, mut peers) = (Arc::new(Peer::new(id)), self.peers.write());
+        let window_bytes = get_min_window_bytes(self.partition_count);
+        let mut link = Link::new(Duration::ZERO, self.own_id, id, window_bytes);
+        let mut peers = self.peers.write();
         if peers.len() < MAX_UNKNOWN_PEERS || (self.is_known_relay)(id) {
-            return peers.entry(id).or_insert(peer).clone();
+            return peers.entry(id).or_insert_with(|| Arc::new(Peer::new(id, link))).clone();
         }
-        let mut state = peer.state.lock();
-        (state.is_unreachable, state.is_dialing) = (true, true);
-        drop(state);
-        peer
+        link.disable();
+        Arc::new(Peer::new(id, link))
     }
 
     pub(super) fn list_peers(&self) -> Vec<Arc<Peer>> {
@@ -42,10 +54,7 @@ impl Links {
     /// Removes the unknown ids that no connection, dial, delivery or pause refers to.
     pub(super) fn remove_unused_peers(&self) {
         let is_unused = |peer: &mut Peer| {
-            let state = peer.state.get_mut();
-            state.last_used_at.elapsed() >= UNKNOWN_PEER_RETENTION
-                && state.reserved_bytes == 0
-                && !state.is_paused
+            peer.read_link(Link::get_unused_duration) >= UNKNOWN_PEER_RETENTION
                 && !(self.is_known_relay)(peer.id)
         };
         self.peers.write().retain(|_, peer| !Arc::get_mut(peer).is_some_and(is_unused));
@@ -65,11 +74,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn unknown_ids_are_bounded_expire_and_exclude_no_known_relay() {
         let known_id = RelayId([1; 32]);
-        let links = Links::new(move |id| id == known_id);
-        let get_link_state = |id| links.get_peer(id).state.lock().get_link_state();
+        let links = Links::new(known_id, 1, move |id| id == known_id);
+        let get_link_state = |id| links.get_peer(id).get_link_state();
         let create_id = |index: usize| RelayId(Digest::compute(&[&index.to_be_bytes()]).0);
         for index in 0..MAX_UNKNOWN_PEERS {
-            links.get_peer(create_id(index)).state.lock().is_paused = index == 0;
+            links.get_peer(create_id(index)).reserve_credit(u64::from(index == 0));
         }
         assert_eq!(get_link_state(create_id(MAX_UNKNOWN_PEERS)), LinkState::Unreachable);
         assert_eq!(get_link_state(known_id), LinkState::Connecting);

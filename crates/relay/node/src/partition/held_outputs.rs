@@ -7,9 +7,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use vireo_core::Output;
+use vireo_link::get_chunk_bytes;
 use vireo_protocol::{AccountResponse, Event, TimelineEntry};
-
-use crate::link::get_chunk_bytes;
 
 /// The approximate size of a partition's unreleased outputs.
 #[derive(Default)]

@@ -23,19 +23,15 @@ impl Host for LeaderHost {
     }
 
     fn get_link_state(&mut self, peer: RelayId) -> LinkState {
-        self.0.links.get_peer(peer).state.lock().get_link_state()
+        self.0.links.get_peer(peer).get_link_state()
     }
 
     fn has_credit(&mut self, peer: RelayId, class: TrafficClass) -> bool {
-        let peer = self.0.links.get_peer(peer);
-        let mut state = peer.state.lock();
-        let has_credit = state.has_credit(class);
-        state.is_credit_awaited |= !has_credit;
-        has_credit
+        self.0.links.get_peer(peer).has_credit(class)
     }
 
     fn consume_credit(&mut self, peer: RelayId, byte_count: usize) {
-        self.0.links.get_peer(peer).state.lock().reserve_credit(byte_count as u64);
+        self.0.links.get_peer(peer).reserve_credit(byte_count as u64);
     }
 
     fn generate_random(&mut self) -> u64 {

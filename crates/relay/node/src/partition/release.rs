@@ -49,14 +49,11 @@ pub(crate) async fn release_batches(
 
 /// Returns the credit that the batch's deliveries reserved, and closes the sessions that would miss
 /// a push or their closure. Dropping the batch answers its requests with `unavailable`.
-fn discard_batch(leader: &Leader, batch: Batch) {
+fn discard_batch(leader: &Arc<Leader>, batch: Batch) {
     let sessions = &leader.relay.sessions;
     for output in batch.outputs {
         match output {
-            Output::Send { peer, message } => {
-                let credit_bytes = message.get_credit_bytes() as u64;
-                leader.links.get_peer(peer).state.lock().reserved_bytes -= credit_bytes;
-            }
+            Output::Send { peer, message } => leader.discard_peer_message(peer, &message),
             Output::Appended { account, .. } => {
                 sessions.close_sessions(account, None, &create_no_lease_error())
             }

@@ -1,30 +1,11 @@
 //! Division of the relay-wide receive budget among the peers' windows.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-
-use super::connection::Connection;
-use super::peer::MAX_WINDOW_BYTES;
-
-/// Sets each connection's window from its recent deliveries, and decays their count.
-pub(super) fn update_windows(connections: &[Arc<Connection>], partition_count: usize) {
-    let demands: Vec<u64> =
-        connections.iter().map(|connection| connection.recent_bytes.load(Relaxed)).collect();
-    for ((connection, window_bytes), demand) in
-        connections.iter().zip(compute_windows(&demands, partition_count)).zip(&demands)
-    {
-        connection.recent_bytes.fetch_sub(demand.div_ceil(4), Relaxed);
-        if connection.window_bytes.swap(window_bytes, Relaxed) < window_bytes.min(*demand) {
-            // The peer has used a whole window, so it may be waiting for the larger one.
-            connection.wake_writer();
-        }
-    }
-}
-
+/// Returns a window for each [`Link::take_demand`](crate::Link::take_demand) in `demands`.
+///
 /// Three quarters of the budget follow demand, so that every window holds the same duration of its
 /// link's traffic and a busy, distant peer fills its round trip. The rest is divided equally among
 /// the active peers, which makes the windows converge when all of them are saturated.
-fn compute_windows(demands: &[u64], partition_count: usize) -> impl Iterator<Item = u64> {
+pub fn compute_windows(demands: &[u64], partition_count: usize) -> impl Iterator<Item = u64> {
     let budget_bytes = scale_to_relay(RECEIVE_BUDGET_BYTES, partition_count);
     let total_demand = demands.iter().sum::<u64>().max(1);
     let active_count = demands.iter().filter(|&&demand| demand > 0).count().max(1) as u64;
@@ -37,7 +18,7 @@ fn compute_windows(demands: &[u64], partition_count: usize) -> impl Iterator<Ite
 }
 
 /// Returns the window of an idle peer.
-pub(super) fn get_min_window_bytes(partition_count: usize) -> u64 {
+pub fn get_min_window_bytes(partition_count: usize) -> u64 {
     scale_to_relay(MIN_WINDOW_BYTES, partition_count)
 }
 
@@ -49,6 +30,8 @@ fn scale_to_relay(full_size_bytes: u64, partition_count: usize) -> u64 {
 
 const FULL_SIZE_PARTITION_COUNT: u64 = 4;
 const MIN_WINDOW_BYTES: u64 = 48 << 10;
+/// Carries 50,000 messages of 1 KiB per second at a round trip of 300 ms.
+pub(crate) const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// The deliveries that all peers together may have outstanding, above their minimum windows.
 const RECEIVE_BUDGET_BYTES: u64 = 16 << 20;
 

@@ -1,0 +1,46 @@
+//! The frames of a link between two relays. `docs/peer-links.md` is their specification.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ApiError, KeyBundle, KeyQuery, PeerMessage, Receipt, Signed};
+
+/// The ALPN name of peer links. It has no version, so that relays of any two versions exchange
+/// `Hello` and can both report what they lack.
+pub const PEER_PROTOCOL: &[u8] = b"vireo-peer";
+
+/// One frame, in either direction.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LinkFrame {
+    /// The dialer's first frame, and the acceptor's answer. Its layout is the same in every version.
+    Hello {
+        /// The versions that the side supports. The link uses the highest common one.
+        protocol_versions: Vec<u32>,
+    },
+    /// The side's own newest receipt, or the last one that it got from the other side.
+    Receipt(Signed<Receipt>),
+    /// Allows deliveries while fewer than `completed_bytes + window_bytes` have been sent. A side
+    /// also repeats it to report that bytes are arriving.
+    Credit {
+        /// The total size of this connection's deliveries that the side has processed.
+        completed_bytes: u64,
+        /// The other side's current share of the receive budget.
+        window_bytes: u64,
+    },
+    /// Asks for a `Pong`. A side has at most one unanswered.
+    Ping,
+    /// A message for a partition.
+    Message(PeerMessage),
+    /// Asks for the keys of an account whose home is the other side.
+    KeyRequest(u64, KeyQuery),
+    /// Answers the `KeyRequest` with the same id.
+    KeyResponse(u64, Result<KeyBundle, ApiError>),
+    /// Answers a `Ping`, after every frame that the side had queued when that arrived.
+    Pong,
+    /// `Hello` from a dialer whose current connection is silent.
+    FailoverHello {
+        /// The versions that the side supports.
+        protocol_versions: Vec<u32>,
+    },
+    /// Refuses a `FailoverHello`, because this node is the one that has the current connection.
+    AlreadyConnected,
+}

@@ -1,0 +1,20 @@
+//! What a peer can do wrong.
+
+use vireo_protocol::PROTOCOL_VERSION;
+
+/// A frame that the protocol does not allow. The connection is closed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum PeerViolation {
+    #[error("the first frame is not Hello")]
+    MissingHello,
+    #[error(
+        "no common protocol version: the peer has {peer_versions:?}, this relay has \
+         [{PROTOCOL_VERSION}]; upgrade the relay with the lower one"
+    )]
+    NoCommonVersion { peer_versions: Vec<u32> },
+    #[error("a handshake frame follows the handshake")]
+    RepeatedHandshake,
+    #[error("a Pong frame answers no Ping")]
+    UnsolicitedPong,
+}

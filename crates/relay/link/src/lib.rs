@@ -1,0 +1,20 @@
+//! The state machine of the link between two relays: dialing, credits, queueing and timeouts.
+//!
+//! No I/O: the caller owns sockets, clocks and randomness, so the relay and the simulator run the
+//! same [`Link`]. Times are durations since any fixed instant of a monotonic clock.
+
+mod budget;
+mod connection;
+mod credit;
+mod error;
+mod handshake;
+mod link;
+mod liveness;
+mod send_queue;
+
+pub use budget::{compute_windows, get_min_window_bytes};
+pub use connection::ConnectionId;
+pub use error::PeerViolation;
+pub use handshake::{DialPurpose, create_hello, parse_hello};
+pub use link::{Incoming, Link, LinkEvent, Origin};
+pub use send_queue::get_chunk_bytes;

@@ -1,0 +1,323 @@
+//! The link to one peer, across its connections.
+
+mod dial;
+mod timeout;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use vireo_core::{LinkState, TrafficClass};
+use vireo_protocol::{
+    ApiError, FlowOperation, KeyBundle, KeyQuery, LinkFrame, PeerMessage, Receipt, RelayId, Signed,
+};
+
+use self::dial::DialState;
+pub use self::dial::Origin;
+use crate::connection::Connection;
+use crate::send_queue::{SendQueue, estimate_frame_bytes};
+use crate::{ConnectionId, DialPurpose, PeerViolation};
+
+/// One relay's side of the link to a peer, which may be the relay itself.
+///
+/// After a call that takes `&mut self`, drain [`Self::poll_event`] and check [`Self::has_output`].
+/// Call [`Self::handle_timeout`] at [`Self::poll_timeout`], or periodically.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Link {
+    local: RelayId,
+    peer: RelayId,
+    initial_window_bytes: u64,
+    connection: Option<Connection>,
+    last_connection_id: ConnectionId,
+    dial: DialState,
+    queue: SendQueue,
+    /// The size of the deliveries that wait for their commit.
+    reserved_bytes: u64,
+    /// Whether a partition waits for [`LinkEvent::CreditAvailable`].
+    is_credit_awaited: bool,
+    is_paused: bool,
+    is_replicated: bool,
+    last_used_at: Duration,
+    peer_receipt: Option<Signed<Receipt>>,
+    events: VecDeque<LinkEvent>,
+}
+
+/// What the owner of a [`Link`] must do or know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum LinkEvent {
+    /// Dial the peer, then call [`Link::handle_connection`], [`Link::handle_dial_failure`] or
+    /// [`Link::handle_already_connected`].
+    Dial(DialPurpose),
+    /// Close the connection's socket. Its frames may have been lost.
+    Closed(ConnectionId),
+    /// The peer was silent for this long. `Closed` follows.
+    Stalled(Duration),
+    /// A dial has failed, for the first time since the link was last up.
+    Unreachable,
+    /// Dials keep failing, so the peer's addresses may have changed.
+    RefreshAddresses,
+    /// [`Link::has_credit`] returned false earlier, and may now return true.
+    CreditAvailable,
+}
+
+/// A frame that the link passes on.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Incoming {
+    /// Call [`Link::complete_delivery`] with its credit bytes once it is processed.
+    Message(PeerMessage),
+    /// Answer it with a `KeyResponse` frame.
+    KeyRequest(u64, KeyQuery),
+    /// The answer to a `KeyRequest` frame.
+    KeyResponse(u64, Result<KeyBundle, ApiError>),
+    /// A receipt that the peer got from this relay earlier. It exposes a rollback.
+    OwnReceipt(Signed<Receipt>),
+}
+
+impl Link {
+    /// Creates a link without a connection. Each connection first grants `initial_window_bytes`.
+    pub fn new(now: Duration, local: RelayId, peer: RelayId, initial_window_bytes: u64) -> Self {
+        Self {
+            local,
+            peer,
+            initial_window_bytes,
+            connection: None,
+            last_connection_id: ConnectionId::default(),
+            dial: DialState::default(),
+            queue: SendQueue::default(),
+            reserved_bytes: 0,
+            is_credit_awaited: false,
+            is_paused: false,
+            is_replicated: false,
+            last_used_at: now,
+            peer_receipt: None,
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<LinkEvent> {
+        self.events.pop_front()
+    }
+
+    /// Returns whether the link is up.
+    pub fn get_state(&self) -> LinkState {
+        match self.connection {
+            Some(_) => LinkState::Up,
+            None if self.dial.is_unreachable() => LinkState::Unreachable,
+            None => LinkState::Connecting,
+        }
+    }
+
+    /// Returns whether one more delivery of any size may be reserved. Causes no event or output.
+    pub fn has_credit(&mut self, class: TrafficClass) -> bool {
+        let has_credit = self.is_credit_available(class);
+        self.is_credit_awaited |= !has_credit;
+        has_credit
+    }
+
+    /// Accounts for a delivery that waits for its commit. Causes no event or output.
+    pub fn reserve_credit(&mut self, byte_count: u64) {
+        let fits_backlog_share = self.is_credit_available(TrafficClass::Backlog);
+        self.reserved_bytes += byte_count;
+        if let Some(connection) = self.connection.as_mut().filter(|_| fits_backlog_share) {
+            connection.send_credit.record_backlog_peak(self.reserved_bytes);
+        }
+    }
+
+    /// Returns the credit of a reserved delivery that will not be sent.
+    pub fn cancel_reservation(&mut self, byte_count: u64) {
+        self.reserved_bytes -= byte_count;
+        self.signal_credit();
+    }
+
+    /// Queues a message or a key frame, and opens the link if necessary. The frame may be lost.
+    /// A delivery must have been reserved.
+    pub fn send_frame(&mut self, now: Duration, frame: LinkFrame) {
+        let credit_bytes = match &frame {
+            LinkFrame::Message(message) => message.get_credit_bytes() as u64,
+            _ => 0,
+        };
+        let byte_count = estimate_frame_bytes(&frame);
+        self.reserved_bytes -= credit_bytes;
+        self.last_used_at = now;
+        let Some(connection) = &mut self.connection else {
+            // Deliveries are repeated after the `Closed` event of the lost connection.
+            if credit_bytes == 0 {
+                self.queue.push_frame(frame, byte_count, false);
+            }
+            return self.open(now);
+        };
+        if is_request(&frame) {
+            connection.liveness.record_request(now);
+        }
+        connection.liveness.record_traffic(now, byte_count);
+        if self.queue.push_frame(frame, byte_count, true) {
+            connection.send_credit.record_delivery(credit_bytes);
+        }
+    }
+
+    /// Returns whether [`Self::poll_transmit`] has frames.
+    pub fn has_output(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| {
+            !self.queue.is_empty() || connection.receive_credit.is_report_due()
+        })
+    }
+
+    /// Returns the next frames to write. Call it again only when the socket has accepted them.
+    ///
+    /// `get_receipt` returns this relay's newest receipt.
+    pub fn poll_transmit(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        get_receipt: impl FnOnce() -> Option<Signed<Receipt>>,
+    ) -> Vec<LinkFrame> {
+        let has_output = self.has_output();
+        let Some(connection) = find_connection(&mut self.connection, id).filter(|_| has_output)
+        else {
+            return Vec::new();
+        };
+        let mut frames = self.queue.take_batch();
+        if let Some(credit) = connection.receive_credit.take_report() {
+            // Before the bulk frame, if there is one.
+            frames.insert(frames.len().saturating_sub(1), credit);
+        }
+        if connection.receipt_due_at <= now
+            && let Some(receipt) = get_receipt()
+        {
+            connection.receipt_due_at = now + RECEIPT_INTERVAL;
+            frames.push(LinkFrame::Receipt(receipt));
+        }
+        self.signal_credit();
+        frames
+    }
+
+    /// Handles bytes that have arrived but complete no frame.
+    pub fn handle_partial_frame(&mut self, now: Duration, id: ConnectionId) {
+        if let Some(connection) = find_connection(&mut self.connection, id) {
+            connection.liveness.record_partial_frame(now);
+            connection.report_progress(now);
+        }
+    }
+
+    /// Handles a frame that follows the handshake. After an error, call [`Self::handle_close`].
+    pub fn handle_frame(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        frame: LinkFrame,
+    ) -> Result<Option<Incoming>, PeerViolation> {
+        let Some(connection) = find_connection(&mut self.connection, id) else { return Ok(None) };
+        let byte_count = estimate_frame_bytes(&frame);
+        connection.liveness.record_arrival(now);
+        connection.liveness.record_traffic(now, byte_count);
+        // Otherwise the next `Ping` shows the progress of frames that cause no answer.
+        if byte_count > 0 && connection.liveness.is_ping_unanswered() {
+            connection.report_progress(now);
+        }
+        match frame {
+            LinkFrame::Message(message) => {
+                connection.receive_credit.record_message(&message);
+                return Ok(Some(Incoming::Message(message)));
+            }
+            LinkFrame::KeyRequest(id, query) => return Ok(Some(Incoming::KeyRequest(id, query))),
+            LinkFrame::KeyResponse(id, keys) => return Ok(Some(Incoming::KeyResponse(id, keys))),
+            LinkFrame::Receipt(_) if self.peer == self.local => {}
+            LinkFrame::Receipt(receipt) if receipt.relay == self.peer => {
+                self.peer_receipt = Some(receipt)
+            }
+            LinkFrame::Receipt(receipt) => return Ok(Some(Incoming::OwnReceipt(receipt))),
+            LinkFrame::Credit { completed_bytes, window_bytes } => {
+                connection.send_credit.update_grant(completed_bytes, window_bytes);
+                self.signal_credit();
+            }
+            LinkFrame::Ping => self.queue.push_barrier(LinkFrame::Pong),
+            LinkFrame::Pong => connection.liveness.record_pong(now)?,
+            LinkFrame::Hello { .. }
+            | LinkFrame::FailoverHello { .. }
+            | LinkFrame::AlreadyConnected => return Err(PeerViolation::RepeatedHandshake),
+        }
+        Ok(None)
+    }
+
+    /// Returns the credit of a received delivery to the peer.
+    pub fn complete_delivery(&mut self, id: ConnectionId, byte_count: u64) {
+        if let Some(connection) = find_connection(&mut self.connection, id) {
+            connection.receive_credit.complete_delivery(byte_count);
+        }
+    }
+
+    /// Returns the memory of unprocessed frames above which the connection must not be read.
+    pub fn get_read_limit(&self) -> u64 {
+        self.connection.as_ref().map_or(0, |connection| connection.receive_credit.get_read_limit())
+    }
+
+    /// Returns the weighted size of a connected peer's recent deliveries, and decays it.
+    pub fn take_demand(&mut self) -> Option<u64> {
+        Some(self.connection.as_mut()?.receive_credit.take_demand())
+    }
+
+    /// Sets the connected peer's share of the receive budget.
+    pub fn set_window(&mut self, window_bytes: u64) {
+        if let Some(connection) = &mut self.connection {
+            connection.receive_credit.set_window(window_bytes);
+        }
+    }
+
+    /// Stops or resumes deliveries.
+    pub fn set_paused(&mut self, is_paused: bool) {
+        self.is_paused = is_paused;
+        self.signal_credit();
+    }
+
+    /// Returns whether deliveries are stopped.
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    /// Returns how long the link has held nothing that a new one would lack.
+    pub fn get_unused_duration(&self, now: Duration) -> Duration {
+        let is_used = self.connection.is_some() || self.reserved_bytes > 0 || self.is_paused;
+        if is_used { Duration::ZERO } else { now - self.last_used_at }
+    }
+
+    fn is_credit_available(&self, class: TrafficClass) -> bool {
+        let Some(connection) = &self.connection else { return false };
+        let max_unwritten_bytes = match class {
+            TrafficClass::Live => MAX_UNWRITTEN_BYTES,
+            TrafficClass::Backlog => MAX_UNWRITTEN_BYTES / 4 * 3,
+        };
+        !self.is_paused
+            && connection.send_credit.is_available(class, self.reserved_bytes)
+            && self.reserved_bytes + self.queue.ordinary_bytes() < max_unwritten_bytes
+    }
+
+    fn signal_credit(&mut self) {
+        if self.is_credit_awaited && self.is_credit_available(TrafficClass::Live) {
+            self.is_credit_awaited = false;
+            self.events.push_back(LinkEvent::CreditAvailable);
+        }
+    }
+}
+
+fn find_connection(current: &mut Option<Connection>, id: ConnectionId) -> Option<&mut Connection> {
+    current.as_mut().filter(|connection| connection.id == id)
+}
+
+/// Returns whether silence after `frame` is a reason to check the connection.
+fn is_request(frame: &LinkFrame) -> bool {
+    match frame {
+        LinkFrame::Message(PeerMessage::FlowRequest(request)) => {
+            !matches!(request.operation, FlowOperation::ConfirmRetire { .. })
+        }
+        LinkFrame::Message(
+            PeerMessage::Retire { .. } | PeerMessage::Pull(_) | PeerMessage::OfferMove(_),
+        )
+        | LinkFrame::KeyRequest(..) => true,
+        _ => false,
+    }
+}
+
+/// Deliveries stop when this much waits for the socket.
+const MAX_UNWRITTEN_BYTES: u64 = 2 << 20;
+/// A receipt accompanies other frames at most this often.
+const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,0 +1,56 @@
+//! A link's deadlines.
+
+use std::time::Duration;
+
+use vireo_protocol::LinkFrame;
+
+use super::{Link, LinkEvent};
+
+impl Link {
+    /// Sets whether the peer has several nodes. Only then does silence start a failover dial.
+    pub fn set_replicated(&mut self, is_replicated: bool) {
+        self.is_replicated = is_replicated;
+    }
+
+    /// Returns the time that a request and its reply may now spend in queues and on the network.
+    /// A timeout for the reply adds it.
+    pub fn get_transit_time(&self, now: Duration) -> Duration {
+        let connection = self.connection.as_ref();
+        connection.map_or(Duration::ZERO, |connection| connection.liveness.get_transit_time(now))
+    }
+
+    /// Returns when [`Self::handle_timeout`] next has work.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        let deadlines = self.connection.iter().flat_map(|connection| {
+            [
+                connection.liveness.get_ping_time(self.is_replicated),
+                connection.liveness.close_timer().get_deadline(),
+                Some(self.last_used_at + IDLE_TIMEOUT),
+            ]
+        });
+        deadlines.chain([self.get_dial_time()]).flatten().min()
+    }
+
+    /// Pings, dials, and closes a silent or idle connection, as far as each is due.
+    pub fn handle_timeout(&mut self, now: Duration) {
+        if let Some(connection) = &mut self.connection {
+            let liveness = &mut connection.liveness;
+            if liveness.get_ping_time(self.is_replicated).is_some_and(|time| time <= now) {
+                liveness.record_ping(now);
+                self.queue.push_barrier(LinkFrame::Ping);
+            }
+            if liveness.is_ping_unanswered() {
+                self.last_used_at = now;
+            }
+            if liveness.close_timer().is_expired(now) {
+                self.events.push_back(LinkEvent::Stalled(liveness.close_timer().get_timeout()));
+                self.close();
+            } else if self.last_used_at + IDLE_TIMEOUT <= now {
+                self.close();
+            }
+        }
+        self.dial_if_due(now);
+    }
+}
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);

@@ -1,0 +1,85 @@
+//! The frames that wait for transmission, and their order.
+
+use std::collections::VecDeque;
+
+use vireo_protocol::{LinkFrame, PeerMessage, PullReply, PullResult, encode};
+
+/// Each batch has all ordinary frames and one bulk frame, so move chunks delay other frames little.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct SendQueue {
+    ordinary_frames: Vec<LinkFrame>,
+    ordinary_bytes: u64,
+    bulk_frames: VecDeque<LinkFrame>,
+}
+
+impl SendQueue {
+    /// Queues `frame` of `byte_count` bytes, or returns false if the queue is full.
+    pub fn push_frame(&mut self, frame: LinkFrame, byte_count: u64, is_connected: bool) -> bool {
+        let is_bulk = byte_count >= MIN_BULK_BYTES
+            && matches!(frame, LinkFrame::Message(PeerMessage::PullReply(_)));
+        let max_bytes = if is_connected { MAX_ORDINARY_BYTES } else { MAX_UNCONNECTED_BYTES };
+        if !is_bulk && self.ordinary_bytes < max_bytes {
+            self.ordinary_bytes += byte_count;
+            self.ordinary_frames.push(frame);
+        } else if is_bulk && is_connected && self.bulk_frames.len() < MAX_BULK_FRAMES {
+            self.bulk_frames.push_back(frame);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Queues a `Ping` or a `Pong` after every queued frame, unless the same is already queued.
+    pub fn push_barrier(&mut self, frame: LinkFrame) {
+        if !self.bulk_frames.contains(&frame) {
+            self.bulk_frames.push_back(frame);
+        }
+    }
+
+    pub fn take_batch(&mut self) -> Vec<LinkFrame> {
+        self.ordinary_bytes = 0;
+        self.ordinary_frames.extend(self.bulk_frames.pop_front());
+        std::mem::take(&mut self.ordinary_frames)
+    }
+
+    pub fn ordinary_bytes(&self) -> u64 {
+        self.ordinary_bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ordinary_frames.is_empty() && self.bulk_frames.is_empty()
+    }
+}
+
+/// Returns the approximate encoded size of `frame`.
+pub(crate) fn estimate_frame_bytes(frame: &LinkFrame) -> u64 {
+    (match frame {
+        LinkFrame::Message(message) => {
+            MESSAGE_HEADER_BYTES + message.get_credit_bytes() + get_chunk_bytes(message)
+        }
+        LinkFrame::KeyRequest(..) | LinkFrame::KeyResponse(..) => {
+            encode(frame).len().max(MESSAGE_HEADER_BYTES)
+        }
+        _ => 0,
+    }) as u64
+}
+
+/// Returns the memory that the rows of a move chunk occupy; 0 for any other message.
+pub fn get_chunk_bytes(message: &PeerMessage) -> usize {
+    let PeerMessage::PullReply(PullReply { result: PullResult::Chunk(chunk), .. }) = message else {
+        return 0;
+    };
+    let data_bytes: usize = chunk
+        .rows
+        .iter()
+        .map(|row| row.key.len() + row.value.as_ref().map_or(0, |value| value.len()))
+        .sum();
+    data_bytes + size_of_val(&chunk.rows[..])
+}
+
+/// About the size of a verdict.
+const MESSAGE_HEADER_BYTES: usize = 160;
+const MIN_BULK_BYTES: u64 = 64 << 10;
+const MAX_ORDINARY_BYTES: u64 = 8 << 20;
+const MAX_UNCONNECTED_BYTES: u64 = 64 << 10;
+const MAX_BULK_FRAMES: usize = 64;

@@ -1,0 +1,85 @@
+//! Connections that peers open.
+
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use vireo_core::LinkState;
+use vireo_link::{DialPurpose, Origin, create_hello, parse_hello};
+use vireo_protocol::{LinkFrame, RelayDescriptor, RelayId, Signed};
+use vireo_transport::{Accepted, Listener};
+
+use super::channel::Channel;
+use super::error::LinkError;
+use crate::Relay;
+use crate::api::Backend;
+
+/// Hands each connection of an admitted relay to the `Leader`.
+pub(crate) async fn accept_links(relay: Arc<Relay>, mut listener: Listener) {
+    // An unknown key waits for the directory, and must not exclude the known relays meanwhile.
+    let [known_permits, unknown_permits] =
+        [MAX_KNOWN_HANDSHAKES, MAX_UNKNOWN_HANDSHAKES].map(|count| Arc::new(Semaphore::new(count)));
+    let mut handshakes = JoinSet::new();
+    loop {
+        let accepted = listener.accept().await;
+        while handshakes.try_join_next().is_some() {}
+        let id = RelayId(accepted.peer_key);
+        let permits =
+            if relay.descriptors.contains_relay(id) { &known_permits } else { &unknown_permits };
+        let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
+        let relay = relay.clone();
+        handshakes.spawn(async move {
+            if let Err(error) = relay.accept_link(id, accepted).await {
+                tracing::debug!(peer = %id, "refused a link: {error}");
+            }
+            drop(permit);
+        });
+    }
+}
+
+impl Relay {
+    async fn accept_link(&self, id: RelayId, accepted: Accepted) -> Result<(), LinkError> {
+        if id == self.id {
+            return Err(LinkError::SameKey);
+        }
+        if id.0 == self.federation.0 {
+            // The directory only probes the port.
+            return Ok(());
+        }
+        // A follower holds the connection through an election, which saves repeated handshakes.
+        if self.get_serving_leader().is_err() {
+            let _ = self.wait_for_info().await;
+        }
+        let leader = self.get_serving_leader().map_err(|_| LinkError::NotServing)?;
+        self.authorize_peer(id).await?;
+        let monitor = accepted.stream.get_ref().0.monitor().clone();
+        let mut channel = Channel::new(accepted.stream, monitor, accepted.round_trip);
+        let hello = parse_hello(channel.read_first_frame().await?);
+        let peer = leader.links.get_peer(id);
+        if hello == Ok(DialPurpose::Failover) && peer.get_link_state() == LinkState::Up {
+            channel.writer.write_frames(vec![LinkFrame::AlreadyConnected]).await?;
+            return Ok(());
+        }
+        // An incompatible peer gets this too, so that it can tell its own operator why.
+        channel.writer.write_frames(vec![create_hello(DialPurpose::Connect)]).await?;
+        match hello {
+            Ok(_) => peer.install_connection(&leader, channel, Origin::Accepted),
+            Err(violation) => peer.record_violation(violation),
+        }
+        Ok(())
+    }
+
+    pub(super) async fn authorize_peer(
+        &self,
+        id: RelayId,
+    ) -> Result<Signed<RelayDescriptor>, LinkError> {
+        if self.config.peers.blocklist.contains(&id) {
+            return Err(LinkError::Blocklisted);
+        }
+        self.descriptors.get(id).await?.ok_or(LinkError::NotAdmitted)
+    }
+}
+
+/// Admits every relay of a federation failing over at once.
+const MAX_KNOWN_HANDSHAKES: usize = 1024;
+const MAX_UNKNOWN_HANDSHAKES: usize = 512;
