@@ -1,8 +1,5 @@
 //! Creating, moving and configuring the account.
 
-use std::path::Path;
-
-use tokio::time::sleep;
 use vireo_protocol::{
     AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, DeviceList, ErrorCode,
     PlacementStatus, PushSubscription, RelayId, Route, SecretKey, Signed,
@@ -11,7 +8,7 @@ use vireo_protocol::{
 use crate::client::IncompleteProfile;
 use crate::profile::properties::Location;
 use crate::session::{Federation, RelayUrl, SessionOptions};
-use crate::{Client, Error, Result};
+use crate::{Client, ClientOptions, Error, Result};
 
 /// Gets each intermediate status of a registration, move or recovery, and each retried error.
 pub type ProgressCallback<'a> = &'a (dyn Fn(Result<PlacementStatus>) + Sync);
@@ -19,19 +16,20 @@ pub type ProgressCallback<'a> = &'a (dyn Fn(Result<PlacementStatus>) + Sync);
 const REGISTRATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
 
 impl Client {
-    /// Opens the profile in `directory`; if it has no account, creates one at `relay_url`.
+    /// Opens the profile in `options.directory`; if it has no account, creates one at `relay_url`.
     ///
     /// A registration that still fails after 30 s returns its error, because no client exists yet
     /// to report it. Repeating the call continues the registration.
     pub async fn open_or_create(
-        directory: impl AsRef<Path>,
+        options: impl Into<ClientOptions>,
         relay_url: &str,
         invite: Option<String>,
     ) -> Result<Self> {
-        let directory = match Self::open(directory.as_ref()).await {
-            Err(Error::NoAccount(directory)) => directory,
+        let options: ClientOptions = options.into();
+        match Self::open(options.clone()).await {
+            Err(Error::NoAccount(_)) => {}
             result => return result,
-        };
+        }
         let deadline = tokio::time::Instant::now() + REGISTRATION_TIMEOUT;
         let (error_sender, mut errors) = tokio::sync::mpsc::channel(1);
         let report_error = |progress| match progress {
@@ -42,22 +40,22 @@ impl Client {
             Ok(_) => {}
         };
         tokio::select! {
-            result = Self::create(directory, relay_url, invite, &report_error) => result,
+            result = Self::create(options, relay_url, invite, &report_error) => result,
             Some(error) = errors.recv() => Err(error),
         }
     }
 
-    /// Creates a profile in `directory` and registers a new account at `relay_url`. Repeating an
+    /// Creates a profile in `options.directory` and registers a new account at `relay_url`. Repeating an
     /// interrupted call finishes it.
     pub async fn create(
-        directory: impl AsRef<Path>,
+        options: impl Into<ClientOptions>,
         relay_url: &str,
         invite: Option<String>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<Self> {
         let url = relay_url.parse()?;
-        let profile = IncompleteProfile::create(directory.as_ref(), None, None).await?;
-        let (federation, home) = discover_federation(&url, on_progress).await?;
+        let profile = IncompleteProfile::create(options.into(), None, None).await?;
+        let (federation, home) = discover_federation(&url, &profile.options, on_progress).await?;
         let account_key =
             SecretKey::from_seed(profile.identity.account_seed.ok_or(Error::MissingAccountKey)?);
         let account = profile.identity.account;
@@ -161,9 +159,12 @@ fn verify_route(
 
 pub(crate) async fn discover_federation(
     url: &RelayUrl,
+    options: &SessionOptions,
     on_progress: ProgressCallback<'_>,
 ) -> Result<(Federation, RelayId)> {
-    retry_request(on_progress, || Federation::discover(url, SessionOptions::default())).await
+    options
+        .retry_request(|| Federation::discover(url, options.clone()), report_retries(on_progress))
+        .await
 }
 
 pub(crate) async fn discover_destination(
@@ -172,24 +173,19 @@ pub(crate) async fn discover_destination(
     on_progress: ProgressCallback<'_>,
 ) -> Result<RelayId> {
     let url = relay_url.parse()?;
-    retry_request(on_progress, || federation.discover_relay(&url)).await
+    federation
+        .options()
+        .retry_request(|| federation.discover_relay(&url), report_retries(on_progress))
+        .await
 }
 
-pub(crate) async fn retry_request<T, F: Future<Output = Result<T>>>(
-    on_progress: ProgressCallback<'_>,
-    request: impl Fn() -> F,
-) -> Result<T> {
-    let mut failure_count = 0;
-    loop {
-        match request().await {
-            Err(error) if error.is_retryable() => {
-                let delay = SessionOptions::default().compute_retry_delay(failure_count, &error);
-                on_progress(Err(error));
-                sleep(delay).await;
-                failure_count += 1;
-            }
-            result => return result,
+/// Returns the predicate that retries each retryable error and passes it to `on_progress`.
+pub(crate) fn report_retries(on_progress: ProgressCallback<'_>) -> impl Fn(&Error) -> bool {
+    move |error| {
+        if error.is_retryable() {
+            on_progress(Err(error.clone()));
         }
+        error.is_retryable()
     }
 }
 

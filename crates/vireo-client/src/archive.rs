@@ -3,7 +3,7 @@
 use rusqlite::Connection;
 use vireo_protocol::{Cursor, ErrorCode, RelayId};
 
-use crate::account::{discover_destination, retry_request};
+use crate::account::discover_destination;
 use crate::crypto::opener::{Opener, Recipient};
 use crate::inbox::{Item, check_positions, open_event, verify_signatures};
 use crate::profile::history::{insert_entry, load_last_position, store_cursor};
@@ -39,7 +39,11 @@ impl Client {
             let read_page = || {
                 context.federation.read_archive(relay, context.account, &context.device_key, cursor)
             };
-            let page = retry_request(&drop, read_page).await?;
+            let page = context
+                .federation
+                .options()
+                .retry_request(read_page, crate::Error::is_retryable)
+                .await?;
             if page.entries.is_empty() {
                 return Ok(entry_count);
             }

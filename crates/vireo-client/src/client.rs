@@ -1,6 +1,5 @@
 //! Opening and closing a client.
 
-use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -21,8 +20,8 @@ use crate::profile::Profile;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::properties::{Identity, Location, Property};
 use crate::repair::review::Review;
-use crate::session::{DeviceConfig, DeviceSession, Federation};
-use crate::{Error, Result};
+use crate::session::{DeviceConfig, DeviceSession, Federation, SessionOptions};
+use crate::{ClientOptions, Error, Result};
 
 /// One device of one account. Clones share a connection, which closes with the last of them.
 ///
@@ -60,10 +59,11 @@ pub(crate) struct Context {
 }
 
 impl Client {
-    /// Opens the profile in `directory` without waiting for the network. In the background, the
+    /// Opens the profile in `options.directory` without waiting for the network. In the background, the
     /// client connects and sends what an earlier process left in the outbox.
-    pub async fn open(directory: impl AsRef<Path>) -> Result<Self> {
-        Self::start(Profile::open(directory.as_ref(), false).await?).await
+    pub async fn open(options: impl Into<ClientOptions>) -> Result<Self> {
+        let ClientOptions { directory, session } = options.into();
+        Self::start(Profile::open(&directory, false).await?, session).await
     }
 
     /// Returns the account's id, which is its permanent address.
@@ -81,9 +81,15 @@ impl Client {
         self.context.session.state().borrow().last_error.clone()
     }
 
-    /// Stores the home's last receipt and, if connected, first waits up to 2 s to send the outbox,
-    /// refill prekeys and finish an overdue route check. A short-lived program calls this before it
-    /// exits; omitting it loses no message.
+    /// Returns when a slow upload or download last progressed, so that a caller's own timeout need
+    /// not cancel it.
+    pub fn transfer_progressed_at(&self) -> Option<std::time::Instant> {
+        self.context.session.state().borrow().transfer_progressed_at
+    }
+
+    /// Stores the home's last receipt and, if connected, first waits up to 2 s plus three round trips
+    /// to send the outbox, refill prekeys and finish an overdue route check. A short-lived program
+    /// calls this before it exits; omitting it loses no message.
     pub async fn close(self) -> Result<()> {
         let context = &self.context;
         if context.session.state().borrow().login.is_some() {
@@ -95,7 +101,8 @@ impl Client {
                 )
             };
             // The next process repeats the work that fails.
-            let _ = tokio::time::timeout(CLOSE_TIMEOUT, finish_work).await;
+            let timeout = context.federation.add_round_trips(CLOSE_TIMEOUT, CLOSE_ROUND_TRIP_COUNT);
+            let _ = tokio::time::timeout(timeout, finish_work).await;
         }
         // An empty request stores the results that the outbox holds.
         self.enqueue(Vec::new()).await?;
@@ -122,14 +129,14 @@ impl Client {
         is_idle.wait_for(|is_idle| *is_idle).await.map(drop).map_err(|_| Error::Closed)
     }
 
-    async fn start(profile: Profile) -> Result<Self> {
+    async fn start(profile: Profile, options: SessionOptions) -> Result<Self> {
         let stored = profile.read(|database| {
             Ok((Identity::load(database)?, Location::load(database)?, MessageKey::load(database)?))
         });
         let (Some(identity), Some(location), last_key) = stored.await? else {
             return Err(Error::NoAccount(profile.directory));
         };
-        let federation = location.to_federation()?;
+        let federation = location.to_federation(options)?;
         let (account, device_key) = (identity.account, identity.to_device_key());
         let (resolution_sender, resolutions) = mpsc::channel(MAX_QUEUED_RESOLUTIONS);
         let config = DeviceConfig {
@@ -193,6 +200,7 @@ impl Context {
 pub(crate) struct IncompleteProfile {
     pub profile: Profile,
     pub identity: Identity,
+    pub options: SessionOptions,
 }
 
 impl IncompleteProfile {
@@ -200,12 +208,12 @@ impl IncompleteProfile {
     ///
     /// `account_seed` is stored only on completion, so a stored seed is that of a new account.
     pub async fn create(
-        directory: &Path,
+        options: ClientOptions,
         account: Option<AccountId>,
         account_seed: Option<[u8; 32]>,
     ) -> Result<Self> {
-        let profile = Profile::open(directory, true).await?;
-        let directory = directory.to_owned();
+        let ClientOptions { directory, session: options } = options;
+        let profile = Profile::open(&directory, true).await?;
         let identity = profile.write(move |database| {
             if Location::load(database)?.is_some() {
                 return Err(Error::AccountExists(directory));
@@ -224,23 +232,25 @@ impl IncompleteProfile {
                 }
             }
         });
-        Ok(Self { identity: identity.await?, profile })
+        Ok(Self { identity: identity.await?, profile, options })
     }
 
     /// Stores the account's location, starts the client and publishes its prekeys.
     pub async fn complete(self, location: Location, devices: Signed<DeviceList>) -> Result<Client> {
-        let Self { profile, identity } = self;
+        let Self { profile, identity, options } = self;
         let store = profile.write(move |database| {
             identity.store(database)?;
             store_device_list(database, &devices)?;
             location.store(database)
         });
         store.await?;
-        let client = Client::start(profile).await?;
+        let client = Client::start(profile, options).await?;
         client.context.maintain_account_once().await?;
         Ok(client)
     }
 }
 
 const MAX_QUEUED_RESOLUTIONS: usize = 16 * 1024;
+/// Two key queries and a submit.
+const CLOSE_ROUND_TRIP_COUNT: u32 = 3;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);

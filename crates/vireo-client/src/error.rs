@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{ApiError, ErrorCode};
 
 /// The result of a library call.
@@ -77,8 +78,10 @@ impl Error {
             _ => false,
         }
     }
+}
 
-    pub(crate) fn new_unexpected_response(expected: &str) -> Self {
-        Self::RelayMisbehaved(format!("the response is not `{expected}`"))
+impl From<UnexpectedResponse> for Error {
+    fn from(error: UnexpectedResponse) -> Self {
+        Self::RelayMisbehaved(error.to_string())
     }
 }

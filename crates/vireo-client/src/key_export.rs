@@ -1,7 +1,5 @@
 //! The account key under a passphrase, from which a new device can be created.
 
-use std::path::Path;
-
 use argon2::{Algorithm, Argon2, Params, Version};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
@@ -14,7 +12,7 @@ use crate::profile::history::store_cursor;
 use crate::profile::properties::{Location, Property};
 use crate::profile::run_blocking;
 use crate::session::{DeviceConfig, DeviceSession};
-use crate::{Client, Cursor, Error, Result};
+use crate::{Client, ClientOptions, Cursor, Error, Result};
 
 #[derive(Serialize, Deserialize)]
 struct KeyExport {
@@ -39,19 +37,19 @@ impl Client {
         Ok(format!("{PREFIX}{}", BASE64_STANDARD.encode([&salt[..], &ciphertext].concat())))
     }
 
-    /// Creates a profile in `directory` as a new device of the exported account. It reads the
+    /// Creates a profile in `options.directory` as a new device of the exported account. It reads the
     /// entries that no other device has read yet, and all later ones.
     ///
     /// Unlike a linked device, it inherits no sessions. A message that was encrypted before its
     /// sender knew this device is [`Unreadable`](crate::EntryKind::Unreadable) until it is resent.
     pub async fn import_key(
-        directory: impl AsRef<Path>,
+        options: impl Into<ClientOptions>,
         export: &str,
         passphrase: &str,
     ) -> Result<Self> {
         let (profile, account_key, location) =
-            prepare_import(directory.as_ref(), export, passphrase).await?;
-        let federation = location.to_federation()?;
+            prepare_import(options.into(), export, passphrase).await?;
+        let federation = location.to_federation(profile.options.clone())?;
         // The home accepts the account key itself as a device that may change the device list.
         let config = DeviceConfig::new(account_key.to_id(), account_key.clone(), location.home, 0);
         let session = DeviceSession::start(&federation, config);
@@ -65,7 +63,7 @@ impl Client {
 }
 
 pub(crate) async fn prepare_import(
-    directory: &Path,
+    options: ClientOptions,
     export: &str,
     passphrase: &str,
 ) -> Result<(IncompleteProfile, SecretKey, Location)> {
@@ -84,8 +82,7 @@ pub(crate) async fn prepare_import(
             )
         })?;
     let account_key = SecretKey::from_seed(account_seed);
-    let profile =
-        IncompleteProfile::create(directory, Some(account_key.to_id()), Some(account_seed));
+    let profile = IncompleteProfile::create(options, Some(account_key.to_id()), Some(account_seed));
     Ok((profile.await?, account_key, location))
 }
 

@@ -1,7 +1,6 @@
 //! Linking a device: the new device shows a code, and a device with the account key approves it.
 
 use std::fmt;
-use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use vireo_protocol::{
     AccountId, Device, EncryptionKey, Event, Message, Prekey, Timestamp, decode, encode,
 };
 
-use crate::account::{discover_federation, retry_request};
+use crate::account::{discover_federation, report_retries};
 use crate::client::IncompleteProfile;
 use crate::crypto::inheritance::InheritedState;
 use crate::crypto::opener::{OpenError, Opener, Recipient};
@@ -26,7 +25,9 @@ use crate::profile::device_lists::{load_own_device_list, store_device_list};
 use crate::profile::outbox::{RowId, insert_draft, load_result};
 use crate::profile::properties::{Identity, Location, Property};
 use crate::session::{DeviceConfig, DeviceSession, Federation, Push};
-use crate::{Client, DeviceId, Draft, Error, MAX_CONTENT_BYTES, ProgressCallback, Result};
+use crate::{
+    Client, ClientOptions, DeviceId, Draft, Error, MAX_CONTENT_BYTES, ProgressCallback, Result,
+};
 
 /// The public keys of a device that asks to join an account. It holds no secret, and is valid for
 /// 10 minutes. Approve only a code that you read from your own device.
@@ -48,18 +49,21 @@ pub struct LinkRequest {
 }
 
 impl Client {
-    /// Creates a profile in `directory` for a new device of `account`. `relay_url` is any relay of
+    /// Creates a profile in `options.directory` for a new device of `account`. `relay_url` is any relay of
     /// the account's federation.
     pub async fn request_link(
-        directory: impl AsRef<Path>,
+        options: impl Into<ClientOptions>,
         relay_url: &str,
         account: AccountId,
         on_progress: ProgressCallback<'_>,
     ) -> Result<LinkRequest> {
         let url = relay_url.parse()?;
-        let profile = IncompleteProfile::create(directory.as_ref(), Some(account), None).await?;
-        let (federation, relay) = discover_federation(&url, on_progress).await?;
-        let now = retry_request(on_progress, || federation.fetch_relay_time(relay)).await?;
+        let profile = IncompleteProfile::create(options.into(), Some(account), None).await?;
+        let (federation, relay) = discover_federation(&url, &profile.options, on_progress).await?;
+        let now = federation
+            .options()
+            .retry_request(|| federation.fetch_relay_time(relay), report_retries(on_progress))
+            .await?;
         let identity = profile.identity.clone();
         let config = DeviceConfig::new(account, identity.to_device_key(), relay, 0);
         let code = profile

@@ -10,6 +10,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 use vireo_protocol::{AccountId, ErrorCode, MessageKey, MessageStatus};
+use vireo_reliability::Backoff;
 
 use crate::client::Context;
 use crate::profile::sent::list_pending_messages;
@@ -36,8 +37,10 @@ impl Client {
     pub async fn wait_for_outcome(&self, key: MessageKey) -> Result<MessageStatus> {
         let poll = async {
             let now = self.context.session.wait_for_relay_time().await?;
-            let mut interval = INITIAL_POLL_INTERVAL;
-            if let Some(delay) = interval.checked_sub(now.duration_since(key.timestamp())) {
+            let mut poll_count = 0;
+            if let Some(delay) =
+                POLL_BACKOFF.compute_delay(0).checked_sub(now.duration_since(key.timestamp()))
+            {
                 sleep(delay).await;
             }
             loop {
@@ -45,8 +48,8 @@ impl Client {
                 if status.is_resolved() {
                     return Ok(status);
                 }
-                sleep(interval).await;
-                interval = MAX_POLL_INTERVAL.min(interval * 2);
+                sleep(POLL_BACKOFF.compute_delay(poll_count)).await;
+                poll_count += 1;
             }
         };
         tokio::select! {
@@ -175,6 +178,5 @@ impl Outcomes {
 }
 
 const MAX_RECENT_OUTCOMES: usize = 64 * 1024;
-const INITIAL_POLL_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(4);
+const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(4));
 const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_secs(60);

@@ -1,12 +1,11 @@
 //! Recovering the account without the cooperation of its home.
 
-use std::path::Path;
 use std::time::Duration;
 
 use tokio::time::timeout;
 use vireo_protocol::{ApiError, CommittedRoute, Device, DeviceList, RelayId, SecretKey};
 
-use crate::account::{discover_destination, retry_request};
+use crate::account::{discover_destination, report_retries};
 use crate::devices::compute_first_version;
 use crate::key_export::prepare_import;
 use crate::profile::Profile;
@@ -15,8 +14,8 @@ use crate::profile::device_lists::{
 };
 use crate::profile::history::load_cursor;
 use crate::profile::properties::Location;
-use crate::session::{DeviceConfig, DeviceSession, Federation};
-use crate::{Client, Error, ProgressCallback, Result};
+use crate::session::{CONNECTION_ROUND_TRIP_COUNT, DeviceConfig, DeviceSession, Federation};
+use crate::{Client, ClientOptions, Error, ProgressCallback, Result};
 
 impl Client {
     /// Claims the account for the relay at `relay_url` without the cooperation of its home.
@@ -47,10 +46,10 @@ impl Client {
         Ok(route)
     }
 
-    /// Creates a profile in `directory` from an exported key and recovers the account at
+    /// Creates a profile in `options.directory` from an exported key and recovers the account at
     /// `relay_url`, like [`Client::recover_at`]. The new device replaces all others.
     pub async fn recover_from_key(
-        directory: impl AsRef<Path>,
+        options: impl Into<ClientOptions>,
         export: &str,
         passphrase: &str,
         relay_url: &str,
@@ -58,8 +57,8 @@ impl Client {
         on_progress: ProgressCallback<'_>,
     ) -> Result<Self> {
         let (profile, account_key, location) =
-            prepare_import(directory.as_ref(), export, passphrase).await?;
-        let federation = location.to_federation()?;
+            prepare_import(options.into(), export, passphrase).await?;
+        let federation = location.to_federation(profile.options.clone())?;
         let (account, device_key) = (profile.identity.account, profile.identity.to_device_key());
         let claim = Claim {
             profile: &profile.profile,
@@ -70,9 +69,13 @@ impl Client {
         };
         let home = claim.submit(relay_url, invite, on_progress).await?.home;
         // After an interrupted call, the home has that call's list.
-        let info =
-            retry_request(on_progress, || federation.probe_relay(home, account, &device_key))
-                .await?;
+        let info = federation
+            .options()
+            .retry_request(
+                || federation.probe_relay(home, account, &device_key),
+                report_retries(on_progress),
+            )
+            .await?;
         let devices = federation.verify_device_list(account, info.devices)?;
         profile.complete(Location::new(&federation, home, 0), devices).await
     }
@@ -97,13 +100,19 @@ impl Claim<'_> {
         on_progress: ProgressCallback<'_>,
     ) -> Result<CommittedRoute> {
         let destination = discover_destination(self.federation, relay_url, on_progress).await?;
-        let (current, is_recovered) = retry_request(on_progress, || async {
-            let account = self.account_key.to_id();
-            let route = self.federation.look_up_route(account).await?;
-            let route = route.ok_or_else(|| ApiError::new_not_registered(account))?;
-            Ok((route, self.is_recovered_at(destination, route).await?))
-        })
-        .await?;
+        let (current, is_recovered) = self
+            .federation
+            .options()
+            .retry_request(
+                || async {
+                    let account = self.account_key.to_id();
+                    let route = self.federation.look_up_route(account).await?;
+                    let route = route.ok_or_else(|| ApiError::new_not_registered(account))?;
+                    Ok((route, self.is_recovered_at(destination, route).await?))
+                },
+                report_retries(on_progress),
+            )
+            .await?;
         if is_recovered {
             return Ok(current);
         }
@@ -126,8 +135,9 @@ impl Claim<'_> {
         let config =
             DeviceConfig::new(account, self.account_key.clone(), route.home, route.version);
         let session = DeviceSession::start(self.federation, config);
-        let info =
-            timeout(OLD_HOME_TIMEOUT, session.wait_for_login()).await.ok().and_then(Result::ok);
+        let login_timeout =
+            self.federation.add_round_trips(OLD_HOME_TIMEOUT, CONNECTION_ROUND_TRIP_COUNT);
+        let info = timeout(login_timeout, session.wait_for_login()).await.ok().and_then(Result::ok);
         let fetched = info.and_then(|info| {
             self.federation.verify_device_list(account, info.devices.clone()).ok()
         });

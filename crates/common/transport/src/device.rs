@@ -56,6 +56,12 @@ pub(crate) fn verify_web_pki(
     verify_server_name(&parsed, server_name)
 }
 
+/// These systems do not let a library list their roots, so Mozilla's are compiled in.
+#[cfg(any(target_os = "android", target_os = "ios"))]
+static ROOTS: LazyLock<RootCertStore> =
+    LazyLock::new(|| RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() });
+
+#[cfg(not(any(target_os = "android", target_os = "ios")))]
 static ROOTS: LazyLock<RootCertStore> = LazyLock::new(|| {
     let loaded = rustls_native_certs::load_native_certs();
     for error in loaded.errors {

@@ -10,10 +10,10 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use crate::MonitoredStream;
 use crate::identity::{Identity, PublicKey, start_client_config};
 use crate::socket::{configure_stream, create_socket};
 use crate::verifier::ServerVerifier;
+use crate::{MonitoredStream, ProxyRules, Tunnel};
 
 /// The dialing end of a connection.
 pub type ClientStream = tokio_rustls::client::TlsStream<MonitoredStream<TcpStream>>;
@@ -23,12 +23,18 @@ pub type ClientStream = tokio_rustls::client::TlsStream<MonitoredStream<TcpStrea
 pub struct Dialer {
     identity: Identity,
     policy: DialPolicy,
+    proxy: ProxyRules,
 }
 
 impl Dialer {
     /// Creates a dialer that authenticates as `identity`.
     pub fn new(identity: Identity, policy: DialPolicy) -> Self {
-        Self { identity, policy }
+        Self { identity, policy, proxy: ProxyRules::default() }
+    }
+
+    /// Connects through a proxy, to whose address the policy then applies.
+    pub fn with_proxy(self, proxy: ProxyRules) -> Self {
+        Self { proxy, ..self }
     }
 
     /// Connects to `address` (`host:port`), whose server must hold `expected_key` and accept the
@@ -49,9 +55,18 @@ impl Dialer {
         let create_timeout_error =
             |_| DialError::Timeout { address: address.to_owned(), timeout: limit };
         let convert_error = |cause| DialError::from_io(cause, address, protocol, limit);
-        let targets = timeout(limit, self.policy.resolve_address(address)).await;
+        let tunnel = self.proxy.select_tunnel(address).map_err(convert_error)?;
+        let next_hop =
+            tunnel.as_ref().map_or_else(|| address.to_owned(), Tunnel::get_proxy_address);
+        let targets = timeout(limit, self.policy.resolve_address(&next_hop)).await;
         let targets = targets.map_err(create_timeout_error)??;
-        let stream = self.connect_first(&targets).await.map_err(convert_error)?;
+        let mut stream = self.connect_first(&targets).await.map_err(convert_error)?;
+        if let Some(tunnel) = tunnel {
+            timeout(limit, tunnel.open(&mut stream))
+                .await
+                .map_err(create_timeout_error)?
+                .map_err(convert_error)?;
+        }
         let server_name = stream.peer_addr().map_err(convert_error)?.ip().into();
         let handshake =
             TlsConnector::from(Arc::new(config)).connect(server_name, MonitoredStream::new(stream));

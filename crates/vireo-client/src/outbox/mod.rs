@@ -282,12 +282,13 @@ async fn run_fetch(
         return report_keys(fetch_keys(&context, &fetch, report_failure).await);
     }
     let mut request = std::pin::pin!(fetch_keys(&context, &fetch, || ()));
-    if let Ok(keys) = timeout(OPTIONAL_FETCH_TIMEOUT, &mut request).await {
+    let fetch_timeout = context.federation.add_round_trips(OPTIONAL_FETCH_TIMEOUT, 1);
+    if let Ok(keys) = timeout(fetch_timeout, &mut request).await {
         return report_keys(keys);
     }
     let claimed_devices = fetch.query.claim_devices.clone();
     report_keys(FetchedKeys { claimed_devices, ..FetchedKeys::default() });
-    // On a slow link every answer is late, and later messages still need the current list.
+    // Behind a slow transfer every answer is late, and later messages still need the current list.
     if let Ok(FetchedKeys { devices: Some(list), .. }) = timeout(LATE_FETCH_TIMEOUT, request).await
         && let Err(error) =
             context.profile.write(move |database| store_device_list(database, &list)).await

@@ -6,6 +6,7 @@
 pub(crate) mod contacts;
 pub(crate) mod device_lists;
 mod erasure;
+mod files;
 pub(crate) mod flows;
 #[cfg(test)]
 mod format_3_tests;
@@ -15,9 +16,6 @@ pub(crate) mod properties;
 pub(crate) mod sent;
 pub(crate) mod sql;
 
-use std::fs::{DirBuilder, OpenOptions};
-use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,7 +42,7 @@ impl Profile {
             if !may_create && !path.exists() {
                 return Err(Error::NoAccount(directory));
             }
-            let _lock = create_and_lock_files(&directory, &path).map_err(|error| {
+            let _lock = files::create_and_lock_files(&directory, &path).map_err(|error| {
                 Error::Profile(format!("cannot open profile {directory:?}: {error}"))
             })?;
             let writer = open_connection(&path)?;
@@ -95,24 +93,14 @@ async fn run_transaction<T: Send + 'static>(
     .await
 }
 
-/// The lock serializes initialization: SQLite does not wait for a change of the journal mode.
-fn create_and_lock_files(directory: &Path, database_path: &Path) -> io::Result<std::fs::File> {
-    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-    let lock = std::fs::File::open(directory)?;
-    lock.lock()?;
-    // Closing a descriptor of an existing database would release this process's SQLite locks.
-    if !database_path.exists() {
-        OpenOptions::new().write(true).create_new(true).mode(0o600).open(database_path)?;
-        lock.sync_all()?;
-    }
-    Ok(lock)
-}
-
 fn open_connection(path: &Path) -> Result<Connection> {
     let connection = Connection::open(path)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     connection.set_prepared_statement_cache_capacity(MAX_CACHED_STATEMENTS);
-    connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA secure_delete = ON")?;
+    // Without `fullfsync`, a commit on an Apple system stays in the drive's cache.
+    connection.execute_batch(
+        "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON",
+    )?;
     Ok(connection)
 }
 

@@ -72,8 +72,8 @@ impl Location {
         }
     }
 
-    pub fn to_federation(&self) -> Result<Federation> {
-        let federation = Federation::new(self.federation.clone(), SessionOptions::default());
+    pub fn to_federation(&self, options: SessionOptions) -> Result<Federation> {
+        let federation = Federation::new(self.federation.clone(), options);
         if let Some(descriptor) = &self.descriptor {
             federation.add_descriptor(descriptor.clone())?;
         }

@@ -72,6 +72,8 @@ pub struct SessionState {
     pub last_error: Option<Error>,
     /// The last receipt from the home.
     pub receipt: Option<Signed<Receipt>>,
+    /// When a part of a frame last arrived, here or at the home. A change wakes no receiver.
+    pub transfer_progressed_at: Option<std::time::Instant>,
     pub(super) clock: Option<RelayClock>,
     /// The directory nodes that the home listed; empty before the first login.
     pub directory_addresses: Vec<String>,
@@ -130,6 +132,7 @@ impl DeviceSession {
             login: None,
             last_error: None,
             receipt,
+            transfer_progressed_at: None,
             clock: None,
             directory_addresses: Vec::new(),
         });

@@ -226,6 +226,12 @@ impl Driver {
                     if let SocketEvent::Progress | SocketEvent::Frame(RelayFrame::Entry(_)) = event {
                         liveness.progressed_at = received_at;
                     }
+                    if let SocketEvent::Progress = event {
+                        connector.state.send_if_modified(|state| {
+                            state.transfer_progressed_at = Some(received_at.into_std());
+                            false
+                        });
+                    }
                     if let SocketEvent::Frame(frame) = event {
                         self.handle_frame(frame, received_at)?;
                     }

@@ -69,15 +69,17 @@ impl Federation {
 
     /// Asks the relay at `url`, in one attempt, for its federation and its id.
     pub async fn discover(url: &RelayUrl, options: SessionOptions) -> Result<(Self, RelayId)> {
-        let info = fetch_hello(url, &options).await?.info;
+        let (socket, Hello { info, .. }) = open_socket(url, &options).await?;
         let federation = Self::new(info.federation, options);
+        federation.0.round_trip.lock().add_sample(socket.round_trip);
         let relay = federation.add_descriptor(info.descriptor)?;
         Ok((federation, relay))
     }
 
     /// Asks the relay at `url`, in one attempt, for its id.
     pub async fn discover_relay(&self, url: &RelayUrl) -> Result<RelayId> {
-        let info = fetch_hello(url, self.options()).await?.info;
+        let (socket, Hello { info, .. }) = open_socket(url, self.options()).await?;
+        self.0.round_trip.lock().add_sample(socket.round_trip);
         if info.federation.id != self.id() {
             let (actual, expected) = (info.federation.id, self.id());
             return Err(Error::InvalidArgument(format!(
@@ -197,14 +199,19 @@ impl Federation {
         Ok((NodeConnection { socket, hello }, index))
     }
 
+    /// Extends `timeout` by `count` round trips of the device's network.
+    pub(crate) fn add_round_trips(&self, timeout: Duration, count: u32) -> Duration {
+        timeout + count * self.0.round_trip.lock().get_smoothed()
+    }
+
     /// Bounds the time for which a connection attempt waits for `lookup` at `server`.
     async fn run_lookup<T>(
         &self,
         server: impl std::fmt::Display,
         lookup: impl Future<Output = T>,
     ) -> Result<T> {
-        let limit = self.options().request_timeout.min(BASE_LOOKUP_TIMEOUT)
-            + LOOKUP_ROUND_TRIP_COUNT * self.0.round_trip.lock().get_smoothed();
+        let base_timeout = self.options().request_timeout.min(BASE_LOOKUP_TIMEOUT);
+        let limit = self.add_round_trips(base_timeout, CONNECTION_ROUND_TRIP_COUNT);
         timeout(limit, lookup)
             .await
             .map_err(|_| Error::Unreachable(format!("{server} did not answer within {limit:.1?}")))
@@ -249,8 +256,8 @@ impl Federation {
     }
 }
 
-async fn fetch_hello(url: &RelayUrl, options: &SessionOptions) -> Result<Hello> {
-    Ok(Box::pin(Socket::open(url, options, OnFollower::Redirect, create_timer(options))).await?.1)
+async fn open_socket(url: &RelayUrl, options: &SessionOptions) -> Result<(Box<Socket>, Hello)> {
+    Box::pin(Socket::open(url, options, OnFollower::Redirect, create_timer(options))).await
 }
 
 fn create_timer(options: &SessionOptions) -> InitialTimer {
@@ -258,6 +265,6 @@ fn create_timer(options: &SessionOptions) -> InitialTimer {
 }
 
 const BASE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
-/// TCP, a proxy's tunnel, TLS, the server's status and the request.
-const LOOKUP_ROUND_TRIP_COUNT: u32 = 5;
+/// TCP, a proxy's tunnel, TLS, the server's first frame and one request.
+pub(crate) const CONNECTION_ROUND_TRIP_COUNT: u32 = 5;
 const MAX_LOOKUP_TIMEOUT: Duration = Duration::from_secs(60);

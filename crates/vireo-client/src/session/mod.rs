@@ -23,6 +23,7 @@ mod timeline_reader;
 mod upload_window;
 
 pub use device::{DeviceConfig, DeviceSession, Push, SessionState};
+pub(crate) use federation::CONNECTION_ROUND_TRIP_COUNT;
 pub use federation::Federation;
 pub use options::SessionOptions;
 pub use relay_url::RelayUrl;

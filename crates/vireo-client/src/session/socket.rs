@@ -227,9 +227,3 @@ impl Socket {
 fn convert_socket_error(error: tungstenite::Error) -> Error {
     Error::Unreachable(format!("the connection to the relay failed: {error}"))
 }
-
-impl From<UnexpectedResponse> for Error {
-    fn from(error: UnexpectedResponse) -> Self {
-        Self::new_unexpected_response(error.expected)
-    }
-}

@@ -105,6 +105,11 @@ impl Invocation {
         result.and(closed.map_err(Into::into)).map_err(convert_error)
     }
 
+    fn is_transfer_progressing(&self) -> bool {
+        let progressed_at = self.client.get().and_then(Client::transfer_progressed_at);
+        progressed_at.is_some_and(|time| time.elapsed() < TRANSFER_STALL_TIMEOUT)
+    }
+
     async fn apply_timeout<T>(
         &self,
         default_timeout: Duration,
@@ -112,7 +117,11 @@ impl Invocation {
         operation: impl Future<Output = Result<T, Error>>,
     ) -> Result<T> {
         let timeout = self.timeout.unwrap_or(default_timeout);
-        let result = tokio::time::timeout(timeout, operation).await;
+        let mut operation = std::pin::pin!(operation);
+        let mut result = tokio::time::timeout(timeout, &mut operation).await;
+        while result.is_err() && self.timeout.is_none() && self.is_transfer_progressing() {
+            result = tokio::time::timeout(TRANSFER_STALL_TIMEOUT, &mut operation).await;
+        }
         let progress = Some(self.progress.message()).filter(|message| !message.is_empty());
         if progress.is_some() {
             self.progress.finish_and_clear();
@@ -166,6 +175,7 @@ fn get_default_profile() -> Option<PathBuf> {
 }
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const TRANSFER_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const DEFAULT_LONG_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[cfg(test)]
