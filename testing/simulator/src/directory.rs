@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use vireo_core::{Input, LookupResult, apply_register_operation};
+use vireo_core::{Input, LookupResult};
+use vireo_directory_core::apply_register_operation;
 use vireo_protocol::{AccountId, Register, RegisterOperation, RelayId, Route};
 
 use crate::fixtures::commit_route;
@@ -24,21 +25,16 @@ impl Registers {
             .map_or(LookupResult::NotFound, |register| LookupResult::Found(register.route))
     }
 
-    /// Executes the production transition, and returns the response to the caller.
-    pub fn execute_operation(
-        &mut self,
-        caller: RelayId,
-        operation: &RegisterOperation,
-        is_lease_over: bool,
-    ) -> Input {
+    /// Records a value that the directory has committed.
+    pub fn record_value(&mut self, register: Register) {
+        self.0.insert(register.route.account, register);
+    }
+
+    /// Executes the production transition while no lease ends, and returns the response.
+    pub fn execute_operation(&mut self, caller: RelayId, operation: &RegisterOperation) -> Input {
         let account = operation.account();
-        let changed = apply_register_operation(
-            self.0.get(&account),
-            caller,
-            operation,
-            is_lease_over,
-            commit_route,
-        );
+        let changed =
+            apply_register_operation(self.0.get(&account), caller, operation, false, commit_route);
         self.0.extend(changed.map(|register| (account, register)));
         Input::Register { account, register: self.get(account) }
     }

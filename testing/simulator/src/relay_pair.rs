@@ -117,7 +117,7 @@ impl RelayPair {
                 let (target, input) = match effect.output {
                     Output::Send { peer, message } => (peer, Input::Peer { peer: relay, message }),
                     Output::Directory(operation) => {
-                        (relay, self.registers.execute_operation(relay, &operation, false))
+                        (relay, self.registers.execute_operation(relay, &operation))
                     }
                     Output::LookUp { lookup_id, account } => {
                         let result = self.registers.look_up_route(account);

@@ -16,6 +16,8 @@ pub enum RequestError {
     Decommissioned(RelayId),
     #[error("{0} has never been admitted")]
     UnknownRelay(RelayId),
+    #[error("{0} is a point of small order, for which anyone can sign")]
+    SmallOrderId(RelayId),
     #[error("a process of {0} is running and renews its lease; stop it first")]
     RelayRunning(RelayId),
     #[error("the descriptor names {named}, but the caller is {caller}")]
@@ -40,9 +42,9 @@ impl From<RequestError> for ApiError {
             RequestError::NotAdmitted(_) => ErrorCode::NotAdmitted,
             RequestError::Decommissioned(_) => ErrorCode::Unauthorized,
             RequestError::UnknownRelay(_) => ErrorCode::NotFound,
-            RequestError::RelayRunning(_) | RequestError::ForeignDescriptor { .. } => {
-                ErrorCode::InvalidRequest
-            }
+            RequestError::RelayRunning(_)
+            | RequestError::SmallOrderId(_)
+            | RequestError::ForeignDescriptor { .. } => ErrorCode::InvalidRequest,
             // The client repeats the request at another node.
             RequestError::Read(_) => ErrorCode::Unavailable,
             RequestError::LimitExceeded(error) => return error,

@@ -1,7 +1,7 @@
 //! Admission and descriptors of relays.
 
 use vireo_protocol::directory::{Admission, Change, MAX_RELAY_COUNT};
-use vireo_protocol::{RelayDescriptor, RelayId, Signed, Verify, encode};
+use vireo_protocol::{RelayDescriptor, RelayId, Signed, Verify, encode, has_small_order};
 use vireo_state::ReadError;
 
 use crate::rows::{RELAY_COUNT, RELAYS, RelayRow};
@@ -37,6 +37,7 @@ impl Transaction<'_> {
             Some(current) if current == admission => Ok(()),
             Some(Admission::Decommissioned) => Err(RequestError::Decommissioned(relay)),
             None if admission != Admission::Admitted => Err(RequestError::UnknownRelay(relay)),
+            None if has_small_order(&relay.0) => Err(RequestError::SmallOrderId(relay)),
             _ => self.write_relay(RelayRow { relay, admission, descriptor: None }),
         }
     }

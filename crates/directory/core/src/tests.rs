@@ -80,6 +80,13 @@ fn accounts_of_one_home_are_counted_across_pages() {
     );
 }
 
+#[test]
+fn id_of_small_order_is_not_admitted() {
+    let (mut directory, relay) = (TestDirectory::with_claim(), RelayId([0; 32]));
+    let result = directory.begin_transaction().set_admission(relay, Admission::Admitted);
+    assert_eq!(result, Err(RequestError::SmallOrderId(relay)));
+}
+
 /// A failure means that existing directories need a migration.
 #[test]
 fn stored_bytes_are_unchanged() {

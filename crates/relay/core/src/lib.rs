@@ -22,7 +22,6 @@ mod output;
 mod partition;
 mod placement;
 mod recipient;
-mod register;
 mod rule;
 mod sender;
 mod store;
@@ -38,7 +37,6 @@ pub use lookup::REFRESH_LOOKUP_ID;
 pub use mutant::Mutant;
 pub use output::Output;
 pub use partition::{CacheMiss, Context, Partition, SLOT_COUNT, get_partition_index};
-pub use register::apply_register_operation;
 pub use rule::Rule;
 
 /// The result of a handler, which fails only if stored data is unreadable.

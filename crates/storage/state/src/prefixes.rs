@@ -87,6 +87,8 @@ pub mod directory {
         RELAYS = Queues, *b"r";
         /// One row: the number of rows of [`RELAYS`].
         RELAY_COUNT = Queues, *b"R";
+        /// By relay id: the boots of its stale copies.
+        WITHDRAWN_BOOTS = Queues, *b"w";
     }
 }
 

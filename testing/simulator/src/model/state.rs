@@ -168,8 +168,7 @@ impl State {
         match (**packet).clone() {
             Packet::ToRelay(relay, input) => self.run_node(relay, Some(input)),
             Packet::ToDirectory(relay, operation) => {
-                let response =
-                    self.registers.execute_operation(create_relay_id(relay), &operation, false);
+                let response = self.registers.execute_operation(create_relay_id(relay), &operation);
                 for node in &self.nodes {
                     let route = Node::clone(node).get_served_route(operation.account());
                     route.map_or(Ok(()), |route| check_single_home(route, &self.registers))?;

@@ -39,20 +39,33 @@ impl Directory {
     /// Replaces the leader, which loses its memory and its clock.
     pub fn elect_leader(&mut self, time: Duration) {
         (self.term, self.term_start_time) = (self.term + 1, time);
-        self.leader = Leader::new(self.config, self.term, &mut self.state).expect("the state is readable");
+        self.leader =
+            Leader::new(self.config, self.term, &mut self.state).expect("the state is readable");
     }
 }
 
 impl Simulation {
-    pub(super) fn execute_renewal(&mut self, relay: usize, connection: ConnectionId, update: Option<ReceiptUpdate>) -> Renewal {
+    pub(super) fn execute_renewal(
+        &mut self,
+        relay: usize,
+        connection: ConnectionId,
+        update: Option<ReceiptUpdate>,
+    ) -> Renewal {
         let caller = Caller { relay: create_relay_id(relay), connection };
         self.run_transaction(|transaction| transaction.renew_lease(caller, update))
     }
 
-    pub(super) fn execute_operation(&mut self, relay: usize, operation: &RegisterOperation) -> Input {
+    pub(super) fn execute_operation(
+        &mut self,
+        relay: usize,
+        operation: &RegisterOperation,
+    ) -> Input {
         let operations = vec![Ok(Verified::assume(*operation).into())];
-        let mut results = self.run_transaction(|transaction| transaction.apply_operations(create_relay_id(relay), operations));
-        let (account, register) = (operation.account(), results.remove(0).expect("the operation is verified"));
+        let mut results = self.run_transaction(|transaction| {
+            transaction.apply_operations(create_relay_id(relay), operations)
+        });
+        let (account, register) =
+            (operation.account(), results.remove(0).expect("the operation is verified"));
         if let Some(register) = register {
             if self.registers.get_route(account) != Some(register.route.route) {
                 self.route_history.push(register.route);
@@ -62,9 +75,16 @@ impl Simulation {
         Input::Register { account, register }
     }
 
-    fn run_transaction<T>(&mut self, handle_request: impl FnOnce(&mut Transaction) -> Result<T, RequestError>) -> T {
+    fn run_transaction<T>(
+        &mut self,
+        handle_request: impl FnOnce(&mut Transaction) -> Result<T, RequestError>,
+    ) -> T {
         let Directory { state, leader, term_start_time, .. } = &mut self.directory;
-        let host = DirectoryHost { time: self.time, term_start_time: *term_start_time, relays: &self.relays };
+        let host = DirectoryHost {
+            time: self.time,
+            term_start_time: *term_start_time,
+            relays: &self.relays,
+        };
         let result = handle_request(&mut leader.begin_transaction(state, &host));
         state.sync();
         result.expect("the directory accepts every request of a correct relay")

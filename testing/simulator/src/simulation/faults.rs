@@ -33,10 +33,12 @@ pub enum FaultKind {
     ClearRouteCache,
     StaleReplica,
     Drain,
+    /// The directory gets a new leader.
+    DirectoryElection,
 }
 
 /// Each kind with the probability that a seed enables it.
-pub const FAULT_KINDS: [(FaultKind, f64); 14] = [
+pub const FAULT_KINDS: [(FaultKind, f64); 15] = [
     (FaultKind::Crash, 0.5),
     (FaultKind::Destroy, 0.05),
     (FaultKind::Pause, 0.4),
@@ -51,6 +53,7 @@ pub const FAULT_KINDS: [(FaultKind, f64); 14] = [
     (FaultKind::ClearRouteCache, 0.3),
     (FaultKind::StaleReplica, 0.4),
     (FaultKind::Drain, 0.3),
+    (FaultKind::DirectoryElection, 0.3),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +116,7 @@ impl Simulation {
         self.active_faults.push(fault);
         match kind {
             FaultKind::Crash | FaultKind::Destroy => self.crash_relay(fault.relay),
+            FaultKind::DirectoryElection => self.directory.elect_leader(self.time),
             FaultKind::ClearRouteCache => self.relays[fault.relay].node.shared.routes.clear(),
             _ => {}
         }

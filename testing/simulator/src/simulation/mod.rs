@@ -1,12 +1,13 @@
 //! One seeded run: an event loop over relays, devices, the directory and the network.
 
 mod devices;
+mod directory;
 mod faults;
-mod leases;
 mod liveness;
 mod network;
 mod profile;
 mod relay;
+mod renewal;
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -21,8 +22,8 @@ use vireo_core::Mutant;
 use vireo_protocol::CommittedRoute;
 
 use self::devices::Clients;
+use self::directory::Directory;
 use self::faults::Fault;
-use self::leases::Leases;
 use self::network::{Network, Packet};
 use self::profile::Profile;
 use self::relay::Relay;
@@ -78,10 +79,11 @@ struct Simulation {
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
     relays: Vec<Relay>,
+    /// The values that the directory has committed, for the checkers.
     registers: Registers,
     /// Every route that has been committed, from which stale replicas answer.
     route_history: Vec<CommittedRoute>,
-    leases: Leases,
+    directory: Directory,
     network: Network,
     clients: Clients,
     active_faults: Vec<Fault>,
@@ -110,7 +112,7 @@ impl Simulation {
             relays: (0..profile.relay_count)
                 .map(|index| Relay::new(&profile, index, options.mutant))
                 .collect(),
-            leases: Leases::new(profile.relay_count),
+            directory: Directory::new(&profile),
             clients: Clients::new(&profile),
             options,
             profile,
@@ -153,7 +155,7 @@ impl Simulation {
                 Event::Poll(index) => self.poll_relay(index)?,
                 Event::Sync(index) => self.sync_disk(index)?,
                 Event::GrantCredit(index) => self.grant_credit(index)?,
-                Event::RenewLease(index) => self.request_lease(index),
+                Event::RenewLease(index) => self.handle_renewal_timer(index)?,
                 Event::StartAction => self.start_action(),
                 Event::RetryRequests => self.retry_requests(),
                 Event::StartFault => self.start_fault()?,

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use vireo_core::{Input, LookupResult, Output, RequestId};
-use vireo_protocol::{AccountId, AccountResponse, ApiError, RegisterOperation, Route, Signed};
+use vireo_directory_core::ConnectionId;
+use vireo_lease::RenewalRequest;
+use vireo_protocol::directory::Renewal;
+use vireo_protocol::{AccountId, AccountResponse, ApiError, RegisterOperation};
 
 use super::faults::FaultKind;
 use super::{Event, Simulation};
@@ -36,11 +39,11 @@ pub enum Endpoint {
 #[derive(Clone, Debug)]
 pub enum Payload {
     Input(Input),
-    Lease { requested_at: Duration, claims: Vec<Signed<Route>> },
+    Lease { connection: ConnectionId, request: RenewalRequest, renewal: Renewal },
     Reply(RequestId, Result<AccountResponse, ApiError>),
     Operation(RegisterOperation),
     Lookup { lookup_id: u64, account: AccountId },
-    LeaseRequest { requested_at: Duration },
+    LeaseRequest { connection: ConnectionId, request: RenewalRequest },
 }
 
 impl Simulation {
@@ -115,8 +118,8 @@ impl Simulation {
         }
         let response = match packet.payload {
             Payload::Input(input) => return self.run_relay(relay, &[input]),
-            Payload::Lease { requested_at, claims } => {
-                return self.accept_lease(relay, requested_at, claims);
+            Payload::Lease { connection, request, renewal } => {
+                return self.handle_renewal(relay, connection, request, renewal);
             }
             Payload::Reply(request_id, result) => {
                 self.handle_reply(request_id, result);
@@ -130,8 +133,9 @@ impl Simulation {
                 account,
                 result: self.look_up_route(account),
             }),
-            Payload::LeaseRequest { requested_at } => {
-                Payload::Lease { requested_at, claims: self.leases.renew_lease(relay, self.time) }
+            Payload::LeaseRequest { connection, request } => {
+                let renewal = self.execute_renewal(relay, connection, request.update);
+                Payload::Lease { connection, request, renewal }
             }
         };
         self.send_packet(relay, Endpoint::Directory, response);

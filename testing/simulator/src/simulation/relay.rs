@@ -4,22 +4,23 @@ use std::time::Duration;
 
 use rand::Rng;
 use vireo_core::{Config, Input, Mutant, RuntimeStatus};
-use vireo_protocol::limits::MAX_CLOCK_SKEW;
-use vireo_protocol::{Route, Timestamp};
+use vireo_lease::Host;
+use vireo_protocol::Route;
 
 use super::faults::FaultKind;
 use super::profile::Profile;
+use super::renewal::{LeaseHost, ProcessLease};
 use super::{Event, Simulation};
 use crate::checker::{CheckResult, check_single_home};
 use crate::damage::{KeyRange, is_damage_report};
-use crate::fixtures::{START_TIME, create_account_id, create_relay_id};
+use crate::fixtures::{create_account_id, create_relay_id};
 use crate::node::{Batch, Node};
 
 pub struct Relay {
     pub node: Node,
     /// The effects that wait for the disk.
     pub batch: Batch,
-    pub lease_until: Duration,
+    pub lease: ProcessLease,
     /// By account index, the route that the relay serves in its newest state.
     served_routes: Vec<Option<Route>>,
     /// The routes that have become active since the last sync, which audits them.
@@ -38,9 +39,9 @@ impl Relay {
         );
         node.shared.credit = profile.credit;
         Self {
+            lease: ProcessLease::start(&mut node, index as u64, &LeaseHost::default()),
             node,
             batch: Batch::default(),
-            lease_until: Duration::ZERO,
             served_routes: vec![None; profile.account_count],
             activated_routes: Vec::new(),
             poll_at: Duration::MAX,
@@ -134,6 +135,7 @@ impl Simulation {
         }
         self.relays[index].is_syncing = false;
         self.relays[index].node.disk.sync();
+        self.handle_lease_sync(index);
         self.release_effects(index)?;
         let Relay { node, activated_routes, served_routes, .. } = &mut self.relays[index];
         let has_lease = node.runtime.has_lease;
@@ -145,11 +147,13 @@ impl Simulation {
 
     /// Cuts the relay's power. It starts again with any number of partitions, and without a lease.
     pub(super) fn crash_relay(&mut self, index: usize) {
+        let process_id = self.relays[index].lease.connection.0 + self.relays.len() as u64;
+        let host = self.create_lease_host(index);
         let relay = &mut self.relays[index];
         relay.node.restart_process(self.random.random_range(1..=2));
         relay.batch.effects.clear();
         relay.is_syncing = false;
-        relay.lease_until = Duration::ZERO;
+        relay.lease = ProcessLease::start(&mut relay.node, process_id, &host);
         relay.update_served_routes();
     }
 
@@ -163,19 +167,18 @@ impl Simulation {
 
     /// Checks P4 for every relay that would accept a message now.
     pub(super) fn check_homes(&self) -> CheckResult {
-        let relays = self.relays.iter().filter(|relay| self.time < relay.lease_until);
-        let mut routes = relays.flat_map(|relay| relay.served_routes.iter().flatten());
+        let relays = (0..self.relays.len()).filter(|index| self.has_lease(*index));
+        let mut routes = relays.flat_map(|index| self.relays[index].served_routes.iter().flatten());
         routes.try_for_each(|route| check_single_home(*route, &self.registers))
     }
 
     fn get_runtime_status(&self, index: usize) -> RuntimeStatus {
-        let clock_offset_ms = self.get_clock_offset_ms(index);
+        let host = self.create_lease_host(index);
         RuntimeStatus {
-            now: Timestamp((START_TIME + self.time).0.saturating_add_signed(clock_offset_ms)),
+            now: host.read_wall_clock(),
             uptime: self.time,
-            is_clock_trusted: Duration::from_millis(clock_offset_ms.unsigned_abs())
-                <= MAX_CLOCK_SKEW,
-            has_lease: self.time < self.relays[index].lease_until,
+            is_clock_trusted: self.relays[index].lease.clock.is_synchronized(&host),
+            has_lease: self.has_lease(index),
             has_disk_space: !self.has_fault(FaultKind::FullDisk, index),
             is_draining: self.has_fault(FaultKind::Drain, index),
             has_waiting_inputs: self.has_fault(FaultKind::SlowDisk, index),

@@ -109,7 +109,8 @@ impl Simulation {
     fn request_renewal(&mut self, index: usize) {
         let lease = &self.relays[index].lease;
         if self.is_running(index) && lease.durable_receipt.is_some() {
-            let request = lease.holder.create_request(lease.durable_receipt, &self.create_lease_host(index));
+            let request =
+                lease.holder.create_request(lease.durable_receipt, &self.create_lease_host(index));
             let payload = Payload::LeaseRequest { connection: lease.connection, request };
             self.send_packet(index, Endpoint::Directory, payload);
         }
