@@ -68,6 +68,38 @@ async fn drain_resumes_after_power_loss_of_the_source_and_of_a_destination() {
 }
 
 #[tokio::test]
+async fn accounts_that_register_in_the_first_second_of_their_relay_are_drained() {
+    let federation = TestFederation::start(2).await;
+    let outage = remove_destination(&federation).await;
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    federation.remove_fault(outage).await.unwrap();
+    federation.get_node(1).wait_until_ready(crate::support::TIMEOUT).await.unwrap();
+    join_all((0..20).map(async |index| {
+        let arguments = ["account", "create", "--relay", &federation.get_relay(0).url];
+        federation.run_user_command(&format!("user{index}"), &arguments).await.expect_success();
+    }))
+    .await;
+
+    let progress = run_drain(&federation, &["--wait"]).await.expect_success().remove(0);
+    assert_eq!((&progress["state"], &progress["moved_count"]), (&"complete".into(), &20.into()));
+}
+
+#[tokio::test]
+async fn connected_device_signs_a_standby_route_once_another_relay_starts() {
+    let federation = TestFederation::start(2).await;
+    let outage = remove_destination(&federation).await;
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    let client = federation.create_client("user", 0).await;
+    let count_routes = async || client.get_account().await.unwrap().standby_homes.len();
+    assert_eq!(count_routes().await, 0);
+
+    federation.remove_fault(outage).await.unwrap();
+    run_drain(&federation, &[]).await.expect_success();
+    wait_until(async || get_state(&federation).await == "complete").await;
+    client.close().await.unwrap();
+}
+
+#[tokio::test]
 async fn next_leader_completes_the_drain_of_a_replicated_relay() {
     let federation =
         TestFederation::start_with(2, |spec| spec.cluster.relays[0].replica_count = 3).await;
@@ -148,6 +180,17 @@ async fn create_accounts(
     }))
     .await;
     (contact, accounts)
+}
+
+/// Stops relay 1 and deletes its descriptor, as if it had never started.
+async fn remove_destination(federation: &TestFederation) -> vireo_faults::ActiveFault {
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    let config = federation.cluster().directory_nodes()[0].config_path.to_str().unwrap();
+    let relay = federation.get_relay(1).id.to_string();
+    for command in ["revoke", "admit"] {
+        run_cli(&["directory", command, &relay, "--config", config], "").await.expect_success();
+    }
+    outage
 }
 
 async fn assert_state_has_moved(contact: &TestAccount, accounts: &[(TestAccount, MessageKey)]) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::{interval, timeout};
 use vireo_protocol::limits::MAX_STANDBY_ROUTES;
 use vireo_protocol::{AccountInfo, AccountRequest, Cursor};
+use vireo_reliability::Backoff;
 
 use crate::account::verify_account;
 use crate::client::Context;
@@ -24,19 +25,27 @@ impl Context {
         let mut state = self.session.state().clone();
         let mut collection_timer = interval(COLLECTION_INTERVAL);
         let mut last_login = None;
+        // Consecutive passes that have found no relay for a first standby route.
+        let mut empty_sample_count: u32 = 0;
         loop {
+            let delay =
+                empty_sample_count.checked_sub(1).map_or(MAINTENANCE_INTERVAL, |retry_count| {
+                    STANDBY_BACKOFF.compute_delay(retry_count)
+                });
             let new_login = async {
                 let is_new =
                     state.wait_for(|state| state.login.is_some() && state.login != last_login);
-                drop(timeout(MAINTENANCE_INTERVAL, is_new).await);
+                drop(timeout(delay, is_new).await);
             };
             let result = tokio::select! {
-                () = new_login => {
-                    last_login = state.borrow().login.clone();
-                    self.maintain_account().await
-                }
-                _ = collection_timer.tick() => self.collect_outbox().await,
-            };
+                            () = new_login => {
+                                last_login = state.borrow().login.clone();
+            let result = self.run_pass(&mut *self.is_maintained.lock().await).await;
+            empty_sample_count = match result { Ok(false) => empty_sample_count + 1, _ => 0 };
+            result.map(drop)
+                            }
+                            _ = collection_timer.tick() => self.collect_outbox().await,
+                        };
             if let Err(error) = result {
                 tracing::warn!(%error, "account maintenance failed");
             }
@@ -44,25 +53,32 @@ impl Context {
     }
 
     pub async fn maintain_account(&self) -> Result<()> {
-        *self.is_maintained.lock().await = false;
-        self.maintain_account_once().await
+        self.run_pass(&mut *self.is_maintained.lock().await).await.map(drop)
     }
 
     /// Runs a pass unless one has succeeded.
     pub async fn maintain_account_once(&self) -> Result<()> {
         let mut is_maintained = self.is_maintained.lock().await;
         if !*is_maintained {
-            let info = self.fetch_account().await?;
-            self.store_location().await?;
-            if !info.closed {
-                self.repeat_revocations(&info).await?;
-                self.raise_list_version(&info).await?;
-                self.refill_prekeys(&info).await?;
-                self.renew_standby_routes(&info).await?;
-            }
-            *is_maintained = true;
+            self.run_pass(&mut is_maintained).await?;
         }
         Ok(())
+    }
+
+    /// Returns false if the account lacks a standby route because its home offers no other relay.
+    async fn run_pass(&self, is_maintained: &mut bool) -> Result<bool> {
+        *is_maintained = false;
+        let mut is_complete = true;
+        let info = self.fetch_account().await?;
+        self.store_location().await?;
+        if !info.closed {
+            self.repeat_revocations(&info).await?;
+            self.raise_list_version(&info).await?;
+            self.refill_prekeys(&info).await?;
+            is_complete = self.renew_standby_routes(&info).await?;
+        }
+        *is_maintained = true;
+        Ok(is_complete)
     }
 
     /// Gets the account from its home, verifies it and stores its device list.
@@ -127,26 +143,28 @@ impl Context {
         self.profile.write(move |database| record_publication(database, &upload, now)).await
     }
 
-    async fn renew_standby_routes(&self, info: &AccountInfo) -> Result<()> {
+    /// Returns false if the account has no standby route and its home offers no other relay.
+    async fn renew_standby_routes(&self, info: &AccountInfo) -> Result<bool> {
         let (Some(account_key), ..MAX_STANDBY_ROUTES) =
             (&self.account_key, info.standby_homes.len())
         else {
-            return Ok(());
+            return Ok(true);
         };
         let homes = self.session.sample_relays().await?;
         let routes = self.federation.sign_standby_routes(account_key, *info.route, &homes);
         if routes.len() <= info.standby_homes.len() {
-            return Ok(());
+            return Ok(!info.standby_homes.is_empty());
         }
         match self.session.update_account(AccountRequest::SetStandbyRoutes(routes)).await {
             // The account has moved again, and the login at its new home starts another pass.
             Err(Error::Refused(error)) => tracing::debug!(%error, "standby routes were refused"),
             result => result?,
         }
-        Ok(())
+        Ok(true)
     }
 }
 
 const TARGET_PREKEY_COUNT: usize = 100;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(120);
+const STANDBY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), MAINTENANCE_INTERVAL);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);

@@ -1,8 +1,8 @@
 //! A relay's copy of the other relays' descriptors, which outlasts a directory outage.
 
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::time::Instant;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
@@ -18,12 +18,22 @@ pub struct DescriptorCache {
     descriptors: Arc<RwLock<HashMap<RelayId, Signed<RelayDescriptor>>>>,
     /// For each former member of the federation, when the leader last reported it as such.
     removal_times: Arc<Mutex<HashMap<RelayId, Instant>>>,
+    /// When [`Self::load_all`] first succeeded.
+    first_load_time: Arc<OnceLock<Instant>>,
+    /// The start of the last load of [`Self::complete_if_new`]; locked during it.
+    reload_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
 impl DescriptorCache {
     /// Creates an empty cache.
     pub fn new(client: DirectoryClient) -> Self {
-        Self { client, descriptors: Arc::default(), removal_times: Arc::default() }
+        Self {
+            client,
+            descriptors: Arc::default(),
+            removal_times: Arc::default(),
+            first_load_time: Arc::default(),
+            reload_time: Arc::default(),
+        }
     }
 
     /// Returns the cached descriptor of `relay`.
@@ -81,7 +91,25 @@ impl DescriptorCache {
         for record in self.client.list_relays().await? {
             self.apply_record(record, Some(request_time));
         }
+        self.first_load_time.get_or_init(Instant::now);
         Ok(())
+    }
+
+    /// Reads every descriptor if the cache is new and may lack relays that started with this one.
+    /// Concurrent calls share one read. A failure or a timeout leaves the cache as it is.
+    pub async fn complete_if_new(&self) {
+        if self.first_load_time.get().is_some_and(|time| time.elapsed() > NEW_CACHE_DURATION) {
+            return;
+        }
+        let request_time = Some(Instant::now());
+        let reload = async {
+            let mut reload_time = self.reload_time.lock().await;
+            let start_time = Instant::now();
+            if *reload_time < request_time && self.load_all().await.is_ok() {
+                *reload_time = Some(start_time);
+            }
+        };
+        let _ = tokio::time::timeout(RELOAD_TIMEOUT, reload).await;
     }
 
     /// Returns up to `count` cached descriptors, drawn at random, of relays other than `excluded`.
@@ -114,3 +142,7 @@ impl DescriptorCache {
         }
     }
 }
+
+const NEW_CACHE_DURATION: Duration = Duration::from_secs(10);
+/// A device's request waits this long for an unreachable directory.
+const RELOAD_TIMEOUT: Duration = Duration::from_secs(1);

@@ -190,7 +190,7 @@ async fn run_relay_request(service: &Service, request: Request) -> Result<Respon
             Response::Account(AccountResponse::Placement(status))
         }
         Request::GetRelay(relay) => Response::Relays(vec![service.get_descriptor(relay).await?]),
-        Request::SampleRelays => Response::Relays(service.sample_relays()),
+        Request::SampleRelays => Response::Relays(service.sample_relays().await),
         Request::GetTime => Response::Time(service.backend.get_info()?.time),
         Request::PresentReceipt(receipt) => {
             service.check_receipt(receipt)?;

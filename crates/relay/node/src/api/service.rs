@@ -103,7 +103,12 @@ impl Service {
         })
     }
 
-    pub(crate) fn sample_relays(&self) -> Vec<Signed<RelayDescriptor>> {
+    pub(crate) async fn sample_relays(&self) -> Vec<Signed<RelayDescriptor>> {
+        let sample = self.descriptors.sample_descriptors(SAMPLED_RELAY_COUNT, self.relay);
+        if sample.len() >= vireo_protocol::limits::MAX_STANDBY_ROUTES {
+            return sample;
+        }
+        self.descriptors.complete_if_new().await;
         self.descriptors.sample_descriptors(SAMPLED_RELAY_COUNT, self.relay)
     }
 

@@ -43,7 +43,7 @@ struct RelaySample {
 #[utoipa::path(get, path = "/v1/relays", security(()),
     responses((status = OK, body = RelaySample)))]
 async fn sample_relays(service: ServiceState) -> Json<RelaySample> {
-    Json(RelaySample { relays: service.sample_relays() })
+    Json(RelaySample { relays: service.sample_relays().await })
 }
 
 /// Gets the addresses of any relay of the federation.
