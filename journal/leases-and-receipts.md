@@ -53,6 +53,18 @@ accounts that it no longer has, and old receipts held by devices would stop it a
 instead and decommissions the old one, which also ends its lease. The protocol gained one directory request and no new state
 in the relay.
 
+## A stale copy that the directory accepts
+
+A copy taken during a directory outage contains the directory's receipt, so it starts and stores its own boot there. A
+device then exposes it, and the newest data was refused too, for lacking the copy's boot. No copy could serve.
+
+| Option (only the last was built) | Problem |
+|---|---|
+| The directory restores the receipt that the copy replaced | Devices and peers keep the copy's receipts, and would stop the newest data later. |
+| The copy withdraws only if it has committed nothing | Timers and retransmissions commit too, so the outcome would depend on timing. |
+| The copy always withdraws | A device that returns after a week would let a week-old store start. |
+| **The copy withdraws unless it leads by over 60 indexes, and renewals list withdrawn boots** | Chosen. Writes of the copy are lost, but a reset loses those and all others. |
+
 ## The time that devices are told
 
 Devices derive message keys from their home's time, and a relay used to report its wall clock even while it knew that
