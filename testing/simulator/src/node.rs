@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vireo_core::{
     AccountState, AccountSummary, AdminQuery, AdminResponse, Config, Context, Host, Input,
-    LinkState, Mutant, Output, Partition, Rule, RuntimeStatus, TrafficClass,
+    LinkState, Mutant, Output, Partition, Reachability, Rule, RuntimeStatus, TrafficClass,
 };
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, DeviceId, RelayId, Release, Route,
@@ -41,6 +41,7 @@ pub struct SharedState {
     /// The number of deliveries that may be sent, or none for no limit.
     pub credit: Option<u32>,
     pub mutant: Option<Mutant>,
+    pub reachability: Reachability,
     random_counter: u64,
 }
 
@@ -83,6 +84,7 @@ impl Node {
         };
         let shared = SharedState {
             routes: BTreeMap::new(),
+            reachability: Reachability::Reachable,
             link_states: BTreeMap::new(),
             credit: None,
             mutant,
@@ -287,6 +289,10 @@ impl Host for NodeHost<'_> {
         self.shared.link_states.get(&peer).copied().unwrap_or(LinkState::Up)
     }
 
+    fn get_transit_time(&mut self, _peer: RelayId) -> Duration {
+        Duration::ZERO
+    }
+
     fn has_credit(&mut self, _peer: RelayId, _class: TrafficClass) -> bool {
         self.shared.credit != Some(0)
     }
@@ -296,6 +302,10 @@ impl Host for NodeHost<'_> {
             .shared
             .credit
             .map(|credit| credit.checked_sub(1).expect("a delivery needs credit"));
+    }
+
+    fn check_reachability(&mut self, _account: AccountId) -> Reachability {
+        self.shared.reachability.clone()
     }
 
     fn generate_random(&mut self) -> u64 {

@@ -1,10 +1,9 @@
-//! TLS 1.3 pinned to Ed25519 keys, framing, dialing and backoff.
+//! TLS 1.3 pinned to Ed25519 keys, framing and dialing.
 //!
 //! Nodes connect to each other through a [`Dialer`] and a [`Listener`], which authenticate both
 //! ends by key. Devices use [`build_device_client_config`].
 
 mod arrival;
-mod backoff;
 mod device;
 mod dialer;
 mod frame;
@@ -17,7 +16,6 @@ mod socket;
 mod verifier;
 
 pub use arrival::{Arrival, ArrivalMonitor, MonitoredStream};
-pub use backoff::Backoff;
 pub use device::{build_device_client_config, build_device_server_config};
 pub use dialer::{ClientStream, DialError, DialPolicy, Dialer, is_private_address};
 pub use frame::{FrameCodec, FrameError};

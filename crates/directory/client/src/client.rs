@@ -5,14 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 use vireo_protocol::directory::*;
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
 use vireo_protocol::{
     AccountId, ApiError, CommittedRoute, ErrorCode, FederationId, FederationInfo, InvalidSignature,
     RegisterOperation, RelayDescriptor, RelayId, Route, SecretKey, Signed, Verify,
 };
+use vireo_reliability::StallTimer;
 use vireo_transport::{DialPolicy, Dialer, Identity};
 
+use crate::connection::wait_for_expiry;
 use crate::nodes::NodePool;
 
 /// A client of one directory. Clones share its connections, which open on demand.
@@ -33,7 +37,7 @@ pub struct ClientOptions {
     pub key: SecretKey,
     /// The local address of connections.
     pub source_address: Option<IpAddr>,
-    /// Bound on one request with its retries; 10 s by default.
+    /// Bound on one request with its retries, not counting slow transfers; 10 s by default.
     pub timeout: Duration,
 }
 
@@ -218,6 +222,11 @@ impl DirectoryClient {
         self.execute_request(ProbeAddresses).await
     }
 
+    /// Returns why the directory cannot reach this relay at its published peer `address`, if so.
+    pub async fn probe_peer_port(&self, address: String) -> Result<Option<String>, DirectoryError> {
+        self.execute_request(ProbePeerPort { address }).await
+    }
+
     /// Ends this relay's membership permanently, so that its accounts recover without waiting for
     /// its lease. No node of the relay may be running. `successor` inherits the admission.
     pub async fn decommission_relay(
@@ -279,11 +288,15 @@ impl DirectoryClient {
         &self,
         request: R,
     ) -> Result<R::Output, DirectoryError> {
-        let Ok(result) =
-            tokio::time::timeout(self.timeout, self.pool.execute_request(request.into())).await
-        else {
-            let cause = self.pool.get_last_error().unwrap_or_else(|| "no response".to_owned());
-            return Err(DirectoryError::Unavailable { timeout: self.timeout, cause });
+        let timer = Arc::new(Mutex::new(StallTimer::new(self.timeout)));
+        timer.lock().start(Instant::now());
+        let result = tokio::select! {
+            biased;
+            result = self.pool.execute_request(request.into(), &timer) => result,
+            _ = wait_for_expiry(&timer) => {
+                let cause = self.pool.get_last_error().unwrap_or_else(|| "no response".to_owned());
+                return Err(DirectoryError::Unavailable { timeout: self.timeout, cause });
+            }
         };
         R::extract_output(result.map_err(DirectoryError::Refused)?)
             .ok_or(DirectoryError::UnexpectedResponse)

@@ -11,9 +11,10 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use vireo_protocol::directory::{DIRECTORY_PROTOCOL, GetStatus, NodeStatus, Request, Response};
 use vireo_protocol::{ApiError, ErrorCode, FederationId};
-use vireo_transport::{Backoff, Dialer};
+use vireo_reliability::{Backoff, Jitter};
+use vireo_transport::Dialer;
 
-use crate::connection::{Call, MAX_PENDING_CALL_COUNT, run_connection};
+use crate::connection::{Call, MAX_PENDING_CALL_COUNT, SharedTimer, run_connection};
 use crate::topology::{Node, Topology};
 
 /// The known nodes of one directory, and the connections to them.
@@ -46,15 +47,16 @@ impl NodePool {
     pub(crate) async fn execute_request(
         self: &Arc<Self>,
         request: Request,
+        timer: &SharedTimer,
     ) -> Result<Response, ApiError> {
         let needs_leader = request.needs_leader();
-        let mut backoff = Backoff::new(INITIAL_RETRY_DELAY, PROBE_INTERVAL);
+        let mut failure_count = 0;
         loop {
             self.probe_nodes(IDLE_PROBE_INTERVAL);
             let address = self.wait_for_node(needs_leader).await;
             let result = tokio::select! {
-                result = self.call_node(&address, request.clone()) => result,
-                () = self.wait_for_replacement(&address, needs_leader) => continue,
+                result = self.call_node(&address, request.clone(), timer) => result,
+                () = self.wait_for_replacement(&address, needs_leader, timer) => continue,
             };
             match result {
                 Some(Err(error)) if error.code == ErrorCode::Unavailable => {
@@ -67,7 +69,9 @@ impl NodePool {
                 Some(result) => return result,
                 None => {}
             }
-            sleep(backoff.next_delay()).await;
+            sleep(BACKOFF.compute_jittered_delay(failure_count, Jitter::Half, rand::random()))
+                .await;
+            failure_count += 1;
         }
     }
 
@@ -76,10 +80,11 @@ impl NodePool {
         self: &Arc<Self>,
         address: &str,
         request: Request,
+        timer: &SharedTimer,
     ) -> Option<Result<Response, ApiError>> {
         let connection = self.get_connection(address, self.topology.lock().nodes.get_mut(address)?);
         let (reply, result) = oneshot::channel();
-        connection.send((request, reply)).await.ok()?;
+        connection.send(Call { request, reply, timer: Some(timer.clone()) }).await.ok()?;
         result.await.ok()
     }
 
@@ -87,11 +92,24 @@ impl NodePool {
         self.probe_until(|topology| topology.select_node(needs_leader).cloned()).await
     }
 
-    async fn wait_for_replacement(self: &Arc<Self>, address: &str, needs_leader: bool) {
+    async fn wait_for_replacement(
+        self: &Arc<Self>,
+        address: &str,
+        needs_leader: bool,
+        timer: &SharedTimer,
+    ) {
+        // A probe waits behind a slow transfer, so the transfer's progress counts instead.
+        let called_at = Instant::now();
+        let is_transferring = || {
+            let progress_time = timer.lock().get_silence_start();
+            progress_time
+                .is_some_and(|time| time > called_at && time.elapsed() < MAX_PACKET_INTERVAL)
+        };
         sleep(SLOW_CALL_DURATION).await;
         self.probe_until(|topology| {
             let is_responsive =
-                topology.nodes.get(address).is_some_and(|node| node.round_trip.is_some());
+                topology.nodes.get(address).is_some_and(|node| node.round_trip.is_some())
+                    || is_transferring();
             let is_replaced = topology.select_node(needs_leader)? != address;
             (is_replaced && (needs_leader || !is_responsive)).then_some(())
         })
@@ -118,7 +136,11 @@ impl NodePool {
         topology.start_probe_round();
         for (address, node) in &mut topology.nodes {
             match node.unanswered_probe_time {
-                Some(time) if time.elapsed() > PROBE_TIMEOUT => node.round_trip = None,
+                Some(time)
+                    if time.elapsed() > PROBE_TIMEOUT + node.round_trip.unwrap_or_default() =>
+                {
+                    node.round_trip = None
+                }
                 Some(_) => {}
                 None => self.probe_node(address, node),
             }
@@ -126,7 +148,7 @@ impl NodePool {
     }
 
     fn probe_node(self: &Arc<Self>, address: &str, node: &mut Node) {
-        let probe = (GetStatus.into(), oneshot::channel().0);
+        let probe = Call { request: GetStatus.into(), reply: oneshot::channel().0, timer: None };
         let is_sent = self.get_connection(address, node).try_send(probe).is_ok();
         node.unanswered_probe_time = is_sent.then(Instant::now);
     }
@@ -167,8 +189,10 @@ async fn serve_calls(
             pool.topology_changed.notify_waiters();
         }
     };
+    let started_at = Instant::now();
     let result = match dialer.dial(&address, &federation.0, DIRECTORY_PROTOCOL).await {
-        Ok(stream) => run_connection(stream, &mut calls, handle_status)
+        // TCP and TLS take one round trip each.
+        Ok(stream) => run_connection(stream, started_at.elapsed() / 2, &mut calls, handle_status)
             .await
             .map_err(|error| format!("the connection to {address} failed: {error}")),
         Err(error) => Err(error.to_string()),
@@ -180,15 +204,17 @@ async fn serve_calls(
     }
 }
 
-const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), PROBE_INTERVAL);
 /// Above the longest round trip between two sites, so that a healthy call causes no probe.
 const SLOW_CALL_DURATION: Duration = Duration::from_millis(500);
 /// The time between probes while a call is slow or has no node.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// The time between probes otherwise. They find a nearer node, or one that has lost the leader.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
-/// A node that has not answered a probe for this long receives no stale reads.
+/// A node that has not answered a probe for this long, beyond its round trip, gets no stale reads.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
+/// A transfer with a longer pause no longer keeps its stale read at that node.
+const MAX_PACKET_INTERVAL: Duration = Duration::from_secs(3);
 
 #[cfg(test)]
 mod tests {

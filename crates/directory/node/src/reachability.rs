@@ -1,26 +1,41 @@
-//! Connects to a relay's published addresses, so that its operator can test them from outside.
+//! Connects to a relay's published addresses, to test them from outside.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use vireo_protocol::RelayDescriptor;
 use vireo_protocol::directory::ProbeResult;
-use vireo_transport::DialPolicy;
+use vireo_protocol::{PEER_PROTOCOL, RelayDescriptor, RelayId};
+use vireo_transport::{DialError, DialPolicy, Dialer, Identity};
+
+/// A relay chooses its addresses, so private ones are dialed only by a directory whose own
+/// `directory_address` is private.
+pub(crate) async fn build_dial_policy(directory_address: &str) -> DialPolicy {
+    let own_addresses = DialPolicy::default().resolve_address(directory_address).await;
+    let allow_private_addresses = matches!(own_addresses, Err(DialError::PrivateAddress { .. }));
+    DialPolicy { allow_private_addresses, ..DialPolicy::default() }
+}
+
+/// Tries a TLS handshake with `relay`, which a port that another host answers for does not pass.
+/// Returns the cause of a failure, or none for an address that `policy` does not allow it to try.
+pub(crate) async fn probe_peer_port(
+    policy: DialPolicy,
+    identity: Identity,
+    relay: RelayId,
+    address: &str,
+) -> Option<String> {
+    match Dialer::new(identity, policy).dial(address, &relay.0, PEER_PROTOCOL).await {
+        Ok(_) | Err(DialError::PrivateAddress { .. }) => None,
+        Err(error) => Some(error.to_string()),
+    }
+}
 
 /// Opens and closes a TCP connection to each address of `descriptor`, without sending any data.
-///
-/// A relay chooses those addresses, so private ones are dialed only by a directory whose own
-/// `directory_address` is private.
 pub(crate) async fn probe_descriptor(
-    directory_address: &str,
+    policy: DialPolicy,
     descriptor: &RelayDescriptor,
 ) -> Vec<ProbeResult> {
-    let own_addresses = DialPolicy::default().resolve_address(directory_address).await;
-    let allow_private_addresses =
-        matches!(own_addresses, Err(vireo_transport::DialError::PrivateAddress { .. }));
-    let policy = DialPolicy { allow_private_addresses, ..DialPolicy::default() };
     let addresses = descriptor.peer_addresses.iter().chain(&descriptor.client_urls);
     let probes =
         addresses.take(MAX_ADDRESS_COUNT).map(|address| probe_address(policy, address.clone()));

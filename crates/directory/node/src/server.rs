@@ -5,18 +5,21 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{SinkExt, StreamExt};
+use futures_util::StreamExt;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
-use tokio_util::codec::{FramedRead, FramedWrite};
+use tokio::time::{Instant, timeout};
+use tokio_util::bytes::BytesMut;
+use tokio_util::codec::{Encoder, FramedRead};
 use vireo_directory_core::Caller;
-use vireo_protocol::RelayId;
 use vireo_protocol::directory::{
     Request, RequestFrame, Response, ResponseFrame, UNSOLICITED_REQUEST_ID,
 };
 use vireo_protocol::limits::MAX_FRAME_BYTES;
-use vireo_transport::{Accepted, FrameCodec, Listener};
+use vireo_protocol::{ApiError, RelayId};
+use vireo_reliability::ProgressReporter;
+use vireo_transport::{Accepted, Arrival, FrameCodec, Listener};
 
 use crate::service::Service;
 
@@ -84,15 +87,24 @@ async fn serve_connection(
     let connection = service.connections.add_connection();
     let caller = Caller { relay: RelayId(accepted.peer_key), connection: connection.id };
     let get_status = || service.get_status().map(Response::GetStatus);
-    let (reader, writer) = tokio::io::split(accepted.stream);
+    let monitor = accepted.stream.get_ref().0.monitor().clone();
+    let mut reporter = ProgressReporter::default();
+    let (reader, mut writer) = tokio::io::split(accepted.stream);
     let mut frames =
         FramedRead::new(reader, FrameCodec::<RequestFrame>::new(class.limits.request_bytes));
-    let mut responses = FramedWrite::new(writer, FrameCodec::<ResponseFrame>::new(MAX_FRAME_BYTES));
     let mut status = service.replica.subscribe_status();
     let mut requests = JoinSet::new();
     loop {
+        let has_capacity = requests.len() < class.limits.connection_request_count;
         let (request_id, result, _permit) = tokio::select! {
-            frame = frames.next(), if requests.len() < class.limits.connection_request_count => {
+            arrival = monitor.wait_for_arrival(frames.next()), if has_capacity => {
+                let Arrival::Complete(frame) = arrival else {
+                    if reporter.record_arrival(Instant::now()) {
+                        let result = Ok(Response::Receiving);
+                        write_response(&mut writer, UNSOLICITED_REQUEST_ID, result).await?;
+                    }
+                    continue;
+                };
                 let Some(RequestFrame { request_id, request }) = frame.transpose()? else {
                     return Ok(());
                 };
@@ -112,8 +124,26 @@ async fn serve_connection(
             Some(response) = requests.join_next() => response?,
             Ok(()) = status.changed() => (UNSOLICITED_REQUEST_ID, get_status(), None),
         };
-        timeout(WRITE_TIMEOUT, responses.send(ResponseFrame { request_id, result })).await??;
+        write_response(&mut writer, request_id, result).await?;
     }
+}
+
+async fn write_response(
+    writer: &mut (impl AsyncWrite + Unpin),
+    request_id: u64,
+    result: Result<Response, ApiError>,
+) -> io::Result<()> {
+    let mut bytes = BytesMut::new();
+    FrameCodec::<ResponseFrame>::new(MAX_FRAME_BYTES)
+        .encode(ResponseFrame { request_id, result }, &mut bytes)?;
+    for part in bytes.chunks(MIN_BYTES_PER_WRITE_TIMEOUT) {
+        let write = async {
+            writer.write_all(part).await?;
+            writer.flush().await
+        };
+        timeout(WRITE_TIMEOUT, write).await??;
+    }
+    Ok(())
 }
 
 /// Sized for 4,000 relays of three nodes.
@@ -132,5 +162,6 @@ const DEVICE_LIMITS: Limits = Limits {
     connection_request_count: 4,
     request_bytes: 65 * 1024,
 };
-/// A client that does not read a response within this time is disconnected.
+/// A response holds a request permit, so a client that reads more slowly is disconnected.
+const MIN_BYTES_PER_WRITE_TIMEOUT: usize = 16 << 10;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -6,16 +6,19 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use vireo_directory_core::{Caller, RequestError, Transaction, prepare_operations, queries};
 use vireo_protocol::directory::*;
-use vireo_protocol::{ApiError, CommittedRoute, ErrorCode, RelayId, SecretKey, Timestamp};
+use vireo_protocol::{
+    ApiError, CommittedRoute, ErrorCode, RelayDescriptor, RelayId, SecretKey, Timestamp,
+};
 use vireo_replication::{Member, Replica, ReplicationError, Role};
 use vireo_storage::{Reader, Urgency};
 use vireo_transport::PublicKey;
+use vireo_transport::{DialPolicy, Identity};
 
 use crate::DirectoryConfig;
 use crate::connections::OpenConnections;
 use crate::leader::LeaderHandle;
 use crate::metrics::Metrics;
-use crate::reachability::probe_descriptor;
+use crate::reachability::{build_dial_policy, probe_descriptor, probe_peer_port};
 
 /// The state that all connections of a node share.
 pub(crate) struct Service {
@@ -31,6 +34,8 @@ pub(crate) struct Service {
     /// One for each register operation, held until it is durable.
     operation_permits: Semaphore,
     probe_permits: Semaphore,
+    /// Moves wait for these probes, so a few unreachable relays must not hold all of them.
+    peer_probe_permits: Semaphore,
     /// One, held while a page of all registers is in memory.
     scan_permits: Semaphore,
 }
@@ -45,6 +50,7 @@ impl Service {
             config,
             key,
             leader: Mutex::new(None),
+            peer_probe_permits: Semaphore::new(MAX_PEER_PROBE_COUNT),
             probe_permits: Semaphore::new(MAX_CONCURRENT_PROBE_COUNT),
             scan_permits: Semaphore::new(1),
             query_permits: Semaphore::new(MAX_CONCURRENT_QUERY_COUNT),
@@ -106,6 +112,7 @@ impl Service {
             ReportRollback => report_rollback,
             Decommission => decommission_relay,
             ProbeAddresses => probe_addresses,
+            ProbePeerPort => probe_peer_port,
             SetAdmission => set_admission,
             RemoveMember => remove_member,
         }
@@ -266,16 +273,35 @@ impl Service {
 
     async fn probe_addresses(
         &self,
-        Caller { relay, .. }: Caller,
+        caller: Caller,
         _: ProbeAddresses,
     ) -> Result<Vec<ProbeResult>, ApiError> {
-        self.check_admission(relay).await?;
-        let record = self.read_applied_record(relay)?;
-        let Some(descriptor) = record.and_then(|record| record.descriptor) else {
-            return Err(ApiError::new(ErrorCode::NotFound, format!("{relay} has no descriptor")));
-        };
+        let descriptor = self.get_admitted_descriptor(caller.relay).await?;
         let _permit = self.probe_permits.acquire().await;
-        Ok(probe_descriptor(&self.config.address, &descriptor).await)
+        Ok(probe_descriptor(build_dial_policy(&self.config.address).await, &descriptor).await)
+    }
+
+    async fn probe_peer_port(
+        &self,
+        Caller { relay, .. }: Caller,
+        ProbePeerPort { address }: ProbePeerPort,
+    ) -> Result<Option<String>, ApiError> {
+        if !self.get_admitted_descriptor(relay).await?.peer_addresses.contains(&address) {
+            let detail = format!("the descriptor of {relay} lacks the peer address");
+            return Err(ApiError::new(ErrorCode::NotFound, detail));
+        }
+        let _permit = self.peer_probe_permits.acquire().await;
+        let policy = build_dial_policy(&self.config.address).await;
+        let policy = DialPolicy { source_address: self.config.source_address, ..policy };
+        Ok(probe_peer_port(policy, Identity::from_seed(&self.key.to_seed()), relay, &address).await)
+    }
+
+    async fn get_admitted_descriptor(&self, relay: RelayId) -> Result<RelayDescriptor, ApiError> {
+        self.check_admission(relay).await?;
+        match self.read_applied_record(relay)?.and_then(|record| record.descriptor) {
+            Some(descriptor) => Ok(descriptor.record),
+            None => Err(ApiError::new(ErrorCode::NotFound, format!("{relay} has no descriptor"))),
+        }
     }
 
     async fn set_admission(&self, caller: Caller, request: SetAdmission) -> Result<(), ApiError> {
@@ -384,3 +410,4 @@ const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
 const MAX_CONCURRENT_PROBE_COUNT: usize = 8;
 /// Sustains 200,000 operations a second at a commit latency of 300 ms, in about 60 MiB.
 const MAX_PENDING_OPERATION_COUNT: usize = 65_536;
+const MAX_PEER_PROBE_COUNT: usize = 512;

@@ -194,7 +194,7 @@ impl StateMachines {
                 transaction.is_directory_unreachable = true;
             }
             self.scheduler.time_out_flows(transaction);
-            self.transfers.remove_timed_out(uptime);
+            self.transfers.remove_timed_out(uptime, transaction.host);
             if self.read_retry_at.take_if(|retry_at| *retry_at <= uptime).is_some() {
                 self.timers = TimerQueues::new(transaction.slots.clone());
                 self.scheduler.request_discovery(transaction.slots.clone());

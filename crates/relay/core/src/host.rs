@@ -20,6 +20,12 @@ pub trait Host {
     /// Returns the state of the link to `peer`, which may be this relay.
     fn get_link_state(&mut self, peer: RelayId) -> LinkState;
 
+    /// Returns the time that a request to `peer` and its reply may now spend in transit.
+    ///
+    /// A timeout for the reply adds the value at the time of the check. It grows faster than time
+    /// passes while the link is behind, so no request is repeated while it is still on its way.
+    fn get_transit_time(&mut self, peer: RelayId) -> Duration;
+
     /// Returns whether one more `Deliver` of any size may be sent to `peer`.
     ///
     /// After returning false, the host sends [`crate::Input::CreditAvailable`] when that changes.
@@ -27,6 +33,11 @@ pub trait Host {
 
     /// Accounts for a `Deliver` to `peer` that has been added to the outputs.
     fn consume_credit(&mut self, peer: RelayId, byte_count: usize);
+
+    /// Returns whether other relays can connect to this one, which `account` needs to move here.
+    ///
+    /// After returning `Unknown`, the host finds out, and then reads the account's register.
+    fn check_reachability(&mut self, account: AccountId) -> Reachability;
 
     /// Returns a uniformly distributed number.
     fn generate_random(&mut self) -> u64;
@@ -58,6 +69,20 @@ pub enum LinkState {
     Connecting,
     /// The last attempt to open the link failed.
     Unreachable,
+}
+
+/// Whether other relays can connect to this one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Reachability {
+    /// No recent probe has ended.
+    Unknown,
+    /// A recent probe has succeeded.
+    Reachable,
+    /// Recent probes have failed.
+    Unreachable {
+        /// The error of the last one.
+        cause: String,
+    },
 }
 
 /// The share of a link that a delivery uses.

@@ -33,6 +33,8 @@ macro_rules! define_requests {
         #[allow(missing_docs, reason = "each variant has the name of its documented request")]
         pub enum Response {
             $($name($output),)+
+            /// Unsolicited: a part of a request has arrived.
+            Receiving,
         }
 
         $(
@@ -68,6 +70,7 @@ define_requests! {
     ProbeAddresses -> Vec<ProbeResult>,
     SetAdmission -> (),
     RemoveMember -> (),
+    ProbePeerPort -> Option<String>,
 }
 
 impl Request {
@@ -162,6 +165,13 @@ pub struct Decommission {
 /// From an admitted relay: makes the leader connect to each address of the relay's descriptor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProbeAddresses;
+
+/// From a relay: tries a TLS handshake with it. The answer is the cause if that fails.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbePeerPort {
+    /// One of the `peer_addresses` of the relay's descriptor.
+    pub address: String,
+}
 
 /// From a holder of the federation's key: admits a relay or revokes its admission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ use crate::damage::UnreadableRow;
 use crate::store::{
     AccountEntry, Hosting, INITIAL_DIGEST, Page, Stage, StorageId, Table, count_rows, extend_digest,
 };
-use crate::{Output, Result, Rule};
+use crate::{Host, Output, Result, Rule};
 
 /// Its large fields are shared, so that a handler's working copy is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -87,9 +87,10 @@ impl Export {
     }
 
     /// A fenced export ends only through the register.
-    pub fn is_abandoned(&self, uptime: Duration) -> bool {
+    pub fn is_abandoned(&self, uptime: Duration, host: &mut dyn Host) -> bool {
+        let timeout = IDLE_TIMEOUT + host.get_transit_time(self.pull.route.home);
         self.fenced_at.is_none()
-            && (uptime > self.pulled_at + IDLE_TIMEOUT || self.dirty_keys.len() > MAX_DIRTY_KEYS)
+            && (uptime > self.pulled_at + timeout || self.dirty_keys.len() > MAX_DIRTY_KEYS)
     }
 }
 

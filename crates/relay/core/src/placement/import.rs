@@ -82,10 +82,13 @@ impl PlacementHandler<'_> {
     /// Sends the outstanding request of the account's import, if it is due.
     pub(super) fn repeat_pull(&mut self) {
         let uptime = self.transaction.runtime.uptime;
-        let Some(import) = self.import.as_mut().filter(|import| import.repeat_at <= uptime) else {
+        let Some(import) = &mut self.import else { return };
+        if import.repeat_count > 0
+            && uptime < import.repeat_at + self.transaction.host.get_transit_time(import.source)
+        {
             return;
-        };
-        // After a full chunk the next may take seconds to arrive, and a repeat would double it.
+        }
+        // After a full chunk the next may take seconds to read, and a repeat would double it.
         let is_large = import.copied_bytes >= self.transaction.config.chunk_bytes as u64 / 2;
         let initial_interval = if is_large { MAX_PULL_INTERVAL / 2 } else { MIN_PULL_INTERVAL };
         import.repeat_at = uptime

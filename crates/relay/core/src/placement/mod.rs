@@ -135,8 +135,8 @@ impl Transfers {
         }
     }
 
-    pub fn remove_timed_out(&mut self, uptime: Duration) {
-        self.exports.retain(|_, export| !export.is_abandoned(uptime));
+    pub fn remove_timed_out(&mut self, uptime: Duration, host: &mut dyn Host) {
+        self.exports.retain(|_, export| !export.is_abandoned(uptime, host));
         self.cooldowns.retain(|_, until| uptime < *until);
         self.export_failures.retain(|_, (_, until)| uptime < *until);
     }

@@ -13,7 +13,7 @@ use super::PlacementHandler;
 use super::request::create_conflict_error;
 use crate::store::{AccountEntry, Hosting, PendingRoute, Stage, StorageId, Timer, build_entry_key};
 use crate::timer::{MAX_RETRY_DELAY, TimerKind, TimerProgress};
-use crate::{Output, Result, Rule};
+use crate::{Output, Reachability, Result, Rule};
 
 impl PlacementHandler<'_> {
     pub fn handle_register(
@@ -221,7 +221,18 @@ impl PlacementHandler<'_> {
                 self.transaction.send_message(release.source, PeerMessage::RouteUpdate(current));
             }
         } else if is_predecessor {
-            self.advance_pending_route(pending, register);
+            // Both stages can still be aborted, and have not involved the current home.
+            let is_starting =
+                matches!(pending.stage, Stage::Copy | Stage::Claim(None)) && self.import.is_none();
+            match is_starting.then(|| self.transaction.host.check_reachability(self.account)) {
+                None | Some(Reachability::Reachable) => {
+                    self.advance_pending_route(pending, register)
+                }
+                Some(Reachability::Unknown) => {}
+                Some(Reachability::Unreachable { cause }) => {
+                    self.fail_placement(entry, &create_unreachable_error(&requested, &cause))
+                }
+            }
         } else if current.version + 1 >= requested.version {
             if let Stage::Imported(_) = pending.stage {
                 self.transaction.record_rule(Rule::ImportDiscarded);
@@ -262,6 +273,16 @@ impl PlacementHandler<'_> {
             self.start_import(pending, register.route.home);
         }
     }
+}
+
+fn create_unreachable_error(requested: &Route, cause: &str) -> ApiError {
+    let detail = format!(
+        "the peer port of the destination {} is unreachable, so the account would receive no \
+         messages there ({cause}). Choose another relay, or ask the destination's operator to open \
+         `peers.address`",
+        requested.home
+    );
+    ApiError::new(ErrorCode::NotAdmitted, detail)
 }
 
 /// Returns whether the register has not yet shown that the route's predecessor exists.

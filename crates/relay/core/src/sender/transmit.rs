@@ -1,5 +1,6 @@
 //! Transmission: round robin over peers and their flows, within the links' credits.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use vireo_protocol::{Envelope, FlowOperation, FlowRequest, MessageKey, PeerMessage, RelayId};
@@ -255,9 +256,17 @@ impl Scheduler {
     /// Ends the delays that are over, and retries the flows whose peer has not answered.
     pub fn time_out_flows(&mut self, transaction: &mut Transaction<'_>) {
         let uptime = transaction.runtime.uptime;
-        let flows = self.flows.iter();
-        let due_flows = flows
-            .filter(|(_, flow)| flow.timeout_at.is_some_and(|timeout_at| timeout_at <= uptime));
+        let mut transit_times = BTreeMap::new();
+        let mut get_transit_time = |peer| {
+            *transit_times.entry(peer).or_insert_with(|| transaction.host.get_transit_time(peer))
+        };
+        let due_flows = self.flows.iter().filter(|(_, flow)| match flow.timeout_at {
+            Some(timeout_at) if timeout_at <= uptime => {
+                matches!(flow.phase, Phase::Delayed | Phase::LookingUp)
+                    || timeout_at + get_transit_time(flow.peer) <= uptime
+            }
+            _ => false,
+        });
         let due_flows: Vec<(OutboxId, Phase)> =
             due_flows.map(|(id, flow)| (*id, flow.phase)).collect();
         for (id, phase) in due_flows {

@@ -9,6 +9,7 @@ mod health;
 mod keys;
 mod pause;
 mod peer;
+mod reachability;
 mod read_limit;
 mod table;
 

@@ -9,9 +9,11 @@ use vireo_link::{Link, get_min_window_bytes};
 use vireo_protocol::RelayId;
 
 use super::peer::Peer;
+use super::reachability::ReachabilityCache;
 
 /// An imported flow can name any id as its peer, so ids that are not known relays are bounded.
 pub(crate) struct Links {
+    pub(super) reachability: ReachabilityCache,
     own_id: RelayId,
     partition_count: usize,
     peers: RwLock<HashMap<RelayId, Arc<Peer>>>,
@@ -28,6 +30,7 @@ impl Links {
             own_id,
             partition_count,
             peers: RwLock::default(),
+            reachability: ReachabilityCache::default(),
             is_known_relay: Box::new(is_known_relay),
         }
     }

@@ -1,8 +1,9 @@
 //! The services that a partition's state machines use.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use vireo_core::{Host, LinkState, Rule, TrafficClass};
+use vireo_core::{Host, LinkState, Reachability, Rule, TrafficClass};
 use vireo_protocol::{AccountId, FlowId, MessageKey, RelayId, Release, Route, Signed};
 
 use crate::Leader;
@@ -26,12 +27,20 @@ impl Host for LeaderHost {
         self.0.links.get_peer(peer).get_link_state()
     }
 
+    fn get_transit_time(&mut self, peer: RelayId) -> Duration {
+        self.0.links.get_peer(peer).get_transit_time()
+    }
+
     fn has_credit(&mut self, peer: RelayId, class: TrafficClass) -> bool {
         self.0.links.get_peer(peer).has_credit(class)
     }
 
     fn consume_credit(&mut self, peer: RelayId, byte_count: usize) {
         self.0.links.get_peer(peer).reserve_credit(byte_count as u64);
+    }
+
+    fn check_reachability(&mut self, account: AccountId) -> Reachability {
+        self.0.check_reachability(account)
     }
 
     fn generate_random(&mut self) -> u64 {
