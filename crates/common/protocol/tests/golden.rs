@@ -14,6 +14,7 @@ fn golden_vectors_are_unchanged() {
     let mut vectors = Vectors::default();
     let records = add_signed_records(&mut vectors);
     add_peer_messages(&mut vectors, &records);
+    add_link_frames(&mut vectors, &records);
     add_session_frames(&mut vectors, records);
     expect_test::expect_file!["golden.jsonl"].assert_eq(&vectors.0);
 }
@@ -148,6 +149,24 @@ fn add_peer_messages(vectors: &mut Vectors, records: &Records) {
         })
     }));
     messages.iter().for_each(|message| vectors.add_value("PeerMessage", message));
+}
+
+fn add_link_frames(vectors: &mut Vectors, records: &Records) {
+    let receipt = Receipt { relay: create_key(4).to_id(), boot_id: 7, durable_index: 8 };
+    let query = KeyQuery { account: records.route.account, claim_devices: Vec::new() };
+    let frames = [
+        LinkFrame::Hello { protocol_versions: vec![PROTOCOL_VERSION] },
+        LinkFrame::Receipt(create_key(4).sign(create_key(1).to_id(), receipt)),
+        LinkFrame::Credit { completed_bytes: 300, window_bytes: 49_152 },
+        LinkFrame::Ping,
+        LinkFrame::Message(PeerMessage::RouteUpdate(records.committed)),
+        LinkFrame::KeyRequest(3, query),
+        LinkFrame::KeyResponse(3, Err(ApiError::new(ErrorCode::Unavailable, "detail"))),
+        LinkFrame::Pong,
+        LinkFrame::FailoverHello { protocol_versions: vec![PROTOCOL_VERSION] },
+        LinkFrame::AlreadyConnected,
+    ];
+    frames.iter().for_each(|frame| vectors.add_value("LinkFrame", frame));
 }
 
 fn add_session_frames(vectors: &mut Vectors, records: Records) {
