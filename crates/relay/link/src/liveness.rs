@@ -52,9 +52,8 @@ impl Liveness {
         self.recent_bytes += byte_count;
     }
 
-    /// A frame whose size is not known yet may be a large one.
-    pub fn record_partial_frame(&mut self, now: Duration) {
-        self.record_arrival(now);
+    /// Causes a ping, because a frame of unknown size is arriving or has been requested.
+    pub fn expect_large_frame(&mut self) {
         self.recent_bytes = self.recent_bytes.max(BUSY_BYTES);
     }
 

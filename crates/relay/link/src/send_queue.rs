@@ -15,6 +15,10 @@ pub(crate) struct SendQueue {
 impl SendQueue {
     /// Queues `frame` of `byte_count` bytes, or returns false if the queue is full.
     pub fn push_frame(&mut self, frame: LinkFrame, byte_count: u64, is_connected: bool) -> bool {
+        // Each copy that accumulates during a dial would be answered with the same chunk.
+        if !is_connected && is_pull(&frame) && self.ordinary_frames.contains(&frame) {
+            return true;
+        }
         let is_bulk = byte_count >= MIN_BULK_BYTES
             && matches!(frame, LinkFrame::Message(PeerMessage::PullReply(_)));
         let max_bytes = if is_connected { MAX_ORDINARY_BYTES } else { MAX_UNCONNECTED_BYTES };
@@ -49,6 +53,10 @@ impl SendQueue {
     pub fn is_empty(&self) -> bool {
         self.ordinary_frames.is_empty() && self.bulk_frames.is_empty()
     }
+}
+
+pub(crate) fn is_pull(frame: &LinkFrame) -> bool {
+    matches!(frame, LinkFrame::Message(PeerMessage::Pull(_)))
 }
 
 /// Returns the approximate encoded size of `frame`.

@@ -241,3 +241,16 @@ fn violations_are_classified() {
         Err(PeerViolation::NoCommonVersion { peer_versions: vec![1] })
     );
 }
+
+#[test]
+fn pull_that_is_repeated_during_a_dial_is_sent_once() {
+    let record = Route::new(AccountId([0; 32]), RelayId([0; 32]));
+    let route = Signed { record, signature: Signature([0; 64]) };
+    let pull =
+        LinkFrame::Message(PeerMessage::Pull(Pull { route, transfer_id: 0, chunk_index: 0 }));
+    let mut link = create_link(0);
+    (0..3).for_each(|seconds| link.send_frame(seconds * SECOND, pull.clone()));
+    let id = link.handle_connection(6 * SECOND, Origin::Dialed, 2 * SECOND).unwrap();
+    let frames = link.poll_transmit(6 * SECOND, id, || None);
+    assert_eq!(frames.iter().filter(|frame| **frame == pull).count(), 1);
+}

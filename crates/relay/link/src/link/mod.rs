@@ -14,7 +14,7 @@ use vireo_protocol::{
 use self::dial::DialState;
 pub use self::dial::Origin;
 use crate::connection::Connection;
-use crate::send_queue::{SendQueue, estimate_frame_bytes};
+use crate::send_queue::{SendQueue, estimate_frame_bytes, is_pull};
 use crate::{ConnectionId, DialPurpose, PeerViolation};
 
 /// One relay's side of the link to a peer, which may be the relay itself.
@@ -149,6 +149,9 @@ impl Link {
         if is_request(&frame) {
             connection.liveness.record_request(now);
         }
+        if is_pull(&frame) {
+            connection.liveness.expect_large_frame();
+        }
         connection.liveness.record_traffic(now, byte_count);
         if self.queue.push_frame(frame, byte_count, true) {
             connection.send_credit.record_delivery(credit_bytes);
@@ -194,7 +197,8 @@ impl Link {
     /// Handles bytes that have arrived but complete no frame.
     pub fn handle_partial_frame(&mut self, now: Duration, id: ConnectionId) {
         if let Some(connection) = find_connection(&mut self.connection, id) {
-            connection.liveness.record_partial_frame(now);
+            connection.liveness.record_arrival(now);
+            connection.liveness.expect_large_frame();
             connection.report_progress(now);
         }
     }
