@@ -119,6 +119,21 @@ fn queues_of_unreachable_peers_are_polled_at_a_bounded_rate_until_they_return() 
     assert_eq!(relay.take_work().batch.read_count, 0);
 }
 
+#[test]
+fn untrusted_clock_does_not_delay_a_retirement() {
+    let mut relay = ScriptedRelay::new(DAY, 1, 1);
+    relay.are_peers_answering = true;
+    (relay.node.runtime.now, relay.node.runtime.is_clock_trusted) = (START_TIME + WEEK, false);
+    let sender = create_remote_account(0);
+    let flow = FlowId { sender, device: create_device_id(0), recipient: create_account_id(0) };
+    let envelope = create_envelope(flow, MessageKey::new(START_TIME, [0; 10]), 0);
+    let operation = FlowOperation::Deliver { envelope, previous_key: None };
+    relay.run_until_idle([relay.create_flow_request(sender, operation)]);
+    relay.node.runtime.is_clock_trusted = true;
+    relay.run_steps(1, DAY);
+    assert_eq!(relay.work.count_rule(Rule::FlowRetired), 1);
+}
+
 /// One relay whose directory and peers answer at once.
 struct ScriptedRelay {
     node: Node,

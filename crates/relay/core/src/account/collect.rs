@@ -13,14 +13,17 @@ use crate::store::{
     parse_field,
 };
 use crate::timer::{TimerKind, TimerProgress};
+use crate::transaction::Transaction;
 use crate::{Result, Rule};
 
 impl AccountTransaction<'_> {
     /// Arms the timer for `due_at`, but no sooner than one interval from now: a collection scans all
     /// of the account's flows, so an old key must not start one.
     pub fn schedule_collection(&mut self, due_at: Timestamp) {
-        let earliest = self.transaction.runtime.now + self.transaction.config.collection_interval();
-        self.arm_timer(TimerKind::Collect, due_at.max(earliest));
+        let Transaction { config, runtime, .. } = self.transaction;
+        // A clock that is days ahead would delay the collection by as long.
+        let earliest = runtime.is_clock_trusted.then(|| runtime.now + config.collection_interval());
+        self.arm_timer(TimerKind::Collect, due_at.max(earliest.unwrap_or_default()));
     }
 
     /// Scans key records first, because their deletion raises the floor that frees last keys.
