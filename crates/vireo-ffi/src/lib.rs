@@ -1,6 +1,7 @@
 //! The UniFFI interface of `vireo-client`, from which the Python package is generated. It converts
 //! types and has no logic of its own.
 
+mod messages;
 mod process;
 mod records;
 
@@ -10,6 +11,7 @@ use futures_util::future::try_join_all;
 use tokio::sync::Mutex;
 use vireo_client::{self as client, Cursor, PushSubscription};
 
+use crate::messages::{ConversationMessage, OutboxMessage};
 use crate::process::{ProcessLocal, check_process};
 use crate::records::{Device, Draft, Entry, Error, Outcome, Route, SendResult, parse_text};
 
@@ -113,8 +115,41 @@ impl Client {
     }
 
     /// Writes `drafts` to the profile's outbox. This process or the next one sends them.
-    async fn enqueue(&self, drafts: Vec<Draft>) -> Result<()> {
-        Ok(self.0.get()?.enqueue(convert_drafts(drafts)?).await.map(drop)?)
+    ///
+    /// Returns the outbox id of each draft, or `None` if its idempotency key conflicts.
+    async fn enqueue(&self, drafts: Vec<Draft>) -> Result<Vec<Option<u64>>> {
+        let outgoing = self.0.get()?.enqueue(convert_drafts(drafts)?).await?;
+        Ok(outgoing.iter().map(client::Outgoing::outbox_id).collect())
+    }
+
+    /// Lists the messages that the home has not saved yet, oldest first, without the network.
+    async fn list_outbox(&self) -> Result<Vec<OutboxMessage>> {
+        Ok(self.0.get()?.list_outbox().await?.into_iter().map(OutboxMessage::from).collect())
+    }
+
+    /// Removes a message from the outbox. Fails if it may have reached the home.
+    async fn cancel_message(&self, id: u64) -> Result<()> {
+        Ok(self.0.get()?.cancel_message(id).await?)
+    }
+
+    /// Reads the stored messages to and from `contact`, newest first, without the network. Pass the
+    /// last key as `before` for the next page, which is empty at the end.
+    #[uniffi::method(default(before = None, limit = 50))]
+    async fn read_conversation(
+        &self,
+        contact: String,
+        before: Option<String>,
+        limit: u32,
+    ) -> Result<Vec<ConversationMessage>> {
+        let (contact, before) =
+            (parse_text(&contact)?, before.as_deref().map(parse_text).transpose()?);
+        let page = self.0.get()?.read_conversation(contact, before, limit as usize).await?;
+        Ok(page.into_iter().map(ConversationMessage::from).collect())
+    }
+
+    /// Asks the home for the outcomes that the profile lacks, and stores them.
+    async fn refresh_outcomes(&self) -> Result<()> {
+        Ok(self.0.get()?.refresh_outcomes().await?)
     }
 
     /// Asks the home for the status of a saved message.

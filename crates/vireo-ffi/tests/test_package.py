@@ -23,7 +23,10 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         self.directory = directory.name
         cluster_path = Path(self.directory, "federation", "cluster.json")
         arguments = ["dev", "--relays", "2", "--data-dir", str(cluster_path.parent)]
-        federation = subprocess.Popen([BINARY_DIRECTORY / "vireo", *arguments], stdout=subprocess.DEVNULL)
+        federation = subprocess.Popen(
+            [BINARY_DIRECTORY / "vireo", *arguments], stdout=subprocess.DEVNULL
+        )
+        self.federation = federation
         self.addCleanup(federation.wait)
         self.addCleanup(federation.terminate)
         while not cluster_path.exists():
@@ -44,7 +47,10 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
 
         second = await anext(vireo.stream_timeline(bob, first.cursor))
         sender, device = alice.get_account_id(), alice.get_device_id()
-        self.assertEqual(second.message, vireo.Message(sender=sender, device=device, key=saved.key, content=b"\xff"))
+        self.assertEqual(
+            second.message,
+            vireo.Message(sender=sender, device=device, key=saved.key, content=b"\xff"),
+        )
         with self.assertRaises(asyncio.TimeoutError):
             await asyncio.wait_for(anext(vireo.stream_timeline(bob, second.cursor)), 0.1)
 
@@ -65,8 +71,52 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         await phone.recover_at(self.urls[1])
         self.assertEqual(await phone.fetch_archive(self.urls[0]), 1)
 
-        laptop = await vireo.Client.recover_from_key(f"{self.directory}/laptop", export, "passphrase", self.urls[1])
-        self.assertEqual((laptop.get_account_id(), (await laptop.get_route()).incarnation), (account, 3))
+        laptop = await vireo.Client.recover_from_key(
+            f"{self.directory}/laptop", export, "passphrase", self.urls[1]
+        )
+        self.assertEqual(
+            (laptop.get_account_id(), (await laptop.get_route()).incarnation), (account, 3)
+        )
+
+    async def test_conversation_has_both_directions_newest_first(self) -> None:
+        alice, bob = await self.create_client("alice", 0), await self.create_client("bob", 1)
+        for sender, recipient, content in ((alice, bob, b"question"), (bob, alice, b"answer")):
+            await sender.wait_for_outcome(
+                (await sender.send(recipient.get_account_id(), content)).key
+            )
+        await alice.synchronize()
+        page = await alice.read_conversation(bob.get_account_id())
+        expected = [(b"answer", None), (b"question", vireo.SentStatus.DELIVERED)]
+        self.assertEqual([(message.content, message.status) for message in page], expected)
+        self.assertEqual(
+            await alice.read_conversation(bob.get_account_id(), before=page[-1].key), []
+        )
+
+    async def test_queued_message_is_listed_and_cancelled(self) -> None:
+        account = (await self.create_client("alice", 0)).get_account_id()
+        self.federation.terminate()
+        self.federation.wait()
+        alice = await vireo.Client.open(f"{self.directory}/alice")
+        ids = await alice.enqueue([vireo.Draft(recipient=account, content=b"text")])
+        [listed] = await alice.list_outbox()
+        self.assertEqual(([listed.id], listed.excerpt), (ids, b"text"))
+        await alice.cancel_message(listed.id)
+        self.assertEqual(await alice.list_outbox(), [])
+
+    async def test_unreadable_entry_names_the_message_that_follows(self) -> None:
+        alice, phone = await self.create_client("alice", 0), await self.create_client("phone", 1)
+        saved = await alice.send(phone.get_account_id(), b"unread")
+        await alice.wait_for_outcome(saved.key)
+        await alice.synchronize()
+        laptop = await vireo.Client.import_key(
+            f"{self.directory}/laptop", await phone.export_key("secret"), "secret"
+        )
+        timeline = vireo.stream_timeline(laptop)
+        for kind in (vireo.EntryKind.UNREADABLE, vireo.EntryKind.MESSAGE):
+            entry = await anext(entry async for entry in timeline if entry.key)
+            self.assertEqual(
+                (entry.kind, entry.sender, entry.key), (kind, alice.get_account_id(), saved.key)
+            )
 
     async def test_contact_is_listed_and_removed(self) -> None:
         alice = await self.create_client("alice", 0)
@@ -78,7 +128,10 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         alice, bob = await self.create_client("alice", 0), await self.create_client("bob", 1)
         await bob.set_blocked(alice.get_account_id(), True)
         account = bob.get_account_id()
-        drafts = [vireo.Draft(recipient=account, content=item, idempotency_key="k") for item in (b"a", b"b")]
+        drafts = [
+            vireo.Draft(recipient=account, content=item, idempotency_key="k")
+            for item in (b"a", b"b")
+        ]
         first, second = await alice.send_batch(drafts)
         assert first.saved
         self.assertEqual(second.error_code, "key_conflict")
@@ -91,7 +144,9 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_linked_device_is_listed(self) -> None:
         phone = await self.create_client("phone", 0)
-        request = await vireo.LinkRequest.create(f"{self.directory}/laptop", self.urls[0], phone.get_account_id())
+        request = await vireo.LinkRequest.create(
+            f"{self.directory}/laptop", self.urls[0], phone.get_account_id()
+        )
         await phone.approve_link(request.get_code())
         laptop = await request.wait_for_approval()
         ids = [device.id for device in await laptop.list_devices()]
@@ -99,7 +154,9 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_forked_child_works_or_raises_an_error(self) -> None:
         script_path = Path(__file__).with_name("fork_client.py")
-        process = await asyncio.create_subprocess_exec(sys.executable, script_path, self.directory, self.urls[0])
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, script_path, self.directory, self.urls[0]
+        )
         self.assertEqual(await process.wait(), 0)
 
     async def test_python_echo_bot(self) -> None:
@@ -120,7 +177,13 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
                 assert bot.stdout
                 account = (await bot.stdout.readline()).decode().strip()
                 for item in contents[first_index : first_index + 20]:
-                    await alice.enqueue([vireo.Draft(recipient=account, content=item, idempotency_key=item.decode())])
+                    await alice.enqueue(
+                        [
+                            vireo.Draft(
+                                recipient=account, content=item, idempotency_key=item.decode()
+                            )
+                        ]
+                    )
                 for expected in contents[first_index : first_index + 10]:
                     message = (await anext(timeline)).message
                     self.assertEqual(message and message.content, expected)

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator
 
 from ._native import (
     Client,
+    ConversationMessage,
     Cursor,
     Device,
     Draft,
@@ -17,15 +18,18 @@ from ._native import (
     ExpiryReason,
     LinkRequest,
     Message,
+    OutboxMessage,
     Outcome,
     Route,
     SendResult,
+    SentStatus,
     Status,
     Timeline,
 )
 
 __all__ = [
     "Client",
+    "ConversationMessage",
     "Cursor",
     "Device",
     "Draft",
@@ -35,9 +39,11 @@ __all__ = [
     "ExpiryReason",
     "LinkRequest",
     "Message",
+    "OutboxMessage",
     "Outcome",
     "Route",
     "SendResult",
+    "SentStatus",
     "Status",
     "Timeline",
     "stream_timeline",
