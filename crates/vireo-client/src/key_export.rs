@@ -54,7 +54,8 @@ impl Client {
         let config = DeviceConfig::new(account_key.to_id(), account_key.clone(), location.home, 0);
         let session = DeviceSession::start(&federation, config);
         let info = session.get_account().await?;
-        let cursor = Cursor { incarnation: info.route.incarnation, position: info.last_position };
+        let cursor =
+            Cursor { incarnation: info.route.incarnation, position: info.acknowledged_position };
         profile.profile.write(move |database| store_cursor(database, cursor)).await?;
         let devices =
             add_device(&federation, &session, &account_key, profile.identity.to_device()).await?;

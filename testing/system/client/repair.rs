@@ -190,19 +190,63 @@ async fn device_without_prekeys_at_the_new_home_reads_a_new_contact() {
 }
 
 #[tokio::test]
-async fn new_device_that_requests_history_is_refused() {
+async fn imported_device_gets_the_unread_messages_and_no_history() {
     let federation = TestFederation::start(2).await;
     let (alice, bob) = start_conversation(&federation).await;
     let (path, export) = (federation.get_profile_path("laptop"), bob.export_key("secret").await);
-    drop(apply_timeout(Client::import_key(&path, &export.unwrap(), "secret")).await.unwrap());
-    let database = rusqlite::Connection::open(path.join("profile.sqlite")).unwrap();
-    database.execute("DELETE FROM cursors", []).unwrap();
+    let account = bob.account();
+    drop(bob);
+    let texts = ["one", "two", "three"];
+    for text in texts {
+        send_text(&alice, account, text).await;
+    }
+    let laptop =
+        apply_timeout(Client::import_key(&path, &export.unwrap(), "secret")).await.unwrap();
+    federation.back_up_profile("laptop", "rewound");
+    wait_for_texts(&laptop, &texts).await;
+    assert_eq!(list_unreadable_keys(&laptop).await.len(), texts.len());
 
-    let laptop = federation.open_client("laptop").await;
-    let expected = (list_unreadable_keys(&laptop).await[0], RepairFailure::NotPermitted);
-    assert_eq!(wait_for_repair_failure(&alice).await, expected);
-    assert_eq!(wait_for_repair_failure(&laptop).await, expected);
-    wait_for_texts(&laptop, &[]).await;
+    // The same device reads from the start, at another home.
+    federation.move_client(&laptop, 0).await;
+    drop(laptop);
+    let path = federation.get_profile_path("rewound").join("profile.sqlite");
+    rusqlite::Connection::open(path).unwrap().execute("DELETE FROM cursors", []).unwrap();
+    let laptop = federation.open_client("rewound").await;
+    wait_for_texts(&laptop, &texts).await;
+    assert_eq!(read_entries(&laptop).await[0], EntryKind::Dropped { first_position: 1 });
+}
+
+#[tokio::test]
+async fn message_that_was_encrypted_before_the_recipient_registered_is_repaired() {
+    let federation = TestFederation::start(2).await;
+    let alice = federation.create_client("alice", 0).await;
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    let (path, url) = (federation.get_profile_path("bob"), &federation.get_relay(1).url);
+    let failure = tokio::sync::Notify::new();
+    let report_progress = |_| failure.notify_one();
+    tokio::select! {
+        _ = Client::create(path, url, None, &report_progress) => panic!("the relay is down"),
+        () = failure.notified() => {}
+    }
+    let account = federation.load_account_key("bob").to_id();
+    // The trigger moves the envelope aside, so that it is not submitted yet.
+    let path = federation.get_profile_path("alice").join("profile.sqlite");
+    let database = rusqlite::Connection::open(path).unwrap();
+    let sql = "CREATE TABLE delayed AS SELECT * FROM outbox_sealed WHERE 0;
+               CREATE TRIGGER delay AFTER INSERT ON outbox_sealed BEGIN
+               INSERT INTO delayed SELECT * FROM outbox_sealed; DELETE FROM outbox_sealed; END";
+    database.execute_batch(sql).unwrap();
+    alice.enqueue(vec![Draft::new(account, "early")]).await.unwrap();
+    wait_until(async || !alice.read_conversation(account, None, 1).await.unwrap().is_empty()).await;
+
+    federation.remove_fault(outage).await.unwrap();
+    let bob = federation.create_client("bob", 1).await;
+    database
+        .execute_batch("DROP TRIGGER delay; INSERT INTO outbox_sealed SELECT * FROM delayed")
+        .unwrap();
+    let _timeline = alice.stream_timeline(None);
+    wait_for_texts(&bob, &["early"]).await;
+    assert_eq!(list_unreadable_keys(&bob).await.len(), 1);
 }
 
 #[tokio::test]

@@ -40,6 +40,8 @@ pub enum RowKind {
     Outbox = 10,
     /// By big-endian position: `TimelineEntry`.
     Timeline = 11,
+    /// By device: the last position that it may not read, a `u64`.
+    ReadFloors = 12,
 }
 
 /// The digest of a transfer before its first chunk.

@@ -120,6 +120,8 @@ pub enum AccountTable {
     Outbox = 10,
     /// By big-endian position.
     Timeline = 11,
+    /// By device id.
+    ReadFloors = 12,
 }
 
 impl AccountTable {

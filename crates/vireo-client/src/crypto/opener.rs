@@ -13,12 +13,11 @@ use super::fallback::{replace_stored_key, update_stored_key};
 use super::payload::{Header, Notice, Original, Payload, Purpose, decrypt_once};
 use super::ratchets::{Peer, Ratchets, retire_sessions};
 use crate::profile::device_lists::{load_device_list, store_device_list};
-use crate::profile::flows::{load_last_key, store_flow};
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::queue_notice;
 use crate::profile::properties::Property;
 use crate::profile::sent::{SentRecord, store_copied_record};
-use crate::profile::sql::Statements;
+use crate::profile::sql::{Encoded, Statements};
 use crate::repair::Repairs;
 use crate::repair::review::SuspectPrekeys;
 use crate::{EntryKind, Error, Result};
@@ -146,8 +145,8 @@ impl<'a> Opener<'a> {
         let database = self.database;
         self.ratchets.store_changes()?;
         for (peer, key) in self.last_keys {
-            let read_through = self.headers.get(&peer).map(|(header, _)| header.read_through);
-            store_flow(database, peer, key, read_through.unwrap_or_default())?;
+            let sql = "INSERT INTO incoming_flows VALUES (?1, ?2) ON CONFLICT DO UPDATE SET last_key = ?2";
+            database.execute_cached(sql, (Encoded(peer), key.0))?;
         }
         for (peer, (header, key)) in self.headers {
             if self.requesting_peers.contains(&peer) {
@@ -277,9 +276,10 @@ impl<'a> Opener<'a> {
         if !self.is_checking_order {
             return Ok(());
         }
+        let sql = "SELECT last_key FROM incoming_flows WHERE peer = ?";
         let last_key = match self.last_keys.get(&peer) {
             Some(last_key) => *last_key,
-            None => load_last_key(self.database, peer)?,
+            None => self.database.query_value(sql, [Encoded(peer)])?.unwrap_or_default(),
         };
         if key <= last_key {
             return Err(create_unreadable_error(format!(

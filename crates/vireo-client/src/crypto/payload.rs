@@ -54,8 +54,6 @@ pub(crate) struct Header {
     pub original_key: Option<MessageKey>,
     /// Lets the recipient start a session with the sending device without that device's home.
     pub fallback_key: EncryptionKey,
-    /// The highest key that the sending device has read from the recipient's account.
-    pub read_through: MessageKey,
 }
 
 impl Header {
@@ -68,6 +66,8 @@ impl Header {
 const HEADER_DEVICE: DeviceId = DeviceId([0; 32]);
 
 /// Identifies a message from its entry into the outbox, under whichever keys it is then sent.
+///
+/// It cannot be guessed, so a request that names it proves access to the envelope.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MessageId(pub [u8; 16]);
 
@@ -76,9 +76,10 @@ impl MessageId {
         Self(rand::random())
     }
 
-    /// Consecutive ids keep the index writes of a batch on few pages.
-    pub fn add_offset(self, offset: usize) -> Self {
-        Self(u128::from_be_bytes(self.0).wrapping_add(offset as u128).to_be_bytes())
+    /// Generates an id with the same prefix, which keeps the index writes of a batch on few pages.
+    pub fn generate_neighbor(mut self) -> Self {
+        self.0[4..].copy_from_slice(&rand::random::<[u8; 12]>());
+        self
     }
 }
 

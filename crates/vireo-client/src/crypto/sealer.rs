@@ -1,8 +1,5 @@
 //! Turns queued outbox rows into signed envelopes, within one transaction.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
-
 use rusqlite::Connection;
 use vireo_protocol::{
     AccountId, Device, DeviceList, EncryptionKey, Envelope, FederationId, FlowId, Message,
@@ -15,7 +12,6 @@ use super::prekeys::load_published_prekeys;
 use super::ratchets::{Peer, Ratchets, RunId};
 use crate::Result;
 use crate::profile::device_lists::load_own_device_list;
-use crate::profile::flows::load_own_read_through;
 use crate::profile::outbox::{RowId, store_envelope};
 use crate::profile::properties::Property;
 
@@ -50,7 +46,6 @@ pub(crate) struct Sealer<'a> {
     sender: &'a Sender,
     sender_devices: Signed<DeviceList>,
     fallback_key: EncryptionKey,
-    read_through: HashMap<AccountId, MessageKey>,
     ratchets: Ratchets<'a>,
     last_key: MessageKey,
     /// The peers whose requested session is started and not used yet.
@@ -66,7 +61,6 @@ impl<'a> Sealer<'a> {
             sender,
             sender_devices: load_own_device_list(database, sender.account)?,
             fallback_key: load_published_prekeys(database)?.fallback_key,
-            read_through: HashMap::new(),
             ratchets: Ratchets::new(database, sender.device_key.to_id(), sender.now),
             last_key: MessageKey::load(database)?.unwrap_or_default(),
             requesting_peers: Vec::new(),
@@ -156,12 +150,8 @@ impl<'a> Sealer<'a> {
                 clear_session_request(self.database, peer)?;
             }
         }
-        let read_through = match self.read_through.entry(recipient) {
-            Entry::Occupied(entry) => *entry.get(),
-            Entry::Vacant(entry) => *entry.insert(load_own_read_through(self.database, recipient)?),
-        };
         let fallback_key = self.fallback_key;
-        let header = Header { id: message_id, original_key, fallback_key, read_through };
+        let header = Header { id: message_id, original_key, fallback_key };
         wrapped_keys.push(header.to_wrapped_key());
         let ciphertext = match purpose {
             Purpose::Notice => content.to_vec().into(),

@@ -118,7 +118,7 @@ impl TestDevice {
         let content = Some(b"text".to_vec().into());
         let record =
             SentRecord { id, key, recipient: account, status: SentStatus::Pending, content };
-        store_own_record(&self.database, &record, &[], START_CURSOR).unwrap();
+        store_own_record(&self.database, &record, START_CURSOR).unwrap();
 
         let (original, reason) = (Original { id, key }, RepairFailure::NotStored);
         let status = SentStatus::Unreadable(reason);

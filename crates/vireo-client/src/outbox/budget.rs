@@ -6,7 +6,7 @@ use vireo_protocol::AccountId;
 
 /// The [`compute_cost`] of the unanswered submits.
 #[derive(Clone, Default)]
-pub(crate) struct Budget {
+pub(super) struct Budget {
     costs: HashMap<AccountId, usize>,
     total_cost: usize,
 }

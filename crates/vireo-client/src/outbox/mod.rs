@@ -3,15 +3,15 @@
 //! Each process submits every sealed row in key order, also those of other processes. A submit is
 //! idempotent, so the order holds with no lock between processes.
 
-pub(crate) mod budget;
+mod budget;
 pub(crate) mod copies;
 mod future_keys;
 pub(crate) mod key_fetch;
 pub(crate) mod listing;
 pub(crate) mod priority_semaphore;
 mod results;
-pub(crate) mod sealing;
-pub(crate) mod transaction;
+mod sealing;
+mod transaction;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -297,7 +297,7 @@ async fn run_fetch(
     }
 }
 
-/// After this time, a message is encrypted with the stored keys.
+/// After this time and one round trip, a message is encrypted with the stored keys.
 const OPTIONAL_FETCH_TIMEOUT: Duration = Duration::from_millis(1500);
 const LATE_FETCH_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_BATCH_REQUESTS: usize = 1024;

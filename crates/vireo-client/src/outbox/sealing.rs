@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, Cursor, Device, DeviceId, KeyQuery, encode};
+use vireo_protocol::{AccountId, Cursor, Device, KeyQuery, encode};
 
 use super::budget::{Budget, MAX_BATCH_BYTES, compute_cost};
 use super::key_fetch::{FetchedKeys, KeyFetch};
@@ -19,11 +19,12 @@ use crate::profile::device_lists::{
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::{self as table, Job, QueuedRow};
 use crate::profile::sent::{SentRecord, store_own_record};
-use crate::{Result, SentStatus};
+use crate::repair::responder::queue_failure_report;
+use crate::{RepairFailure, Result, SentStatus};
 
 /// What this process knows about its recipients' keys.
 #[derive(Default)]
-pub(crate) struct KeyState {
+pub(super) struct KeyState {
     pub fetching: HashSet<AccountId>,
     /// Fetched and not yet used.
     pub fetched: HashMap<AccountId, FetchedKeys>,
@@ -89,7 +90,7 @@ impl Batch<'_> {
         while cost < allowance
             && let Some(row) = table::load_queued_row(self.database, account, last_id)?
         {
-            let (mut devices, mut addressee_ids) = (Vec::new(), Vec::new());
+            let mut devices = Vec::new();
             if !matches!(row.job, Some(Job::Notice(_))) {
                 let addressees: &Addressees = match &mut resolved {
                     Some(addressees) => addressees,
@@ -100,7 +101,6 @@ impl Batch<'_> {
                         }
                     },
                 };
-                addressee_ids.extend(addressees.devices.iter().map(|device| device.id));
                 devices = select_devices(&addressees.devices, &row);
                 devices.retain(|device| !addressees.unreachable.contains(device));
                 let missing = self.sealer.select_sessions(account, &devices)?;
@@ -111,7 +111,7 @@ impl Batch<'_> {
             }
             cost += compute_cost(&row.content);
             last_id = row.id;
-            self.seal_row(account, &devices, &addressee_ids, row)?;
+            self.seal_row(account, &devices, row)?;
         }
         Ok((cost, None))
     }
@@ -120,7 +120,6 @@ impl Batch<'_> {
         &mut self,
         recipient: AccountId,
         devices: &[Device],
-        addressees: &[DeviceId],
         QueuedRow { id: row_id, message_id: id, job, mut content }: QueuedRow,
     ) -> Result<()> {
         let label = match &job {
@@ -137,12 +136,17 @@ impl Batch<'_> {
             }
         };
         let key = self.sealer.encrypt_row(row_id, recipient, devices, label, &content)?;
+        // The requester has been revoked since its request.
+        if let (Some(Job::Resend { original, .. }), []) = (&job, devices) {
+            let reason = RepairFailure::NotPermitted;
+            queue_failure_report(self.database, self.sender.account, recipient, *original, reason)?;
+        }
         if job.is_some() {
             return table::store_job_key(self.database, row_id, key);
         }
         let (status, content) = (SentStatus::Pending, Some(content.into()));
         let record = SentRecord { id, key, recipient, status, content };
-        store_own_record(self.database, &record, addressees, self.cursor)
+        store_own_record(self.database, &record, self.cursor)
     }
 
     /// Applies the fetched keys of `account`. If its list needs a refresh, the inner error holds the

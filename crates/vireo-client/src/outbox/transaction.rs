@@ -17,7 +17,7 @@ use crate::profile::outbox::{self as table, RowId, SubmitResult};
 use crate::profile::sql::Encoded;
 use crate::{Draft, Result, Saved};
 
-pub(crate) struct Input {
+pub(super) struct Input {
     pub own: Recipient,
     /// The time on the home's clock; `None` before the first login.
     pub now: Option<Timestamp>,
@@ -36,7 +36,7 @@ pub(crate) struct Input {
 }
 
 #[derive(Default)]
-pub(crate) struct Output {
+pub(super) struct Output {
     /// One for each draft.
     pub row_ids: Vec<Result<RowId, ApiError>>,
     pub finished: Vec<(RowId, Result<Saved>)>,
@@ -46,7 +46,7 @@ pub(crate) struct Output {
     pub is_budget_exhausted: bool,
 }
 
-pub(crate) fn run_transaction(
+pub(super) fn run_transaction(
     database: &Connection,
     mut input: Input,
     keys: &mut KeyState,
@@ -57,8 +57,8 @@ pub(crate) fn run_transaction(
         output.finished = store_results(database, &mut input, now)?;
     }
     let first_id = MessageId::generate();
-    for (index, draft) in input.drafts.iter().enumerate() {
-        let row_id = table::insert_draft_with_id(database, draft, first_id.add_offset(index))?;
+    for draft in &input.drafts {
+        let row_id = table::insert_draft_with_id(database, draft, first_id.generate_neighbor())?;
         input.polled_rows.extend(row_id.as_ref().ok().filter(|_| draft.idempotency_key.is_some()));
         output.row_ids.push(row_id);
     }

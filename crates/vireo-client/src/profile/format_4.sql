@@ -24,8 +24,6 @@ CREATE TABLE sent (
     -- The history's cursor at the insertion.
     incarnation INTEGER NOT NULL,
     position INTEGER NOT NULL,
-    -- The recipient's active devices at the sealing.
-    addressees BLOB NOT NULL,
     content BLOB
 );
 CREATE INDEX sent_key ON sent (key);
@@ -49,6 +47,7 @@ CREATE TABLE repairs (
     PRIMARY KEY (sender, message_id)
 ) WITHOUT ROWID;
 
+-- The empty `account` stands for all accounts together.
 CREATE TABLE resend_quotas (
     account BLOB PRIMARY KEY,
     started_at INTEGER NOT NULL,
@@ -59,8 +58,6 @@ CREATE TABLE resend_quotas (
 ALTER TABLE olm_sessions ADD COLUMN run_id INTEGER;
 -- Whether the peer has asked for a new session from this key.
 ALTER TABLE fallback_prekeys ADD COLUMN is_requested INTEGER NOT NULL DEFAULT 0;
--- The highest key from this account that the peer reports to have read.
-ALTER TABLE incoming_flows ADD COLUMN read_through BLOB;
 
 -- The history's messages by sender, through `indexed_position`. The first read by contact fills it.
 CREATE TABLE history_senders (

@@ -7,7 +7,6 @@ pub(crate) mod contacts;
 pub(crate) mod device_lists;
 mod erasure;
 mod files;
-pub(crate) mod flows;
 #[cfg(test)]
 mod format_3_tests;
 pub(crate) mod history;

@@ -22,17 +22,16 @@ pub(crate) struct SentRecord {
     pub content: Option<Blob>,
 }
 
-/// Stores a message that this device has sealed for `addressees`, or sealed again.
+/// Stores a message that this device has sealed, or sealed again.
 pub(crate) fn store_own_record(
     database: &Connection,
     record: &SentRecord,
-    addressees: &[DeviceId],
     cursor: Cursor,
 ) -> Result<()> {
     let SentRecord { id, key, recipient, status, content } = record;
     database.execute_cached(
-        "INSERT INTO sent (message_id, key, recipient, status, incarnation, position, addressees, content)
-         VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8) ON CONFLICT DO UPDATE SET key = ?2, addressees = ?7",
+        "INSERT INTO sent (message_id, key, recipient, status, incarnation, position, content)
+         VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE SET key = ?2",
         (
             id.0,
             key.0,
@@ -40,7 +39,6 @@ pub(crate) fn store_own_record(
             Encoded(status),
             cursor.incarnation,
             cursor.position,
-            Encoded(addressees),
             content.as_ref().map(|content| &content[..]),
         ),
     )?;
@@ -58,8 +56,8 @@ pub(crate) fn store_copied_record(
     if let Some(content) = content {
         database.execute_cached(
             "INSERT OR IGNORE INTO sent
-             (message_id, key, recipient, device, status, incarnation, position, addressees, content)
-             VALUES (?, ?, ?, ?, x'00', ?, ?, x'00', ?)",
+             (message_id, key, recipient, device, status, incarnation, position, content)
+             VALUES (?, ?, ?, ?, x'00', ?, ?, ?)",
             (id.0, key.0, recipient.0, device.0, cursor.incarnation, cursor.position, &content[..]),
         )?;
     }

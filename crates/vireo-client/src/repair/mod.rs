@@ -4,6 +4,7 @@
 //! handled in the transaction that stores its history entry. `docs/encryption.md` has the rules.
 
 pub(crate) mod failures;
+mod quota;
 pub(crate) mod requester;
 pub(crate) mod responder;
 pub(crate) mod review;
@@ -31,7 +32,7 @@ pub(crate) fn delete_obsolete_rows(database: &Connection, read_through: Timestam
     let sql = "DELETE FROM received WHERE received_at < ?";
     database.execute_cached(sql, [(read_through - RECEIVED_ID_RETENTION).0])?;
     let sql = "DELETE FROM resend_quotas WHERE started_at < ?";
-    database.execute_cached(sql, [(read_through - responder::QUOTA_PERIOD).0])?;
+    database.execute_cached(sql, [(read_through - quota::TOTAL_ENVELOPES.period).0])?;
     Ok(())
 }
 

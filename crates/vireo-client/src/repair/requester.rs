@@ -130,8 +130,12 @@ impl Repairs<'_> {
         let Peer { account, device } = repair.sender;
         repair.attempt_count += 1;
         repair.list_version = self.load_list_version(account)?;
-        let request = Notice::RepairRequest { device, original: repair.original };
-        queue_notice(self.database, account, request)?;
+        // A request over the quota counts as unanswered.
+        if self.has_quota(account)? {
+            self.charge_quota(account, 0)?;
+            let request = Notice::RepairRequest { device, original: repair.original };
+            queue_notice(self.database, account, request)?;
+        }
         self.store_repair(PendingRepair { is_ending: false, ..repair })
     }
 

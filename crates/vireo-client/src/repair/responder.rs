@@ -1,7 +1,6 @@
 //! The side of a repair that has sent the message.
 
-use std::time::Duration;
-
+use rusqlite::Connection;
 use vireo_protocol::{AccountId, DeviceId, MessageKey};
 
 use super::{MAX_ATTEMPTS, MAX_RESEND_AGE, Repairs};
@@ -9,7 +8,6 @@ use crate::crypto::payload::{Notice, Original};
 use crate::crypto::ratchets::Peer;
 use crate::outbox::copies::queue_copies;
 use crate::profile::device_lists::load_active_devices;
-use crate::profile::flows::load_reported_read_through;
 use crate::profile::outbox::{Copies, Job, find_job, queue_job, queue_notice};
 use crate::profile::sent::find_key;
 use crate::profile::sql::{Encoded, Statements};
@@ -36,10 +34,13 @@ impl Repairs<'_> {
     /// Answers a request again because the resend was lost.
     pub fn repeat_resend(self, requester: Peer, original: Original) -> Result<()> {
         if let Err(reason) = self.queue_answer(requester, original)? {
-            let (recipient, status) = (requester.account, SentStatus::Unreadable(reason));
-            let key = find_key(self.database, recipient, original.id)?.unwrap_or(original.key);
-            let notice = Notice::Undelivered { recipient, key, outbox_id: None, status };
-            queue_notice(self.database, self.own.account, notice)?;
+            queue_failure_report(
+                self.database,
+                self.own.account,
+                requester.account,
+                original,
+                reason,
+            )?;
         }
         Ok(())
     }
@@ -82,56 +83,46 @@ impl Repairs<'_> {
     }
 
     /// Applies the resend rules.
+    ///
+    /// A new device cannot name the id of a message that was read before it was added, because its
+    /// home does not give it that envelope.
     fn load_resendable_content(
         self,
         Peer { account, device }: Peer,
         original: Original,
     ) -> Result<Result<Vec<u8>, RepairFailure>> {
         let database = self.database;
-        let mut rows = database
-            .query_rows::<(Encoded<MessageKey>, Encoded<Vec<DeviceId>>, u32, _)>(
-                "SELECT key, addressees, resend_count, content FROM sent
+        let mut rows = database.query_rows::<(Encoded<MessageKey>, u32, _)>(
+            "SELECT key, resend_count, content FROM sent
              WHERE message_id = ? AND recipient = ? AND device IS NULL AND content IS NOT NULL",
-                (original.id.0, account.0),
-            )?;
-        let Some((Encoded(key), Encoded(addressees), resend_count, content)) = rows.pop() else {
+            (original.id.0, account.0),
+        )?;
+        let Some((Encoded(key), resend_count, content)) = rows.pop() else {
             return Ok(Err(RepairFailure::NotStored));
         };
         let devices = load_active_devices(database, account)?.unwrap_or_default();
-        Ok(if !devices.iter().any(|listed| listed.id == device) {
+        Ok(if resend_count >= MAX_RESENDS || !devices.iter().any(|listed| listed.id == device) {
             Err(RepairFailure::NotPermitted)
         } else if self.now > key.timestamp() + MAX_RESEND_AGE {
             Err(RepairFailure::TooOld)
-        } else if resend_count >= MAX_RESENDS
-            || !addressees.contains(&device)
-                && key <= load_reported_read_through(database, account)?
-        {
-            Err(RepairFailure::NotPermitted)
         } else {
             Ok(content)
         })
     }
-
-    fn has_quota(self, account: AccountId) -> Result<bool> {
-        let sql = "SELECT 1 FROM resend_quotas WHERE account = ? AND started_at > ? AND cost >= ?";
-        let parameters = (account.0, (self.now - QUOTA_PERIOD).0, QUOTA_BYTES);
-        Ok(!self.database.prepare_cached(sql)?.exists(parameters)?)
-    }
-
-    fn charge_quota(self, account: AccountId, byte_count: usize) -> Result<()> {
-        self.database.execute_cached(
-            "INSERT INTO resend_quotas VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET
-             cost = iif(started_at > ?4, cost, 0) + ?3, started_at = iif(started_at > ?4, started_at, ?2)",
-            (account.0, self.now.0, byte_count + ANSWER_BYTES, (self.now - QUOTA_PERIOD).0),
-        )?;
-        Ok(())
-    }
 }
 
-pub(super) const QUOTA_PERIOD: Duration = Duration::from_hours(1);
-/// What one account can make this device send in a [`QUOTA_PERIOD`].
-const QUOTA_BYTES: usize = 64 * 1024 * 1024;
-/// What each answer counts for, besides its content.
-const ANSWER_BYTES: usize = 1024;
+/// Queues the sender's entry for a repair that fails while no timeline entry is being handled.
+pub(crate) fn queue_failure_report(
+    database: &Connection,
+    sender: AccountId,
+    recipient: AccountId,
+    original: Original,
+    reason: RepairFailure,
+) -> Result<()> {
+    let Some(key) = find_key(database, recipient, original.id)? else { return Ok(()) };
+    let status = SentStatus::Unreadable(reason);
+    queue_notice(database, sender, Notice::Undelivered { recipient, key, outbox_id: None, status })
+}
+
 /// For one message, to all devices together.
 const MAX_RESENDS: u32 = 32;

@@ -63,7 +63,7 @@ pub(crate) fn handle_request(
             AccountRequest::GetStatus(key) => {
                 account.get_message_status(key).map(AccountResponse::Status)
             }
-            AccountRequest::ReadTimeline(read) => account.read_timeline(read),
+            AccountRequest::ReadTimeline(read) => account.read_timeline(device, read),
             AccountRequest::Acknowledge(cursor) => account.acknowledge_entries(device, cursor),
             AccountRequest::GetAccount => account.describe_account(device, devices),
             AccountRequest::SetDevices(ref new_devices) => {

@@ -102,7 +102,7 @@ impl AccountTransaction<'_> {
     }
 
     /// Returns the highest position that any device has acknowledged, and the highest that none retains.
-    fn read_acknowledged_positions(&mut self) -> Result<(u64, u64)> {
+    pub(super) fn read_acknowledged_positions(&mut self) -> Result<(u64, u64)> {
         let removed =
             self.transaction.read_or_default(&self.storage.cursor_key(self.to_key_id()))?;
         let (mut read_by_any, mut read_by_active) = (removed.acknowledged_position, u64::MAX);

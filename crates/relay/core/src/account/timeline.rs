@@ -40,25 +40,28 @@ impl Transaction<'_> {
             return Err(create_unauthorized_error(account, device).into());
         }
         let header = self.read_or_default(&storage.header_key())?;
-        self.read_page(storage, &header, Cursor { incarnation, ..read.after }, read.limit)
+        self.read_page(storage, &header, device, Cursor { incarnation, ..read.after }, read.limit)
     }
 
     fn read_page(
         &mut self,
         storage: StorageId,
         header: &Header,
+        device: DeviceId,
         after: Cursor,
         limit: u32,
     ) -> RequestResult {
+        let floor = self.read_or_default(&storage.read_floor_key(device))?;
+        let floor = floor.min(header.last_position).max(header.trimmed_position);
         let limit =
             ScanLimit { row_count: limit.min(MAX_PAGE_ENTRIES) as usize, byte_count: PAGE_BYTES };
         Ok(AccountResponse::Timeline(TimelinePage {
             incarnation: after.incarnation,
-            first_retained_position: header.trimmed_position + 1,
+            first_retained_position: floor + 1,
             last_position: header.last_position,
             entries: self.read_entries(
                 storage,
-                after.position.max(header.trimmed_position),
+                after.position.max(floor),
                 header.last_position,
                 limit,
             )?,
@@ -114,12 +117,12 @@ impl AccountTransaction<'_> {
         Ok(())
     }
 
-    pub(super) fn read_timeline(&mut self, read: ReadTimeline) -> RequestResult {
+    pub(super) fn read_timeline(&mut self, device: DeviceId, read: ReadTimeline) -> RequestResult {
         let after = Cursor {
             incarnation: self.route.incarnation,
             position: self.resolve_cursor(read.after)?,
         };
-        self.transaction.read_page(self.storage, &self.header, after, read.limit)
+        self.transaction.read_page(self.storage, &self.header, device, after, read.limit)
     }
 
     pub(super) fn acknowledge_entries(

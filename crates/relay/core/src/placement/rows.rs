@@ -94,6 +94,7 @@ fn validate_row(route: &Route, row: &Row) -> Option<Table> {
             32,
             check_value(row, |cursor: DeviceCursor| cursor.acknowledged_position <= MAX_COUNTER),
         ),
+        RowKind::ReadFloors => (32, check_value(row, |position: u64| position <= MAX_COUNTER)),
         RowKind::Prekeys => (32, is_decodable::<DevicePrekeys>(row)),
         RowKind::BlockedSenders => (32, is_decodable::<()>(row)),
         RowKind::KeyRecords => (16, is_decodable::<KeyRecord>(row)),
@@ -188,7 +189,7 @@ fn check_value<T: DeserializeOwned>(row: &Row, is_valid: impl FnOnce(T) -> bool)
 }
 
 /// The table that stores each kind of row.
-const TRANSFERRED_TABLES: [(RowKind, Table); 12] = [
+const TRANSFERRED_TABLES: [(RowKind, Table); 13] = [
     (RowKind::Header, Table::Header),
     (RowKind::Devices, Table::Devices),
     (RowKind::StandbyRoutes, Table::StandbyRoutes),
@@ -201,6 +202,7 @@ const TRANSFERRED_TABLES: [(RowKind, Table); 12] = [
     (RowKind::FlowRecords, Table::FlowRecords),
     (RowKind::Outbox, Table::Outbox),
     (RowKind::Timeline, Table::Timeline),
+    (RowKind::ReadFloors, Table::ReadFloors),
 ];
 /// A chunk has a row at most once from the scan and once as a changed row.
 const MAX_DEVICE_LISTS_PER_CHUNK: usize = 2;

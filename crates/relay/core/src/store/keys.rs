@@ -63,6 +63,10 @@ impl StorageId {
         self.table_prefix(Table::Cursors).join(&device.0)
     }
 
+    pub fn read_floor_key(self, device: DeviceId) -> Key<u64> {
+        self.table_prefix(Table::ReadFloors).join(&device.0)
+    }
+
     pub fn prekeys_key(self, device: DeviceId) -> Key<DevicePrekeys> {
         self.table_prefix(Table::Prekeys).join(&device.0)
     }
