@@ -7,6 +7,7 @@ use vireo_core::{
     AccountState, AccountSummary, AdminQuery, AdminResponse, Config, Context, Host, Input,
     LinkState, Mutant, Output, Partition, Reachability, Rule, RuntimeStatus, TrafficClass,
 };
+use vireo_link::Link;
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, DeviceId, RelayId, Release, Route,
     Signed, Verified,
@@ -36,10 +37,10 @@ pub struct Node {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SharedState {
     pub routes: BTreeMap<AccountId, Route>,
-    /// The links that are not up.
+    /// What a scripted test or the model reports for a peer that is not in `links`; `Up` by default.
     pub link_states: BTreeMap<RelayId, LinkState>,
-    /// The number of deliveries that may be sent, or none for no limit.
-    pub credit: Option<u32>,
+    /// The production links of a seeded run.
+    pub links: BTreeMap<RelayId, Link>,
     pub mutant: Option<Mutant>,
     pub reachability: Reachability,
     random_counter: u64,
@@ -63,11 +64,17 @@ pub struct Batch {
     pub rule_counts: RuleCounts,
     /// The number of point reads, scans and scanned rows.
     pub read_count: usize,
+    consumed_credit_bytes: usize,
 }
 
 impl Default for Batch {
     fn default() -> Self {
-        Self { effects: Vec::new(), rule_counts: [0; Rule::ALL.len()], read_count: 0 }
+        Self {
+            effects: Vec::new(),
+            rule_counts: [0; Rule::ALL.len()],
+            read_count: 0,
+            consumed_credit_bytes: 0,
+        }
     }
 }
 
@@ -86,7 +93,7 @@ impl Node {
             routes: BTreeMap::new(),
             reachability: Reachability::Reachable,
             link_states: BTreeMap::new(),
-            credit: None,
+            links: BTreeMap::new(),
             mutant,
             random_counter: 0,
         };
@@ -165,7 +172,7 @@ impl Node {
         (
             self.partitions[index].clone(),
             rows,
-            self.shared.credit,
+            batch.consumed_credit_bytes,
             batch.effects.len(),
             batch.rule_counts,
         )
@@ -238,7 +245,12 @@ impl Node {
         call: impl FnOnce(&mut Partition, &mut Context<'_>) -> T,
     ) -> T {
         let mut outputs = Vec::new();
-        let mut host = NodeHost { shared: &mut self.shared, rule_counts: &mut batch.rule_counts };
+        let mut host = NodeHost {
+            shared: &mut self.shared,
+            rule_counts: &mut batch.rule_counts,
+            consumed_credit_bytes: &mut batch.consumed_credit_bytes,
+            uptime: self.runtime.uptime,
+        };
         let mut state = DamagedState {
             state: &mut self.disk,
             cache_misses: &mut self.cache_misses,
@@ -266,6 +278,8 @@ impl Node {
 struct NodeHost<'a> {
     shared: &'a mut SharedState,
     rule_counts: &'a mut RuleCounts,
+    consumed_credit_bytes: &'a mut usize,
+    uptime: Duration,
 }
 
 impl Host for NodeHost<'_> {
@@ -286,22 +300,27 @@ impl Host for NodeHost<'_> {
 
     fn get_link_state(&mut self, peer: RelayId) -> LinkState {
         assert!(is_relay_id(peer), "the scheduler serves {peer}, which is no relay");
-        self.shared.link_states.get(&peer).copied().unwrap_or(LinkState::Up)
+        let scripted_state = self.shared.link_states.get(&peer).copied().unwrap_or(LinkState::Up);
+        self.shared.links.get(&peer).map_or(scripted_state, Link::get_state)
     }
 
-    fn get_transit_time(&mut self, _peer: RelayId) -> Duration {
-        Duration::ZERO
+    fn get_transit_time(&mut self, peer: RelayId) -> Duration {
+        self.shared
+            .links
+            .get(&peer)
+            .map_or(Duration::ZERO, |link| link.get_transit_time(self.uptime))
     }
 
-    fn has_credit(&mut self, _peer: RelayId, _class: TrafficClass) -> bool {
-        self.shared.credit != Some(0)
+    fn has_credit(&mut self, peer: RelayId, class: TrafficClass) -> bool {
+        self.shared.links.get_mut(&peer).is_none_or(|link| link.has_credit(class))
     }
 
-    fn consume_credit(&mut self, _peer: RelayId, _byte_count: usize) {
-        self.shared.credit = self
-            .shared
-            .credit
-            .map(|credit| credit.checked_sub(1).expect("a delivery needs credit"));
+    fn consume_credit(&mut self, peer: RelayId, byte_count: usize) {
+        *self.consumed_credit_bytes += byte_count;
+        if let Some(link) = self.shared.links.get_mut(&peer) {
+            assert!(link.has_credit(TrafficClass::Live), "a delivery needs credit");
+            link.reserve_credit(byte_count as u64);
+        }
     }
 
     fn check_reachability(&mut self, _account: AccountId) -> Reachability {

@@ -2,13 +2,11 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use vireo_core::{Input, LinkState};
 
 use super::network::Endpoint;
 use super::profile::choose_value;
 use super::{Event, Simulation};
 use crate::checker::CheckResult;
-use crate::fixtures::create_relay_id;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultKind {
@@ -32,13 +30,15 @@ pub enum FaultKind {
     CacheMisses,
     ClearRouteCache,
     StaleReplica,
+    /// Makes the probes of the relay's peer port fail or wait.
+    FailedProbes,
     Drain,
     /// The directory gets a new leader.
     DirectoryElection,
 }
 
 /// Each kind with the probability that a seed enables it.
-pub const FAULT_KINDS: [(FaultKind, f64); 15] = [
+pub const FAULT_KINDS: [(FaultKind, f64); 16] = [
     (FaultKind::Crash, 0.5),
     (FaultKind::Destroy, 0.05),
     (FaultKind::Pause, 0.4),
@@ -53,6 +53,7 @@ pub const FAULT_KINDS: [(FaultKind, f64); 15] = [
     (FaultKind::ClearRouteCache, 0.3),
     (FaultKind::StaleReplica, 0.4),
     (FaultKind::Drain, 0.3),
+    (FaultKind::FailedProbes, 0.15),
     (FaultKind::DirectoryElection, 0.3),
 ];
 
@@ -62,8 +63,6 @@ pub struct Fault {
     relay: usize,
     remote: Endpoint,
     clock_offset_ms: i64,
-    /// What the affected links report. With `Up`, their packets are dropped silently.
-    link_state: LinkState,
 }
 
 impl Fault {
@@ -104,13 +103,6 @@ impl Simulation {
                 [remote_relay, remote_relay, Endpoint::Directory],
             ),
             clock_offset_ms: self.random.random_range(-max_offset_ms..=max_offset_ms),
-            link_state: match kind {
-                FaultKind::Destroy => LinkState::Unreachable,
-                _ => choose_value(
-                    &mut self.random,
-                    [LinkState::Up, LinkState::Connecting, LinkState::Unreachable],
-                ),
-            },
         };
         self.print_trace(&fault);
         self.active_faults.push(fault);
@@ -126,12 +118,12 @@ impl Simulation {
                 self.draw_delay(0..=max_duration_ms).min(self.profile.fault_duration - self.time);
             self.schedule_event(duration, Event::EndFault(fault));
         }
-        self.update_links()
+        self.wake_relays()
     }
 
     pub(super) fn end_fault(&mut self, fault: Fault) -> CheckResult {
         self.active_faults.retain(|active| *active != fault);
-        self.update_links()
+        self.wake_relays()
     }
 
     pub(super) fn has_fault(&self, kind: FaultKind, relay: usize) -> bool {
@@ -156,41 +148,11 @@ impl Simulation {
         self.active_faults.iter().find(|fault| (fault.kind, fault.relay) == (kind, relay))
     }
 
-    /// Tells each relay about the links whose state the active faults have changed.
-    fn update_links(&mut self) -> CheckResult {
-        for index in 0..self.relays.len() {
-            let mut inputs = Vec::new();
-            for peer_index in 0..self.relays.len() {
-                let (local, remote, peer) = (
-                    Endpoint::Relay(index),
-                    Endpoint::Relay(peer_index),
-                    create_relay_id(peer_index),
-                );
-                let breaks_link = |fault: &&Fault| {
-                    fault.blocks_packets(local, remote) || fault.blocks_packets(remote, local)
-                };
-                let state = self
-                    .active_faults
-                    .iter()
-                    .find(breaks_link)
-                    .map_or(LinkState::Up, |fault| fault.link_state);
-                if self.relays[index]
-                    .node
-                    .shared
-                    .link_states
-                    .insert(peer, state)
-                    .unwrap_or(LinkState::Up)
-                    != state
-                {
-                    inputs.push(if state == LinkState::Up {
-                        Input::CreditAvailable(peer)
-                    } else {
-                        Input::LinkChanged(peer)
-                    });
-                }
-            }
-            self.run_relay(index, &inputs)?;
-        }
-        Ok(())
+    /// Lets each running relay notice that the active faults have changed.
+    fn wake_relays(&mut self) -> CheckResult {
+        (0..self.relays.len()).try_for_each(|index| {
+            self.schedule_link_poll(index, self.time);
+            self.run_relay(index, &[])
+        })
     }
 }

@@ -3,6 +3,7 @@
 mod devices;
 mod directory;
 mod faults;
+mod links;
 mod liveness;
 mod network;
 mod profile;
@@ -24,6 +25,7 @@ use vireo_protocol::CommittedRoute;
 use self::devices::Clients;
 use self::directory::Directory;
 use self::faults::Fault;
+use self::links::{SocketEvent, Sockets};
 use self::network::{Network, Packet};
 use self::profile::Profile;
 use self::relay::Relay;
@@ -85,6 +87,7 @@ struct Simulation {
     route_history: Vec<CommittedRoute>,
     directory: Directory,
     network: Network,
+    sockets: Sockets,
     clients: Clients,
     active_faults: Vec<Fault>,
     checkers: Checkers,
@@ -95,7 +98,7 @@ enum Event {
     Receive(Box<Packet>),
     Poll(usize),
     Sync(usize),
-    GrantCredit(usize),
+    Socket(SocketEvent),
     RenewLease(usize),
     StartAction,
     RetryRequests,
@@ -123,6 +126,7 @@ impl Simulation {
             registers: Registers::default(),
             route_history: Vec::new(),
             network: Network::default(),
+            sockets: Sockets::default(),
             active_faults: Vec::new(),
             checkers: Checkers::default(),
         }
@@ -154,7 +158,7 @@ impl Simulation {
                 Event::Receive(packet) => self.receive_packet(*packet)?,
                 Event::Poll(index) => self.poll_relay(index)?,
                 Event::Sync(index) => self.sync_disk(index)?,
-                Event::GrantCredit(index) => self.grant_credit(index)?,
+                Event::Socket(event) => self.handle_socket_event(event)?,
                 Event::RenewLease(index) => self.handle_renewal_timer(index)?,
                 Event::StartAction => self.start_action(),
                 Event::RetryRequests => self.retry_requests(),

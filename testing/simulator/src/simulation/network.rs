@@ -6,13 +6,14 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use vireo_core::{Input, LookupResult, Output, RequestId};
 use vireo_directory_core::ConnectionId;
 use vireo_lease::RenewalRequest;
+use vireo_link::Link;
 use vireo_protocol::directory::Renewal;
-use vireo_protocol::{AccountId, AccountResponse, ApiError, RegisterOperation};
+use vireo_protocol::{AccountId, AccountResponse, ApiError, LinkFrame, RegisterOperation};
 
 use super::faults::FaultKind;
 use super::{Event, Simulation};
 use crate::checker::CheckResult;
-use crate::fixtures::{create_relay_id, get_relay_index};
+use crate::fixtures::get_relay_index;
 use crate::modified_export::is_import_refusal;
 
 #[derive(Default)]
@@ -59,13 +60,11 @@ impl Simulation {
                     self.send_packet(relay, Endpoint::Device, Payload::Reply(request_id, result))
                 }
                 Output::Send { peer, message } => {
-                    let input = Input::Peer { peer: create_relay_id(relay), message };
-                    self.send_packet(
-                        get_relay_index(peer),
-                        Endpoint::Relay(relay),
-                        Payload::Input(input),
-                    );
+                    self.update_link(relay, get_relay_index(peer), |link, now| {
+                        link.send_frame(now, LinkFrame::Message(message))
+                    })
                 }
+                Output::Connect(peer) => self.update_link(relay, get_relay_index(peer), Link::open),
                 Output::LookUp { lookup_id, account } => {
                     self.send_packet(
                         relay,

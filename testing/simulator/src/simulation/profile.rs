@@ -26,8 +26,10 @@ pub struct Profile {
     pub max_latency_ms: u64,
     /// The probability, for each packet, of each of: loss, duplication, long delay, a replay.
     pub packet_fault_probability: f64,
-    /// The number of deliveries that one grant of credit allows, if credit is limited.
-    pub credit: Option<u32>,
+    /// The credit window of each link. The small ones allow one and four deliveries.
+    pub window_bytes: u64,
+    /// Whether silence on a link starts a failover dial.
+    pub are_peers_replicated: bool,
     /// If false, devices pipeline without `after`, so that their submits overtake each other.
     pub is_after_used: bool,
     /// The enabled actions, each repeated according to its weight.
@@ -71,7 +73,8 @@ impl Profile {
             max_fault_interval_ms: choose_value(random, [2000, 8000, 30_000]),
             max_latency_ms: choose_value(random, [2, 40, 300]),
             packet_fault_probability: choose_value(random, [0.0, 0.02, 0.1, 0.25]),
-            credit: choose_value(random, [None, None, Some(1), Some(4)]),
+            window_bytes: choose_value(random, [1 << 20, 1 << 20, 4, 700]),
+            are_peers_replicated: random.random(),
             is_after_used: random.random_bool(0.6),
             actions,
             fault_kinds: FAULT_KINDS

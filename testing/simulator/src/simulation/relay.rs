@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use rand::Rng;
-use vireo_core::{Config, Input, Mutant, RuntimeStatus};
+use vireo_core::{Config, Input, Mutant, Reachability, RuntimeStatus};
 use vireo_lease::Host;
 use vireo_protocol::Route;
 
 use super::faults::FaultKind;
+use super::links::create_links;
 use super::profile::Profile;
 use super::renewal::{LeaseHost, ProcessLease};
 use super::{Event, Simulation};
@@ -27,7 +28,7 @@ pub struct Relay {
     activated_routes: Vec<Route>,
     poll_at: Duration,
     is_syncing: bool,
-    is_credit_requested: bool,
+    pub link_poll_at: Duration,
 }
 
 impl Relay {
@@ -37,7 +38,7 @@ impl Relay {
             1,
             mutant,
         );
-        node.shared.credit = profile.credit;
+        node.shared.links = create_links(profile, index, Duration::ZERO);
         Self {
             lease: ProcessLease::start(&mut node, index as u64, &LeaseHost::default()),
             node,
@@ -46,7 +47,7 @@ impl Relay {
             activated_routes: Vec::new(),
             poll_at: Duration::MAX,
             is_syncing: false,
-            is_credit_requested: false,
+            link_poll_at: Duration::MAX,
         }
     }
 
@@ -67,6 +68,12 @@ impl Simulation {
             return Ok(());
         }
         let runtime = self.get_runtime_status(index);
+        self.relays[index].node.shared.reachability =
+            match self.has_fault(FaultKind::FailedProbes, index) {
+                true if self.random.random() => Reachability::Unknown,
+                true => Reachability::Unreachable { cause: "a simulated fault".to_owned() },
+                false => Reachability::Reachable,
+            };
         let has_read_errors = self.has_fault(FaultKind::ReadErrors, index);
         let has_cache_misses = self.has_fault(FaultKind::CacheMisses, index);
         let relay = &mut self.relays[index];
@@ -94,8 +101,6 @@ impl Simulation {
         }
         let is_sync_due = (has_writes || !relay.batch.effects.is_empty())
             && !std::mem::replace(&mut relay.is_syncing, true);
-        let is_credit_due = relay.node.shared.credit == Some(0)
-            && !std::mem::replace(&mut relay.is_credit_requested, true);
         if self.time + delay < relay.poll_at {
             relay.poll_at = self.time + delay;
             self.schedule_event(delay, Event::Poll(index));
@@ -104,10 +109,6 @@ impl Simulation {
             let delay = self
                 .draw_delay(0..=if self.has_fault(FaultKind::SlowDisk, index) { 1500 } else { 5 });
             self.schedule_event(delay, Event::Sync(index));
-        }
-        if is_credit_due {
-            let delay = self.draw_delay(1..=300);
-            self.schedule_event(delay, Event::GrantCredit(index));
         }
         if self.options.mutant == Some(Mutant::ReplyBeforeSync) {
             self.release_effects(index)
@@ -147,6 +148,7 @@ impl Simulation {
 
     /// Cuts the relay's power. It starts again with any number of partitions, and without a lease.
     pub(super) fn crash_relay(&mut self, index: usize) {
+        self.reset_links(index);
         let process_id = self.relays[index].lease.connection.0 + self.relays.len() as u64;
         let host = self.create_lease_host(index);
         let relay = &mut self.relays[index];
@@ -155,14 +157,6 @@ impl Simulation {
         relay.is_syncing = false;
         relay.lease = ProcessLease::start(&mut relay.node, process_id, &host);
         relay.update_served_routes();
-    }
-
-    pub(super) fn grant_credit(&mut self, index: usize) -> CheckResult {
-        self.relays[index].is_credit_requested = false;
-        self.relays[index].node.shared.credit = self.profile.credit;
-        let inputs: Vec<Input> =
-            (0..self.relays.len()).map(create_relay_id).map(Input::CreditAvailable).collect();
-        self.run_relay(index, &inputs)
     }
 
     /// Checks P4 for every relay that would accept a message now.
