@@ -253,6 +253,56 @@ async fn operator_rebuilds_a_relay_from_its_only_surviving_node() {
     .await;
 }
 
+#[tokio::test]
+async fn last_node_of_a_relay_or_the_directory_reports_that_it_has_no_quorum() {
+    let (federation, _accounts) = start_replicated_relay().await;
+    for (nodes, command) in [
+        (&federation.get_relay(0).nodes[..], &["admin", "replication", "status"][..]),
+        (federation.cluster().directory_nodes(), &["directory", "status"]),
+    ] {
+        for is_leader in [true, false] {
+            let leader = find_leader(nodes).await.unwrap();
+            let survivor =
+                nodes.iter().find(|node| Arc::ptr_eq(node, leader) == is_leader).unwrap();
+            let arguments =
+                [command, &["--config", survivor.config_path.to_str().unwrap()]].concat();
+            for node in nodes.iter().filter(|node| !Arc::ptr_eq(node, survivor)) {
+                node.kill().await.unwrap();
+            }
+            wait_until(async || !survivor.is_ready().await).await;
+            let output = run_cli(&arguments, "").await;
+            assert_eq!(output.lines.iter().filter(|line| line["leader"] == false).count(), 3);
+            output.expect_error("no_quorum");
+
+            nodes.iter().for_each(|node| node.start().unwrap());
+            wait_for_readiness(nodes.iter().map(|node| &**node)).await;
+            wait_until(async || run_cli(&arguments, "").await.is_success).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn follower_that_restarts_during_a_directory_outage_is_not_ready_without_a_lease() {
+    let (federation, _accounts) = start_replicated_relay().await;
+    let (nodes, directory_nodes) =
+        (&federation.get_relay(0).nodes, federation.cluster().directory_nodes());
+    let leader = find_leader(nodes).await.unwrap();
+    let follower = nodes.iter().find(|node| !Arc::ptr_eq(node, leader)).unwrap();
+    for node in directory_nodes.iter().chain([follower]) {
+        node.kill().await.unwrap();
+    }
+    fs::remove_dir_all(&follower.data_directory).unwrap();
+    follower.start().unwrap();
+    let count_catch_ups =
+        || fs::read_to_string(follower.log_path()).unwrap().matches("has caught up").count();
+    wait_until(async || count_catch_ups() == 2).await;
+    assert!(!follower.is_ready().await);
+    wait_for_readiness([&**leader]).await;
+
+    directory_nodes.iter().for_each(|node| node.start().unwrap());
+    wait_for_readiness([&**follower]).await;
+}
+
 /// Starts relay 0 with three nodes and relay 1 with one, and creates an account on each.
 async fn start_replicated_relay() -> (TestFederation, [TestAccount; 2]) {
     let federation =
