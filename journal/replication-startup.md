@@ -8,7 +8,7 @@ majority, then support no leader or candidate behind them.
 
 ## Options
 
-The model is `crates/vireo-replication/src/startup_rule/model.rs` (stateright). It shares the floor's merge and
+The model is `crates/storage/replication/src/startup/rollback_model.rs` (stateright). It shares the floor's merge and
 comparison with the implementation; Raft itself is modelled, not openraft's code.
 
 | Rule | Result |
@@ -81,3 +81,23 @@ disk led a group of one within 2.5 s, and an erased disk had nobody to ask. The 
 
 The file is written only while the node is ready, because an old disk would otherwise overwrite it with its old membership.
 It also records which entries of `peers` were removed, so a group that has shrunk to one voter does not wait for them.
+
+## One decision function
+
+The first model shared only the merge and the comparison with the node, so it could show neither of the two gaps above. All
+decisions now come from `decide_startup`, which both models call, and the floor is named the recovery bound.
+
+- The rollback model has a learner and the property that some voter reaches the bound. A learner that reports its whole log
+  violates it. Keeping each report instead of their merge gives up to 839,000 states with five voters.
+- The growth model has bootstrap and promotions, and no elections. One model with both was not built. It finds the documented
+  limit by itself: without `peers`, members file and callers, the first node founds a second group.
+- Its first property was too strong. We required every starting node's bound to cover all committed entries. In the
+  counterexample a lagging learner asks only an erased first node. That learner has forgotten nothing, so the property now
+  applies to the restored node.
+
+## A stale log behind a snapshot
+
+openraft purges at start-up only if the log's last id is below the applied one. Ids compare by term first, so a log that ends at
+(3, 2) survived a snapshot at (2, 6). Our index finds entries by position, and returned 11 and 12 for 7 and 8. The log now
+applies Raft's own rule when it opens: unless it contains the checkpoint's last entry, it is discarded. A gap that is already on
+disk is repaired if the checkpoint is still the snapshot. A later checkpoint may hold the wrong entries, so it is reported as damage.
