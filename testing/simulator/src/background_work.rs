@@ -122,7 +122,6 @@ fn queues_of_unreachable_peers_are_polled_at_a_bounded_rate_until_they_return() 
 #[test]
 fn untrusted_clock_does_not_delay_a_retirement() {
     let mut relay = ScriptedRelay::new(DAY, 1, 1);
-    relay.are_peers_answering = true;
     (relay.node.runtime.now, relay.node.runtime.is_clock_trusted) = (START_TIME + WEEK, false);
     let sender = create_remote_account(0);
     let flow = FlowId { sender, device: create_device_id(0), recipient: create_account_id(0) };
@@ -130,6 +129,7 @@ fn untrusted_clock_does_not_delay_a_retirement() {
     let operation = FlowOperation::Deliver { envelope, previous_key: None };
     relay.run_until_idle([relay.create_flow_request(sender, operation)]);
     relay.node.runtime.is_clock_trusted = true;
+    relay.are_peers_answering = true;
     relay.run_steps(1, DAY);
     assert_eq!(relay.work.count_rule(Rule::FlowRetired), 1);
 }
