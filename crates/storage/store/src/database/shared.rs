@@ -101,14 +101,16 @@ impl Shared {
         &self,
         mut operation: impl FnMut() -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
-        let mut delay = MIN_DISK_FULL_RETRY_DELAY;
+        let backoff =
+            vireo_reliability::Backoff::new(MIN_DISK_FULL_RETRY_DELAY, MAX_DISK_FULL_RETRY_DELAY);
+        let mut failure_count = 0;
         loop {
             match operation() {
                 Err(error) if error.is_disk_full() && !self.progress.lock().is_stopping => {
                     tracing::error!(%error, "the disk is full; writes wait for free space");
                     self.progress.lock().disk_full_at = Some(Instant::now());
-                    thread::sleep(delay);
-                    delay = (delay * 2).min(MAX_DISK_FULL_RETRY_DELAY);
+                    thread::sleep(backoff.compute_delay(failure_count));
+                    failure_count += 1;
                 }
                 result => return result,
             }
