@@ -5,15 +5,15 @@ mod host;
 mod input_queue;
 mod release;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::api::Reply;
 use tokio::sync::mpsc::UnboundedSender;
-use vireo_core::{AdminResponse, Context, Input, Output, Partition, RequestId, RuntimeStatus};
+use vireo_core::{AdminResponse, Context, Input, Output, Partition, RuntimeStatus};
 use vireo_protocol::{AccountRequest, Timestamp, verify_batch};
+use vireo_reliability::PendingRequests;
 use vireo_storage::{Urgency, Writer};
 
 use self::held_outputs::HeldOutputs;
@@ -42,8 +42,8 @@ pub(crate) async fn run_partition(
         host: LeaderHost(leader.clone()),
         writer,
         started_at: Instant::now(),
-        replies: HashMap::new(),
-        admin_replies: HashMap::new(),
+        replies: PendingRequests::default(),
+        admin_replies: PendingRequests::default(),
         held_outputs: HeldOutputs::default(),
         durable_batches,
     };
@@ -68,8 +68,8 @@ struct Runner {
     writer: Writer,
     started_at: Instant,
     /// The unanswered requests, each with whether its device waits for the answer.
-    replies: HashMap<RequestId, (Reply, bool)>,
-    admin_replies: HashMap<RequestId, AdminReply>,
+    replies: PendingRequests<(Reply, bool)>,
+    admin_replies: PendingRequests<AdminReply>,
     held_outputs: HeldOutputs,
     durable_batches: UnboundedSender<Batch>,
 }
@@ -138,10 +138,10 @@ impl Runner {
                         input,
                         Input::Request { request: AccountRequest::Acknowledge(_), .. }
                     );
-                    self.replies.insert(request_id, (reply, is_urgent));
+                    self.replies.insert_with_id(request_id, (reply, is_urgent));
                 }
                 Completion::AdminReply(request_id, reply) => {
-                    drop(self.admin_replies.insert(request_id, reply))
+                    self.admin_replies.insert_with_id(request_id, reply)
                 }
                 Completion::Permit(permit) => permits.push(permit),
             }
@@ -156,7 +156,7 @@ impl Runner {
         };
         for output in outputs.extract_if(.., is_listing) {
             if let Output::AdminReply { request_id, result } = output
-                && let Some(reply) = self.admin_replies.remove(&request_id)
+                && let Some(reply) = self.admin_replies.remove(request_id)
             {
                 let _ = reply.send(result);
             }
@@ -169,12 +169,12 @@ impl Runner {
         for output in &batch.outputs {
             match output {
                 Output::Reply { request_id, .. } => {
-                    let (reply, is_reply_urgent) = self.replies.remove(request_id).unzip();
+                    let (reply, is_reply_urgent) = self.replies.remove(*request_id).unzip();
                     batch.replies.push(reply);
                     is_urgent |= is_reply_urgent == Some(true);
                 }
                 Output::AdminReply { request_id, .. } => {
-                    batch.admin_replies.push(self.admin_replies.remove(request_id));
+                    batch.admin_replies.push(self.admin_replies.remove(*request_id));
                     is_urgent = true;
                 }
                 Output::Resolved { .. } => {}
