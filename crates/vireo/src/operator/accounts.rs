@@ -84,7 +84,7 @@ fn describe_move(summary: &AccountSummary) -> String {
         Some(PlacementStatus::Complete(_)) => "complete".into(),
         Some(PlacementStatus::AwaitingDirectory) => "waiting for the directory".into(),
         Some(PlacementStatus::Copying { source, source_reachable: false, .. }) => {
-            format!("{source} is unreachable")
+            format!("this relay cannot connect to {source}")
         }
         Some(PlacementStatus::Copying { source, copied_bytes, estimated_bytes, .. }) => {
             let (copied, estimated) = (HumanBytes(copied_bytes), HumanBytes(estimated_bytes));

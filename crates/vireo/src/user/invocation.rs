@@ -74,7 +74,8 @@ impl Invocation {
         let message = match progress {
             Ok(PlacementStatus::Copying { source, source_reachable: false, .. }) => {
                 format!(
-                    "the current home {source} is unreachable; the move goes on when it is back"
+                    "the destination cannot connect to the current home {source}: either that \
+                     is unreachable or the destination cannot dial out; the move goes on when it can"
                 )
             }
             Ok(PlacementStatus::Copying { copied_bytes, estimated_bytes, .. }) => {
