@@ -121,6 +121,31 @@ async fn admission_after_a_revocation_restores_service_without_a_restart() {
 }
 
 #[tokio::test]
+async fn relay_publishes_its_descriptor_again_if_the_directory_holds_another() {
+    let federation = TestFederation::start(1).await;
+    let relay = federation.get_relay(0);
+    let options =
+        vireo_directory_client::ClientOptions { key: relay.key.clone(), ..Default::default() };
+    let directory = vireo_directory_client::DirectoryClient::new(
+        federation.cluster().federation().clone(),
+        options,
+    );
+    let read_descriptor =
+        async || directory.list_relays().await.unwrap().remove(0).descriptor.unwrap().record;
+    let original = read_descriptor().await;
+    let mut other = original.clone();
+    other.version += 3_600_000;
+    other.peer_addresses.clear();
+    directory
+        .publish_descriptor(relay.key.sign(federation.client.id(), other.clone()))
+        .await
+        .unwrap();
+
+    wait_until(async || read_descriptor().await.version > other.version).await;
+    assert_eq!(read_descriptor().await.peer_addresses, original.peer_addresses);
+}
+
+#[tokio::test]
 async fn running_relay_learns_the_membership_and_restarts_without_the_nodes_of_its_file() {
     let federation = TestFederation::start(1).await;
     let (cluster, relay_node) = (federation.cluster(), federation.get_node(0));
