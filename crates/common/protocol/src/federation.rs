@@ -66,5 +66,3 @@ impl Signable for Receipt {
         self.relay.0
     }
 }
-#[path = "directory/mod.rs"]
-pub mod directory;

@@ -8,6 +8,7 @@ pub mod account_rows;
 pub mod call;
 mod client;
 mod devices;
+pub mod directory;
 mod encoding;
 mod envelope;
 mod error;
