@@ -18,8 +18,7 @@ use crate::{Result, Rule};
 
 impl AccountTransaction<'_> {
     /// Arms the timer for `due_at`, but no sooner than one interval from now: a collection scans all
-    /// of the account's flows, so an old key must not start one. An untrusted clock may be
-    /// days ahead, and so does not delay the timer.
+    /// of the account's flows, so an old key must not start one.
     pub fn schedule_collection(&mut self, due_at: Timestamp) {
         let Transaction { config, runtime, .. } = self.transaction;
         // A clock that is days ahead would delay the collection by as long.
