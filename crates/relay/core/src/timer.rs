@@ -38,6 +38,11 @@ pub(crate) enum TimerKind {
 impl TimerKind {
     /// The kinds that belong to an active copy, in the order of `Header::timers`.
     pub const ACCOUNT_KINDS: [Self; 4] = [Self::Expiry, Self::Collect, Self::Trim, Self::Resume];
+
+    /// Returns whether the timer needs a trusted clock and a lease. The others only continue work.
+    fn is_deadline(self) -> bool {
+        matches!(self, Self::Expiry | Self::FlowExpiry | Self::Collect | Self::Trim)
+    }
 }
 
 /// The position of a timer's work, which is done in bounded steps.
@@ -133,6 +138,8 @@ pub(crate) struct TimerQueues {
     queues: Vec<TimerQueue>,
     /// The queue at which the next poll starts, so that no queue starves another.
     next_index: usize,
+    /// No timer is due before this time, so an earlier poll checks no queue.
+    idle_until: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -158,13 +165,18 @@ impl TimerQueues {
                 parked_bound: Timestamp::MAX,
             })
         };
-        Self { queues: slots.flat_map(create_queues).collect(), next_index: 0 }
+        Self {
+            queues: slots.flat_map(create_queues).collect(),
+            next_index: 0,
+            idle_until: Timestamp(0),
+        }
     }
 
     pub fn add_timer(&mut self, timer: Timer) {
         let slot_index = usize::from(get_slot(timer.account) - self.queues[0].slot);
         let queue = &mut self.queues[slot_index * TimerKind::VARIANTS.len() + timer.kind as usize];
         queue.bound = queue.bound.min(timer.due_at);
+        self.idle_until = self.idle_until.min(queue.get_idle_until());
     }
 
     /// Calls `handler` for the due timers of each queue in turn, until `WORK_PER_POLL` is reached.
@@ -173,6 +185,9 @@ impl TimerQueues {
         transaction: &mut Transaction<'_>,
         mut handler: impl FnMut(&mut Transaction<'_>, Timer, TimerProgress) -> Result,
     ) {
+        if transaction.runtime.now < self.idle_until {
+            return;
+        }
         let (first_index, queue_count) = (std::mem::take(&mut self.next_index), self.queues.len());
         let max_work_count = *transaction.work_count + WORK_PER_POLL;
         for index in (first_index..queue_count).chain(0..first_index) {
@@ -186,10 +201,15 @@ impl TimerQueues {
             }
             queue.fire_timers(transaction, max_work_count, &mut handler);
         }
+        self.idle_until =
+            self.queues.iter().map(TimerQueue::get_idle_until).min().unwrap_or_default();
     }
 
     /// Returns the time until a timer may be due.
     pub fn get_delay(&self, runtime: &RuntimeStatus) -> Duration {
+        if runtime.now < self.idle_until {
+            return self.idle_until.duration_since(runtime.now);
+        }
         let delays =
             self.queues.iter().map(|queue| get_delay_until(runtime, queue.kind, queue.bound));
         delays.min().unwrap_or(Duration::MAX)
@@ -199,11 +219,20 @@ impl TimerQueues {
         for queue in self.queues.iter_mut().filter(|queue| queue.parked_bound != Timestamp::MAX) {
             queue.bound = queue.bound.min(queue.parked_bound);
             (queue.parked_bound, queue.failed_key) = (Timestamp::MAX, None);
+            self.idle_until = Timestamp(0);
         }
     }
 }
 
 impl TimerQueue {
+    fn get_idle_until(&self) -> Timestamp {
+        if self.kind.is_deadline() || self.bound == Timestamp::MAX {
+            self.bound
+        } else {
+            Timestamp(0)
+        }
+    }
+
     fn fire_timers(
         &mut self,
         transaction: &mut Transaction<'_>,
@@ -244,23 +273,13 @@ impl TimerQueue {
 }
 
 fn get_delay_until(runtime: &RuntimeStatus, kind: TimerKind, due_at: Timestamp) -> Duration {
-    if due_at == Timestamp::MAX {
+    let is_suspended = kind.is_deadline() && !(runtime.is_clock_trusted && runtime.has_lease);
+    if due_at == Timestamp::MAX || is_suspended {
         return Duration::MAX;
     }
     let delay = due_at.duration_since(runtime.now);
-    match kind {
-        TimerKind::Expiry | TimerKind::FlowExpiry | TimerKind::Collect | TimerKind::Trim => {
-            if runtime.is_clock_trusted && runtime.has_lease {
-                delay
-            } else {
-                Duration::MAX
-            }
-        }
-        // These are never set far ahead, so a long delay means that the clock stepped back.
-        TimerKind::Resume | TimerKind::RetryPlacement | TimerKind::Delete => {
-            if delay > MAX_RETRY_DELAY { Duration::ZERO } else { delay }
-        }
-    }
+    // Only deadlines are set far ahead, so another long delay means that the clock stepped back.
+    if !kind.is_deadline() && delay > MAX_RETRY_DELAY { Duration::ZERO } else { delay }
 }
 
 /// About the work of one full batch of inputs. The last timer of a poll may exceed it.
