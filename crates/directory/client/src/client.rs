@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use vireo_protocol::directory::*;
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
+use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
 use vireo_protocol::{
     AccountId, ApiError, CommittedRoute, ErrorCode, FederationId, FederationInfo, InvalidSignature,
     RegisterOperation, RelayDescriptor, RelayId, Route, SecretKey, Signed, Verify,
@@ -202,6 +203,23 @@ impl DirectoryClient {
         report: ReportRollback,
     ) -> Result<Vec<u64>, DirectoryError> {
         self.execute_request(report).await
+    }
+
+    /// Applies `operation` to this relay's mirror register.
+    pub async fn apply_mirror_operation(
+        &self,
+        operation: MirrorOperation,
+    ) -> Result<MirrorOperationResult, DirectoryError> {
+        self.execute_request(operation).await
+    }
+
+    /// Returns the admission and the mirror register of `relay`, unless it was never admitted.
+    pub async fn read_mirror_register(
+        &self,
+        relay: RelayId,
+        consistency: Consistency,
+    ) -> Result<Option<(Admission, MirrorRegister)>, DirectoryError> {
+        self.execute_request(ReadMirrorRegister { relay, consistency }).await
     }
 
     /// Returns the number of accounts whose home is this relay. The directory reads every account.

@@ -1,5 +1,6 @@
 //! The reasons for which a request fails.
 
+use vireo_mirror_rules::InvalidSegment;
 use vireo_protocol::{ApiError, ErrorCode, InvalidSignature, RelayId};
 use vireo_state::ReadError;
 
@@ -27,6 +28,8 @@ pub enum RequestError {
     #[error(transparent)]
     InvalidSignature(#[from] InvalidSignature),
     #[error(transparent)]
+    InvalidSegment(#[from] InvalidSegment),
+    #[error(transparent)]
     Read(#[from] ReadError),
 }
 
@@ -42,7 +45,8 @@ impl From<RequestError> for ApiError {
             RequestError::NotAdmitted(_) => ErrorCode::NotAdmitted,
             RequestError::Decommissioned(_) => ErrorCode::Unauthorized,
             RequestError::UnknownRelay(_) => ErrorCode::NotFound,
-            RequestError::RelayRunning(_)
+            RequestError::InvalidSegment(_)
+            | RequestError::RelayRunning(_)
             | RequestError::SmallOrderId(_)
             | RequestError::ForeignDescriptor { .. } => ErrorCode::InvalidRequest,
             // The client repeats the request at another node.

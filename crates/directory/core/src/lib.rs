@@ -6,6 +6,7 @@
 mod error;
 mod leader;
 mod leases;
+mod mirror_registers;
 pub mod queries;
 mod receipts;
 mod register;

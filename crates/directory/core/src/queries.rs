@@ -1,12 +1,15 @@
 //! Reads of the applied state, which any node serves.
 
-use vireo_protocol::directory::{AccountCountPage, ChangePage, RelayRecord};
+use vireo_protocol::directory::{AccountCountPage, Admission, ChangePage, RelayRecord};
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
+use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::{AccountId, CommittedRoute, RelayId};
 use vireo_state::{RowSource, ScanLimit};
 
 use crate::RequestError;
-use crate::rows::{CHANGE_SEQUENCE, CHANGES, REGISTERS, RELAYS, build_change_key};
+use crate::rows::{
+    CHANGE_SEQUENCE, CHANGES, MIRROR_REGISTERS, REGISTERS, RELAYS, build_change_key,
+};
 
 /// Returns the route of each account, in order.
 pub fn read_routes(
@@ -44,6 +47,20 @@ pub fn read_relay(
     relay: RelayId,
 ) -> Result<Option<RelayRecord>, RequestError> {
     Ok(RELAYS.join(&relay.0).read(source)?.map(RelayRecord::from))
+}
+
+/// Returns the admission and the mirror register of `relay`, unless it has never been admitted.
+/// That of a decommissioned relay is final and empty, so that its mirrors delete its data.
+pub fn read_mirror_register(
+    source: &mut impl RowSource,
+    relay: RelayId,
+) -> Result<Option<(Admission, MirrorRegister)>, RequestError> {
+    let Some(row) = RELAYS.join(&relay.0).read(source)? else { return Ok(None) };
+    let register = match row.admission {
+        Admission::Decommissioned => MirrorRegister { epoch: u64::MAX, segments: Vec::new() },
+        _ => MIRROR_REGISTERS.join(&relay.0).read(source)?.unwrap_or_default(),
+    };
+    Ok(Some((row.admission, register)))
 }
 
 /// Returns one page of the relays whose id is above `after`.

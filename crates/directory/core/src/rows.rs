@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use vireo_protocol::directory::{Admission, Change, RelayRecord};
+use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::{AccountId, Receipt, Register, RelayDescriptor, RelayId, Route, Signed};
 use vireo_state::Key;
 use vireo_state::prefixes::directory as prefixes;
@@ -11,6 +12,7 @@ pub(crate) const RELAYS: Key<RelayRow> = Key::new(prefixes::RELAYS);
 pub(crate) const RELAY_COUNT: Key<usize> = Key::new(prefixes::RELAY_COUNT);
 pub(crate) const RECEIPTS: Key<Signed<Receipt>> = Key::new(prefixes::RECEIPTS);
 pub(crate) const WITHDRAWN_BOOTS: Key<Vec<u64>> = Key::new(prefixes::WITHDRAWN_BOOTS);
+pub(crate) const MIRROR_REGISTERS: Key<MirrorRegister> = Key::new(prefixes::MIRROR_REGISTERS);
 pub(crate) const CLAIM_NOTICES: Key<ClaimNotice> = Key::new(prefixes::CLAIM_NOTICES);
 pub(crate) const LONGEST_LEASE: Key<u64> = Key::new(prefixes::LONGEST_LEASE);
 pub(crate) const CHANGES: Key<Change> = Key::new(prefixes::CHANGES);

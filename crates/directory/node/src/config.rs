@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use vireo_config::{ConfigError, load_toml, resolve_path};
 use vireo_metrics::MetricsConfig;
+use vireo_mirror_host::HostConfig;
 use vireo_protocol::limits::DEFAULT_DELIVERY_WINDOW;
 use vireo_replication::ReplicationConfig;
 use vireo_storage::StoreConfig;
@@ -44,6 +45,9 @@ pub struct DirectoryConfig {
     /// The `[storage]` section.
     #[serde(default)]
     pub storage: StoreConfig,
+    /// The `[mirror_host]` section: what the node offers to relays that find no other mirror.
+    #[serde(default)]
+    pub mirror_host: HostConfig,
     /// The `[replication]` section. A directory of one node is a group with one voter.
     pub replication: ReplicationConfig,
 }

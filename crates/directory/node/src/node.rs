@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use tokio_util::sync::CancellationToken;
 use vireo_config::{ConfigError, read_key_file};
+use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_metrics::serve_metrics;
-use vireo_protocol::FederationId;
+use vireo_mirror_host::{HostOptions, MirrorHost};
 use vireo_protocol::directory::DIRECTORY_PROTOCOL;
+use vireo_protocol::mirror::{MIRROR_PROTOCOL, MirrorKind};
+use vireo_protocol::{FederationId, FederationInfo, SecretKey};
 use vireo_replication::{Replica, ReplicaOptions, ReplicationError};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
@@ -19,7 +22,8 @@ use crate::service::Service;
 pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result<(), NodeError> {
     let key = read_key_file(&config.key_file)?;
     let identity = Identity::from_seed(&key.to_seed());
-    let listener = Listener::bind(config.listen, &identity, DIRECTORY_PROTOCOL)?;
+    let listener =
+        Listener::bind_protocols(config.listen, &identity, &[DIRECTORY_PROTOCOL, MIRROR_PROTOCOL])?;
     let metrics_listener = config.metrics.listen.map(bind_tcp_listener).transpose()?;
     let replica = Replica::open(ReplicaOptions {
         data_directory: config.data_directory.clone(),
@@ -32,11 +36,13 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
     .await?;
     tracing::info!(federation = %key.to_id::<FederationId>(), %config.listen, "directory node started");
 
+    let mirror = start_mirror(&config, &key)?;
     let service = Arc::new(Service::new(config, key, replica));
     let serve_metrics = async {
         let Some(listener) = metrics_listener else { return std::future::pending().await };
-        let (registry, service) =
+        let (mut registry, service) =
             (service.metrics.build_registry(&service.replica), service.clone());
+        mirror.register_metrics(&mut registry);
         let check_readiness = move || {
             service
                 .replica
@@ -52,10 +58,33 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
         error = service.replica.wait_for_failure() => Err(error.into()),
         error = service.follow_terms() => Err(error.into()),
         result = serve_metrics => result.map_err(NodeError::from),
-        never = serve_clients(listener, service.clone()) => match never {},
+        never = serve_clients(listener, service.clone(), &mirror) => match never {},
     };
     service.replica.shut_down().await;
     result
+}
+
+/// Starts the mirror of last resort, which reads registers as a client of this node.
+fn start_mirror(config: &DirectoryConfig, key: &SecretKey) -> io::Result<MirrorHost> {
+    let federation = FederationInfo {
+        id: key.to_id(),
+        delivery_window_ms: config.delivery_window_ms(),
+        directory_addresses: vec![config.address.clone()],
+    };
+    let options = ClientOptions {
+        key: key.clone(),
+        source_address: config.source_address,
+        ..ClientOptions::default()
+    };
+    MirrorHost::start(HostOptions {
+        data_directory: config.data_directory.clone(),
+        key: key.clone(),
+        kind: MirrorKind::Directory,
+        config: config.mirror_host.clone(),
+        failure_domain: None,
+        directory: DirectoryClient::new(federation, options),
+        is_allowed: Box::new(|_| true),
+    })
 }
 
 /// Why a directory node cannot start or continue.

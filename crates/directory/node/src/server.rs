@@ -13,10 +13,12 @@ use tokio::time::{Instant, timeout};
 use tokio_util::bytes::BytesMut;
 use tokio_util::codec::{Encoder, FramedRead};
 use vireo_directory_core::Caller;
+use vireo_mirror_host::MirrorHost;
 use vireo_protocol::directory::{
     Request, RequestFrame, Response, ResponseFrame, UNSOLICITED_REQUEST_ID,
 };
 use vireo_protocol::limits::MAX_FRAME_BYTES;
+use vireo_protocol::mirror::MIRROR_PROTOCOL;
 use vireo_protocol::{ApiError, RelayId};
 use vireo_reliability::ProgressReporter;
 use vireo_transport::{Accepted, Arrival, FrameCodec, Listener};
@@ -52,7 +54,11 @@ impl ClientClass {
 }
 
 /// Serves clients until the future is dropped, which closes their connections.
-pub(crate) async fn serve_clients(mut listener: Listener, service: Arc<Service>) -> Infallible {
+pub(crate) async fn serve_clients(
+    mut listener: Listener,
+    service: Arc<Service>,
+    mirror: &MirrorHost,
+) -> Infallible {
     let (relays, devices) = (ClientClass::new(RELAY_LIMITS), ClientClass::new(DEVICE_LIMITS));
     let mut connections = JoinSet::new();
     loop {
@@ -61,6 +67,10 @@ pub(crate) async fn serve_clients(mut listener: Listener, service: Arc<Service>)
             accepted = listener.accept() => accepted,
             Some(_) = connections.join_next() => continue,
         };
+        if accepted.has_protocol(MIRROR_PROTOCOL) {
+            mirror.accept_connection(accepted);
+            continue;
+        }
         let class =
             if service.is_federation_member(accepted.peer_key) { &relays } else { &devices };
         let Ok(permit) = class.connection_permits.clone().try_acquire_owned() else {

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use vireo_directory_core::{Caller, RequestError, Transaction, prepare_operations, queries};
 use vireo_protocol::directory::*;
+use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
 use vireo_protocol::{
     ApiError, CommittedRoute, ErrorCode, RelayDescriptor, RelayId, SecretKey, Timestamp,
 };
@@ -115,6 +116,8 @@ impl Service {
             ProbePeerPort => probe_peer_port,
             SetAdmission => set_admission,
             RemoveMember => remove_member,
+            ReadMirrorRegister => read_mirror_register,
+            MirrorOperation => apply_mirror_operation,
         }
     }
 
@@ -247,6 +250,26 @@ impl Service {
         let urgency = if is_starting { Urgency::Immediate } else { Urgency::Lazy };
         self.run_on_leader(urgency, move |transaction| transaction.renew_lease(caller, update))
             .await
+    }
+
+    async fn read_mirror_register(
+        &self,
+        _: Caller,
+        request: ReadMirrorRegister,
+    ) -> Result<Option<(Admission, MirrorRegister)>, ApiError> {
+        let mut reader = self.open_reader(request.consistency).await?;
+        queries::read_mirror_register(&mut reader, request.relay).map_err(convert_request_error)
+    }
+
+    async fn apply_mirror_operation(
+        &self,
+        caller: Caller,
+        operation: MirrorOperation,
+    ) -> Result<MirrorOperationResult, ApiError> {
+        self.run_on_leader(Urgency::Immediate, move |transaction| {
+            transaction.apply_mirror_operation(caller, operation)
+        })
+        .await
     }
 
     async fn report_rollback(

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AccountCountPage, ChangePage, Consistency, NodeStatus, OperationResult, ProbeResult,
+    AccountCountPage, Admission, ChangePage, Consistency, NodeStatus, OperationResult, ProbeResult,
     ReceiptUpdate, RelayRecord, Renewal,
 };
+use crate::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
 use crate::{
     AccountId, CommittedRoute, Receipt, RegisterOperation, RelayDescriptor, RelayId, Signed,
 };
@@ -70,6 +71,8 @@ define_requests! {
     ProbeAddresses -> Vec<ProbeResult>,
     SetAdmission -> (),
     RemoveMember -> (),
+    ReadMirrorRegister -> Option<(Admission, MirrorRegister)>,
+    MirrorOperation -> MirrorOperationResult,
     ProbePeerPort -> Option<String>,
 }
 
@@ -79,6 +82,7 @@ impl Request {
         match self {
             Self::GetStatus(_) | Self::ReadChanges(_) => false,
             Self::ReadRoutes(ReadRoutes { consistency, .. })
+            | Self::ReadMirrorRegister(ReadMirrorRegister { consistency, .. })
             | Self::ReadRelay(ReadRelay { consistency, .. }) => {
                 *consistency == Consistency::Linearizable
             }
@@ -106,6 +110,15 @@ pub struct ReadRelay {
     /// The relay.
     pub relay: RelayId,
     /// How recent the record is.
+    pub consistency: Consistency,
+}
+
+/// From any client: reads the admission and the mirror register of one relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadMirrorRegister {
+    /// The relay.
+    pub relay: RelayId,
+    /// How recent the answer is.
     pub consistency: Consistency,
 }
 

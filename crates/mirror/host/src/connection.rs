@@ -1,0 +1,150 @@
+//! Answers the requests of one connection, in order.
+
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use futures_util::{FutureExt, SinkExt, StreamExt};
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+use tokio_util::codec::Framed;
+use vireo_protocol::RelayId;
+use vireo_protocol::mirror::{
+    Block, MAX_BLOCK_BYTES, MAX_MIRROR_FRAME_BYTES, MirrorRefusal, MirrorRequest, MirrorResponse,
+};
+use vireo_reliability::ProgressReporter;
+use vireo_transport::{Arrival, FrameCodec, MonitoredStream, ServerStream};
+
+use crate::service::Service;
+use crate::transfer::Upload;
+
+pub(crate) struct Connection<'a> {
+    pub service: &'a Service,
+    pub source: RelayId,
+    pub frames: Framed<ServerStream, FrameCodec<MirrorRequest, MirrorResponse>>,
+    pub upload: Option<Upload<'a>>,
+}
+
+pub(crate) async fn serve_connection(
+    service: &Service,
+    source: RelayId,
+    mut stream: ServerStream,
+) -> anyhow::Result<()> {
+    // Moves the socket to this thread's runtime, so that the node's load does not delay it.
+    let socket = stream.get_mut().0;
+    let descriptor = socket.get_ref().as_fd().try_clone_to_owned()?;
+    *socket = MonitoredStream::new(TcpStream::from_std(descriptor.into())?);
+    let monitor = socket.monitor().clone();
+    let frames = Framed::new(stream, FrameCodec::new(MAX_MIRROR_FRAME_BYTES));
+    let mut connection = Connection { service, source, frames, upload: None };
+    let mut reporter = ProgressReporter::default();
+    loop {
+        match monitor.wait_for_arrival(connection.frames.next()).await {
+            Arrival::Complete(None) => return Ok(()),
+            Arrival::Complete(Some(request)) => connection.answer_batch(request?).await?,
+            Arrival::Partial if reporter.record_arrival(Instant::now()) => {
+                connection.frames.send(MirrorResponse::Progress).await?;
+            }
+            Arrival::Partial => {}
+        }
+    }
+}
+
+impl Connection<'_> {
+    /// Handles `request` and the appends that have arrived behind it, syncs once, and answers.
+    async fn answer_batch(&mut self, request: MirrorRequest) -> anyhow::Result<()> {
+        let (mut next_request, mut sequence, mut byte_count) = (Some(request), None, 0);
+        let (mut result, mut append_count) = (Ok(()), 0);
+        while result.is_ok()
+            && let Some(MirrorRequest::Append { handle, sequence: next_sequence, blocks }) =
+                next_request.take_if(|request| matches!(request, MirrorRequest::Append { .. }))
+        {
+            result = self.admit_blocks(&blocks).and_then(|block_bytes| {
+                self.service.disk.borrow_mut().append_blocks(self.source, handle, &blocks)?;
+                (sequence, byte_count) = (Some(next_sequence), byte_count + block_bytes);
+                append_count += 1;
+                Ok(())
+            });
+            if self.service.disk.borrow().get_unsynced_bytes() < MAX_BATCH_BYTES {
+                next_request = self.frames.next().now_or_never().flatten().transpose()?;
+            }
+        }
+        if let Some(sequence) = sequence {
+            if byte_count > 0 && self.service.connections.borrow().len() > 1 {
+                // Lets the other sources add their appends to this sync.
+                tokio::task::yield_now().await;
+            }
+            self.send_durably(MirrorResponse::Synced { sequence, append_count }).await?;
+            self.service.limit_bandwidth(byte_count, APPEND_BURST).await;
+        }
+        let result = match (result, next_request) {
+            (Err(refusal), _) => Err(refusal.into()),
+            (Ok(()), Some(request)) => self.handle_request(request).await,
+            (Ok(()), None) => return Ok(()),
+        };
+        match result {
+            Ok(response) => self.send_durably(response).await,
+            Err(error) => self.send_refusal(error.downcast()?).await,
+        }
+    }
+
+    async fn handle_request(&mut self, request: MirrorRequest) -> anyhow::Result<MirrorResponse> {
+        let (service, source) = (self.service, self.source);
+        let list_segments = || {
+            MirrorResponse::Segments(service.disk.borrow().rules.catalog().list_segments(source))
+        };
+        match request {
+            MirrorRequest::Append { .. } => unreachable!("answer_batch handles appends"),
+            MirrorRequest::GetOffer => {
+                return Ok(MirrorResponse::Offer(service.create_offer(source)));
+            }
+            MirrorRequest::ListSegments => return Ok(list_segments()),
+            MirrorRequest::Seal { epoch } => {
+                service.disk.borrow_mut().rules.seal_segments(source, epoch);
+                return Ok(list_segments());
+            }
+            MirrorRequest::WritePart { handle, blocks } => self.write_part(handle, blocks).await?,
+            MirrorRequest::FinishPart { handle, label } => self.finish_part(handle, label).await?,
+            MirrorRequest::Read(segment, range) => self.send_range(segment, range).await?,
+            MirrorRequest::Trim { handle, segment, through_index, part_ids } => {
+                let rules = &mut service.disk.borrow_mut().rules;
+                rules.trim_segment(source, handle, segment, through_index, part_ids)?;
+                service.record_activity(source);
+            }
+            MirrorRequest::ReportDamage(segment) => {
+                service.disk.borrow_mut().rules.mark_damaged((source, segment));
+            }
+        }
+        Ok(MirrorResponse::Done)
+    }
+
+    /// Returns the approximate stored size of `blocks`, if the source may store them.
+    pub fn admit_blocks(&self, blocks: &[Block]) -> Result<u64, MirrorRefusal> {
+        let sizes = blocks.iter().map(Block::get_max_encoded_length);
+        if let Some(size) = sizes.clone().find(|&size| size > MAX_BLOCK_BYTES + 1024) {
+            return Err(MirrorRefusal::Invalid(format!("a block has {size} bytes")));
+        }
+        let byte_count = sizes.sum::<usize>() as u64;
+        self.service.check_quota(self.source, byte_count).map(|()| byte_count)
+    }
+
+    async fn send_durably(&mut self, response: MirrorResponse) -> anyhow::Result<()> {
+        self.service.sync_disk()?;
+        Ok(self.frames.send(response).await?)
+    }
+
+    /// Closing a socket with unread requests would reset it and could discard the refusal, so the
+    /// source closes first.
+    async fn send_refusal(&mut self, refusal: MirrorRefusal) -> anyhow::Result<()> {
+        self.upload = None;
+        self.send_durably(MirrorResponse::Refused(refusal.clone())).await?;
+        let discard_requests = async { while let Some(Ok(_)) = self.frames.next().await {} };
+        let _ = tokio::time::timeout(CLOSE_TIMEOUT, discard_requests).await;
+        Err(refusal.into())
+    }
+}
+
+/// A sync covers this much, and one more frame of each connection.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+/// Above that of bulk transfers, so that those wait first and commits keep their latency.
+const APPEND_BURST: Duration = Duration::from_millis(250);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,0 +1,95 @@
+//! A mirror's background work: saving the catalog, deleting unlisted data, and checking its files.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+use vireo_protocol::directory::Consistency;
+
+use crate::service::Service;
+
+/// The catalog is saved once the journal has grown by this much.
+pub(crate) const MAX_JOURNAL_BYTES: u64 = 8 << 20;
+
+/// Runs until the disk fails.
+pub(crate) async fn run_maintenance(service: &Service) -> anyhow::Result<Infallible> {
+    tokio::select! {
+        result = maintain_files(service) => result,
+        never = delete_unlisted_segments(service) => Ok(never),
+        never = check_files(service) => Ok(never),
+    }
+}
+
+async fn maintain_files(service: &Service) -> anyhow::Result<Infallible> {
+    loop {
+        let _ = timeout(STATUS_INTERVAL, service.disk_changed.notified()).await;
+        service.disk.borrow_mut().sync()?;
+        if service.disk.borrow().journal_bytes >= MAX_JOURNAL_BYTES {
+            let update = service.disk.borrow_mut().prepare_catalog()?;
+            let saved_index = spawn_blocking(|| update.save()).await??;
+            service.disk.borrow_mut().purge_journal(saved_index)?;
+        }
+        let paths = service.disk.borrow_mut().take_unlisted_files();
+        if !paths.is_empty() {
+            // A file may never have left its write buffer. The next boot removes any that remains.
+            spawn_blocking(|| paths.into_iter().for_each(|path| drop(std::fs::remove_file(path))))
+                .await?;
+        }
+        service.update_status();
+    }
+}
+
+/// Reads each source's register at intervals that grow with the time since its last activity.
+async fn delete_unlisted_segments(service: &Service) -> Infallible {
+    let mut read_times = HashMap::new();
+    loop {
+        sleep(MIN_REGISTER_INTERVAL).await;
+        let sources = service.disk.borrow().rules.catalog().list_sources();
+        read_times.retain(|source, _| sources.binary_search(source).is_ok());
+        service
+            .activity_times
+            .borrow_mut()
+            .retain(|source, _| sources.binary_search(source).is_ok());
+        for source in sources {
+            let now = Instant::now();
+            let active_at = *service.activity_times.borrow_mut().entry(source).or_insert(now);
+            let interval = ((now - active_at) / 2).min(MAX_REGISTER_INTERVAL);
+            if read_times.get(&source).is_none_or(|&read_at| now - read_at >= interval)
+                && let Some((_, register)) = service.read_register(source, Consistency::Stale).await
+            {
+                read_times.insert(source, now);
+                service.disk.borrow_mut().rules.delete_unlisted(source, &register);
+            }
+        }
+    }
+}
+
+/// Reads every file again and again, so that damage is found before a restore needs the file.
+async fn check_files(service: &Service) -> Infallible {
+    loop {
+        sleep(MIN_CHECK_INTERVAL).await;
+        let files: Vec<_> = service.disk.borrow().rules.catalog().iterate_files().collect();
+        for (key, extent) in files {
+            let mut read_start = Instant::now();
+            let pause = async |blocks| {
+                drop(blocks);
+                sleep((read_start.elapsed() * CHECK_PAUSE_FACTOR).min(MAX_CHECK_PAUSE)).await;
+                read_start = Instant::now();
+                Ok(())
+            };
+            // Damage is recorded, and the file may have been deleted meanwhile.
+            let _ = service.read_file(key, extent, pause).await;
+        }
+    }
+}
+
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_REGISTER_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_REGISTER_INTERVAL: Duration = Duration::from_mins(5);
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The check takes about a five-hundredth of a core and of the disk's time.
+const CHECK_PAUSE_FACTOR: u32 = 500;
+/// A busy machine still checks 20 GB a day.
+const MAX_CHECK_PAUSE: Duration = Duration::from_secs(2);

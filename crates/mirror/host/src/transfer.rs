@@ -1,0 +1,158 @@
+//! Bulk transfers: checkpoint parts that arrive, and reads. Their file I/O runs on other threads.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::SinkExt;
+use tokio::task::spawn_blocking;
+use vireo_mirror_rules::{FileExtent, SegmentKey};
+use vireo_protocol::Blob;
+use vireo_protocol::mirror::{
+    Block, MirrorRefusal, MirrorResponse, ReadRange, SegmentHandle, SegmentId, StoredPart,
+};
+
+use crate::block_file::{BlockReader, FILE_PREFIX, encode_block, get_file_path};
+use crate::connection::Connection;
+use crate::service::Service;
+
+/// An incomplete part. Dropping it releases its quota, and its file unless it was finished.
+pub(crate) struct Upload<'a> {
+    service: &'a Service,
+    extent: FileExtent,
+    output: Arc<File>,
+    is_finished: bool,
+}
+
+impl Drop for Upload<'_> {
+    fn drop(&mut self) {
+        self.service.upload_bytes.update(|total| total - self.extent.byte_count);
+        if !self.is_finished {
+            self.service.disk.borrow_mut().abandon_file(self.extent.file);
+        }
+    }
+}
+
+impl<'a> Connection<'a> {
+    pub async fn write_part(
+        &mut self,
+        handle: SegmentHandle,
+        blocks: Vec<Block>,
+    ) -> anyhow::Result<()> {
+        self.admit_blocks(&blocks)?;
+        let mut upload = self.take_upload(handle)?;
+        let mut bytes = Vec::new();
+        blocks.into_iter().for_each(|block| encode_block(&block, &mut bytes));
+        let (offset, byte_count) = (upload.extent.byte_count, bytes.len() as u64);
+        upload.extent.byte_count += byte_count;
+        self.service.upload_bytes.update(|total| total + byte_count);
+        let is_sync_due =
+            (offset + byte_count) / SYNC_INTERVAL_BYTES > offset / SYNC_INTERVAL_BYTES;
+        let output = upload.output.clone();
+        let write = move || {
+            (&*output).write_all(&bytes)?;
+            if is_sync_due { output.sync_data() } else { Ok(()) }
+        };
+        spawn_blocking(write).await??;
+        self.upload = Some(upload);
+        self.service.limit_bandwidth(byte_count, BULK_BURST).await;
+        Ok(())
+    }
+
+    pub async fn finish_part(&mut self, handle: SegmentHandle, label: Blob) -> anyhow::Result<()> {
+        let mut upload = self.take_upload(handle)?;
+        let (output, directory) = (upload.output.clone(), self.service.directory.clone());
+        spawn_blocking(move || output.sync_all().and_then(|()| File::open(directory)?.sync_all()))
+            .await??;
+        let part =
+            StoredPart { id: upload.extent.file, byte_count: upload.extent.byte_count, label };
+        self.service.disk.borrow_mut().rules.add_part(self.source, handle, part)?;
+        upload.is_finished = true;
+        Ok(())
+    }
+
+    fn take_upload(&mut self, handle: SegmentHandle) -> anyhow::Result<Upload<'a>> {
+        if let Some(upload) = self.upload.take() {
+            return Ok(upload);
+        }
+        let service = self.service;
+        service.check_quota(self.source, 0)?;
+        let file = service.disk.borrow_mut().rules.allocate_file(self.source, handle)?;
+        let output = Arc::new(File::create(get_file_path(&service.directory, file))?);
+        Ok(Upload {
+            service,
+            extent: FileExtent { file, byte_count: 0 },
+            output,
+            is_finished: false,
+        })
+    }
+
+    pub async fn send_range(&mut self, segment: SegmentId, range: ReadRange) -> anyhow::Result<()> {
+        let (service, key) = (self.service, (self.source, segment));
+        let extents = service.disk.borrow().rules.catalog().find_files(key, range);
+        for extent in extents.ok_or(MirrorRefusal::NotFound)? {
+            let send_blocks = async |mut blocks: Vec<Block>| {
+                if let ReadRange::Log { first_index, last_index } = range {
+                    blocks.retain(|block| (first_index..=last_index).contains(&block.header.index));
+                }
+                let byte_count = blocks.iter().map(Block::get_max_encoded_length).sum::<usize>();
+                self.frames.send(MirrorResponse::Blocks(blocks)).await?;
+                service.limit_bandwidth(byte_count as u64, BULK_BURST).await;
+                Ok(())
+            };
+            service.read_file(key, extent, send_blocks).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Service {
+    /// Passes the checked blocks of a file to `visit`. Damage marks the segment `key`.
+    pub async fn read_file(
+        &self,
+        key: SegmentKey,
+        extent: FileExtent,
+        mut visit: impl AsyncFnMut(Vec<Block>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.disk.borrow_mut().flush_files()?;
+        let start_read =
+            |mut reader: BlockReader| spawn_blocking(move || (reader.read_blocks(), reader));
+        let convert_error = |error| self.handle_read_error(key, extent, error);
+        let mut read =
+            start_read(BlockReader::open(&self.directory, extent).map_err(convert_error)?);
+        loop {
+            let (blocks, reader) = read.await?;
+            let blocks = blocks.map_err(convert_error)?;
+            if blocks.is_empty() {
+                return Ok(());
+            }
+            read = start_read(reader);
+            visit(blocks).await?;
+        }
+    }
+
+    fn handle_read_error(
+        &self,
+        key: SegmentKey,
+        extent: FileExtent,
+        error: io::Error,
+    ) -> anyhow::Error {
+        let rules = &mut self.disk.borrow_mut().rules;
+        if !rules.catalog().has_file(key, extent.file) {
+            return MirrorRefusal::NotFound.into();
+        } else if !matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) {
+            return error.into();
+        }
+        let detail = format!("file {FILE_PREFIX}{}: {error}", extent.file);
+        if rules.mark_damaged(key) {
+            self.shared.status.lock().damage_count += 1;
+            tracing::error!(relay = %key.0, detail, "mirrored data is damaged; its relay replaces it");
+        }
+        MirrorRefusal::Damaged(detail).into()
+    }
+}
+
+/// Bounds the dirty pages behind which a sync of the journal may have to wait.
+const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
+const BULK_BURST: Duration = Duration::from_millis(10);

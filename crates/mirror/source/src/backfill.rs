@@ -1,0 +1,207 @@
+//! Keeps each mirror's copy complete, intact and under twice the size of the store.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use vireo_mirror_rules::{Coverage, SegmentCopy, Trim};
+use vireo_protocol::mirror::{MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest};
+
+use crate::client::{Connection, MirrorError};
+use crate::link::Link;
+use crate::transfer::{PlannedRead, plan_full_reads};
+use crate::{MirrorSource, run_blocking};
+
+/// The maintenance of one mirror during one segment.
+struct Backfill<'a> {
+    source: &'a MirrorSource,
+    link: &'a Link,
+    register: &'a Mutex<MirrorRegister>,
+    sent_trims: Vec<Trim>,
+    damaged_count: usize,
+    checked_at: Instant,
+}
+
+impl MirrorSource {
+    /// Maintains the mirror of `link`. It has its own connection, so that commits do not queue
+    /// behind checkpoints.
+    pub(crate) async fn run_backfill(
+        self: Arc<Self>,
+        link: Arc<Link>,
+        register: Arc<Mutex<MirrorRegister>>,
+    ) {
+        let mut backfill = Backfill {
+            source: &self,
+            link: &link,
+            register: &register,
+            sent_trims: Vec::new(),
+            damaged_count: 0,
+            checked_at: *self.checked_at.lock(),
+        };
+        loop {
+            let started_at = Instant::now();
+            let Err(error) = backfill.run_connection().await;
+            tracing::debug!(mirror = %link.address, %error, "cannot maintain the mirror's copy");
+            // A transfer that fails for a lasting reason would otherwise be repeated without pause.
+            let is_lasting =
+                matches!(error, MirrorError::Store(_) | MirrorError::Refused(MirrorRefusal::Full));
+            let pause = if is_lasting {
+                (started_at.elapsed() * 10).min(MAX_RETRY_DELAY)
+            } else {
+                Duration::ZERO
+            };
+            sleep(POLL_INTERVAL + pause).await;
+        }
+    }
+
+    /// Drops the segments that no mirror of the current one needs.
+    pub(crate) async fn drop_old_segments(
+        self: Arc<Self>,
+        links: Vec<Arc<Link>>,
+        register: Arc<Mutex<MirrorRegister>>,
+    ) {
+        while register.lock().segments.len() > 1 {
+            sleep(DROP_INTERVAL).await;
+            let MirrorRegister { epoch, segments } = register.lock().clone();
+            let needed_epochs = links.iter().map(|link| link.state.lock().first_needed_epoch);
+            let needed_epoch = needed_epochs.fold(epoch, u64::min);
+            let index = segments.partition_point(|segment| segment.epoch < needed_epoch);
+            let operation =
+                MirrorOperation::DropBefore { epoch, first_retained: segments[index].id };
+            if index > 0
+                && let Ok(result) = self.options.directory.apply_mirror_operation(operation).await
+                && result.register.epoch == epoch
+            {
+                *register.lock() = result.register;
+            }
+        }
+    }
+}
+
+impl Backfill<'_> {
+    async fn run_connection(&mut self) -> Result<Infallible, MirrorError> {
+        let mut connection = self.source.connect(&self.link.address).await?;
+        loop {
+            if !self.run_step(&mut connection).await? {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Returns whether the mirror's copy has changed.
+    async fn run_step(&mut self, connection: &mut Connection) -> Result<bool, MirrorError> {
+        let (source, handle) = (self.source, self.link.handle);
+        if source.fetch_offer(connection, &self.link.address).await?.boot_id != handle.boot_id {
+            return Err(MirrorRefusal::Sealed.into());
+        }
+        let summaries = connection.fetch_segments(MirrorRequest::ListSegments).await?;
+        let register = self.register.lock().clone();
+        let mut copies = source.convert_summaries(&register, 0, &summaries);
+        if self.remove_damaged_copies(&mut copies) {
+            // Only a new segment can replace the log of the current one.
+            return Ok(false);
+        }
+        let segment = register.segments.last().expect("the register lists the link's segment");
+        let coverage = Coverage::compute_for_mirror(&copies, segment);
+        self.link.state.lock().first_needed_epoch = coverage.get_first_needed_epoch();
+
+        let trims = coverage.list_trims(&copies);
+        if trims != self.sent_trims {
+            for Trim { segment, through_index, part_ids } in trims.clone() {
+                connection
+                    .call(MirrorRequest::Trim { handle, segment, through_index, part_ids })
+                    .await?;
+            }
+            self.sent_trims = trims;
+            return Ok(true);
+        }
+        if coverage.is_complete && self.checked_at.elapsed() >= source.options.config.check_interval
+        {
+            self.check_copy(connection, plan_full_reads(&coverage).unwrap_or_default()).await?;
+            return Ok(true);
+        }
+        let database = source.options.database.clone();
+        let checkpoint_index = database.last_checkpoint().index;
+        if !coverage.is_complete && checkpoint_index < coverage.checkpoint_index {
+            let is_applied = database.applied_index() >= coverage.checkpoint_index;
+            if is_applied {
+                run_blocking(move || database.write_checkpoint()).await?;
+            }
+            return Ok(is_applied);
+        }
+        let store_bytes = database.collect_statistics().disk_bytes;
+        let is_refresh_due = checkpoint_index > coverage.checkpoint_index
+            && (register.segments.len() > MAX_IDLE_SEGMENT_COUNT
+                || is_oversized(&coverage, &copies, store_bytes));
+        // A lagging mirror cannot use a part that is ahead of its log.
+        let is_due =
+            (!coverage.is_complete || is_refresh_due) && checkpoint_index <= coverage.target_index;
+        if is_due {
+            source.upload_part(connection, handle, coverage.next_key).await?;
+        }
+        Ok(is_due)
+    }
+
+    /// Returns whether the current segment is among the damaged ones.
+    fn remove_damaged_copies(&mut self, copies: &mut Vec<SegmentCopy>) -> bool {
+        let damaged: Vec<_> = copies.extract_if(.., |copy| copy.is_damaged).collect();
+        if damaged.len() > std::mem::replace(&mut self.damaged_count, damaged.len()) {
+            tracing::error!(
+                "{} has changed or lost some of this relay's data, which is sent again",
+                self.link.address
+            );
+            self.source.update_status(|status| status.damage_count += 1);
+        }
+        let mut state = self.link.state.lock();
+        state.is_damaged |= damaged.iter().any(|copy| copy.segment == self.link.handle.id);
+        state.is_damaged
+    }
+
+    /// Reads what a restore would read. The mirror's own checksums cannot expose the mirror.
+    async fn check_copy(
+        &mut self,
+        connection: &mut Connection,
+        reads: Vec<PlannedRead>,
+    ) -> Result<(), MirrorError> {
+        for read in reads {
+            let read_all = async {
+                let mut reader = self.source.start_read(connection, read).await?;
+                while reader.receive_records().await?.is_some() {}
+                Ok::<_, MirrorError>(())
+            };
+            let Err(error) = read_all.await else { continue };
+            if error.is_damage() || error == MirrorRefusal::NotFound.into() {
+                tracing::error!("{} has failed a check: {error}", self.link.address);
+                self.source.update_status(|status| status.damage_count += 1);
+                self.checked_at = Instant::now();
+                let mut connection = self.source.connect(&self.link.address).await?;
+                let result = connection.call(MirrorRequest::ReportDamage(read.segment)).await;
+                self.link.state.lock().is_damaged = true;
+                result?;
+            }
+            return Err(error);
+        }
+        self.checked_at = Instant::now();
+        *self.source.checked_at.lock() = self.checked_at;
+        Ok(())
+    }
+}
+
+/// Returns whether the log has outgrown the store, or the store has shrunk since a part was sent.
+fn is_oversized(coverage: &Coverage, copies: &[SegmentCopy], store_bytes: u64) -> bool {
+    let needed_copies = copies.iter().filter(|copy| copy.last_index > coverage.checkpoint_index);
+    let log_bytes = needed_copies.map(|copy| copy.log_bytes).fold(0, u64::saturating_add);
+    let former_bytes = coverage.parts.iter().map(|(_, part)| part.label.store_bytes).max();
+    log_bytes > (store_bytes / 2).max(MIN_EXCESS_BYTES)
+        || former_bytes.unwrap_or(0) > store_bytes + (store_bytes / 5).max(MIN_EXCESS_BYTES)
+}
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const DROP_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_mins(1);
+/// Less than this is not worth a new checkpoint.
+const MIN_EXCESS_BYTES: u64 = 4 << 20;
+/// Restarts add segments to a copy that is complete. Above this number, a checkpoint replaces them.
+const MAX_IDLE_SEGMENT_COUNT: usize = 32;

@@ -1,0 +1,165 @@
+//! A connection to a mirror.
+
+use std::time::Duration;
+
+use futures_util::future::select_ok;
+use futures_util::{SinkExt, StreamExt};
+use tokio::io::{ReadHalf, WriteHalf};
+use tokio::time::timeout;
+use tokio_util::codec::{FramedRead, FramedWrite};
+use vireo_mirror_rules::IntegrityError;
+use vireo_protocol::mirror::{
+    Block, MAX_MIRROR_FRAME_BYTES, MIRROR_PROTOCOL, MirrorAddress, MirrorKind, MirrorRefusal,
+    MirrorRequest, MirrorResponse, SegmentHandle, SegmentSummary,
+};
+use vireo_storage::StoreError;
+use vireo_transport::{Arrival, ArrivalMonitor, ClientStream, Dialer, FrameCodec};
+
+use crate::MirrorSource;
+
+/// Why an exchange with a mirror failed. The connection is then unusable.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum MirrorError {
+    #[error("{0}")]
+    Unreachable(String),
+    #[error("it does not answer")]
+    Silent,
+    #[error("it has fallen too far behind the other mirrors")]
+    Lagging,
+    #[error("{0}")]
+    Unsuitable(String),
+    #[error("its response does not match the request")]
+    UnexpectedResponse,
+    #[error(transparent)]
+    Refused(#[from] MirrorRefusal),
+    #[error("its copy is damaged: {0}")]
+    Integrity(#[from] IntegrityError),
+    /// This relay's own store has failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl MirrorError {
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Integrity(_) | Self::Refused(MirrorRefusal::Damaged(_)))
+    }
+
+    fn from_transport(error: impl ToString) -> Self {
+        Self::Unreachable(error.to_string())
+    }
+}
+
+pub(crate) struct Connection {
+    pub requests: RequestWriter,
+    pub responses: ResponseReader,
+}
+
+pub(crate) struct RequestWriter(FramedWrite<WriteHalf<ClientStream>, FrameCodec<MirrorRequest>>);
+
+pub(crate) struct ResponseReader {
+    frames: FramedRead<ReadHalf<ClientStream>, FrameCodec<MirrorResponse>>,
+    monitor: ArrivalMonitor,
+}
+
+impl MirrorSource {
+    /// Dials `mirror` at its registered address, and at its current one if that has changed.
+    pub(crate) async fn connect(&self, mirror: &MirrorAddress) -> Result<Connection, MirrorError> {
+        let mut policy = self.options.dial_policy;
+        // Only the addresses of relays are chosen by strangers.
+        policy.allow_private_addresses |= mirror.kind != MirrorKind::Relay;
+        let dialer = Dialer::new(self.identity.clone(), policy);
+        let new_address = self.find_current_address(mirror).filter(|new| *new != mirror.address);
+        let addresses = new_address.iter().chain([&mirror.address]);
+        let attempts =
+            addresses.map(|address| Box::pin(dialer.dial(address, &mirror.key.0, MIRROR_PROTOCOL)));
+        let attempts = select_ok(attempts);
+        let (stream, _) = attempts.await.map_err(MirrorError::from_transport)?;
+        let monitor = stream.get_ref().0.monitor().clone();
+        let (reader, writer) = tokio::io::split(stream);
+        let frames = FramedRead::new(reader, FrameCodec::new(MAX_MIRROR_FRAME_BYTES));
+        Ok(Connection {
+            requests: RequestWriter(FramedWrite::new(
+                writer,
+                FrameCodec::new(MAX_MIRROR_FRAME_BYTES),
+            )),
+            responses: ResponseReader { frames, monitor },
+        })
+    }
+
+    /// The nodes of a group share their key but not their disks, so only a single node is followed.
+    fn find_current_address(&self, mirror: &MirrorAddress) -> Option<String> {
+        let mut standalone = self.options.config.standalone.iter();
+        if let Some(configured) = standalone.find(|configured| configured.id == mirror.key) {
+            return Some(configured.address.clone());
+        }
+        match &self.options.descriptors.get_cached(mirror.key)?.peer_addresses[..] {
+            [address] => Some(address.clone()),
+            _ => None,
+        }
+    }
+}
+
+impl Connection {
+    pub async fn call(&mut self, request: MirrorRequest) -> Result<MirrorResponse, MirrorError> {
+        Ok(tokio::try_join!(self.requests.send(request), self.responses.receive())?.1)
+    }
+
+    /// Sends a `Seal` or a `ListSegments`.
+    pub async fn fetch_segments(
+        &mut self,
+        request: MirrorRequest,
+    ) -> Result<Vec<SegmentSummary>, MirrorError> {
+        match self.call(request).await? {
+            MirrorResponse::Segments(summaries) => Ok(summaries),
+            _ => Err(MirrorError::UnexpectedResponse),
+        }
+    }
+
+    /// Appends `blocks` to a segment that no link writes yet, and waits until they are durable.
+    pub async fn append_blocks(
+        &mut self,
+        handle: SegmentHandle,
+        blocks: Vec<Block>,
+    ) -> Result<(), MirrorError> {
+        match self.call(MirrorRequest::Append { handle, sequence: 0, blocks }).await? {
+            MirrorResponse::Synced { .. } => Ok(()),
+            _ => Err(MirrorError::UnexpectedResponse),
+        }
+    }
+}
+
+impl RequestWriter {
+    /// Has no timeout, so the caller also waits for a response.
+    pub async fn send(&mut self, request: MirrorRequest) -> Result<(), MirrorError> {
+        self.0.send(request).await.map_err(MirrorError::from_transport)
+    }
+}
+
+impl ResponseReader {
+    /// Returns the next response, however long it takes while the mirror shows progress.
+    pub async fn receive(&mut self) -> Result<MirrorResponse, MirrorError> {
+        loop {
+            let arrival = timeout(STALL_TIMEOUT, self.receive_arrival()).await;
+            if let Some(response) = arrival.map_err(|_| MirrorError::Silent)?? {
+                return Ok(response);
+            }
+        }
+    }
+
+    /// Returns the next response, or `None` for a sign of progress.
+    pub async fn receive_arrival(&mut self) -> Result<Option<MirrorResponse>, MirrorError> {
+        let Arrival::Complete(frame) = self.monitor.wait_for_arrival(self.frames.next()).await
+        else {
+            return Ok(None);
+        };
+        let frame = frame.ok_or_else(|| MirrorError::from_transport("it closed the connection"))?;
+        match frame.map_err(MirrorError::from_transport)? {
+            MirrorResponse::Progress => Ok(None),
+            MirrorResponse::Refused(refusal) => Err(refusal.into()),
+            response => Ok(Some(response)),
+        }
+    }
+}
+
+/// No commit waits for an exchange with this timeout, so it allows for a slow disk.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);

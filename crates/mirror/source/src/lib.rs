@@ -1,0 +1,215 @@
+//! The relay's side of mirroring: the I/O around the rules of `vireo-mirror-rules`.
+//!
+//! [`MirrorSource::run`] takes the place of a single node's `Store`. It starts (`start`, `restore`),
+//! then commits to the local log and the mirrors in parallel (`pipeline`, `link`), keeps their
+//! copies complete and small (`backfill`), and replaces a mirror that fails (`serve`, `placement`).
+
+mod backfill;
+mod client;
+mod config;
+mod link;
+mod local;
+mod pipeline;
+mod placement;
+mod restore;
+mod serve;
+mod start;
+mod status;
+mod survey;
+mod transfer;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use vireo_directory_client::{DescriptorCache, DirectoryClient, DirectoryError};
+use vireo_mirror_rules::ChainKey;
+use vireo_protocol::mirror::{MirrorAddress, MirrorOperation, MirrorOperationResult};
+use vireo_protocol::{ErrorCode, Receipt, RelayId, SecretKey, Signed};
+use vireo_reliability::Backoff;
+use vireo_storage::{CommitQueue, Database, StoreError};
+use vireo_transport::{DialPolicy, Identity};
+
+pub use crate::config::{MirrorConfig, StandaloneMirror};
+use crate::placement::Placement;
+use crate::status::Progress;
+pub use crate::status::{MirrorHealth, SourceState, SourceStatus};
+
+/// One relay's use of its mirrors.
+pub struct MirrorSource {
+    options: SourceOptions,
+    identity: Identity,
+    chain_key: ChainKey,
+    placement: Mutex<Placement>,
+    progress: Mutex<Progress>,
+    /// Notified when a link fails or recovers.
+    link_changed: Notify,
+    /// When the mirrors' copies were last read back, or a random earlier time.
+    checked_at: Mutex<Instant>,
+}
+
+/// What a [`MirrorSource`] needs from its relay.
+pub struct SourceOptions {
+    /// The `[mirror]` section.
+    pub config: MirrorConfig,
+    /// The relay's key.
+    pub key: SecretKey,
+    /// The store, whose log nothing else has opened.
+    pub database: Database,
+    /// The client with which the relay renews its lease, so that it is not its own second copy.
+    pub directory: DirectoryClient,
+    /// The relays among which mirrors are chosen.
+    pub descriptors: DescriptorCache,
+    /// The policy for dialing them.
+    pub dial_policy: DialPolicy,
+    /// The relay's own `peers.address`.
+    pub own_address: String,
+    /// Relays that are never chosen.
+    pub blocklist: Vec<RelayId>,
+}
+
+/// The relay, as its [`MirrorSource`] calls it.
+pub trait SourceNode: Sync {
+    /// Fails if the store must not be replaced, because it belongs to another relay. It is called
+    /// before the first request to the directory.
+    fn prepare_start(&self) -> anyhow::Result<()>;
+    /// Returns whether the store contains every commit that `receipt` covers.
+    fn contains_receipt(&self, receipt: Signed<Receipt>) -> anyhow::Result<bool>;
+    /// Lets the relay commit through `queue`, which the future may already do.
+    fn start_term(&self, queue: &CommitQueue) -> impl Future<Output = anyhow::Result<()>> + Send;
+    /// Announces that the queue is about to close.
+    fn end_term(&self);
+}
+
+/// Why a mirrored relay cannot continue.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum SourceError {
+    #[error("neither the data directory nor a mirror contains the directory's receipt")]
+    Rollback(Receipt),
+    #[error("another process with this relay's key renews its lease or has replaced its mirrors")]
+    RunningCopy,
+    #[error("the relay is decommissioned")]
+    Decommissioned,
+    #[error(
+        "the data directory is empty, old or damaged, and cannot be restored: {0}. If the newest \
+         data directory exists, run the relay from that one. Otherwise run `vireo relay reset`, \
+         and tell the users to run `vireo account recover` (see docs/recovery.md)"
+    )]
+    Unrestorable(String),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Other(#[from] anyhow::Error),
+}
+
+impl MirrorSource {
+    /// Creates a source that does nothing until [`Self::run`].
+    pub fn new(options: SourceOptions) -> Arc<Self> {
+        // A relay that restarts more often than `check_interval` is still checked sometimes.
+        let elapsed = options.config.check_interval.mul_f64(rand::random());
+        Arc::new(Self {
+            identity: Identity::from_seed(&options.key.to_seed()),
+            chain_key: ChainKey::derive(&options.key),
+            placement: Mutex::new(Placement::new(&options.own_address, &options.config)),
+            progress: Mutex::default(),
+            link_changed: Notify::new(),
+            checked_at: Mutex::new(
+                Instant::now().checked_sub(elapsed).unwrap_or_else(Instant::now),
+            ),
+            options,
+        })
+    }
+
+    /// Starts, restoring the store if necessary, and commits until `stop` is cancelled.
+    pub async fn run(
+        self: &Arc<Self>,
+        node: &impl SourceNode,
+        stop: &CancellationToken,
+    ) -> Result<(), SourceError> {
+        let run_writers = async {
+            let mut restart_count = 0;
+            while let Some(writer) = stop.run_until_cancelled(self.start_writer(node)).await {
+                let repair_at = Instant::now() + REPAIR_BACKOFF.compute_delay(restart_count);
+                self.serve(writer?, node, stop, repair_at).await?;
+                restart_count += 1;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            result = run_writers => result,
+            never = self.survey_candidates() => match never {},
+        }
+    }
+
+    /// Stops waiting for the mirrors without which a start cannot continue, and returns them.
+    pub fn declare_silent_mirrors_lost(&self) -> Vec<MirrorAddress> {
+        let mut progress = self.progress.lock();
+        let silent_mirrors = std::mem::take(&mut progress.silent_mirrors);
+        progress.lost_mirrors.extend(silent_mirrors.clone());
+        silent_mirrors
+    }
+
+    /// Repeats `operation` until the directory answers.
+    async fn call_directory(
+        &self,
+        operation: MirrorOperation,
+    ) -> Result<MirrorOperationResult, SourceError> {
+        call_directory(&self.options.directory, operation, |error| self.set_wait_reason(error))
+            .await
+    }
+}
+
+/// Returns whether the register of the relay that `directory` authenticates lists a segment.
+pub async fn has_mirror(directory: &DirectoryClient) -> Result<bool, SourceError> {
+    let report_error = |error| tracing::warn!(error, "cannot read the mirror register; retrying");
+    let result = call_directory(directory, MirrorOperation::Read, report_error).await?;
+    Ok(!result.register.segments.is_empty())
+}
+
+/// Empties the register of a relay that serves without mirrors, so that they delete its data.
+pub async fn clear_register(directory: &DirectoryClient) -> Result<(), SourceError> {
+    let mut operation = MirrorOperation::Read;
+    loop {
+        let register = call_directory(directory, operation, drop).await?.register;
+        if register.segments.is_empty() {
+            return Ok(());
+        }
+        operation = MirrorOperation::Clear { epoch: register.epoch };
+    }
+}
+
+async fn call_directory(
+    directory: &DirectoryClient,
+    operation: MirrorOperation,
+    report_error: impl Fn(String),
+) -> Result<MirrorOperationResult, SourceError> {
+    loop {
+        match directory.apply_mirror_operation(operation.clone()).await {
+            Ok(result) => return Ok(result),
+            Err(DirectoryError::Refused(error)) if error.code == ErrorCode::Unauthorized => {
+                return Err(SourceError::Decommissioned);
+            }
+            Err(error) => report_error(error.to_string()),
+        }
+        tokio::time::sleep(DIRECTORY_RETRY_DELAY).await;
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(operation).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and drops this task next.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// The delay before an attempt that follows a failure to reach or to find a mirror.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_millis(500));
+/// A repair interrupts the service, so a disk that keeps failing is repaired ever more rarely.
+const REPAIR_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
+const DIRECTORY_RETRY_DELAY: Duration = Duration::from_millis(500);

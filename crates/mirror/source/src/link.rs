@@ -1,0 +1,208 @@
+//! Streams the log to one mirror of the current segment, and notices when that fails.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+use vireo_mirror_rules::Cipher;
+use vireo_protocol::mirror::{MirrorAddress, MirrorRequest, MirrorResponse, SegmentHandle};
+use vireo_reliability::StallTimer;
+
+use crate::client::{Connection, MirrorError, RequestWriter, ResponseReader};
+use crate::pipeline::Pipeline;
+use crate::transfer::encrypt_frames;
+use crate::{MirrorSource, RETRY_BACKOFF};
+
+/// One mirror of the current segment.
+pub(crate) struct Link {
+    pub address: MirrorAddress,
+    pub handle: SegmentHandle,
+    /// The mirror's index in the segment.
+    pub index: usize,
+    pub state: Mutex<LinkState>,
+}
+
+#[derive(Default)]
+pub(crate) struct LinkState {
+    /// Why the mirror does not sync commits at present.
+    pub problem: Option<MirrorError>,
+    pub synced_sequence: u64,
+    /// The oldest segment that the mirror's own complete copy needs; 0 while it has none.
+    pub first_needed_epoch: u64,
+    /// Whether its copy of the current segment has failed a check.
+    pub is_damaged: bool,
+}
+
+/// One connection of a link.
+struct Exchange<'a> {
+    source: &'a MirrorSource,
+    pipeline: &'a Pipeline,
+    link: &'a Link,
+    window: Mutex<Window>,
+    heartbeat_due: Notify,
+}
+
+struct Window {
+    timer: StallTimer<Instant>,
+    sent_sequence: u64,
+    sent_at: Instant,
+    unanswered_count: usize,
+}
+
+impl MirrorSource {
+    /// Runs until the mirror can take no more of this segment. A lost connection is dialed again,
+    /// which needs no directory.
+    pub(crate) async fn run_link(
+        self: Arc<Self>,
+        pipeline: Arc<Pipeline>,
+        link: Arc<Link>,
+        connection: Connection,
+    ) {
+        let (mut connection, mut failure_count) = (Ok(connection), 0);
+        loop {
+            let Err(error) = match connection {
+                Ok(connection) => self.run_exchange(&pipeline, &link, connection).await,
+                Err(error) => Err(error),
+            };
+            failure_count = if link.state.lock().problem.is_some() { failure_count + 1 } else { 0 };
+            self.set_problem(&link, Some(error.clone()));
+            if !matches!(error, MirrorError::Unreachable(_) | MirrorError::Silent) {
+                return;
+            }
+            sleep(RETRY_BACKOFF.compute_delay(failure_count)).await;
+            connection = self.connect(&link.address).await;
+        }
+    }
+
+    async fn run_exchange(
+        &self,
+        pipeline: &Pipeline,
+        link: &Link,
+        connection: Connection,
+    ) -> Result<Infallible, MirrorError> {
+        let mut timer = StallTimer::new(SUSPICION_TIMEOUT);
+        timer.set_round_trip(self.placement.lock().get_measurements(&link.address).1);
+        let sent_sequence = link.state.lock().synced_sequence;
+        let window = Window { timer, sent_sequence, sent_at: Instant::now(), unanswered_count: 0 };
+        let (window, heartbeat_due) = (Mutex::new(window), Notify::new());
+        let exchange = Exchange { source: self, pipeline, link, window, heartbeat_due };
+        tokio::select! {
+            // After a pause of this process, an answer that has arrived precedes the timer.
+            biased;
+            result = exchange.receive_answers(connection.responses) => result,
+            result = exchange.send_entries(connection.requests, sent_sequence) => result,
+            result = exchange.watch_silence() => result,
+        }
+    }
+
+    fn set_problem(&self, link: &Link, problem: Option<MirrorError>) {
+        let mut state = link.state.lock();
+        if state.problem != problem {
+            state.problem = problem;
+            self.link_changed.notify_waiters();
+        }
+    }
+}
+
+impl Exchange<'_> {
+    async fn send_entries(
+        &self,
+        mut requests: RequestWriter,
+        mut sequence: u64,
+    ) -> Result<Infallible, MirrorError> {
+        let handle = self.link.handle;
+        let cipher = Cipher::derive(&self.source.options.key, handle.id);
+        let mut entry_added = self.pipeline.entry_added.subscribe();
+        let mut is_heartbeat_due = true;
+        loop {
+            entry_added.mark_unchanged();
+            let (records, last_sequence) =
+                self.pipeline.list_records(sequence).ok_or(MirrorError::Lagging)?;
+            if last_sequence == sequence && !is_heartbeat_due {
+                tokio::select! {
+                    _ = entry_added.changed() => {}
+                    () = self.heartbeat_due.notified() => is_heartbeat_due = true,
+                }
+                continue;
+            }
+            is_heartbeat_due = false;
+            let mut frames = encrypt_frames(&cipher, &records).into_iter();
+            while let Some(blocks) = frames.next() {
+                if frames.len() == 0 {
+                    sequence = last_sequence;
+                }
+                self.record_request(sequence);
+                requests.send(MirrorRequest::Append { handle, sequence, blocks }).await?;
+            }
+        }
+    }
+
+    fn record_request(&self, sequence: u64) {
+        let (mut window, now) = (self.window.lock(), Instant::now());
+        (window.sent_sequence, window.sent_at) = (sequence, now);
+        window.unanswered_count += 1;
+        window.timer.start(now);
+    }
+
+    async fn receive_answers(
+        &self,
+        mut responses: ResponseReader,
+    ) -> Result<Infallible, MirrorError> {
+        loop {
+            let response = responses.receive_arrival().await?;
+            let mut window = self.window.lock();
+            window.timer.record_progress(Instant::now());
+            match response {
+                None => {}
+                Some(MirrorResponse::Synced { sequence, append_count })
+                    if sequence <= window.sent_sequence
+                        && append_count <= window.unanswered_count =>
+                {
+                    window.unanswered_count -= append_count;
+                    if window.unanswered_count == 0 {
+                        window.timer.stop();
+                    }
+                    self.link.state.lock().synced_sequence = sequence;
+                    self.pipeline.handle_mirror_sync(
+                        self.link.handle.id,
+                        self.link.index,
+                        sequence,
+                    );
+                }
+                Some(_) => return Err(MirrorError::UnexpectedResponse),
+            }
+            self.source.set_problem(self.link, None);
+        }
+    }
+
+    /// Silence only raises a suspicion, and the connection stays open, so a mirror that was merely
+    /// slow ends it by answering.
+    async fn watch_silence(&self) -> Result<Infallible, MirrorError> {
+        loop {
+            let now = Instant::now();
+            let (timer, sent_at) = {
+                let window = self.window.lock();
+                (window.timer, window.sent_at)
+            };
+            match timer.get_silence_start() {
+                Some(start) if now - start >= RECONNECT_TIMEOUT => return Err(MirrorError::Silent),
+                Some(_) if timer.is_expired(now) => {
+                    self.source.set_problem(self.link, Some(MirrorError::Silent));
+                }
+                None if now - sent_at >= HEARTBEAT_INTERVAL => self.heartbeat_due.notify_one(),
+                _ => {}
+            }
+            let deadline = timer.get_deadline().filter(|&deadline| deadline > now);
+            sleep_until(deadline.unwrap_or(now + SUSPICION_TIMEOUT)).await;
+        }
+    }
+}
+
+/// After this silence, plus a round trip, the relay prepares a switch.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(400);
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(15);
+/// An idle relay replaces a failed mirror too, so that its data is on two disks again.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,0 +1,241 @@
+//! The commit path: each group goes to the local log and to the links at once, and is applied when
+//! both have it. The next group waits for the local disk only.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::watch;
+use vireo_mirror_rules::{ChainKey, LocalLog, Record, Source};
+use vireo_protocol::mirror::{FRAME_BLOCK_BYTES, SegmentId};
+use vireo_storage::{CommitError, CommitLog, CommitQueue, Database, Group, StoreError};
+
+use crate::local::add_head;
+
+pub(crate) struct Pipeline {
+    pub queue: CommitQueue,
+    /// Changes with each new entry.
+    pub entry_added: watch::Sender<()>,
+    state: Mutex<State>,
+    confirmed: Condvar,
+}
+
+/// The threads of a pipeline. Dropping it closes the pipeline.
+pub(crate) struct PipelineThreads {
+    pub pipeline: Arc<Pipeline>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+struct State {
+    rules: Source,
+    /// The groups that are not applied yet. The commit queue bounds their size.
+    groups: VecDeque<PendingGroup>,
+    /// The entries after `released_sequence`: a record, or `None` for a barrier.
+    entries: VecDeque<Option<Record>>,
+    entry_bytes: usize,
+    released_sequence: u64,
+    /// The current segment, and the sequence that each of its mirrors has synced.
+    synced_sequences: (SegmentId, Vec<u64>),
+    is_closed: bool,
+}
+
+struct PendingGroup {
+    sequence: u64,
+    group: Group,
+    /// The index and the batch to apply, unless the group is a barrier.
+    commit: Option<(u64, Bytes)>,
+}
+
+impl Pipeline {
+    /// Starts to commit after the confirmed position of `rules`, which is the end of `log`.
+    pub fn start(
+        database: &Database,
+        log: CommitLog,
+        rules: Source,
+        chain_key: ChainKey,
+    ) -> Result<PipelineThreads, StoreError> {
+        let head = LocalLog { tail: rules.confirmed_position(), writer_id: rules.writer_id() };
+        let pipeline = Arc::new(Self {
+            queue: CommitQueue::new(database),
+            entry_added: watch::Sender::new(()),
+            state: Mutex::new(State {
+                rules,
+                groups: VecDeque::new(),
+                entries: VecDeque::new(),
+                entry_bytes: 0,
+                released_sequence: 0,
+                synced_sequences: (SegmentId(0), Vec::new()),
+                is_closed: false,
+            }),
+            confirmed: Condvar::new(),
+        });
+        let mut threads = PipelineThreads { pipeline: pipeline.clone(), threads: Vec::new() };
+        threads.threads.push(database.spawn_thread("commit-log", {
+            let pipeline = pipeline.clone();
+            move || pipeline.close_on_error(pipeline.write_log(log, &chain_key, head))
+        })?);
+        threads.threads.push(database.spawn_thread("commit-apply", {
+            let database = database.clone();
+            move || pipeline.close_on_error(pipeline.apply_groups(&database))
+        })?);
+        Ok(threads)
+    }
+
+    /// Calls the rules, and acts on the entries that they confirm.
+    pub fn update_rules<T>(&self, update: impl FnOnce(&mut Source) -> T) -> T {
+        self.update_state(|state| update(&mut state.rules))
+    }
+
+    /// Prepares for the links of a new segment. Returns the sequence after which they start.
+    pub fn start_segment(&self, segment: SegmentId, mirror_count: usize) -> u64 {
+        let mut state = self.state.lock();
+        state.synced_sequences = (segment, vec![state.released_sequence; mirror_count]);
+        state.released_sequence
+    }
+
+    pub fn handle_mirror_sync(&self, segment: SegmentId, mirror_index: usize, sequence: u64) {
+        self.update_state(|state| {
+            state.rules.handle_mirror_sync(segment, mirror_index, sequence);
+            if state.synced_sequences.0 == segment {
+                state.synced_sequences.1[mirror_index] = sequence;
+            }
+        });
+    }
+
+    /// Returns the records of the next entries after `sequence`, about one frame of them, and the
+    /// last sequence of those entries. Returns `None` if they have been released.
+    pub fn list_records(&self, mut sequence: u64) -> Option<(Vec<Record>, u64)> {
+        let state = self.state.lock();
+        let start = sequence.checked_sub(state.released_sequence)? as usize;
+        let (mut records, mut byte_count) = (Vec::new(), 0);
+        for entry in state.entries.range(start..) {
+            sequence += 1;
+            records.extend(entry.clone());
+            byte_count += get_entry_bytes(entry);
+            if byte_count >= FRAME_BLOCK_BYTES {
+                break;
+            }
+        }
+        Some((records, sequence))
+    }
+
+    fn write_log(
+        &self,
+        mut log: CommitLog,
+        chain_key: &ChainKey,
+        mut head: LocalLog,
+    ) -> Result<(), StoreError> {
+        while let Some(group) = self.queue.take_group() {
+            let payload = Some(group.payload().clone()).filter(|payload| !payload.is_empty());
+            let record = payload.map(|payload| chain_key.create_record(head.tail, payload));
+            let commit = record.as_ref().map(|record| {
+                head.tail = record.position();
+                (head.tail.index, add_head(record.payload(), head))
+            });
+            let mut state = self.state.lock();
+            if state.is_closed {
+                break;
+            }
+            let sequence = state.rules.add_entry(head.tail);
+            state.entry_bytes += get_entry_bytes(&record);
+            state.entries.push_back(record);
+            state.groups.push_back(PendingGroup { sequence, group, commit: commit.clone() });
+            drop(state);
+            self.entry_added.send_replace(());
+            if let Some((_, batch)) = commit {
+                log.append(&batch)?;
+            }
+            self.update_rules(|rules| rules.handle_local_sync(sequence));
+        }
+        Ok(())
+    }
+
+    fn apply_groups(&self, database: &Database) -> Result<(), StoreError> {
+        while let Some(PendingGroup { group, commit, .. }) = self.take_confirmed_group() {
+            match commit {
+                Some((index, batch)) => database.apply(index, &batch, Bytes::new())?,
+                None => database.check_failure()?,
+            }
+            group.complete(Ok(()));
+        }
+        Ok(())
+    }
+
+    fn take_confirmed_group(&self) -> Option<PendingGroup> {
+        let mut state = self.state.lock();
+        while !state.is_closed {
+            let confirmed_sequence = state.rules.confirmed_sequence();
+            match state.groups.pop_front_if(|group| group.sequence <= confirmed_sequence) {
+                None => self.confirmed.wait(&mut state),
+                group => return group,
+            }
+        }
+        None
+    }
+
+    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let previous_sequence = state.rules.confirmed_sequence();
+        let result = update(&mut state);
+        state.release_entries();
+        let has_confirmed = state.rules.confirmed_sequence() > previous_sequence;
+        drop(state);
+        if has_confirmed {
+            self.confirmed.notify_one();
+        }
+        result
+    }
+
+    fn close_on_error(&self, result: Result<(), StoreError>) -> Result<(), StoreError> {
+        result.inspect_err(|error| self.close(CommitError::Failed(error.to_string())))
+    }
+
+    /// Fails every commit that is not being applied. They stay in the log, for the next start.
+    fn close(&self, error: CommitError) {
+        self.queue.close(error.clone());
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        let groups = std::mem::take(&mut state.groups);
+        drop(state);
+        self.confirmed.notify_one();
+        groups.into_iter().for_each(|pending| pending.group.complete(Err(error.clone())));
+    }
+}
+
+impl State {
+    /// Keeps a confirmed entry only for a mirror that lags, and only up to a limit.
+    fn release_entries(&mut self) {
+        let slowest_sequence = self.synced_sequences.1.iter().copied().min().unwrap_or(u64::MAX);
+        while self.released_sequence < self.rules.confirmed_sequence()
+            && (self.released_sequence < slowest_sequence || self.entry_bytes > MAX_RETAINED_BYTES)
+            && let Some(entry) = self.entries.pop_front()
+        {
+            self.entry_bytes -= get_entry_bytes(&entry);
+            self.released_sequence += 1;
+        }
+    }
+}
+
+impl PipelineThreads {
+    /// Closes the pipeline, and blocks until it no longer uses the log or the database.
+    pub fn join(mut self) {
+        let threads = std::mem::take(&mut self.threads);
+        drop(self);
+        threads.into_iter().for_each(|thread| thread.join().expect("spawn_thread catches panics"));
+    }
+}
+
+impl Drop for PipelineThreads {
+    fn drop(&mut self) {
+        self.pipeline.close(CommitError::Closed);
+    }
+}
+
+fn get_entry_bytes(entry: &Option<Record>) -> usize {
+    ENTRY_OVERHEAD_BYTES + entry.as_ref().map_or(0, |record| record.payload().len())
+}
+
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+const MAX_RETAINED_BYTES: usize = 16 << 20;

@@ -1,0 +1,324 @@
+//! A running writer: it replaces mirrors that fail, and stops gracefully.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio_util::sync::CancellationToken;
+use vireo_mirror_rules::RegisterOutcome;
+use vireo_protocol::mirror::{
+    MAX_SEGMENT_COUNT, MirrorAddress, MirrorOperation, MirrorRegister, SegmentId,
+};
+use vireo_reliability::Backoff;
+use vireo_storage::{CommitError, Urgency};
+
+use crate::client::MirrorError;
+use crate::link::{Link, LinkState};
+use crate::pipeline::Pipeline;
+use crate::start::Writer;
+use crate::survey::OpenMirror;
+use crate::{MirrorSource, RETRY_BACKOFF, SourceError, SourceNode, SourceState, run_blocking};
+
+struct Supervisor<'a> {
+    source: &'a Arc<MirrorSource>,
+    pipeline: Arc<Pipeline>,
+    register: Arc<Mutex<MirrorRegister>>,
+    /// The links and the maintenance of the current segment.
+    tasks: JoinSet<()>,
+    /// Kept until it is proposed, so that abandoned switches leave one empty segment on a mirror.
+    next_segment: SegmentId,
+    /// The times of the last switches.
+    switch_times: VecDeque<Instant>,
+    /// When a damaged store may be repaired.
+    repair_at: Instant,
+}
+
+impl MirrorSource {
+    /// Commits until `stop` is cancelled, or until the relay needs a new start: to repair its store,
+    /// or to replace a full register.
+    pub(crate) async fn serve(
+        self: &Arc<Self>,
+        writer: Writer,
+        node: &impl SourceNode,
+        stop: &CancellationToken,
+        repair_at: Instant,
+    ) -> Result<(), SourceError> {
+        let Writer { log, rules, register, mirrors } = writer;
+        let database = self.options.database.clone();
+        let threads = Pipeline::start(&database, log, rules, self.chain_key.clone())?;
+        let queue = threads.pipeline.queue.clone();
+        let mut supervisor = Supervisor {
+            source: self,
+            pipeline: threads.pipeline.clone(),
+            register: Arc::default(),
+            tasks: JoinSet::new(),
+            next_segment: SegmentId(rand::random()),
+            switch_times: VecDeque::new(),
+            repair_at,
+        };
+        supervisor.start_segment(register, mirrors);
+        let result = tokio::select! {
+            () = stop.cancelled() => Ok(()),
+            Err(error) = node.start_term(&queue) => Err(error.into()),
+            result = supervisor.replace_mirrors() => result,
+        };
+        node.end_term();
+        if result.is_ok() {
+            let (sender, closed) = tokio::sync::oneshot::channel();
+            queue.create_writer().commit_with(Urgency::Immediate, move |_| {
+                queue.close(CommitError::Closed);
+                let _ = sender.send(());
+            });
+            let close_segment = async {
+                let _ = closed.await;
+                supervisor.append_segment(Vec::new()).await
+            };
+            // Without this segment, the next start only has to seal the mirrors first.
+            let _ = timeout_at(Instant::now() + STOP_TIMEOUT, close_segment).await;
+        }
+        supervisor.tasks.shutdown().await;
+        self.progress.lock().links.clear();
+        self.update_status(|status| status.state = SourceState::Starting);
+        let close_store = move || {
+            threads.join();
+            database.write_checkpoint()
+        };
+        let close_result = run_blocking(close_store).await;
+        result.and(close_result.map_err(SourceError::from))
+    }
+}
+
+impl Supervisor<'_> {
+    /// Returns once the relay needs a new start.
+    async fn replace_mirrors(&mut self) -> Result<(), SourceError> {
+        loop {
+            let is_stalled = self.is_stalled();
+            let prepare_switch = async {
+                match is_stalled {
+                    true => self.prepare_replacement().await.map(Some),
+                    false => self.prepare_improvement().await,
+                }
+            };
+            let mirrors = tokio::select! {
+                biased;
+                () = self.wait_for_change(is_stalled) => {
+                    self.source.update_status(|status| status.wait_reason = None);
+                    continue;
+                }
+                mirrors = prepare_switch => mirrors?,
+            };
+            let has_space = self.register.lock().segments.len() < MAX_SEGMENT_COUNT;
+            let Some(mirrors) = mirrors.filter(|_| has_space) else { return Ok(()) };
+            for link in self.source.list_links() {
+                if let Some(problem) = &link.state.lock().problem {
+                    tracing::warn!("replacing {}: {problem}", link.address);
+                }
+            }
+            self.append_segment(mirrors).await?;
+            self.source.update_status(|status| status.switch_count += 1);
+            self.switch_times.push_front(Instant::now());
+            self.switch_times.truncate(MAX_COUNTED_SWITCH_COUNT);
+        }
+    }
+
+    /// Opens the next segment on any mirrors, while commits wait.
+    ///
+    /// The switch happens only if another mirror syncs, and the directory answers, while the old
+    /// mirror stays silent. Load on this machine or its link delays those too, so it causes none.
+    async fn prepare_replacement(&self) -> Result<Vec<OpenMirror>, SourceError> {
+        let links = self.source.list_links();
+        let may_recover =
+            links.iter().any(|link| link.state.lock().problem == Some(MirrorError::Silent));
+        let grace_period = GRACE_BACKOFF.compute_delay(self.count_excess_switches(GRACE_WINDOW));
+        let switch_at = Instant::now() + if may_recover { grace_period } else { Duration::ZERO };
+        let mut failure_count = 0;
+        loop {
+            let working_mirrors = self.list_working_mirrors();
+            self.source.update_candidates();
+            let candidates = self.source.placement.lock().list_replacements(&working_mirrors);
+            if let Some(mirrors) = self.open_segment(candidates, REPLACEMENT_DELAY).await? {
+                sleep_until(switch_at).await;
+                return Ok(mirrors);
+            }
+            sleep(RETRY_BACKOFF.compute_delay(failure_count)).await;
+            failure_count += 1;
+        }
+    }
+
+    /// Waits, while commits continue, until better mirrors have opened the next segment. Returns
+    /// `None` if the store is to be repaired instead.
+    async fn prepare_improvement(&self) -> Result<Option<Vec<OpenMirror>>, SourceError> {
+        let options = &self.source.options;
+        loop {
+            sleep(IMPROVEMENT_INTERVAL).await;
+            let links = self.source.list_links();
+            if options.database.has_found_damage()
+                && self.source.get_status().state == SourceState::Protected
+                && Instant::now() >= self.repair_at
+            {
+                tracing::error!("the store is damaged; the relay restores it from its mirror");
+                return Ok(None);
+            }
+            let delay =
+                IMPROVEMENT_BACKOFF.compute_delay(self.count_excess_switches(IMPROVEMENT_WINDOW));
+            if self.switch_times.front().is_some_and(|time| time.elapsed() < delay) {
+                continue;
+            }
+            let working_mirrors = self.list_working_mirrors();
+            let best =
+                self.source.placement.lock().select_best(&working_mirrors, options.config.count);
+            let has_failed_mirror = working_mirrors.len() < links.len();
+            let is_better =
+                has_failed_mirror || best.iter().any(|mirror| !working_mirrors.contains(mirror));
+            let candidates = match best.len() < options.config.quorum {
+                true => self.source.placement.lock().list_replacements(&working_mirrors),
+                false => best,
+            };
+            if (is_better || links.is_empty())
+                && let Some(mirrors) = self.open_segment(candidates, IMPROVEMENT_DELAY).await?
+                && (has_failed_mirror
+                    || mirrors.iter().any(|mirror| !working_mirrors.contains(&mirror.address)))
+            {
+                return Ok(Some(mirrors));
+            } else if is_better || links.is_empty() {
+                sleep(IMPROVEMENT_DELAY).await;
+            } else {
+                self.source.update_status(|status| status.wait_reason = None);
+            }
+        }
+    }
+
+    /// Returns `None` if too few `candidates` answer. It also waits for the directory, because a
+    /// proposal suspends the current mirrors until it is answered.
+    async fn open_segment(
+        &self,
+        candidates: Vec<MirrorAddress>,
+        delay: Duration,
+    ) -> Result<Option<Vec<OpenMirror>>, SourceError> {
+        let epoch = self.pipeline.update_rules(|rules| rules.next_epoch());
+        let mut opening = pin!(async {
+            let result =
+                self.source.open_mirrors(self.next_segment, epoch, candidates, delay).await;
+            Ok(result.map_err(|reason| self.source.set_wait_reason(reason)).ok())
+        });
+        let read_register = async {
+            let register = self.source.call_directory(MirrorOperation::Read).await?.register;
+            match self.pipeline.update_rules(|rules| rules.handle_register(&register)) {
+                RegisterOutcome::Unchanged => Ok(()),
+                _ => Err(SourceError::RunningCopy),
+            }
+        };
+        Ok(tokio::try_join!(&mut opening, read_register)?.0)
+    }
+
+    /// Makes `mirrors` the current ones. With none, it records a graceful stop.
+    async fn append_segment(&mut self, mirrors: Vec<OpenMirror>) -> Result<(), SourceError> {
+        let id = std::mem::replace(&mut self.next_segment, SegmentId(rand::random()));
+        let quorum = self.source.options.config.quorum.min(mirrors.len());
+        let segment_mirrors: Vec<_> = mirrors.iter().map(OpenMirror::to_segment_mirror).collect();
+        let segment = self.pipeline.update_rules(|rules| {
+            let is_needed = quorum > 0 || !rules.is_unmirrored();
+            is_needed.then(|| rules.propose_segment(id, segment_mirrors, quorum))?
+        });
+        let Some(segment) = segment else { return Ok(()) };
+        let operation = MirrorOperation::Append { segment, is_self_contained: false };
+        let register = self.source.call_directory(operation).await?.register;
+        if self.pipeline.update_rules(|rules| rules.handle_register(&register))
+            != RegisterOutcome::Activated
+        {
+            return Err(SourceError::RunningCopy);
+        }
+        self.start_segment(register, mirrors);
+        Ok(())
+    }
+
+    fn start_segment(&mut self, register: MirrorRegister, mirrors: Vec<OpenMirror>) {
+        let (source, mut links) = (self.source, Vec::new());
+        let synced_sequence = mirrors
+            .first()
+            .map_or(0, |first| self.pipeline.start_segment(first.handle.id, mirrors.len()));
+        (self.register, self.tasks) = (Arc::new(Mutex::new(register)), JoinSet::new());
+        for (index, OpenMirror { address, handle, connection }) in mirrors.into_iter().enumerate() {
+            tracing::info!(epoch = handle.epoch, "commits go to {address}");
+            let state = Mutex::new(LinkState { synced_sequence, ..LinkState::default() });
+            let link = Arc::new(Link { address, handle, index, state });
+            self.tasks.spawn(source.clone().run_link(
+                self.pipeline.clone(),
+                link.clone(),
+                connection,
+            ));
+            self.tasks.spawn(source.clone().run_backfill(link.clone(), self.register.clone()));
+            links.push(link);
+        }
+        let state = if links.is_empty() { SourceState::Unmirrored } else { SourceState::Copying };
+        if !links.is_empty() {
+            self.tasks
+                .spawn(source.clone().drop_old_segments(links.clone(), self.register.clone()));
+        }
+        let mut progress = source.progress.lock();
+        (progress.status.state, progress.status.wait_reason, progress.links) = (state, None, links);
+    }
+
+    /// Also ranks the others last, except a mirror that has restarted and still has its data.
+    fn list_working_mirrors(&self) -> Vec<MirrorAddress> {
+        let mut working_mirrors = Vec::new();
+        for link in self.source.list_links() {
+            let LinkState { problem, is_damaged, .. } = &*link.state.lock();
+            if problem.is_none() && !is_damaged {
+                working_mirrors.push(link.address.clone());
+            } else if *is_damaged
+                || !matches!(
+                    problem,
+                    Some(
+                        MirrorError::Unreachable(_)
+                            | MirrorError::Refused(vireo_protocol::mirror::MirrorRefusal::Sealed)
+                    )
+                )
+            {
+                self.source.placement.lock().record_failure(&link.address, Instant::now());
+            }
+        }
+        working_mirrors
+    }
+
+    fn is_stalled(&self) -> bool {
+        let links = self.source.list_links();
+        let working_links = links.iter().filter(|link| link.state.lock().problem.is_none());
+        !links.is_empty() && working_links.count() < self.source.options.config.quorum
+    }
+
+    async fn wait_for_change(&self, was_stalled: bool) {
+        loop {
+            let changed = self.source.link_changed.notified();
+            if self.is_stalled() != was_stalled {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    /// Returns how many switches within `window` exceed what a few real faults explain.
+    fn count_excess_switches(&self, window: Duration) -> u32 {
+        let recent = self.switch_times.iter().filter(|time| time.elapsed() < window);
+        recent.skip(EXPECTED_SWITCH_COUNT).count() as u32
+    }
+}
+
+/// How long a silent mirror has left once it is suspected. It doubles if switches are frequent.
+const GRACE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(400), Duration::from_secs(10));
+const GRACE_WINDOW: Duration = Duration::from_secs(30);
+/// The pause between a switch and one that is not forced.
+const IMPROVEMENT_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(10));
+const IMPROVEMENT_WINDOW: Duration = Duration::from_hours(2);
+const IMPROVEMENT_INTERVAL: Duration = Duration::from_millis(500);
+const EXPECTED_SWITCH_COUNT: usize = 4;
+const MAX_COUNTED_SWITCH_COUNT: usize = 16;
+/// The silence after which the next candidate is asked, while commits wait and otherwise.
+const REPLACEMENT_DELAY: Duration = Duration::from_millis(200);
+const IMPROVEMENT_DELAY: Duration = Duration::from_secs(5);
+/// A graceful stop does not wait for an unreachable mirror or directory.
+const STOP_TIMEOUT: Duration = Duration::from_millis(1500);

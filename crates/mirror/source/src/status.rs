@@ -1,0 +1,199 @@
+//! The health of a relay's mirrors, for operators and metrics.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vireo_metrics::{Registry, register_counter_fn, register_gauge_fn};
+use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
+
+use crate::MirrorSource;
+use crate::link::Link;
+
+/// Whether a relay's saved messages would survive the loss of its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SourceState {
+    /// The relay is comparing its disk with its mirrors.
+    #[default]
+    Starting,
+    /// It is reading its data from a mirror.
+    Restoring,
+    /// It has data from before it was mirrored, and serves until it finds a mirror with room.
+    Unmirrored,
+    /// New commits are mirrored, and older data is being copied.
+    Copying,
+    /// Every mirror holds a complete copy.
+    Protected,
+    /// Too few mirrors answer, so the relay confirms nothing.
+    Stalled,
+}
+
+/// The state of a relay's own mirrors.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SourceStatus {
+    /// The summary.
+    pub state: SourceState,
+    /// What the relay waits for, if anything.
+    pub wait_reason: Option<String>,
+    /// The mirrors of the current segment.
+    pub mirrors: Vec<MirrorHealth>,
+    /// How much the current or last restore has read.
+    pub restored_bytes: u64,
+    /// An upper bound on what it reads.
+    pub restore_total_bytes: u64,
+    /// Changes of mirrors since the process started.
+    pub switch_count: u64,
+    /// Damaged copies found since the process started.
+    pub damage_count: u64,
+    /// Checkpoint data sent since the process started.
+    pub checkpoint_bytes: u64,
+}
+
+/// One mirror, as its relay sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MirrorHealth {
+    /// The mirror.
+    #[serde(flatten)]
+    pub address: MirrorAddress,
+    /// Whether it alone holds a complete, undamaged copy.
+    pub is_complete: bool,
+    /// The shortest recent round trip.
+    pub round_trip_ms: f64,
+    /// The size of the relay's data on it.
+    pub stored_bytes: u64,
+    /// By how much that may grow.
+    pub available_bytes: u64,
+    /// Why it does not sync commits, if it does not.
+    pub error: Option<String>,
+}
+
+impl MirrorHealth {
+    /// Returns the used fraction of the space that the mirror offers to this relay.
+    pub fn get_quota_fraction(&self) -> f64 {
+        1.0 - self.available_bytes as f64
+            / (self.stored_bytes as f64 + self.available_bytes as f64).max(1.0)
+    }
+}
+
+/// The mutable part of the status.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// Without `mirrors`, and with `Copying` for as long as `links` decide the state.
+    pub status: SourceStatus,
+    pub links: Vec<Arc<Link>>,
+    /// The mirrors for which a start is waiting.
+    pub silent_mirrors: Vec<MirrorAddress>,
+    /// Those for which the operator has told it not to wait.
+    pub lost_mirrors: Vec<MirrorAddress>,
+}
+
+impl MirrorSource {
+    /// Returns the current status.
+    pub fn get_status(&self) -> SourceStatus {
+        let links = self.list_links();
+        let mut status = self.progress.lock().status.clone();
+        let describe_link = |link: &Arc<Link>| {
+            let (offer, round_trip) = self.placement.lock().get_measurements(&link.address);
+            let state = link.state.lock();
+            MirrorHealth {
+                address: link.address.clone(),
+                is_complete: state.first_needed_epoch > 0 && !state.is_damaged,
+                round_trip_ms: round_trip.as_secs_f64() * 1000.0,
+                stored_bytes: offer.stored_bytes,
+                available_bytes: offer.available_bytes,
+                error: state.problem.as_ref().map(ToString::to_string),
+            }
+        };
+        status.mirrors = links.iter().map(describe_link).collect();
+        if status.state == SourceState::Copying {
+            let working_mirrors = status.mirrors.iter().filter(|mirror| mirror.error.is_none());
+            if working_mirrors.count() < self.options.config.quorum {
+                status.state = SourceState::Stalled;
+            } else if status.mirrors.iter().all(|mirror| mirror.is_complete) {
+                status.state = SourceState::Protected;
+            }
+        }
+        status
+    }
+
+    /// Adds the `mirror_` metrics to `registry`.
+    pub fn register_metrics(self: &Arc<Self>, registry: &mut Registry) {
+        type Sampler = fn(SourceStatus) -> f64;
+        let gauges: [(&str, &str, Sampler); 7] = [
+            ("protected", "Whether every mirror of this relay holds a complete copy", |status| {
+                (status.state == SourceState::Protected).into()
+            }),
+            (
+                "stalled",
+                "Whether the relay confirms nothing because it has no working mirror",
+                |status| {
+                    matches!(status.state, SourceState::Stalled | SourceState::Starting).into()
+                },
+            ),
+            ("last_resort", "Whether a mirror of this relay is on a directory node", |status| {
+                status
+                    .mirrors
+                    .iter()
+                    .any(|mirror| mirror.address.kind == MirrorKind::Directory)
+                    .into()
+            }),
+            ("stored_bytes", "Size of this relay's data on its mirrors", |status| {
+                status.mirrors.iter().map(|mirror| mirror.stored_bytes as f64).sum()
+            }),
+            (
+                "quota_used_ratio",
+                "Used fraction of the space on this relay's fullest mirror",
+                |status| {
+                    status.mirrors.iter().map(MirrorHealth::get_quota_fraction).fold(0.0, f64::max)
+                },
+            ),
+            ("round_trip_seconds", "Round trip to this relay's most distant mirror", |status| {
+                status
+                    .mirrors
+                    .iter()
+                    .map(|mirror| mirror.round_trip_ms / 1000.0)
+                    .fold(0.0, f64::max)
+            }),
+            ("restored_bytes", "Data that the current or last restore has read", |status| {
+                status.restored_bytes as f64
+            }),
+        ];
+        let counters: [(&str, &str, Sampler); 3] = [
+            ("switches", "Changes of this relay's mirrors", |status| status.switch_count as f64),
+            ("damaged_copies", "Copies of this relay's data that failed a check", |status| {
+                status.damage_count as f64
+            }),
+            ("checkpoint_bytes", "Checkpoint data sent to mirrors", |status| {
+                status.checkpoint_bytes as f64
+            }),
+        ];
+        let registry = registry.sub_registry_with_prefix("mirror");
+        let sample = |get_value: Sampler| {
+            let source = self.clone();
+            move || get_value(source.get_status())
+        };
+        for (name, help, get_value) in gauges {
+            register_gauge_fn(registry, name, help, sample(get_value));
+        }
+        for (name, help, get_value) in counters {
+            register_counter_fn(registry, name, help, sample(get_value));
+        }
+    }
+
+    pub(crate) fn list_links(&self) -> Vec<Arc<Link>> {
+        self.progress.lock().links.clone()
+    }
+
+    pub(crate) fn update_status(&self, update: impl FnOnce(&mut SourceStatus)) {
+        update(&mut self.progress.lock().status);
+    }
+
+    /// Logs a reason when it changes, not at each attempt.
+    pub(crate) fn set_wait_reason(&self, reason: String) {
+        let wait_reason = &mut self.progress.lock().status.wait_reason;
+        if wait_reason.as_ref() != Some(&reason) {
+            tracing::warn!("{reason}");
+            *wait_reason = Some(reason);
+        }
+    }
+}

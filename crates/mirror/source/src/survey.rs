@@ -1,0 +1,200 @@
+//! Probes candidate mirrors, and opens a new segment on the first that answer.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+use vireo_protocol::RelayId;
+use vireo_protocol::mirror::{
+    MAX_MIRROR_ADDRESS_BYTES, MirrorAddress, MirrorKind, MirrorOffer, MirrorRequest,
+    MirrorResponse, SegmentHandle, SegmentId, SegmentMirror,
+};
+
+use crate::client::{Connection, MirrorError};
+use crate::config::MAX_LABEL_BYTES;
+use crate::placement::MAX_CANDIDATE_COUNT;
+use crate::{MirrorSource, SourceOptions};
+
+/// A mirror that has synced the creation of a segment.
+pub(crate) struct OpenMirror {
+    pub address: MirrorAddress,
+    pub handle: SegmentHandle,
+    pub connection: Connection,
+}
+
+impl OpenMirror {
+    pub fn to_segment_mirror(&self) -> SegmentMirror {
+        SegmentMirror { address: self.address.clone(), boot_id: self.handle.boot_id }
+    }
+}
+
+impl MirrorSource {
+    /// Keeps the ranking of candidates current, so that a switch needs no survey. After a first
+    /// burst it costs one handshake in each `PROBE_CREDIT_INTERVAL`, unless a mirror is missing.
+    pub(crate) async fn survey_candidates(&self) -> Infallible {
+        let (mut credit_count, started_at) = (MAX_PROBE_COUNT, Instant::now());
+        let mut credited_at = started_at;
+        loop {
+            let links = self.list_links();
+            let preferred = links.iter().filter(|link| link.address.kind != MirrorKind::Directory);
+            let is_searching = preferred.count() < self.options.config.count;
+            let is_credit_due = credited_at.elapsed() >= PROBE_CREDIT_INTERVAL;
+            if is_credit_due {
+                (credit_count, credited_at) =
+                    (MAX_PROBE_COUNT.min(credit_count + 1), Instant::now());
+            }
+            if is_searching || is_credit_due || credited_at == started_at {
+                self.update_candidates();
+            }
+            let mut due = self.placement.lock().list_due_probes(Instant::now());
+            due.truncate(MAX_PROBE_COUNT);
+            due.retain(|address| match address.kind {
+                MirrorKind::Standalone => true,
+                MirrorKind::Directory => is_searching,
+                MirrorKind::Relay => {
+                    credit_count.checked_sub(1).map(|count| credit_count = count).is_some()
+                        || is_searching
+                }
+            });
+            join_all(due.iter().map(|address| self.probe_candidate(address))).await;
+            sleep(SURVEY_INTERVAL).await;
+        }
+    }
+
+    /// Reads the candidates from the configuration, the descriptors and the directory's members.
+    pub(crate) fn update_candidates(&self) {
+        let SourceOptions { config, descriptors, directory, blocklist, key, database, .. } =
+            &self.options;
+        let create_address =
+            |kind, key, address: &String| MirrorAddress { kind, key, address: address.clone() };
+        let federation = directory.get_federation();
+        let mut fixed: Vec<_> = self.list_links().iter().map(|link| link.address.clone()).collect();
+        for mirror in &config.standalone {
+            fixed.push(create_address(MirrorKind::Standalone, mirror.id, &mirror.address));
+        }
+        for address in &federation.directory_addresses {
+            fixed.push(create_address(MirrorKind::Directory, RelayId(federation.id.0), address));
+        }
+        let mut addresses = fixed.clone();
+        for descriptor in descriptors.sample_descriptors(MAX_CANDIDATE_COUNT, key.to_id()) {
+            for address in descriptor.peer_addresses.iter().take(MAX_NODES_PER_RELAY) {
+                addresses.push(create_address(MirrorKind::Relay, descriptor.relay, address));
+            }
+        }
+        addresses.retain(|mirror| {
+            mirror.address.len() <= MAX_MIRROR_ADDRESS_BYTES && !blocklist.contains(&mirror.key)
+        });
+        let store_bytes = database.collect_statistics().disk_bytes;
+        let mut placement = self.placement.lock();
+        placement.store_bytes = store_bytes;
+        placement.update_candidates(addresses, |mirror| {
+            let descriptor = descriptors.get_cached(mirror.key);
+            fixed.contains(mirror)
+                || descriptor.is_some_and(|known| known.peer_addresses.contains(&mirror.address))
+        });
+    }
+
+    /// Creates segment `id` on the first of `candidates` that answer: `mirror.count` of them if
+    /// possible, and at least `mirror.quorum`. After each silence of `delay`, one more is asked.
+    pub(crate) async fn open_mirrors(
+        &self,
+        id: SegmentId,
+        epoch: u64,
+        candidates: Vec<MirrorAddress>,
+        delay: Duration,
+    ) -> Result<Vec<OpenMirror>, String> {
+        let (count, quorum) = (self.options.config.count, self.options.config.quorum);
+        let (mut candidates, mut attempts) = (candidates.into_iter(), FuturesUnordered::new());
+        let (mut opened, mut errors, mut start_count) =
+            (Vec::<OpenMirror>::new(), Vec::new(), count);
+        while opened.len() < count {
+            for address in candidates.by_ref().take(start_count) {
+                attempts
+                    .push(async move { (self.open_mirror(&address, id, epoch).await, address) });
+            }
+            start_count = 1;
+            match timeout(delay, attempts.next()).await {
+                // One process may have two addresses.
+                Ok(Some((Ok(mirror), _)))
+                    if opened.iter().any(|other| other.handle == mirror.handle) => {}
+                Ok(Some((Ok(mirror), _))) => {
+                    opened.push(mirror);
+                    start_count = 0;
+                }
+                Ok(Some((Err(error), address))) => {
+                    self.placement.lock().record_failure(&address, Instant::now());
+                    errors.push(format!("{address}: {error}"));
+                }
+                Ok(None) => break,
+                Err(_) if opened.len() >= quorum => break,
+                Err(_) => {}
+            }
+        }
+        if opened.len() < quorum {
+            errors.sort();
+            return Err(format!("no mirror is available; {}", errors.join("; ")));
+        }
+        Ok(opened)
+    }
+
+    /// Asks for the mirror's offer, and records it with the round trip.
+    pub(crate) async fn fetch_offer(
+        &self,
+        connection: &mut Connection,
+        address: &MirrorAddress,
+    ) -> Result<MirrorOffer, MirrorError> {
+        let sent_at = Instant::now();
+        match connection.call(MirrorRequest::GetOffer).await? {
+            MirrorResponse::Offer(offer)
+                if offer
+                    .failure_domain
+                    .as_ref()
+                    .is_none_or(|label| label.len() <= MAX_LABEL_BYTES) =>
+            {
+                let now = Instant::now();
+                self.placement.lock().record_offer(address, offer.clone(), now - sent_at, now);
+                Ok(offer)
+            }
+            _ => Err(MirrorError::UnexpectedResponse),
+        }
+    }
+
+    async fn open_mirror(
+        &self,
+        address: &MirrorAddress,
+        id: SegmentId,
+        epoch: u64,
+    ) -> Result<OpenMirror, MirrorError> {
+        let mut connection = self.connect(address).await?;
+        let offer = self.fetch_offer(&mut connection, address).await?;
+        self.placement.lock().check_offer(&offer).map_err(MirrorError::Unsuitable)?;
+        let handle = SegmentHandle { id, epoch, boot_id: offer.boot_id };
+        connection.append_blocks(handle, Vec::new()).await?;
+        Ok(OpenMirror { address: address.clone(), handle, connection })
+    }
+
+    async fn probe_candidate(&self, address: &MirrorAddress) {
+        let probe = async {
+            let mut connection = self.connect(address).await?;
+            // The first answer may wait for the mirror's own request to the directory.
+            for _ in 0..PROBE_SAMPLE_COUNT {
+                self.fetch_offer(&mut connection, address).await?;
+            }
+            Ok::<_, MirrorError>(())
+        };
+        if !matches!(timeout(PROBE_TIMEOUT, probe).await, Ok(Ok(()))) {
+            self.placement.lock().record_failure(address, Instant::now());
+        }
+    }
+}
+
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_CREDIT_INTERVAL: Duration = Duration::from_secs(10);
+/// With a probability of 98%, this many random relays include one of the nearest eighth.
+const MAX_PROBE_COUNT: usize = 32;
+const PROBE_SAMPLE_COUNT: usize = 3;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_NODES_PER_RELAY: usize = 5;

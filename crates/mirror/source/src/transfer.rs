@@ -1,0 +1,210 @@
+//! Bulk transfers: checkpoint parts to a mirror, and authenticated reads from it.
+
+use std::pin::pin;
+
+use tokio::sync::mpsc;
+use vireo_mirror_rules::{
+    ChainKey, Cipher, Coverage, IntegrityError, LogRange, PartLabel, Record, RecordDecoder,
+    SegmentCopy,
+};
+use vireo_protocol::mirror::{
+    Block, FRAME_BLOCK_BYTES, LogPosition, MirrorRegister, MirrorRequest, MirrorResponse,
+    ReadRange, SegmentHandle, SegmentId, SegmentSummary,
+};
+use vireo_storage::{Database, FORMAT_VERSION};
+
+use crate::client::{Connection, MirrorError};
+use crate::{MirrorSource, run_blocking};
+
+/// One request of a restore or a check.
+#[derive(Clone, Copy)]
+pub(crate) struct PlannedRead {
+    pub mirror_index: usize,
+    pub segment: SegmentId,
+    pub range: ReadRange,
+    /// An upper bound on its size.
+    pub byte_count: u64,
+    /// The end of a part's hash chain.
+    part_tail: Option<LogPosition>,
+}
+
+/// A [`PlannedRead`] in progress.
+pub(crate) struct RecordReader<'a> {
+    connection: &'a mut Connection,
+    read: PlannedRead,
+    decoder: RecordDecoder,
+    last_index: u64,
+    last_position: Option<LogPosition>,
+}
+
+/// Returns the reads of the log after `index`, if `coverage` has all of it.
+pub(crate) fn plan_log_reads(coverage: &Coverage, index: u64) -> Option<Vec<PlannedRead>> {
+    let convert_range = |LogRange { copy, first_index, last_index }| PlannedRead {
+        mirror_index: copy.mirror_index,
+        segment: copy.segment,
+        range: ReadRange::Log { first_index, last_index },
+        byte_count: copy.log_bytes,
+        part_tail: None,
+    };
+    Some(coverage.get_log_after(index)?.into_iter().map(convert_range).collect())
+}
+
+/// Returns the reads of the whole state, if `coverage` is complete.
+pub(crate) fn plan_full_reads(coverage: &Coverage) -> Option<Vec<PlannedRead>> {
+    let parts = coverage.parts.iter().map(|(copy, part)| PlannedRead {
+        mirror_index: copy.mirror_index,
+        segment: copy.segment,
+        range: ReadRange::Part(part.id),
+        byte_count: part.byte_count,
+        part_tail: Some(part.label.tail),
+    });
+    let log = plan_log_reads(coverage, coverage.checkpoint_index)?;
+    coverage.is_complete.then(|| parts.chain(log).collect())
+}
+
+/// Returns the blocks of `records` in at least one frame.
+pub(crate) fn encrypt_frames(cipher: &Cipher, records: &[Record]) -> Vec<Vec<Block>> {
+    let (mut frames, mut frame, mut frame_bytes) = (Vec::new(), Vec::new(), 0);
+    for block in records.iter().flat_map(|record| cipher.encrypt_record(record)) {
+        if frame_bytes >= FRAME_BLOCK_BYTES {
+            frames.push(std::mem::take(&mut frame));
+            frame_bytes = 0;
+        }
+        frame_bytes += block.get_max_encoded_length();
+        frame.push(block);
+    }
+    frames.push(frame);
+    frames
+}
+
+impl MirrorSource {
+    pub(crate) fn convert_summaries(
+        &self,
+        register: &MirrorRegister,
+        mirror_index: usize,
+        summaries: &[SegmentSummary],
+    ) -> Vec<SegmentCopy> {
+        SegmentCopy::from_summaries(register, mirror_index, summaries, |segment, part| {
+            Cipher::derive(&self.options.key, segment).decrypt_value(&part.label)
+        })
+    }
+
+    /// Sends the rows of the last checkpoint from `start_key` on as one part. Returns the key at
+    /// which the next part starts, or `None` after the last row.
+    pub(crate) async fn upload_part(
+        &self,
+        connection: &mut Connection,
+        handle: SegmentHandle,
+        start_key: Vec<u8>,
+    ) -> Result<Option<Vec<u8>>, MirrorError> {
+        let (request_sender, mut requests) = mpsc::channel(2);
+        let (database, chain_key) = (self.options.database.clone(), self.chain_key.clone());
+        let cipher = Cipher::derive(&self.options.key, handle.id);
+        let encode = pin!(run_blocking(move || {
+            let send_request =
+                |request| request_sender.blocking_send(request).map_err(|_| MirrorError::Silent);
+            encode_part(&database, &chain_key, &cipher, handle, start_key, send_request)
+        }));
+        let (window, mut unanswered) = mpsc::channel(UPLOAD_WINDOW_FRAME_COUNT);
+        let Connection { requests: writer, responses } = connection;
+        let send = async move {
+            while let Some(request) = requests.recv().await
+                && window.send(()).await.is_ok()
+            {
+                if let MirrorRequest::WritePart { blocks, .. } = &request {
+                    let byte_count: usize = blocks.iter().map(|block| block.ciphertext.len()).sum();
+                    self.update_status(|status| status.checkpoint_bytes += byte_count as u64);
+                }
+                writer.send(request).await?;
+            }
+            Ok(())
+        };
+        let receive = async {
+            while unanswered.recv().await.is_some() {
+                responses.receive().await?;
+            }
+            Ok(())
+        };
+        Ok(tokio::try_join!(encode, send, receive)?.0)
+    }
+
+    pub(crate) async fn start_read<'a>(
+        &self,
+        connection: &'a mut Connection,
+        read: PlannedRead,
+    ) -> Result<RecordReader<'a>, MirrorError> {
+        let (first_index, last_index) = match read.range {
+            ReadRange::Log { first_index, last_index } => (first_index, last_index),
+            ReadRange::Part(_) => (1, read.part_tail.map_or(0, |tail| tail.index)),
+        };
+        connection.requests.send(MirrorRequest::Read(read.segment, read.range)).await?;
+        let decoder =
+            RecordDecoder::new(Cipher::derive(&self.options.key, read.segment), first_index);
+        Ok(RecordReader { connection, read, decoder, last_index, last_position: None })
+    }
+}
+
+impl RecordReader<'_> {
+    /// Returns the next authentic records, or `None` once exactly the planned ones have arrived.
+    pub async fn receive_records(&mut self) -> Result<Option<Vec<Record>>, MirrorError> {
+        let mut records = Vec::new();
+        let response = self.connection.responses.receive().await?;
+        let is_done = response == MirrorResponse::Done;
+        match response {
+            MirrorResponse::Done => {}
+            MirrorResponse::Blocks(blocks) => {
+                for block in blocks {
+                    records.extend(self.decoder.add_block(block)?);
+                }
+            }
+            _ => return Err(MirrorError::UnexpectedResponse),
+        }
+        self.last_position = records.last().map(Record::position).or(self.last_position);
+        let received_index = self.decoder.next_index() - 1;
+        let is_other_part =
+            self.read.part_tail.zip(self.last_position).is_some_and(|(tail, last)| tail != last);
+        if received_index > self.last_index
+            || (is_done && (received_index < self.last_index || is_other_part))
+        {
+            return Err(IntegrityError::Missing(self.decoder.next_index()).into());
+        }
+        Ok((!is_done).then_some(records))
+    }
+}
+
+/// Reads and encrypts one part, and passes its requests to `send_request`. Blocks.
+fn encode_part(
+    database: &Database,
+    chain_key: &ChainKey,
+    cipher: &Cipher,
+    handle: SegmentHandle,
+    start_key: Vec<u8>,
+    send_request: impl Fn(MirrorRequest) -> Result<(), MirrorError>,
+) -> Result<Option<Vec<u8>>, MirrorError> {
+    let mut batches = database.read_checkpoint(&start_key);
+    let store_bytes = database.collect_statistics().disk_bytes;
+    let part_bytes = (store_bytes / PART_COUNT).clamp(MIN_PART_BYTES, MAX_PART_BYTES);
+    let (mut tail, mut byte_count) = (LogPosition { index: 0, hash: rand::random() }, 0);
+    while byte_count < part_bytes
+        && let Some(batch) = batches.next().transpose()?
+    {
+        byte_count += batch.len() as u64;
+        let record = chain_key.create_record(tail, batch);
+        tail = record.position();
+        for blocks in encrypt_frames(cipher, &[record]) {
+            send_request(MirrorRequest::WritePart { handle, blocks })?;
+        }
+    }
+    let (index, end_key) = (batches.position().index, batches.peek_key()?);
+    let label =
+        PartLabel { format_version: FORMAT_VERSION, index, start_key, end_key, tail, store_bytes };
+    send_request(MirrorRequest::FinishPart { handle, label: cipher.encrypt_value(&label) })?;
+    Ok(label.end_key)
+}
+
+/// A mirror holds about two parts more than a whole checkpoint while they are replaced.
+const PART_COUNT: u64 = 16;
+const MIN_PART_BYTES: u64 = 2 << 20;
+const MAX_PART_BYTES: u64 = 1 << 30;
+/// Unanswered frames wait in socket buffers, not in either process.
+const UPLOAD_WINDOW_FRAME_COUNT: usize = 16;
