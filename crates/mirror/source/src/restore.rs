@@ -256,7 +256,9 @@ fn install_records(
             match frames.blocking_recv() {
                 Some(records) => frame = records?.into_iter(),
                 None => {
-                    return Some(Err(StoreError::InvalidSnapshot("the download has failed".into())));
+                    return Some(Err(StoreError::InvalidSnapshot(
+                        "the download has failed".into(),
+                    )));
                 }
             }
         }

@@ -49,6 +49,20 @@ pub struct SourceStatus {
     pub checkpoint_bytes: u64,
 }
 
+impl SourceStatus {
+    /// Returns why the relay confirms nothing, if that is so.
+    pub fn check_committing(&self) -> Result<(), String> {
+        let default_reason = match self.state {
+            SourceState::Starting | SourceState::Restoring => {
+                "the relay is asking the directory and its mirrors whether its data is current"
+            }
+            SourceState::Stalled => "the relay is replacing a mirror that has failed",
+            _ => return Ok(()),
+        };
+        Err(self.wait_reason.as_deref().unwrap_or(default_reason).to_owned())
+    }
+}
+
 /// One mirror, as its relay sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MirrorHealth {

@@ -26,13 +26,8 @@ impl History {
         is_replicated: bool,
         random_value: u64,
     ) -> Result<Self, LeaseError> {
+        check_owner(state, relay)?;
         let head = match HEAD.read(state)? {
-            Some(head) if head.receipt.relay != relay => {
-                return Err(LeaseError::OtherRelay {
-                    stored: head.receipt.relay,
-                    configured: relay,
-                });
-            }
             Some(head) if head.is_replicated && is_replicated => head,
             previous => {
                 let durable_index = previous.map_or(0, |head| head.receipt.durable_index) + 1;
@@ -89,6 +84,16 @@ impl History {
     }
 }
 
+/// Fails if another relay than `relay` has started on this store.
+pub fn check_owner(source: &mut impl RowSource, relay: RelayId) -> Result<(), LeaseError> {
+    match HEAD.read(source)? {
+        Some(head) if head.receipt.relay != relay => {
+            Err(LeaseError::OtherRelay { stored: head.receipt.relay, configured: relay })
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Returns whether a relay has started on this store, and has not refused it as rolled back.
 pub fn has_usable_history(source: &mut impl RowSource) -> Result<bool, ReadError> {
     Ok(HEAD.read(source)?.is_some() && EVIDENCE.read(source)?.is_none())
@@ -117,10 +122,8 @@ pub fn list_forked_boots(
     Ok(boot_ids)
 }
 
-pub(crate) fn contains_receipt(
-    source: &mut impl RowSource,
-    receipt: &Receipt,
-) -> Result<bool, ReadError> {
+/// Returns whether this store contains every commit that `receipt` covers.
+pub fn contains_receipt(source: &mut impl RowSource, receipt: &Receipt) -> Result<bool, ReadError> {
     let last_index = build_boot_key(receipt.boot_id).read(source)?;
     Ok(last_index.is_some_and(|last_index| receipt.durable_index <= last_index))
 }

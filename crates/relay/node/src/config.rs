@@ -10,6 +10,8 @@ use crate::api::{AdmissionConfig, ApiConfig, RateLimitConfig};
 use serde::Deserialize;
 use vireo_config::{ConfigError, load_toml, resolve_path, validate_address};
 use vireo_metrics::MetricsConfig;
+use vireo_mirror_host::HostConfig;
+use vireo_mirror_source::MirrorConfig;
 use vireo_protocol::RelayId;
 use vireo_replication::ReplicationConfig;
 use vireo_storage::StoreConfig;
@@ -47,6 +49,12 @@ pub struct RelayConfig {
     /// The store's memory.
     #[serde(default)]
     pub storage: StoreConfig,
+    /// This relay's mirrors. A replicated relay has none.
+    #[serde(default)]
+    pub mirror: MirrorConfig,
+    /// What this node offers as a mirror of other relays.
+    #[serde(default)]
+    pub mirror_host: HostConfig,
     /// The node's replication group, if the relay has several nodes.
     pub replication: Option<ReplicationConfig>,
 }
@@ -62,6 +70,7 @@ impl RelayConfig {
         }
         config.api.resolve_paths(path);
         validate_address("peers.address", &config.peers.address)
+            .and(config.mirror.validate_values())
             .and(config.replication.as_mut().map_or(Ok(()), |section| section.resolve_paths(path)))
             .map_err(|cause| ConfigError::new_invalid(path, cause))?;
         Ok(config)

@@ -15,6 +15,7 @@ mod leader;
 mod lease;
 mod link;
 mod metrics;
+mod mirror;
 mod node;
 mod partition;
 mod redirects;

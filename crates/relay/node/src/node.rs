@@ -8,7 +8,10 @@ use crate::api::ServerOptions;
 use anyhow::Context;
 use tokio::task::{JoinError, JoinSet};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 use vireo_metrics::Registry;
+use vireo_mirror_host::NodeNeeds;
+use vireo_protocol::mirror::MIRROR_PROTOCOL;
 use vireo_protocol::{ApiError, ErrorCode};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
@@ -20,13 +23,19 @@ use crate::{Leader, Relay, RelayConfig};
 ///
 /// It runs one partition for each worker thread of the runtime, up to 16.
 pub async fn run(config: RelayConfig, shutdown: CancellationToken) -> anyhow::Result<()> {
-    let relay = Arc::new(Relay::open(config).await?);
+    let Some(result) = shutdown.run_until_cancelled(Relay::open(config)).await else {
+        return Ok(());
+    };
+    let (relay, log) = result.map(|(relay, log)| (Arc::new(relay), log))?;
     let mut services = start_services(&relay)?;
+    // Not among the services, because it commits until the replica shuts down.
+    let mut mirrors = AbortOnDropHandle::new(tokio::spawn(relay.clone().run_mirrors(log)));
     tracing::info!(relay = %relay.id, url = relay.config.api.url, "started");
     let result = tokio::select! {
         () = shutdown.cancelled() => Ok(()),
         error = relay.replica.wait_for_failure() => Err(error.into()),
         result = run_terms(&relay) => result,
+        Err(error) = async { (&mut mirrors).await? } => Err(error),
         Some(result) = services.join_next() => result?,
     };
     stop_leader(&relay, &ApiError::new(ErrorCode::Unavailable, "the node is shutting down")).await;
@@ -42,8 +51,12 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
     let config = &relay.config;
     let mut services = JoinSet::new();
     let identity = Identity::from_seed(&relay.key.to_seed());
-    let listener = Listener::bind(config.peers.listen, &identity, vireo_protocol::PEER_PROTOCOL)
-        .context("peers.listen")?;
+    let listener = Listener::bind_protocols(
+        config.peers.listen,
+        &identity,
+        &[vireo_protocol::PEER_PROTOCOL, MIRROR_PROTOCOL],
+    )
+    .context("peers.listen")?;
     let links = accept_links(relay.clone(), listener);
     services.spawn(async {
         links.await;
@@ -79,7 +92,11 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
 
 async fn serve_admin_api(relay: Arc<Relay>, registry: Arc<Registry>) -> anyhow::Result<()> {
     let replication_routes = crate::replication::build_routes(relay.replica.clone());
-    let extra_routes = relay.drain.build_routes().merge(replication_routes);
+    let extra_routes = relay
+        .drain
+        .build_routes()
+        .merge(replication_routes)
+        .merge(crate::mirror::build_routes(relay.clone()));
     let RelayConfig { admin, data_directory, .. } = &relay.config;
     crate::admin::serve(admin, data_directory, relay.clone(), registry, extra_routes).await
 }
@@ -138,6 +155,8 @@ async fn monitor_disk(relay: Arc<Relay>) -> anyhow::Result<()> {
         let statistics = relay.replica.database().collect_statistics();
         // Compaction rewrites part of the store before it frees the old files.
         let reserved_bytes = (statistics.disk_bytes / 10).max(MIN_RESERVED_DISK_BYTES);
+        let is_closing = relay.is_draining.load(Relaxed);
+        relay.mirroring.host.set_node_needs(NodeNeeds { reserved_bytes, is_closing });
         let has_disk_space = statistics.available_bytes >= reserved_bytes;
         if relay.has_disk_space.swap(has_disk_space, Relaxed) && !has_disk_space {
             tracing::error!(
@@ -153,6 +172,7 @@ async fn monitor_disk(relay: Arc<Relay>) -> anyhow::Result<()> {
 /// A follower is ready once it has caught up and holds a lease;
 /// a leader once others can find it and it serves.
 fn check_readiness(relay: &Relay) -> Result<(), String> {
+    relay.check_mirrors()?;
     let status = relay.replica.subscribe_status().borrow().clone();
     status.check_readiness().map_err(|error| error.to_string())?;
     if status.is_replicated && !status.is_leader {
@@ -169,8 +189,13 @@ impl Relay {
             .map_or(create_no_lease_error().detail, |error| error.to_string())
     }
 
+    fn check_mirrors(&self) -> Result<(), String> {
+        self.get_mirror_status().map_or(Ok(()), |status| status.check_committing())
+    }
+
     /// Tells the operator why devices and peers cannot use this node.
     pub(crate) fn check_serving(&self) -> Result<(), String> {
+        self.check_mirrors()?;
         self.get_leader().map_err(|error| error.detail)?;
         self.get_serving_leader().map_err(|_| self.describe_missing_lease())?;
         if !self.is_descriptor_published.load(Relaxed) {

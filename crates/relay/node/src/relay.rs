@@ -14,10 +14,11 @@ use vireo_directory_client::{ClientOptions, DescriptorCache, DirectoryClient};
 use vireo_protocol::{
     ApiError, ErrorCode, FederationId, RelayDescriptor, RelayId, Route, SecretKey, Signed,
 };
-use vireo_replication::{Replica, ReplicaOptions};
+use vireo_replication::{ExternalLog, Replica, ReplicaOptions};
 use vireo_transport::{Dialer, Identity};
 
 use crate::metrics::Metrics;
+use crate::mirror::{Mirroring, open_replica};
 use crate::routes::RouteCache;
 use crate::{Leader, RelayConfig};
 
@@ -30,6 +31,7 @@ pub struct Relay {
     pub(crate) id: RelayId,
     pub(crate) federation: FederationId,
     pub(crate) replica: Replica,
+    pub(crate) mirroring: Mirroring,
     pub(crate) directory: DirectoryClient,
     pub(crate) descriptors: DescriptorCache,
     pub(crate) lease: Lease,
@@ -51,32 +53,34 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub(crate) async fn open(config: RelayConfig) -> anyhow::Result<Self> {
+    pub(crate) async fn open(config: RelayConfig) -> anyhow::Result<(Self, Option<ExternalLog>)> {
         let key = read_key_file(&config.key_file)?;
         let federation = read_federation_file(&config.federation_file)?;
         let source_address = config.peers.source_address;
-        let replica = Replica::open(ReplicaOptions {
+        let options =
+            ClientOptions { key: key.clone(), source_address, ..ClientOptions::default() };
+        let directory = DirectoryClient::new(federation.clone(), options);
+        let options = ReplicaOptions {
             data_directory: config.data_directory.clone(),
             store: config.storage.clone(),
             replication: config.replication.clone(),
             seed: key.to_seed(),
             source_address,
             service_addresses: vec![config.api.url.clone(), config.peers.address.clone()],
-        })
-        .await?;
-        let options =
-            ClientOptions { key: key.clone(), source_address, ..ClientOptions::default() };
-        let directory = DirectoryClient::new(federation.clone(), options);
+        };
+        let (replica, log) = open_replica(&config, options, &[], &directory).await?;
+        let descriptors = DescriptorCache::new(directory.clone());
         let partition_count =
             tokio::runtime::Handle::current().metrics().num_workers().min(SLOT_COUNT);
-        Ok(Self {
+        let relay = Self {
             core_config: config
                 .limits
                 .apply_to(vireo_core::Config::new(key.to_id(), federation.delivery_window())),
             partition_count,
             id: key.to_id(),
             federation: federation.id,
-            descriptors: DescriptorCache::new(directory.clone()),
+            mirroring: Mirroring::start(&config, &key, &replica, &directory, &descriptors)?,
+            descriptors,
             lease: Lease::new(key.clone(), directory.clone(), replica.clone()),
             last_claims: RwLock::default(),
             drain: Drain::default(),
@@ -94,7 +98,8 @@ impl Relay {
             key,
             replica,
             directory,
-        })
+        };
+        Ok((relay, log))
     }
 
     /// Returns this node's leader state, or an error if this node does not lead.

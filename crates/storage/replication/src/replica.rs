@@ -1,8 +1,10 @@
 //! The handle through which an application uses its store, replicated or not.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use tokio::sync::{Mutex, watch};
+use tokio_util::sync::CancellationToken;
 use vireo_state::Migration;
 use vireo_storage::{Database, Store, StoreError};
 
@@ -14,7 +16,9 @@ use crate::network::LeaderRequest;
 use crate::node_thread::{NodeThread, StartMode};
 use crate::signals::Signals;
 use crate::startup::check_conversion;
-use crate::{Bootstrap, ReplicaOptions, ReplicationConfig, ReplicationError, Status, Term};
+use crate::{
+    Bootstrap, ExternalLog, ReplicaOptions, ReplicationConfig, ReplicationError, Status, Term,
+};
 
 /// One node's store. Clones share it, and dropping the last one releases the data directory.
 #[derive(Clone)]
@@ -31,6 +35,7 @@ struct Shared {
 
 enum Backend {
     SingleNode(Store),
+    ExternalLog { stop: CancellationToken, stopped: CancellationToken },
     Replicated(NodeThread),
 }
 
@@ -48,12 +53,8 @@ impl Replica {
         let signals = Arc::<Signals>::default();
         let (directory, store_config) = (options.data_directory.clone(), options.store.clone());
         let (database, backend) = match options.replication.clone() {
-            None if NodeState::read_from(&directory)?.is_some() => {
-                let problem = "belongs to a replication group, but the configuration has no \
-                               [replication] section";
-                return Err(create_directory_error(&directory, problem));
-            }
             None => {
+                check_single_node(&directory)?;
                 let store = run_blocking(move || Store::open(&directory, &store_config)).await?;
                 let result = run_migrations(store.commit_queue(), migrations).await?;
                 result.map_err(ReplicationError::from_failure)?;
@@ -87,6 +88,27 @@ impl Replica {
             migrations,
             signals,
         })))
+    }
+
+    /// Opens the database of a single node, but not its log. The holder of the [`ExternalLog`]
+    /// replays and writes that, and starts the terms.
+    pub async fn open_with_external_log(
+        options: ReplicaOptions,
+        migrations: &'static [Migration],
+    ) -> Result<(Self, ExternalLog), ReplicationError> {
+        let (directory, store_config) = (options.data_directory.clone(), options.store.clone());
+        check_single_node(&directory)?;
+        let database = run_blocking(move || Database::open(&directory, &store_config)).await?;
+        let (signals, stop, stopped) =
+            <(Arc<Signals>, CancellationToken, CancellationToken)>::default();
+        let log = ExternalLog {
+            signals: signals.clone(),
+            migrations,
+            stop: stop.clone(),
+            _stopped: stopped.clone().drop_guard(),
+        };
+        let backend = Mutex::new(Some(Backend::ExternalLog { stop, stopped }));
+        Ok((Self(Arc::new(Shared { backend, database, options, migrations, signals })), log))
     }
 
     /// Returns the applied state. It may be arbitrarily old until [`Status::is_ready`].
@@ -146,6 +168,11 @@ impl Replica {
     /// Transfers leadership if this node leads a group, ends the term, and closes the log.
     pub async fn shut_down(&self) {
         let backend = self.0.backend.lock().await.take();
+        if let Some(Backend::ExternalLog { stop, stopped }) = &backend {
+            self.0.database.request_stop();
+            stop.cancel();
+            stopped.cancelled().await;
+        }
         let result = tokio::task::spawn_blocking(move || drop(backend)).await;
         let reason =
             result.map_or_else(ReplicationError::from_failure, |()| ReplicationError::Closed);
@@ -155,7 +182,7 @@ impl Replica {
     async fn send_to_leader(&self, request: LeaderRequest) -> Result<(), ReplicationError> {
         let node = match &*self.0.backend.lock().await {
             Some(Backend::Replicated(thread)) => thread.node.upgrade(),
-            Some(Backend::SingleNode(_)) => {
+            Some(_) => {
                 return Err(ReplicationError::from_refusal("this node is not replicated"));
             }
             None => None,
@@ -167,8 +194,11 @@ impl Replica {
     async fn convert_backend(self, config: ReplicationConfig) -> Result<(), ReplicationError> {
         let Shared { backend, database, options, migrations, signals } = &*self.0;
         let mut backend = backend.lock().await;
-        if !matches!(*backend, Some(Backend::SingleNode(_))) {
+        if matches!(*backend, None | Some(Backend::Replicated(_))) {
             return Err(ReplicationError::from_refusal("replication is already enabled"));
+        }
+        if signals.term.borrow().is_none() {
+            return Err(ReplicationError::from_refusal("the node is still starting"));
         }
         let mut thread =
             NodeThread::bind(options, config, database.clone(), migrations, signals.clone())
@@ -182,8 +212,16 @@ impl Replica {
         signals.update_status(|status| status.is_replicated = true);
         signals.end_term();
         let start = async {
-            if let Some(Backend::SingleNode(store)) = backend.take() {
-                run_blocking(move || store.into_database()).await?;
+            match backend.take() {
+                Some(Backend::SingleNode(store)) => {
+                    drop(run_blocking(move || store.into_database()).await?)
+                }
+                Some(Backend::ExternalLog { stop, stopped }) => {
+                    stop.cancel();
+                    stopped.cancelled().await;
+                    self.0.database.check_failure()?;
+                }
+                _ => {}
             }
             thread.start_node(StartMode::CreateGroup).await
         };
@@ -191,6 +229,13 @@ impl Replica {
         *backend = Some(Backend::Replicated(thread));
         Ok(())
     }
+}
+
+fn check_single_node(directory: &Path) -> Result<(), ReplicationError> {
+    let problem =
+        "belongs to a replication group, but the configuration has no [replication] section";
+    NodeState::read_from(directory)?
+        .map_or(Ok(()), |_| Err(create_directory_error(directory, problem)))
 }
 
 async fn run_blocking<T: Send + 'static>(

@@ -64,7 +64,7 @@ impl Lease {
     }
 
     /// Restores the directory addresses of the last run. Fails if a rollback has been recorded.
-    pub(super) fn load_stored_state(&self) -> Result<(), LeaseError> {
+    pub(crate) fn load_stored_state(&self) -> Result<(), LeaseError> {
         let mut reader = self.0.replica.database().reader();
         if !self.0.clock.has_held_lease() {
             self.0

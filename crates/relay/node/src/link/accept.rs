@@ -6,6 +6,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use vireo_core::LinkState;
 use vireo_link::{DialPurpose, Origin, create_hello, parse_hello};
+use vireo_protocol::mirror::MIRROR_PROTOCOL;
 use vireo_protocol::{LinkFrame, RelayDescriptor, RelayId, Signed};
 use vireo_transport::{Accepted, Listener};
 
@@ -22,6 +23,10 @@ pub(crate) async fn accept_links(relay: Arc<Relay>, mut listener: Listener) {
     let mut handshakes = JoinSet::new();
     loop {
         let accepted = listener.accept().await;
+        if accepted.has_protocol(MIRROR_PROTOCOL) {
+            relay.mirroring.host.accept_connection(accepted);
+            continue;
+        }
         while handshakes.try_join_next().is_some() {}
         let id = RelayId(accepted.peer_key);
         let permits =

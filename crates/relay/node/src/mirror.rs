@@ -1,0 +1,176 @@
+//! The relay as the source of its own mirrors, and as a mirror of other relays.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router};
+use vireo_directory_client::{DescriptorCache, DirectoryClient};
+use vireo_lease::LeaseError;
+use vireo_mirror_host::{HostOptions, MirrorHost};
+use vireo_mirror_source::{
+    MirrorSource, SourceError, SourceNode, SourceOptions, SourceStatus, clear_register, has_mirror,
+};
+use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
+use vireo_protocol::{ApiError, ErrorCode, Receipt, SecretKey, Signed};
+use vireo_replication::{ExternalLog, Replica, ReplicaOptions, ReplicationError};
+use vireo_state::Migration;
+use vireo_storage::{CommitQueue, Database, StoreError};
+
+use crate::api::Problem;
+use crate::{Relay, RelayConfig};
+
+/// Both roles of a node.
+pub(crate) struct Mirroring {
+    /// `None` if the node has started replicated, or with `mirror.enabled = false`.
+    pub source: Option<Arc<MirrorSource>>,
+    pub host: MirrorHost,
+}
+
+/// Opens the store, with an external log if it is mirrored. A mirrored store that is too damaged to
+/// open is replaced by an empty one, which the start then restores.
+pub(crate) async fn open_replica(
+    config: &RelayConfig,
+    options: ReplicaOptions,
+    migrations: &'static [Migration],
+    directory: &DirectoryClient,
+) -> anyhow::Result<(Replica, Option<ExternalLog>)> {
+    if !config.is_mirrored() {
+        return Ok((Replica::open_with_migrations(options, migrations).await?, None));
+    }
+    let (replica, log) = match Replica::open_with_external_log(options.clone(), migrations).await {
+        Err(ReplicationError::Store(error @ StoreError::Damaged { .. }))
+            if has_mirror(directory).await? =>
+        {
+            tracing::error!(%error, "the store is kept in the subdirectory `damaged` until it is restored from its mirror");
+            Database::move_damaged_files(&config.data_directory)?;
+            Replica::open_with_external_log(options, migrations).await?
+        }
+        result => result?,
+    };
+    Ok((replica, Some(log)))
+}
+
+impl RelayConfig {
+    fn is_mirrored(&self) -> bool {
+        self.mirror.enabled && self.replication.is_none()
+    }
+}
+
+impl Mirroring {
+    pub fn start(
+        config: &RelayConfig,
+        key: &SecretKey,
+        replica: &Replica,
+        directory: &DirectoryClient,
+        descriptors: &DescriptorCache,
+    ) -> anyhow::Result<Self> {
+        let blocklist = config.peers.blocklist.clone();
+        let source = config.is_mirrored().then(|| {
+            MirrorSource::new(SourceOptions {
+                config: config.mirror.clone(),
+                key: key.clone(),
+                database: replica.database().clone(),
+                directory: directory.clone(),
+                descriptors: descriptors.clone(),
+                dial_policy: config.peers.to_dial_policy(),
+                own_address: config.peers.address.clone(),
+                blocklist: blocklist.clone(),
+            })
+        });
+        let host = MirrorHost::start(HostOptions {
+            data_directory: config.data_directory.clone(),
+            key: key.clone(),
+            kind: MirrorKind::Relay,
+            config: config.mirror_host.clone(),
+            failure_domain: config.mirror.failure_domain.clone(),
+            directory: directory.clone(),
+            is_allowed: Box::new(move |relay| !blocklist.contains(&relay)),
+        })?;
+        Ok(Self { source, host })
+    }
+}
+
+impl Relay {
+    /// Commits through the mirrors until the replica stops `log`. A relay that serves without them,
+    /// from the start or once it has become a group, releases the mirrors that it had.
+    pub(crate) async fn run_mirrors(
+        self: Arc<Self>,
+        log: Option<ExternalLog>,
+    ) -> anyhow::Result<()> {
+        if let Some((source, log)) = self.mirroring.source.as_ref().zip(log) {
+            let result =
+                source.run(&MirroredRelay { relay: &self, log: &log }, log.stop_token()).await;
+            result.map_err(|error| self.convert_source_error(error))?;
+        }
+        if self.replica.wait_for_term().await.is_ok() {
+            // The lease proves that this store is not older than the mirrors' copy.
+            self.lease.wait_until_valid().await;
+            clear_register(&self.directory)
+                .await
+                .map_err(|error| self.convert_source_error(error))?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` unless commits wait for a mirror.
+    pub(crate) fn get_mirror_status(&self) -> Option<SourceStatus> {
+        let is_replicated = self.replica.subscribe_status().borrow().is_replicated;
+        self.mirroring.source.as_ref().filter(|_| !is_replicated).map(|source| source.get_status())
+    }
+
+    fn convert_source_error(&self, error: SourceError) -> anyhow::Error {
+        let error: anyhow::Error = match error {
+            SourceError::Rollback(receipt) => LeaseError::Rollback(receipt).into(),
+            SourceError::RunningCopy => LeaseError::RunningCopy.into(),
+            SourceError::Decommissioned => LeaseError::Decommissioned.into(),
+            error => error.into(),
+        };
+        error.context(format!(
+            "cannot serve from data_directory {}",
+            self.config.data_directory.display()
+        ))
+    }
+}
+
+struct MirroredRelay<'a> {
+    relay: &'a Relay,
+    log: &'a ExternalLog,
+}
+
+impl SourceNode for MirroredRelay<'_> {
+    fn prepare_start(&self) -> anyhow::Result<()> {
+        vireo_lease::check_owner(&mut self.relay.replica.database().reader(), self.relay.id)?;
+        match self.relay.lease.load_stored_state() {
+            // A restore may replace the store. Otherwise the lease refuses it later.
+            Err(LeaseError::Rollback(_)) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
+    fn contains_receipt(&self, receipt: Signed<Receipt>) -> anyhow::Result<bool> {
+        Ok(vireo_lease::contains_receipt(&mut self.relay.replica.database().reader(), &receipt)?)
+    }
+
+    async fn start_term(&self, queue: &CommitQueue) -> anyhow::Result<()> {
+        Ok(self.log.start_term(queue).await?)
+    }
+
+    fn end_term(&self) {
+        self.log.end_term();
+    }
+}
+
+pub(crate) fn build_routes(relay: Arc<Relay>) -> Router {
+    Router::new().route("/mirror/declare-lost", post(declare_mirrors_lost)).with_state(relay)
+}
+
+async fn declare_mirrors_lost(
+    relay: State<Arc<Relay>>,
+) -> Result<Json<Vec<MirrorAddress>>, Problem> {
+    let mirrors =
+        relay.mirroring.source.as_ref().map(|source| source.declare_silent_mirrors_lost());
+    let error =
+        ApiError::new(ErrorCode::InvalidRequest, "the relay's start is not waiting for a mirror");
+    Ok(Json(mirrors.filter(|mirrors| !mirrors.is_empty()).ok_or(error)?))
+}
