@@ -11,7 +11,7 @@ use vireo_protocol::{AccountRequest, Cursor, PushSubscription, Request};
 
 use crate::support::{RawSocket, TestAccount, TestFederation, apply_timeout, generate_texts};
 
-struct PushService {
+pub struct PushService {
     origin: String,
     requests: mpsc::UnboundedReceiver<(HeaderMap, Bytes)>,
 }
@@ -19,6 +19,12 @@ struct PushService {
 impl PushService {
     /// Starts a service that answers `status`, and subscribes the device of `account` to it.
     async fn start(account: &TestAccount, status: StatusCode) -> Self {
+        let service = Self::listen(status).await;
+        service.subscribe_device(account).await;
+        service
+    }
+
+    pub async fn listen(status: StatusCode) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let origin = format!("http://{}", listener.local_addr().unwrap());
         let (sender, requests) = mpsc::unbounded_channel();
@@ -29,22 +35,27 @@ impl PushService {
         tokio::spawn(
             axum::serve(listener, axum::Router::new().route("/push", handler)).into_future(),
         );
-        let service = Self { origin, requests };
-        service.subscribe_device(account).await;
-        service
+        Self { origin, requests }
+    }
+
+    pub fn to_subscription(&self) -> PushSubscription {
+        PushSubscription {
+            endpoint: format!("{}/push", self.origin),
+            vapid_key: Some(vec![7; 32].into()),
+        }
+    }
+
+    pub fn discard_wake_ups(&mut self) {
+        while self.requests.try_recv().is_ok() {}
     }
 
     async fn subscribe_device(&self, account: &TestAccount) {
-        let subscription = PushSubscription {
-            endpoint: format!("{}/push", self.origin),
-            vapid_key: Some(vec![7; 32].into()),
-        };
-        let request = AccountRequest::SetPushSubscription(Some(subscription));
+        let request = AccountRequest::SetPushSubscription(Some(self.to_subscription()));
         apply_timeout(account.session.update_account(request)).await.unwrap();
     }
 
     /// Waits for a valid wake-up and returns its VAPID public key.
-    async fn receive_wake_up(&mut self) -> String {
+    pub async fn receive_wake_up(&mut self) -> String {
         let (headers, body) = apply_timeout(self.requests.recv()).await.unwrap();
         assert!(body.is_empty() && headers.contains_key("ttl"), "{headers:?}");
         let authorization = headers["authorization"].to_str().unwrap();

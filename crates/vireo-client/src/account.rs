@@ -1,13 +1,13 @@
 //! Creating, moving and configuring the account.
 
 use vireo_protocol::{
-    AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, DeviceList, ErrorCode,
-    PlacementStatus, PushSubscription, RelayId, Route, SecretKey, Signed,
+    AccountId, AccountInfo, ApiError, CommittedRoute, DeviceList, ErrorCode, PlacementStatus,
+    RelayId, Route, SecretKey, Signed,
 };
 
 use crate::client::IncompleteProfile;
 use crate::profile::properties::Location;
-use crate::session::{Federation, RelayUrl, SessionOptions};
+use crate::session::{DeviceConfig, DeviceSession, Federation, RelayUrl, SessionOptions};
 use crate::{Client, ClientOptions, Error, Result};
 
 /// Gets each intermediate status of a registration, move or recovery, and each retried error.
@@ -110,29 +110,17 @@ impl Client {
         context.maintain_account().await?;
         Ok(route)
     }
+}
 
-    /// Blocks or unblocks `sender`. Its messages expire with the reason `sender_blocked`.
-    pub async fn set_blocked(&self, sender: AccountId, blocked: bool) -> Result<()> {
-        self.context.session.update_account(AccountRequest::SetBlocked { sender, blocked }).await
-    }
-
-    /// Sets or removes the Web Push endpoint that wakes this device while it is offline.
-    pub async fn set_push_subscription(
-        &self,
-        subscription: Option<PushSubscription>,
-    ) -> Result<()> {
-        self.context.session.update_account(AccountRequest::SetPushSubscription(subscription)).await
-    }
-
-    /// Closes the account permanently. Messages to it expire with the reason `account_closed`.
-    pub async fn close_account(&self) -> Result<()> {
-        let (key, home) =
-            (self.context.get_account_key()?, self.context.session.state().borrow().home);
-        let config = crate::session::DeviceConfig::new(self.account(), key.clone(), home, 0);
-        crate::session::DeviceSession::start(&self.context.federation, config)
-            .update_account(AccountRequest::CloseAccount)
-            .await
-    }
+/// Starts a session with the account key as its device key. It logs in whatever the device list says.
+pub(crate) fn start_account_key_session(
+    federation: &Federation,
+    account_key: &SecretKey,
+    home: RelayId,
+    route_version: u64,
+) -> DeviceSession {
+    let config = DeviceConfig::new(account_key.to_id(), account_key.clone(), home, route_version);
+    DeviceSession::start(federation, config)
 }
 
 /// Checks that the route and the device list in `info` are those of `account`, and returns the list.

@@ -11,6 +11,7 @@ use crate::crypto::opener::Recipient;
 use crate::crypto::prekeys::create_identity;
 use crate::crypto::ratchets::RunId;
 use crate::crypto::sealer::Sender;
+use crate::device_changes::{initialize_reports, list_active_ids, report_own_change};
 use crate::inbox::Inbox;
 use crate::outbox::key_fetch::MAX_CONCURRENT_QUERIES;
 use crate::outbox::priority_semaphore::PrioritySemaphore;
@@ -138,6 +139,7 @@ impl Client {
         };
         let federation = location.to_federation(options)?;
         let (account, device_key) = (identity.account, identity.to_device_key());
+        profile.write(move |database| initialize_reports(database, account)).await?;
         let (resolution_sender, resolutions) = mpsc::channel(MAX_QUEUED_RESOLUTIONS);
         let config = DeviceConfig {
             receipt: location.receipt,
@@ -233,6 +235,22 @@ impl IncompleteProfile {
             }
         });
         Ok(Self { identity: identity.await?, profile, options })
+    }
+
+    /// Like [`Self::complete`], for a device that has added itself to `previous`. Tells the account's
+    /// other devices.
+    pub async fn complete_and_report(
+        self,
+        location: Location,
+        previous: Option<&DeviceList>,
+        devices: Signed<DeviceList>,
+    ) -> Result<Client> {
+        let (mut previous, list) =
+            (previous.map(list_active_ids).unwrap_or_default(), devices.clone());
+        // An interrupted call may have added it.
+        previous.remove(&self.identity.to_device().id);
+        self.profile.write(move |database| report_own_change(database, &previous, &list)).await?;
+        self.complete(location, devices).await
     }
 
     /// Stores the account's location, starts the client and publishes its prekeys.

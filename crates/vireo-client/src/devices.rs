@@ -6,6 +6,7 @@ use vireo_protocol::{
 
 use crate::account::verify_account;
 use crate::client::Context;
+use crate::device_changes::{list_active_ids, report_own_change};
 use crate::profile::device_lists::remove_reinstated_devices;
 use crate::session::{DeviceSession, Federation};
 use crate::{Client, Error, Result};
@@ -69,8 +70,12 @@ impl Context {
             devices.push(revoked);
             Ok(())
         };
-        update_devices(&self.federation, &self.session, self.get_account_key()?, revoke).await?;
-        self.fetch_account().await.map(drop)
+        let list = update_devices(&self.federation, &self.session, self.get_account_key()?, revoke)
+            .await?;
+        let previous = list_active_ids(&list).into_iter().chain([device]).collect();
+        self.profile.write(move |database| report_own_change(database, &previous, &list)).await?;
+        self.outbox_wakeup.notify_one();
+        Ok(())
     }
 }
 

@@ -96,6 +96,13 @@ pub enum EntryKind {
     /// A position that the library has used for itself: a request to resend, a repeated message,
     /// or copies of sent messages. Applications ignore it.
     Control,
+    /// This account's device list has changed, other than by a link.
+    DevicesChanged {
+        /// The devices that are now active.
+        added: Vec<DeviceId>,
+        /// The devices that were revoked or replaced.
+        removed: Vec<DeviceId>,
+    },
 }
 
 /// Why an unreadable message is not sent again.

@@ -3,15 +3,16 @@
 use argon2::{Algorithm, Argon2, Params, Version};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{SecretKey, decode, encode};
+use vireo_protocol::{AccountSettings, SecretKey, decode, encode};
 
+use crate::account::start_account_key_session;
 use crate::client::IncompleteProfile;
 use crate::crypto::payload::{decrypt_once, encrypt_once};
 use crate::devices::add_device;
 use crate::profile::history::store_cursor;
 use crate::profile::properties::{Location, Property};
 use crate::profile::run_blocking;
-use crate::session::{DeviceConfig, DeviceSession};
+use crate::settings::StoredSettings;
 use crate::{Client, ClientOptions, Cursor, Error, Result};
 
 #[derive(Serialize, Deserialize)]
@@ -30,10 +31,15 @@ impl Client {
         let profile = &self.context.profile;
         let location = profile.read(Location::load).await?;
         let location = location.ok_or_else(|| Error::NoAccount(profile.directory.clone()))?;
+        let settings = profile.read(StoredSettings::load_or_default).await?.settings;
+        let settings = AccountSettings { push_subscriptions: Default::default(), ..settings };
         let salt = rand::random();
         let key = derive_key(passphrase, salt).await?;
-        let ciphertext =
-            encrypt_once(&key, PREFIX.as_bytes(), &encode(&KeyExport { account_seed, location }));
+        let ciphertext = encrypt_once(
+            &key,
+            PREFIX.as_bytes(),
+            &encode(&(KeyExport { account_seed, location }, settings)),
+        );
         Ok(format!("{PREFIX}{}", BASE64_STANDARD.encode([&salt[..], &ciphertext].concat())))
     }
 
@@ -50,16 +56,20 @@ impl Client {
         let (profile, account_key, location) =
             prepare_import(options.into(), export, passphrase).await?;
         let federation = location.to_federation(profile.options.clone())?;
-        // The home accepts the account key itself as a device that may change the device list.
-        let config = DeviceConfig::new(account_key.to_id(), account_key.clone(), location.home, 0);
-        let session = DeviceSession::start(&federation, config);
+        let session = start_account_key_session(&federation, &account_key, location.home, 0);
         let info = session.get_account().await?;
         let cursor =
             Cursor { incarnation: info.route.incarnation, position: info.acknowledged_position };
         profile.profile.write(move |database| store_cursor(database, cursor)).await?;
         let devices =
             add_device(&federation, &session, &account_key, profile.identity.to_device()).await?;
-        profile.complete(Location::new(&federation, info.route.home, 0), devices).await
+        profile
+            .complete_and_report(
+                Location::new(&federation, info.route.home, 0),
+                Some(&devices),
+                devices.clone(),
+            )
+            .await
     }
 }
 
@@ -75,16 +85,30 @@ pub(crate) async fn prepare_import(
             Error::InvalidArgument(format!("the exported key is not `{PREFIX}` followed by base64"))
         })?;
     let key = derive_key(passphrase, *salt).await?;
-    let KeyExport { account_seed, location } = decrypt_once(&key, PREFIX.as_bytes(), ciphertext)
-        .and_then(|plaintext| decode(&plaintext).ok())
-        .ok_or_else(|| {
-            Error::InvalidArgument(
-                "the passphrase is wrong, or the exported key is damaged".to_owned(),
-            )
-        })?;
+    let (KeyExport { account_seed, location }, settings) =
+        decrypt_once(&key, PREFIX.as_bytes(), ciphertext)
+            .and_then(|plaintext| decode_export(&plaintext))
+            .ok_or_else(|| {
+                Error::InvalidArgument(
+                    "the passphrase is wrong, or the exported key is damaged".to_owned(),
+                )
+            })?;
     let account_key = SecretKey::from_seed(account_seed);
-    let profile = IncompleteProfile::create(options, Some(account_key.to_id()), Some(account_seed));
-    Ok((profile.await?, account_key, location))
+    let profile =
+        IncompleteProfile::create(options, Some(account_key.to_id()), Some(account_seed)).await?;
+    let store = profile.profile.write(move |database| match StoredSettings::load(database)? {
+        Some(_) => Ok(()),
+        None => StoredSettings::from(settings).store(database),
+    });
+    store.await?;
+    Ok((profile, account_key, location))
+}
+
+/// The settings are absent from the exports of earlier releases.
+fn decode_export(plaintext: &[u8]) -> Option<(KeyExport, AccountSettings)> {
+    decode(plaintext)
+        .or_else(|_| decode(plaintext).map(|export| (export, AccountSettings::default())))
+        .ok()
 }
 
 /// Argon2id with RFC 9106's second recommended parameters: 64 MiB, 3 passes and 4 lanes.

@@ -21,11 +21,14 @@
 //! # }
 //! ```
 
+#![cfg_attr(test, allow(clippy::disallowed_methods))]
+
 mod account;
 mod archive;
 mod client;
 mod conversation;
 mod crypto;
+mod device_changes;
 mod devices;
 mod entry;
 mod error;
@@ -42,6 +45,7 @@ mod repair;
 mod route_check;
 mod sending;
 pub mod session;
+mod settings;
 mod timeline;
 
 pub use account::ProgressCallback;

@@ -1,4 +1,4 @@
-//! Keeps prekeys, revocations, standby routes and the stored location current.
+//! Keeps prekeys, revocations, settings, standby routes and the stored location current.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,14 +38,15 @@ impl Context {
                 drop(timeout(delay, is_new).await);
             };
             let result = tokio::select! {
-                            () = new_login => {
-                                last_login = state.borrow().login.clone();
-            let result = self.run_pass(&mut *self.is_maintained.lock().await).await;
-            empty_sample_count = match result { Ok(false) => empty_sample_count + 1, _ => 0 };
-            result.map(drop)
-                            }
-                            _ = collection_timer.tick() => self.collect_outbox().await,
-                        };
+                () = new_login => {
+                    last_login = state.borrow().login.clone();
+                    let result = self.run_pass(&mut *self.is_maintained.lock().await).await;
+                    let is_empty = result == Ok(false);
+                    empty_sample_count = if is_empty { empty_sample_count + 1 } else { 0 };
+                    result.map(drop)
+                }
+                _ = collection_timer.tick() => self.collect_outbox().await,
+            };
             if let Err(error) = result {
                 tracing::warn!(%error, "account maintenance failed");
             }
@@ -68,17 +69,23 @@ impl Context {
     /// Returns false if the account lacks a standby route because its home offers no other relay.
     async fn run_pass(&self, is_maintained: &mut bool) -> Result<bool> {
         *is_maintained = false;
-        let mut is_complete = true;
         let info = self.fetch_account().await?;
         self.store_location().await?;
-        if !info.closed {
-            self.repeat_revocations(&info).await?;
-            self.raise_list_version(&info).await?;
-            self.refill_prekeys(&info).await?;
-            is_complete = self.renew_standby_routes(&info).await?;
-        }
+        let (keys, settings) = tokio::join!(self.maintain_keys(&info), self.synchronize_settings());
+        let is_complete = settings.and(keys)?;
         *is_maintained = true;
         Ok(is_complete)
+    }
+
+    async fn maintain_keys(&self, info: &AccountInfo) -> Result<bool> {
+        if info.closed {
+            return Ok(true);
+        }
+        self.refill_prekeys(info).await?;
+        self.repeat_revocations(info).await?;
+        self.raise_list_version(info).await?;
+        self.report_missed_changes(info).await?;
+        self.renew_standby_routes(info).await
     }
 
     /// Gets the account from its home, verifies it and stores its device list.

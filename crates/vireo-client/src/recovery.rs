@@ -3,25 +3,31 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use vireo_protocol::{ApiError, CommittedRoute, Device, DeviceList, RelayId, SecretKey};
+use vireo_protocol::{
+    AccountId, AccountSettings, ApiError, CommittedRoute, Device, DeviceList, InitialSettings,
+    RelayId, SecretKey, call,
+};
 
-use crate::account::{discover_destination, report_retries};
+use crate::account::{
+    discover_destination, report_retries, start_account_key_session, verify_account,
+};
 use crate::devices::compute_first_version;
 use crate::key_export::prepare_import;
 use crate::profile::Profile;
 use crate::profile::device_lists::{
-    load_own_device_list, remove_reinstated_devices, store_device_list,
+    load_device_list, load_own_device_list, remove_reinstated_devices, store_device_list,
 };
 use crate::profile::history::load_cursor;
 use crate::profile::properties::Location;
-use crate::session::{CONNECTION_ROUND_TRIP_COUNT, DeviceConfig, DeviceSession, Federation};
+use crate::session::{CONNECTION_ROUND_TRIP_COUNT, Federation};
+use crate::settings::StoredSettings;
 use crate::{Client, ClientOptions, Error, ProgressCallback, Result};
 
 impl Client {
     /// Claims the account for the relay at `relay_url` without the cooperation of its home.
     ///
-    /// It keeps the devices that the old home lists or, if that does not answer within 5 s, those
-    /// that this profile last knew. Check them afterwards with [`Client::list_devices`].
+    /// It keeps the devices and settings that the old home has or, if that does not answer within
+    /// 5 s, those that this profile last knew. Check them with [`Client::list_devices`].
     ///
     /// Messages that only the old home has are lost. If that home does not answer, the claim takes
     /// effect when its lease ends. Repeating an interrupted call finishes the same recovery, unless
@@ -77,7 +83,11 @@ impl Client {
             )
             .await?;
         let devices = federation.verify_device_list(account, info.devices)?;
-        profile.complete(Location::new(&federation, home, 0), devices).await
+        let previous =
+            profile.profile.read(move |database| load_device_list(database, account)).await?;
+        profile
+            .complete_and_report(Location::new(&federation, home, 0), previous.as_deref(), devices)
+            .await
     }
 }
 
@@ -116,39 +126,57 @@ impl Claim<'_> {
         if is_recovered {
             return Ok(current);
         }
+        let account = current.account;
+        let settings = self.collect_settings(current).await?;
         let devices = match self.sole_device {
             Some(device) => vec![device],
-            None => self.collect_devices(current).await?,
+            None => self.collect_devices(account).await?,
         };
         let route = current.recover_at(destination);
-        let version = compute_first_version(route.incarnation);
-        let devices = DeviceList { account: current.account, version, devices };
-        let placement =
-            self.federation.sign_initial_placement(self.account_key, route, devices, &[]);
-        self.federation.place_account(placement, invite, on_progress).await
+        let devices =
+            DeviceList { account, version: compute_first_version(route.incarnation), devices };
+        let settings = InitialSettings { account, incarnation: route.incarnation, settings };
+        let request = call::recover_account(
+            self.federation.sign_initial_placement(self.account_key, route, devices, &[]),
+            invite,
+            self.account_key.sign(self.federation.id(), settings),
+        );
+        self.federation.request_placement(route, request, on_progress).await
     }
 
-    /// Returns the newest available list, without any device that is known to be reinstated.
-    async fn collect_devices(&self, route: CommittedRoute) -> Result<Vec<Device>> {
-        let account = route.account;
-        // Unlike a device key, the account key logs in even if this device has been revoked.
-        let config =
-            DeviceConfig::new(account, self.account_key.clone(), route.home, route.version);
-        let session = DeviceSession::start(self.federation, config);
-        let login_timeout =
-            self.federation.add_round_trips(OLD_HOME_TIMEOUT, CONNECTION_ROUND_TRIP_COUNT);
-        let info = timeout(login_timeout, session.wait_for_login()).await.ok().and_then(Result::ok);
-        let fetched = info.and_then(|info| {
-            self.federation.verify_device_list(account, info.devices.clone()).ok()
+    /// Updates the profile's device list and settings if the old home answers in time,
+    /// and returns the settings.
+    async fn collect_settings(&self, route: CommittedRoute) -> Result<AccountSettings> {
+        let session =
+            start_account_key_session(self.federation, self.account_key, route.home, route.version);
+        let stored = self.profile.read(StoredSettings::load_or_default).await?;
+        let old_home_timeout =
+            self.federation.add_round_trips(OLD_HOME_TIMEOUT, CONNECTION_ROUND_TRIP_COUNT + 1);
+        let fetch = timeout(old_home_timeout, async {
+            let devices =
+                verify_account(self.federation, route.account, &*session.wait_for_login().await?)?;
+            self.profile.write(move |database| store_device_list(database, &devices)).await?;
+            stored.fetch_current(&session).await
         });
-        if fetched.is_none() {
-            tracing::warn!(
-                home = %route.home,
-                "the old home sent no device list; using this profile's, which may miss a revocation"
-            );
-        }
-        let list = self.profile.write(move |database| {
-            fetched.iter().try_for_each(|list| store_device_list(database, list))?;
+        let mut merged = match fetch.await {
+            Ok(Ok(fetched)) => stored.merge_into(fetched, self.device_key.to_id()),
+            Ok(Err(error @ Error::Profile(_))) => return Err(error),
+            _ => {
+                tracing::warn!(
+                    home = %route.home,
+                    "the old home did not answer; using this profile's device list and settings, which may miss a revocation or a block"
+                );
+                stored.clone()
+            }
+        };
+        let settings = merged.prepare_recovery();
+        self.profile.write(move |database| merged.replace_if_unchanged(database, &stored)).await?;
+        Ok(settings)
+    }
+
+    /// Returns the profile's list, without any device that is known to be reinstated.
+    async fn collect_devices(&self, account: AccountId) -> Result<Vec<Device>> {
+        let list = self.profile.read(move |database| {
             let mut list = load_own_device_list(database, account)?.record;
             remove_reinstated_devices(database, &mut list)?;
             Ok(list)
@@ -176,5 +204,5 @@ impl Claim<'_> {
     }
 }
 
-/// How long [`Client::recover_at`] waits for the old home's device list before it claims the account.
+/// How long a recovery waits for the old home's device list and settings, except on a slow network.
 pub const OLD_HOME_TIMEOUT: Duration = Duration::from_secs(5);

@@ -50,6 +50,10 @@ impl Context {
         }
     }
 
+    #[allow(
+        clippy::disallowed_methods,
+        reason = "a former home must not control when it is checked"
+    )]
     async fn check_route_if_due(&self) -> Result<()> {
         let guard = self.overdue_route_check.lock().await;
         let initial = DirectoryAddresses(self.federation.info().directory_addresses.clone());

@@ -59,7 +59,7 @@ impl Client {
     pub async fn synchronize(&self) -> Result<Cursor> {
         let mut progress = self.start_inbox();
         let session = &self.context.session;
-        let info = session.get_account().await?;
+        let info = self.context.fetch_account().await?;
         let end = Cursor { incarnation: info.route.incarnation, position: info.last_position };
         let is_finished = |progress: &Option<Result<Cursor>>| {
             progress
@@ -76,6 +76,7 @@ impl Client {
                 result => result?,
             }
         }
+        self.context.report_missed_changes(&info).await?;
         Ok(end)
     }
 

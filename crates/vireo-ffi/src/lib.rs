@@ -277,7 +277,12 @@ impl Client {
         Ok(contacts.map(|(name, account)| (name, account.to_string())).collect())
     }
 
-    /// Closes the account permanently.
+    /// Asks the home whether the account has been closed.
+    async fn is_account_closed(&self) -> Result<bool> {
+        Ok(self.0.get()?.get_account().await?.closed)
+    }
+
+    /// Closes the account permanently, which needs the account key.
     async fn close_account(&self) -> Result<()> {
         Ok(self.0.get()?.close_account().await?)
     }

@@ -132,6 +132,7 @@ pub(crate) enum EntryKind {
     SendFailed,
     RepairFailed,
     Control,
+    DevicesChanged,
 }
 
 /// One position of the timeline.
@@ -161,6 +162,12 @@ pub(crate) struct Entry {
     /// The id that `enqueue` returned, for the kind `SendFailed`.
     #[uniffi(default = None)]
     outbox_id: Option<u64>,
+    /// The new devices, for the kinds `DeviceLinked` and `DevicesChanged`.
+    #[uniffi(default = [])]
+    added_devices: Vec<String>,
+    /// The revoked or replaced devices, for the kind `DevicesChanged`.
+    #[uniffi(default = [])]
+    removed_devices: Vec<String>,
 }
 
 impl From<client::Entry> for Entry {
@@ -181,6 +188,7 @@ impl From<client::Entry> for Entry {
             }
             _ => (None, None, None),
         };
+        let (mut added_devices, mut removed_devices) = (Vec::new(), Vec::new());
         let (kind, detail) = match entry.kind {
             client::EntryKind::Message { sender, device, key, content } => {
                 let (sender, device, key) =
@@ -198,6 +206,7 @@ impl From<client::Entry> for Entry {
             }
             client::EntryKind::Reset => (EntryKind::Reset, None),
             client::EntryKind::DeviceLinked { device } => {
+                added_devices.push(device);
                 (EntryKind::DeviceLinked, Some(device.to_string()))
             }
             client::EntryKind::Unreadable { reason, .. } => (EntryKind::Unreadable, Some(reason)),
@@ -210,6 +219,10 @@ impl From<client::Entry> for Entry {
             }
             client::EntryKind::RepairFailed { reason, .. } => {
                 (EntryKind::RepairFailed, Some(reason.to_string()))
+            }
+            client::EntryKind::DevicesChanged { added, removed } => {
+                (added_devices, removed_devices) = (added, removed);
+                (EntryKind::DevicesChanged, None)
             }
             client::EntryKind::Control => (EntryKind::Control, None),
         };
@@ -224,6 +237,8 @@ impl From<client::Entry> for Entry {
             recipient: recipient.map(|recipient| recipient.to_string()),
             key: key.map(|key| key.to_string()),
             outbox_id,
+            added_devices: added_devices.iter().map(ToString::to_string).collect(),
+            removed_devices: removed_devices.iter().map(ToString::to_string).collect(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Linking, revoking and importing devices.
 
-use vireo_client::{Client, Draft, Error};
+use vireo_client::{Client, Draft, EntryKind, Error};
 
 use super::{assert_conversation, read_texts, send_text};
 use crate::support::{TestFederation, apply_timeout};
@@ -54,7 +54,13 @@ async fn revoked_device_is_refused_and_its_earlier_message_is_read() {
     let refusal =
         apply_timeout(laptop.send(Draft::new(alice.account(), "revoked"))).await.unwrap_err();
     assert_eq!(refusal.to_code(), "unauthorized");
-    assert_eq!(apply_timeout(timeline.next_entry()).await.unwrap_err().to_code(), "unauthorized");
+    loop {
+        match apply_timeout(timeline.next_entry()).await {
+            // The copy of its own message.
+            Ok(entry) => assert_eq!(entry.kind, EntryKind::Control),
+            Err(error) => break assert_eq!(error.to_code(), "unauthorized"),
+        }
+    }
     assert_eq!(read_texts(&alice).await, ["from the laptop", "after"]);
 }
 

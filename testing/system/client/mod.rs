@@ -1,7 +1,9 @@
 //! The encrypted client library and the user commands.
 
+mod account_state;
 mod commands;
 mod conversation;
+mod device_changes;
 mod device_clocks;
 mod devices;
 mod erasure;
@@ -15,6 +17,7 @@ mod repair;
 
 use std::path::PathBuf;
 
+use vireo_client::session::{DeviceConfig, DeviceSession};
 use vireo_client::{AccountId, Client, Draft, EntryKind, MessageStatus};
 use vireo_protocol::{SecretKey, decode};
 
@@ -30,14 +33,27 @@ impl TestFederation {
         apply_timeout(Client::open_or_create(self.get_profile_path(name), url, None)).await.unwrap()
     }
 
-    /// Reads the account key from a profile, for requests that the library does not make.
-    fn load_account_key(&self, name: &str) -> SecretKey {
+    /// Reads a profile's account, account key and device key, for requests that the library does not make.
+    fn load_keys(&self, name: &str) -> (AccountId, Option<SecretKey>, SecretKey) {
         let path = self.get_profile_path(name).join("profile.sqlite");
         let sql = "SELECT value FROM properties WHERE name = 'identity'";
         let database = rusqlite::Connection::open(path).unwrap();
         let identity: Vec<u8> = database.query_row(sql, [], |row| row.get(0)).unwrap();
-        let (_, seed, _): (AccountId, Option<[u8; 32]>, [[u8; 32]; 2]) = decode(&identity).unwrap();
-        SecretKey::from_seed(seed.unwrap())
+        let (account, account_seed, device_seed, _): (_, Option<_>, _, [u8; 32]) =
+            decode(&identity).unwrap();
+        (account, account_seed.map(SecretKey::from_seed), SecretKey::from_seed(device_seed))
+    }
+
+    fn load_account_key(&self, name: &str) -> SecretKey {
+        self.load_keys(name).1.unwrap()
+    }
+
+    fn start_device_session(&self, name: &str) -> DeviceSession {
+        let (account, _, device_key) = self.load_keys(name);
+        DeviceSession::start(
+            &self.client,
+            DeviceConfig::new(account, device_key, self.get_relay(0).id, 0),
+        )
     }
 
     async fn move_client(&self, client: &Client, relay_index: usize) {

@@ -6,9 +6,10 @@ use vireo_client::{Client, EntryKind};
 use vireo_faults::{Fault, Target, copy_directory};
 use vireo_protocol::{Timestamp, encode};
 
+use super::account_state::destroy_home;
 use super::devices::link_device;
 use super::{assert_conversation, read_entries, send_text};
-use crate::support::{TestFederation, apply_timeout, run_cli, wait_until};
+use crate::support::{TestFederation, apply_timeout, wait_until};
 
 #[tokio::test]
 async fn device_leaves_a_former_home_that_still_accepts_its_logins() {
@@ -112,9 +113,7 @@ async fn revocation_that_a_recovery_undoes_holds_for_senders_and_is_repeated() {
     let (laptop, revoked) = revoke_while_phone_is_offline(&federation).await;
     assert_conversation(&laptop, &alice, "carries the revocation").await;
     drop((laptop, revoked));
-    federation.get_node(1).kill().await.unwrap();
-    let config = federation.get_node(1).config_path.to_str().unwrap();
-    run_cli(&["relay", "decommission", "--yes", "--config", config], "").await.expect_success();
+    destroy_home(&federation).await;
 
     let open_client = async |name| Client::open(federation.get_profile_path(name)).await.unwrap();
     let phone = open_client("phone").await;
@@ -124,10 +123,14 @@ async fn revocation_that_a_recovery_undoes_holds_for_senders_and_is_repeated() {
     send_text(&phone, alice.account(), "carries the outdated list").await;
     read_entries(&alice).await;
     send_text(&alice, phone.account(), "secret").await;
-    let entry = read_entries(&phone).await.pop().unwrap();
-    assert!(matches!(&entry, EntryKind::Message { content, .. } if content == "secret"));
-    let entry = read_entries(&revoked).await.pop().unwrap();
-    assert!(matches!(entry, EntryKind::Unreadable { .. }), "{entry:?}");
+    let is_secret = |entry: &EntryKind| matches!(entry, EntryKind::Message { content, .. } if content == "secret");
+    assert!(read_entries(&phone).await.iter().any(is_secret));
+    let entries = read_entries(&revoked).await;
+    assert!(
+        entries.iter().any(|entry| matches!(entry, EntryKind::Unreadable { .. })),
+        "{entries:?}"
+    );
+    assert!(!entries.iter().any(is_secret));
 
     let _laptop = open_client("laptop").await;
     wait_until(async || !phone.get_account().await.unwrap().devices.is_active(revoked.device()))

@@ -8,6 +8,7 @@ pub(crate) mod prekeys;
 pub(crate) mod ratchets;
 pub(crate) mod sealer;
 #[cfg(any(test, feature = "test-device"))]
+#[allow(clippy::disallowed_methods)]
 pub(crate) mod test_device;
 #[cfg(test)]
 mod tests;

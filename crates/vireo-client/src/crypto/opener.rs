@@ -12,6 +12,7 @@ use vireo_protocol::{
 use super::fallback::{replace_stored_key, update_stored_key};
 use super::payload::{Header, Notice, Original, Payload, Purpose, decrypt_once};
 use super::ratchets::{Peer, Ratchets, retire_sessions};
+use crate::device_changes::apply_changes;
 use crate::profile::device_lists::{load_device_list, store_device_list};
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::queue_notice;
@@ -111,7 +112,10 @@ impl<'a> Opener<'a> {
         }
         order?;
         match payload.purpose {
-            Purpose::DeviceLink { device, .. } => Ok(EntryKind::DeviceLinked { device }),
+            Purpose::DeviceLink { device, .. } => {
+                apply_changes(self.database, peer.account, vec![device], Vec::new())?;
+                Ok(EntryKind::DeviceLinked { device })
+            }
             Purpose::Notice => self.open_notice(peer, &payload),
             Purpose::Copies => {
                 let content = self.decrypt_content(message, &payload, identity_key);

@@ -111,6 +111,8 @@ pub(crate) enum Notice {
         outbox_id: Option<u64>,
         status: SentStatus,
     },
+    /// From a device to its own account: the timeline entry for a change of the device list.
+    DevicesChanged { added: Vec<DeviceId>, removed: Vec<DeviceId> },
 }
 
 /// The content key as an Olm message to one device.

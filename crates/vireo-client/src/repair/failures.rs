@@ -6,6 +6,7 @@ use super::Repairs;
 use super::requester::list_senders;
 use crate::crypto::payload::{Notice, Original};
 use crate::crypto::ratchets::Peer;
+use crate::device_changes::apply_changes;
 use crate::outbox::copies::update_status;
 use crate::profile::outbox::{Job, find_job, queue_notice};
 use crate::profile::sent::{find_key, list_unreported_failures, mark_reported, raise_status};
@@ -36,6 +37,9 @@ impl Repairs<'_> {
             Notice::Undelivered { recipient, key, outbox_id, status } if is_own_account => {
                 raise_status(self.database, key, status)?;
                 self.report_failure(recipient, key, outbox_id, status)
+            }
+            Notice::DevicesChanged { added, removed } if is_own_account => {
+                apply_changes(self.database, self.own.account, added, removed)
             }
             _ => Ok(EntryKind::Control),
         }

@@ -8,8 +8,8 @@ use vireo_protocol::call::{self, Call};
 use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
 use vireo_protocol::{
     AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, Cursor, KeyBundle, KeyQuery,
-    MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, SecretKey, Signed, TimelineEntry,
-    TimelinePage, Timestamp,
+    MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, SecretKey, SettingsPage,
+    SettingsQuery, Signed, TimelineEntry, TimelinePage, Timestamp,
 };
 
 use super::driver::{Command, Driver};
@@ -234,6 +234,11 @@ impl DeviceSession {
     /// Gets the account's current state.
     pub async fn get_account(&self) -> Result<Box<AccountInfo>> {
         self.retry_call(call::get_account().into()).await
+    }
+
+    /// Gets one page of the account's settings.
+    pub async fn get_settings(&self, query: SettingsQuery) -> Result<SettingsPage> {
+        self.retry_call(call::get_settings(query).into()).await
     }
 
     /// Gets any account's device list and prekeys, unverified.

@@ -68,11 +68,20 @@ impl Federation {
         &self,
         placement: Placement,
         invite: Option<String>,
-        mut on_progress: impl FnMut(Result<PlacementStatus>),
+        on_progress: impl FnMut(Result<PlacementStatus>),
     ) -> Result<CommittedRoute> {
         let route = placement.route.record;
+        self.request_placement(route, call::place_account(placement, invite), on_progress).await
+    }
+
+    /// Repeats `request`, a `Place` or `Recover` for `route`, until it is complete.
+    pub async fn request_placement(
+        &self,
+        route: Route,
+        request: call::Call<PlacementStatus>,
+        mut on_progress: impl FnMut(Result<PlacementStatus>),
+    ) -> Result<CommittedRoute> {
         let connection = self.get_shared_connection(route.home);
-        let request = call::place_account(placement, invite);
         let started_at = Instant::now();
         let mut failure_count = 0;
         loop {
@@ -111,3 +120,38 @@ impl Federation {
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::FederationInfo;
+
+    use super::*;
+    use crate::session::SessionOptions;
+
+    #[tokio::test]
+    async fn completion_needs_the_requested_route_and_the_signature_of_the_directory() {
+        let [directory_key, account_key] = [(); 2].map(|()| SecretKey::generate());
+        let info = FederationInfo {
+            id: directory_key.to_id(),
+            delivery_window_ms: 1,
+            directory_addresses: Vec::new(),
+        };
+        let federation = Federation::new(info, SessionOptions::default());
+        let current = Route::new(account_key.to_id(), RelayId([1; 32]));
+        let requested = current.move_to(RelayId([2; 32]));
+        for (route, signer, is_valid) in [
+            (requested, &directory_key, true),
+            (Route { standby: true, ..requested }, &directory_key, true),
+            (requested, &account_key, false),
+            (current, &directory_key, false),
+            (current.move_to(RelayId([3; 32])), &directory_key, false),
+        ] {
+            let committed = CommittedRoute::sign(account_key.sign(federation.id(), route), signer);
+            assert_eq!(
+                federation.verify_placement(requested, committed).is_ok(),
+                is_valid,
+                "{route:?}"
+            );
+        }
+    }
+}

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use vireo_client::{AccountInfo, Client, CommittedRoute};
+use vireo_client::{AccountInfo, Client};
 use vireo_config::{read_text_file, write_private_file};
 
 use super::passphrase::PassphraseOption;
@@ -39,7 +39,7 @@ pub(crate) enum Command {
     Export(KeyFile),
     /// Make a new profile a device of an exported account
     Import(KeyFile),
-    /// Close the account permanently
+    /// Close the account permanently; needs the account key
     Close {
         /// Confirm that the account can never be used again
         #[arg(long, required = true)]
@@ -75,17 +75,16 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
         }
         Command::Show => Client::open(directory).await?,
         Command::Move(Destination { to, invite }) => {
-            let request = invocation.open_client().await?.move_to(&to, invite, &on_progress);
-            return print_route(invocation, invocation.wait_long_for("the move", request).await?);
+            let client = invocation.open_client().await?;
+            let route = invocation
+                .wait_long_for("the move", client.move_to(&to, invite, &on_progress))
+                .await?;
+            let info = invocation.wait_for("the new home", client.get_account()).await?;
+            return print_account(invocation, &AccountInfo { route, ..info });
         }
         Command::Recover { destination: Destination { to, invite }, key_file: None, .. } => {
             let client = invocation.open_client().await?;
-            let mut recovery = std::pin::pin!(client.recover_at(&to, invite, &on_progress));
-            // A `--timeout` that included the wait for the old home could end before every claim.
-            match tokio::time::timeout(vireo_client::OLD_HOME_TIMEOUT, &mut recovery).await {
-                Ok(result) => result?,
-                Err(_) => invocation.wait_long_for("the recovery", recovery).await?,
-            };
+            wait_for_recovery(invocation, client.recover_at(&to, invite, &on_progress)).await?;
             let info = invocation.wait_for("the new home", client.get_account()).await?;
             return print_recovery(invocation, &info);
         }
@@ -103,7 +102,7 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
                 invite,
                 &on_progress,
             );
-            invocation.wait_long_for("the recovery", request).await?
+            wait_for_recovery(invocation, request).await?
         }
         Command::Export(KeyFile { file, passphrase }) => {
             let client = invocation.open_client().await?;
@@ -131,16 +130,28 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
 
 pub(super) async fn show_account(invocation: &Invocation, client: Client) -> Result<()> {
     let info = invocation.wait_for("the home", invocation.set_client(client).get_account()).await?;
-    print_route(invocation, info.route)
+    print_account(invocation, &info)
 }
 
-fn print_route(invocation: &Invocation, route: CommittedRoute) -> Result<()> {
-    let (value, text) = describe_route(route);
+async fn wait_for_recovery<T>(
+    invocation: &Invocation,
+    recovery: impl Future<Output = vireo_client::Result<T>>,
+) -> Result<T> {
+    let mut recovery = std::pin::pin!(recovery);
+    // A `--timeout` that included the wait for the old home could end before every claim.
+    match tokio::time::timeout(vireo_client::OLD_HOME_TIMEOUT, &mut recovery).await {
+        Ok(result) => Ok(result?),
+        Err(_) => invocation.wait_long_for("the recovery", recovery).await,
+    }
+}
+
+fn print_account(invocation: &Invocation, info: &AccountInfo) -> Result<()> {
+    let (value, text) = describe_account(info);
     invocation.output.print_result(&value, text)
 }
 
 fn print_recovery(invocation: &Invocation, info: &AccountInfo) -> Result<()> {
-    let (mut value, mut text) = describe_route(info.route);
+    let (mut value, mut text) = describe_account(info);
     let devices: Vec<_> = info.devices.iter_active().map(|device| device.id).collect();
     value["devices"] = json!(devices);
     text.extend(devices.iter().map(|device| format!("\ndevice         {device}")));
@@ -151,16 +162,20 @@ fn print_recovery(invocation: &Invocation, info: &AccountInfo) -> Result<()> {
     Ok(())
 }
 
-fn describe_route(route: CommittedRoute) -> (Value, String) {
+fn describe_account(AccountInfo { route, closed, .. }: &AccountInfo) -> (Value, String) {
     let value = json!({
         "account": route.account,
         "home": route.home,
         "route_version": route.version,
         "incarnation": route.incarnation,
+        "closed": closed,
     });
     let text = format!(
-        "account        {}\nhome           {}\nroute version  {}",
-        route.account, route.home, route.version
+        "account        {}\nhome           {}\nroute version  {}\nstate          {}",
+        route.account,
+        route.home,
+        route.version,
+        if *closed { "closed" } else { "open" }
     );
     (value, text)
 }

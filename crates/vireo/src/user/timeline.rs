@@ -99,6 +99,11 @@ pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {
             let [sender, recipient] = [sender, recipient].map(|id| contacts.format_account(*id));
             format!("* message {key} from {sender} to {recipient} stays unreadable: {reason}")
         }
+        EntryKind::DevicesChanged { added, removed } => {
+            let added = added.iter().map(|device| format!("{device} was added"));
+            let removed = removed.iter().map(|device| format!("{device} was removed"));
+            format!("* {}", added.chain(removed).collect::<Vec<_>>().join("; "))
+        }
         EntryKind::Control => "* control message between devices".to_owned(),
     }
 }
@@ -129,6 +134,9 @@ pub(super) fn convert_to_json(entry: &Entry) -> Value {
         }
         EntryKind::RepairFailed { sender, recipient, key, reason } => {
             json!({ "kind": "repair_failed", "sender": sender, "recipient": recipient, "message_key": key, "reason": reason })
+        }
+        EntryKind::DevicesChanged { added, removed } => {
+            json!({ "kind": "devices_changed", "added": added, "removed": removed })
         }
         EntryKind::Control => json!({ "kind": "control" }),
     };

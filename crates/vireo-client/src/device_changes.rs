@@ -1,0 +1,121 @@
+//! Timeline entries for changes of the account's device list.
+//!
+//! The device that makes a change sends its account a notice. Any device that has read its whole
+//! timeline also reports what no notice has, so that a change cannot stay hidden.
+
+use std::collections::BTreeSet;
+
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{AccountId, AccountInfo, Cursor, DeviceId, DeviceList, Signed};
+
+use crate::client::Context;
+use crate::crypto::payload::Notice;
+use crate::profile::device_lists::{load_device_list, load_own_device_list, store_device_list};
+use crate::profile::history::load_cursor;
+use crate::profile::outbox::queue_notice;
+use crate::profile::properties::Property;
+use crate::{EntryKind, Result};
+
+impl Context {
+    /// Queues a notice for the changes that the timeline up to `info`'s last position omits.
+    pub async fn report_missed_changes(&self, info: &AccountInfo) -> Result<()> {
+        let end = Cursor { incarnation: info.route.incarnation, position: info.last_position };
+        let (account, is_closed) = (self.account, info.closed);
+        let queue = self.profile.write(move |database| {
+            let (reported, list) = (
+                Reported::load_or_create(database, account)?,
+                load_own_device_list(database, account)?,
+            );
+            let is_due = !is_closed
+                && reported.queued_version != Some(list.version)
+                && load_cursor(database)? >= end;
+            Ok(is_due && queue_changes(database, &reported.devices, &list)?)
+        });
+        if queue.await? {
+            self.outbox_wakeup.notify_one();
+        }
+        Ok(())
+    }
+}
+
+/// Makes the stored list the one against which changes are reported, unless there is one.
+pub(crate) fn initialize_reports(database: &Connection, account: AccountId) -> Result<()> {
+    Reported::load_or_create(database, account).map(drop)
+}
+
+/// Stores `list`, which this device has signed, and queues the notice for its changes from `previous`.
+pub(crate) fn report_own_change(
+    database: &Connection,
+    previous: &BTreeSet<DeviceId>,
+    list: &Signed<DeviceList>,
+) -> Result<()> {
+    if Reported::load(database)?.is_none() {
+        Reported { devices: previous.clone(), queued_version: None }.store(database)?;
+    }
+    store_device_list(database, list)?;
+    queue_changes(database, previous, list).map(drop)
+}
+
+/// Returns the entry for those of the changes in a notice that the history does not have yet.
+pub(crate) fn apply_changes(
+    database: &Connection,
+    account: AccountId,
+    mut added: Vec<DeviceId>,
+    mut removed: Vec<DeviceId>,
+) -> Result<EntryKind> {
+    let mut devices = Reported::load_or_create(database, account)?.devices;
+    added.retain(|device| devices.insert(*device));
+    removed.retain(|device| devices.remove(device));
+    if added.is_empty() && removed.is_empty() {
+        return Ok(EntryKind::Control);
+    }
+    Reported { devices, queued_version: None }.store(database)?;
+    Ok(EntryKind::DevicesChanged { added, removed })
+}
+
+pub(crate) fn list_active_ids(list: &DeviceList) -> BTreeSet<DeviceId> {
+    list.iter_active().map(|device| device.id).collect()
+}
+
+/// Returns whether `list` differs from `previous`.
+fn queue_changes(
+    database: &Connection,
+    previous: &BTreeSet<DeviceId>,
+    list: &DeviceList,
+) -> Result<bool> {
+    let active = list_active_ids(list);
+    if active == *previous {
+        return Ok(false);
+    }
+    let (added, removed) = (Vec::from_iter(&active - previous), Vec::from_iter(previous - &active));
+    queue_notice(database, list.account, Notice::DevicesChanged { added, removed })?;
+    let reported = Reported::load_or_create(database, list.account)?;
+    Reported { queued_version: Some(list.version), ..reported }.store(database)?;
+    Ok(true)
+}
+
+/// The active devices according to this device's history.
+#[derive(Serialize, Deserialize)]
+struct Reported {
+    devices: BTreeSet<DeviceId>,
+    /// The list for which this device has queued a notice since `devices` last changed.
+    queued_version: Option<u64>,
+}
+
+impl Property for Reported {
+    const NAME: &'static str = "reported_devices";
+}
+
+impl Reported {
+    fn load_or_create(database: &Connection, account: AccountId) -> Result<Self> {
+        if let Some(reported) = Self::load(database)? {
+            return Ok(reported);
+        }
+        let devices = load_device_list(database, account)?
+            .map(|list| list_active_ids(&list))
+            .unwrap_or_default();
+        let reported = Self { devices, queued_version: None };
+        reported.store(database).map(|()| reported)
+    }
+}

@@ -1,0 +1,205 @@
+//! Blocked senders, push subscriptions and closure, and the profile's copy of them, from which a
+//! recovery restores them.
+
+use std::collections::BTreeSet;
+
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+use vireo_protocol::limits::{MAX_BLOCKED_SENDERS, MAX_PAGE_BLOCKED_SENDERS};
+use vireo_protocol::{
+    AccountId, AccountRequest, AccountSettings, DeviceId, PushSubscription, SettingsQuery,
+};
+
+use crate::account::start_account_key_session;
+use crate::client::Context;
+use crate::profile::properties::Property;
+use crate::session::DeviceSession;
+use crate::{Client, Error, Result};
+
+impl Client {
+    /// Blocks or unblocks `sender`. Its messages expire with the reason `sender_blocked`.
+    pub async fn set_blocked(&self, sender: AccountId, blocked: bool) -> Result<()> {
+        let request = AccountRequest::SetBlocked { sender, blocked };
+        let change = move |stored: &mut StoredSettings| {
+            for senders in [&mut stored.settings.blocked_senders, &mut stored.own_blocks] {
+                if blocked {
+                    senders.insert(sender)
+                } else {
+                    senders.remove(&sender)
+                };
+            }
+        };
+        self.context.change_settings(request, change).await
+    }
+
+    /// Sets or removes the Web Push endpoint that wakes this device while it is offline.
+    pub async fn set_push_subscription(
+        &self,
+        subscription: Option<PushSubscription>,
+    ) -> Result<()> {
+        let (device, request) =
+            (self.device(), AccountRequest::SetPushSubscription(subscription.clone()));
+        self.context
+            .change_settings(request, move |stored| stored.set_subscription(device, subscription))
+            .await
+    }
+
+    /// Closes the account permanently, which needs the account key. Messages to it expire with the
+    /// reason `account_closed`.
+    pub async fn close_account(&self) -> Result<()> {
+        self.context
+            .change_settings(AccountRequest::CloseAccount, |stored| stored.settings.closed = true)
+            .await
+    }
+}
+
+impl Context {
+    /// Copies the home's settings to the profile. After a recovery, it first repeats this device's
+    /// own, which the recovering device may not have known.
+    pub async fn synchronize_settings(&self) -> Result<()> {
+        let device = self.device_key.to_id();
+        let stored = self.profile.read(StoredSettings::load_or_default).await?;
+        let fetched = stored.fetch_current(&self.session).await?;
+        let merged = stored.merge_into(fetched.clone(), device);
+        for request in list_changes(&fetched.settings, &merged.settings, device) {
+            match self.send_change(request).await {
+                Err(Error::Refused(error)) => {
+                    tracing::warn!(%error, "the new home refused a setting")
+                }
+                Err(Error::MissingAccountKey) => {}
+                result => result?,
+            }
+        }
+        if merged == stored {
+            return Ok(());
+        }
+        self.profile.write(move |database| merged.replace_if_unchanged(database, &stored)).await
+    }
+
+    async fn change_settings(
+        &self,
+        request: AccountRequest,
+        change: impl FnOnce(&mut StoredSettings) + Send + 'static,
+    ) -> Result<()> {
+        // A maintenance pass that repeats an earlier setting must not overtake this one.
+        let _guard = self.is_maintained.lock().await;
+        self.send_change(request).await?;
+        let store = self.profile.write(move |database| {
+            let mut stored = StoredSettings::load_or_default(database)?;
+            change(&mut stored);
+            stored.store(database)
+        });
+        store.await
+    }
+
+    async fn send_change(&self, request: AccountRequest) -> Result<()> {
+        if request != AccountRequest::CloseAccount {
+            return self.session.update_account(request).await;
+        }
+        let home = self.session.state().borrow().home;
+        start_account_key_session(&self.federation, self.get_account_key()?, home, 0)
+            .update_account(request)
+            .await
+    }
+}
+
+/// The settings as this device last saw or changed them.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StoredSettings {
+    /// The incarnation in which they were fetched, or 0.
+    incarnation: u64,
+    pub settings: AccountSettings,
+    /// The blocks that this device repeats after a recovery.
+    own_blocks: BTreeSet<AccountId>,
+}
+
+impl Property for StoredSettings {
+    const NAME: &'static str = "settings";
+}
+
+impl From<AccountSettings> for StoredSettings {
+    fn from(settings: AccountSettings) -> Self {
+        Self { settings, ..Self::default() }
+    }
+}
+
+impl StoredSettings {
+    pub fn load_or_default(database: &Connection) -> Result<Self> {
+        Ok(Self::load(database)?.unwrap_or_default())
+    }
+
+    /// Gets the home's settings, of which it sends only the pages that differ from this copy.
+    pub async fn fetch_current(&self, session: &DeviceSession) -> Result<Self> {
+        let mut current = Self::default();
+        for _ in 0..=MAX_BLOCKED_SENDERS as usize / MAX_PAGE_BLOCKED_SENDERS {
+            let after = current.settings.blocked_senders.last().copied();
+            let known = self.settings.get_page(after);
+            let query = SettingsQuery { after, known_digest: Some(known.compute_digest()) };
+            let page = session.get_settings(query).await?;
+            if after.is_some() && page.incarnation != current.incarnation {
+                let detail = "the account was recovered between two pages of its settings";
+                return Err(Error::Unreachable(detail.to_owned()));
+            }
+            let mut settings = page.settings.unwrap_or(known);
+            let is_last_page = settings.blocked_senders.len() < MAX_PAGE_BLOCKED_SENDERS;
+            settings.blocked_senders.append(&mut current.settings.blocked_senders);
+            current = Self { incarnation: page.incarnation, ..settings.into() };
+            if is_last_page {
+                return Ok(current);
+            }
+        }
+        Err(Error::RelayMisbehaved(format!("got more than {MAX_BLOCKED_SENDERS} blocked senders")))
+    }
+
+    /// Returns `current`, with the settings of `device` from this copy if a recovery lies in between.
+    pub fn merge_into(&self, mut current: Self, device: DeviceId) -> Self {
+        if current.incarnation > self.incarnation {
+            current.settings.blocked_senders.extend(&self.own_blocks);
+            let subscription = self.settings.push_subscriptions.get(&device).cloned();
+            // A copy that was never fetched does not show that the device has no subscription.
+            if subscription.is_some() || self.incarnation > 0 {
+                current.set_subscription(device, subscription);
+            }
+        }
+        current.settings.closed |= self.settings.closed;
+        current.own_blocks = &self.own_blocks & &current.settings.blocked_senders;
+        current
+    }
+
+    /// Returns the page that a recovery carries, and leaves further blocks for this device to repeat.
+    pub fn prepare_recovery(&mut self) -> AccountSettings {
+        self.own_blocks.extend(self.settings.blocked_senders.iter().skip(MAX_PAGE_BLOCKED_SENDERS));
+        self.settings.get_page(None)
+    }
+
+    /// Stores this copy, unless a change has replaced `previous` since it was loaded.
+    pub fn replace_if_unchanged(&self, database: &Connection, previous: &Self) -> Result<()> {
+        if Self::load_or_default(database)? == *previous { self.store(database) } else { Ok(()) }
+    }
+
+    fn set_subscription(&mut self, device: DeviceId, subscription: Option<PushSubscription>) {
+        self.settings.push_subscriptions.remove(&device);
+        self.settings
+            .push_subscriptions
+            .extend(subscription.map(|subscription| (device, subscription)));
+    }
+}
+
+/// Returns the requests with which `device` changes the home's settings from `actual` to `expected`.
+fn list_changes(
+    actual: &AccountSettings,
+    expected: &AccountSettings,
+    device: DeviceId,
+) -> Vec<AccountRequest> {
+    let senders = expected.blocked_senders.difference(&actual.blocked_senders);
+    let mut requests: Vec<_> =
+        senders.map(|&sender| AccountRequest::SetBlocked { sender, blocked: true }).collect();
+    let subscription = expected.push_subscriptions.get(&device);
+    if subscription != actual.push_subscriptions.get(&device) {
+        requests.push(AccountRequest::SetPushSubscription(subscription.cloned()));
+    }
+    if expected.closed && !actual.closed {
+        requests.push(AccountRequest::CloseAccount);
+    }
+    requests
+}

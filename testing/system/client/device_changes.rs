@@ -1,0 +1,61 @@
+//! Each change of the device list is an entry on all of the account's devices.
+
+use vireo_client::{Client, DeviceId, EntryKind};
+use vireo_protocol::{AccountRequest, Device, SecretKey};
+
+use super::read_entries;
+use crate::support::{TestFederation, apply_timeout, wait_until};
+
+/// Waits until the entries for changes, as added and removed devices, are exactly `expected`.
+async fn wait_for_changes(client: &Client, expected: &[(&[DeviceId], &[DeviceId])]) {
+    let expected = expected.iter().map(|(added, removed)| EntryKind::DevicesChanged {
+        added: added.to_vec(),
+        removed: removed.to_vec(),
+    });
+    wait_until(async || {
+        let entries = read_entries(client).await.into_iter();
+        entries.filter(|kind| matches!(kind, EntryKind::DevicesChanged { .. })).eq(expected.clone())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn import_revocation_and_replacement_are_each_reported_once() {
+    let federation = TestFederation::start(1).await;
+    let phone = federation.create_client("phone", 0).await;
+    let export = phone.export_key("p").await.unwrap();
+    let laptop =
+        apply_timeout(Client::import_key(federation.get_profile_path("laptop"), &export, "p"))
+            .await
+            .unwrap();
+    let laptop_ids = &[laptop.device()];
+    wait_for_changes(&laptop, &[(laptop_ids, &[])]).await;
+    phone.revoke_device(laptop.device()).await.unwrap();
+    wait_for_changes(&phone, &[(laptop_ids, &[]), (&[], laptop_ids)]).await;
+    let lines = federation.run_user_command("phone", &["timeline"]).await.expect_success();
+    assert_eq!(lines[0]["kind"], "devices_changed");
+    assert_eq!(lines[0]["added"], serde_json::json!(laptop_ids));
+
+    let (path, url) = (federation.get_profile_path("tablet"), &federation.get_relay(0).url);
+    let tablet = apply_timeout(Client::recover_from_key(path, &export, "p", url, None, &drop))
+        .await
+        .unwrap();
+    wait_for_changes(&tablet, &[(&[tablet.device()], &[phone.device()])]).await;
+}
+
+#[tokio::test]
+async fn change_by_a_program_that_sends_no_notice_is_reported() {
+    let federation = TestFederation::start(1).await;
+    let phone = federation.create_client("phone", 0).await;
+    let mut list = phone.get_account().await.unwrap().devices.record;
+    let added = Device { id: SecretKey::generate().to_id(), ..list.devices[0] };
+    list.devices.push(added);
+    list.version += 1;
+    let list = federation.load_account_key("phone").sign(federation.client.id(), list);
+    federation
+        .start_device_session("phone")
+        .update_account(AccountRequest::SetDevices(list))
+        .await
+        .unwrap();
+    wait_for_changes(&phone, &[(&[added.id], &[])]).await;
+}
