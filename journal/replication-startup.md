@@ -88,7 +88,8 @@ The first model shared only the merge and the comparison with the node, so it co
 decisions now come from `decide_startup`, which both models call, and the floor is named the recovery bound.
 
 - The rollback model has a learner and the property that some voter reaches the bound. A learner that reports its whole log
-  violates it. Keeping each report instead of their merge gives up to 839,000 states with five voters.
+  violates it. Keeping each report instead of their merge gave 839,000 states for one term of five voters, so only
+  that scenario merges them.
 - The growth model has bootstrap and promotions, and no elections. One model with both was not built. It finds the documented
   limit by itself: without `peers`, members file and callers, the first node founds a second group.
 - Its first property was too strong. We required every starting node's bound to cover all committed entries. In the

@@ -282,7 +282,13 @@ impl Scenario {
     fn collect_report(&self, state: &mut State, index: usize) -> Option<()> {
         let progress = self.get_reported_progress(state, index);
         let Phase::CollectingReports(reports) = &mut state.phase else { return None };
-        require_that(reports[index].replace(progress).is_none())
+        require_that(reports[index].replace(progress).is_none())?;
+        // Reports with the same merge give the same bound. Smaller scenarios do not assume that.
+        if self.node_count() == MAX_NODE_COUNT {
+            let merged = reports.iter().flatten().copied().fold(progress, Progress::merge_with);
+            reports.iter_mut().flatten().for_each(|report| *report = merged);
+        }
+        Some(())
     }
 
     fn get_reported_progress(&self, state: &State, index: usize) -> Progress {
