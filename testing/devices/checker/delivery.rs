@@ -1,0 +1,184 @@
+//! Every accepted message is shown or reported as failed, and only a fault makes one fail.
+
+use vireo_client::{Entry, EntryKind, RepairFailure, SentStatus};
+
+use super::{ACCEPTED, Checker, Report, SHOWN, get_shown_message};
+use crate::history::{MessageRecord, Phase, get_failed_key};
+
+impl<'a> Checker<'a> {
+    pub(super) fn check_delivery(&self, report: &mut Report) {
+        for (index, message) in self.history.messages.iter().enumerate() {
+            let failures = self.list_failures(index);
+            if let Some(failure) = failures.iter().find(|failure| !self.has_cause(index, failure)) {
+                report.add_violation(
+                    "failure has a cause",
+                    format!("message {index} failed with {failure:?}"),
+                );
+            }
+            self.check_readers(index, !failures.is_empty(), report);
+            if message.phase != Phase::Faults {
+                self.check_message_after_faults(index, report);
+            }
+            if message.accepted_at.is_none() {
+                continue;
+            }
+            report.summary.add_count(ACCEPTED, 1);
+            let mut observations = self.iter_observations(message.recipient_index);
+            if observations.any(|observation| get_shown_message(observation.entry) == Some(index)) {
+                report.summary.add_count(SHOWN, 1);
+                report.summary.add_count(
+                    "messages shown, and also reported as failed or unknown",
+                    usize::from(!failures.is_empty()),
+                );
+            } else if !failures.is_empty() {
+                report.summary.add_count("messages reported as failed or unknown", 1);
+            } else if let Some(cause) = self.find_discard_cause(index) {
+                report.summary.add_count(format!("messages discarded: {cause}"), 1);
+            } else {
+                report.add_violation("shown or reported", format!("message {index} is lost"));
+            }
+        }
+    }
+
+    /// Returns the entries that report the message to the sending account as failed.
+    fn list_failures(&self, index: usize) -> Vec<&'a EntryKind> {
+        let account_index =
+            self.history.devices[self.history.messages[index].device_index].account_index;
+        let account = self.history.accounts[account_index].id;
+        let kinds =
+            self.iter_observations(account_index).map(|observation| &observation.entry.kind);
+        kinds
+            .filter(|kind| {
+                get_failed_key(kind, account).is_some_and(|(_, key)| self.is_key_of(key, index))
+            })
+            .collect()
+    }
+
+    fn has_cause(&self, index: usize, failure: &EntryKind) -> bool {
+        let (history, message) = (self.history, &self.history.messages[index]);
+        let sender = &history.devices[message.device_index];
+        let is_recovered = |account_index: usize| history.accounts[account_index].incarnation > 1;
+        message.phase == Phase::Faults
+            && match failure {
+                EntryKind::Unknown { .. } => {
+                    is_recovered(sender.account_index) || is_recovered(message.recipient_index)
+                }
+                EntryKind::RepairFailed { reason: RepairFailure::NotStored, .. } => {
+                    self.is_lost_by_restore(message)
+                }
+                EntryKind::RepairFailed { reason: RepairFailure::SenderGone, .. } => {
+                    self.has_been_removed(message.device_index)
+                }
+                EntryKind::RepairFailed { reason: RepairFailure::NotPermitted, .. } => {
+                    (0..history.devices.len()).any(|index| {
+                        history.devices[index].account_index == message.recipient_index
+                            && self.has_been_removed(index)
+                    })
+                }
+                _ => false,
+            }
+    }
+
+    fn has_been_removed(&self, device_index: usize) -> bool {
+        let device = &self.history.devices[device_index];
+        device.id.is_some() && device.final_state.is_none() || device.revoked_at.is_some()
+    }
+
+    fn is_lost_by_restore(&self, message: &MessageRecord) -> bool {
+        self.history.devices[message.device_index].lost_periods.iter().any(|period| {
+            message.issued_at < period.end
+                && message.accepted_at.is_none_or(|time| time > period.start)
+        })
+    }
+
+    /// Returns the act of a user that destroyed the message's only copy, if there is one.
+    fn find_discard_cause(&self, index: usize) -> Option<&'static str> {
+        let (history, message) = (self.history, &self.history.messages[index]);
+        let (sender, recipient) =
+            (&history.devices[message.device_index], &history.accounts[message.recipient_index]);
+        let envelopes = self.list_envelopes(index);
+        let Some(last) = envelopes.last() else {
+            let has_home_lost_it =
+                !message.is_saved || history.accounts[sender.account_index].incarnation > 1;
+            if has_home_lost_it
+                && (self.is_lost_by_restore(message) || sender.final_state.is_none())
+            {
+                return Some("undelivered when the sending device was restored or removed");
+            }
+            return recipient.has_unreadable_archive.then_some(UNREAD_AT_RECOVERY);
+        };
+        let is_envelope =
+            |entry: &Entry| envelopes.iter().any(|envelope| envelope.cursor == entry.cursor);
+        let is_first_envelope = |entry: &Entry| entry.cursor == envelopes[0].cursor;
+        if self
+            .iter_active_devices(message.recipient_index)
+            .any(|(_, state)| state.entries.iter().any(is_first_envelope))
+        {
+            None
+        } else if self.iter_observations(message.recipient_index).any(|observation| {
+            is_envelope(observation.entry) && self.is_unreadable_entry(observation.entry, index)
+        }) {
+            Some("under repair when the receiving device was restored or removed")
+        } else {
+            (last.cursor.incarnation < recipient.incarnation).then_some(UNREAD_AT_RECOVERY)
+        }
+    }
+
+    /// Each active device that has passed the message's position shows it, or both sides know why not.
+    fn check_readers(&self, index: usize, is_reported: bool, report: &mut Report) {
+        let Some(&first) = self.list_envelopes(index).first() else { return };
+        for (device_index, state) in
+            self.iter_active_devices(self.history.messages[index].recipient_index)
+        {
+            if state.entries.iter().all(|entry| entry.cursor != first.cursor)
+                || state.entries.iter().any(|entry| get_shown_message(entry) == Some(index))
+            {
+                continue;
+            }
+            let failure = state.entries.iter().map(|entry| &entry.kind).find(|kind| matches!(kind, EntryKind::RepairFailed { key, .. } if self.is_key_of(*key, index)));
+            let rule = match failure {
+                None => "every device",
+                Some(failure) if !self.has_cause(index, failure) => "failure has a cause",
+                Some(_) if !is_reported => "both sides",
+                Some(_) => continue,
+            };
+            report.add_violation(rule, format!("device {device_index} does not show message {index}; its failure entry is {failure:?}"));
+        }
+    }
+
+    fn check_message_after_faults(&self, index: usize, report: &mut Report) {
+        let message = &self.history.messages[index];
+        for (device_index, state) in self.iter_active_devices(message.recipient_index) {
+            if !state.entries.iter().any(|entry| get_shown_message(entry) == Some(index)) {
+                report.add_violation(
+                    "service resumes",
+                    format!("device {device_index} does not show message {index}"),
+                );
+            }
+            if message.phase == Phase::Steady
+                && state.entries.iter().any(|entry| self.is_unreadable_entry(entry, index))
+            {
+                report.add_violation(
+                    "no further repair",
+                    format!("device {device_index} could not read message {index}"),
+                );
+            }
+        }
+        for (device_index, state) in
+            self.iter_active_devices(self.history.devices[message.device_index].account_index)
+        {
+            let copies: Vec<_> =
+                state.sent.iter().filter(|(sent_index, _)| *sent_index == index).collect();
+            if (message.phase == Phase::Steady || device_index == message.device_index)
+                && copies != [&(index, SentStatus::Delivered)]
+            {
+                report.add_violation(
+                    "whole conversation",
+                    format!("device {device_index} lists the sent message {index} as {copies:?}"),
+                );
+            }
+        }
+    }
+}
+
+const UNREAD_AT_RECOVERY: &str = "unread when the recipient recovered its account";
