@@ -62,10 +62,8 @@ impl Device {
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
         let output_reader = tokio::spawn(async move {
             while let Ok(Some(line)) = lines.next_line().await {
-                // The test harness prints lines too, and a kill can truncate the last one.
-                if let Ok([event]) = serde_json::from_str::<[Event; 1]>(&line) {
-                    let _ = events.send((run_index, Some(event)));
-                }
+                let [event] = serde_json::from_str(&line).unwrap_or([Event::Text(line)]);
+                let _ = events.send((run_index, Some(event)));
             }
             let _ = events.send((run_index, None));
         });

@@ -71,6 +71,8 @@ pub enum Event {
         code: String,
         detail: String,
     },
+    /// Any other line of output, such as the library's log.
+    Text(String),
     /// A command has ended, with or without an error.
     Finished,
 }
@@ -81,6 +83,12 @@ pub enum Event {
 async fn run_device() {
     let Ok(arguments) = std::env::var(WORKER_VARIABLE) else { return };
     let (directory, origin) = serde_json::from_str(&arguments).unwrap();
+    tracing_subscriber::fmt()
+        .with_env_filter("vireo_client=debug")
+        .with_ansi(false)
+        .without_time()
+        .with_target(false)
+        .init();
     let (command_sender, mut commands) = tokio::sync::mpsc::unbounded_channel();
     tokio::spawn(async move {
         let mut lines = BufReader::new(tokio::io::stdin()).lines();

@@ -3,6 +3,7 @@
 use vireo_client::{Entry, EntryKind, RepairFailure, SentStatus};
 
 use super::{ACCEPTED, Checker, Report, SHOWN, get_shown_message};
+use crate::envelopes::StoredEnvelope;
 use crate::history::{MessageRecord, Phase, get_failed_key};
 
 impl<'a> Checker<'a> {
@@ -109,7 +110,7 @@ impl<'a> Checker<'a> {
         };
         let is_envelope =
             |entry: &Entry| envelopes.iter().any(|envelope| envelope.cursor == entry.cursor);
-        let is_first_envelope = |entry: &Entry| entry.cursor == envelopes[0].cursor;
+        let is_first_envelope = |entry: &Entry| is_entry_of(entry, envelopes[0]);
         if self
             .iter_active_devices(message.recipient_index)
             .any(|(_, state)| state.entries.iter().any(is_first_envelope))
@@ -130,7 +131,7 @@ impl<'a> Checker<'a> {
         for (device_index, state) in
             self.iter_active_devices(self.history.messages[index].recipient_index)
         {
-            if state.entries.iter().all(|entry| entry.cursor != first.cursor)
+            if state.entries.iter().all(|entry| !is_entry_of(entry, first))
                 || state.entries.iter().any(|entry| get_shown_message(entry) == Some(index))
             {
                 continue;
@@ -179,6 +180,10 @@ impl<'a> Checker<'a> {
             }
         }
     }
+}
+
+fn is_entry_of(entry: &Entry, envelope: &StoredEnvelope) -> bool {
+    entry.cursor == envelope.cursor && !matches!(entry.kind, EntryKind::Dropped { .. })
 }
 
 const UNREAD_AT_RECOVERY: &str = "unread when the recipient recovered its account";

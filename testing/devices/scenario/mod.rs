@@ -241,6 +241,7 @@ impl Scenario<'_> {
                     self.account_keys.extend(account_key);
                 }
             }
+            (Some(Event::Text(_)), _) => {}
             (Some(Event::Entry(entry)), _) => history.runs[run_index].entries.push((now, entry)),
             (Some(Event::Accepted(index)), _) => history.messages[index].accepted_at = Some(now),
             (Some(Event::Saved(index, key)), _) => {
@@ -292,6 +293,9 @@ fn describe_event(event: &Event) -> Option<String> {
         | Event::Revoked(_)
         | Event::Error { .. }
         | Event::StartFailed => Some(format!("{event:?}")),
+        Event::Text(line) => {
+            Some(line.clone()).filter(|line| !["", "running 1 test"].contains(&line.as_str()))
+        }
         _ => None,
     }
 }
@@ -299,4 +303,4 @@ fn describe_event(event: &Event) -> Option<String> {
 /// What revoked devices and concurrent changes of one account cause.
 const EXPECTED_ERROR_CODES: [&str; 3] = ["unauthorized", "route_conflict", "invalid_argument"];
 /// It only ends a failing seed, so it allows for a busy machine.
-const TIMEOUT: Duration = Duration::from_secs(25);
+const TIMEOUT: Duration = Duration::from_secs(15);
