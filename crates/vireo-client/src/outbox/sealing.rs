@@ -77,6 +77,8 @@ struct Addressees {
     devices: Vec<Device>,
     /// Those without a session or a prekey. They read with inherited keys, or ask for a resend.
     unreachable: Vec<Device>,
+    /// Those that had no session before this transaction.
+    claimed: Vec<Device>,
 }
 
 impl Batch<'_> {
@@ -103,9 +105,12 @@ impl Batch<'_> {
                 };
                 devices = select_devices(&addressees.devices, &row);
                 devices.retain(|device| !addressees.unreachable.contains(device));
-                let missing = self.sealer.select_sessions(account, &devices)?;
+                let mut missing = self.sealer.select_sessions(account, &devices)?;
                 if !missing.is_empty() {
                     let is_optional = self.filter_by_fallback_key(account, &missing)? == missing;
+                    // An unused session is not stored, so two partial claims would alternate forever.
+                    missing.retain(|device| !addressees.claimed.contains(device));
+                    missing.extend(select_devices(&addressees.claimed, &row));
                     return Ok((cost, Some(self.create_fetch(account, &missing, is_optional)?)));
                 }
             }
@@ -178,14 +183,15 @@ impl Batch<'_> {
         };
         // While the home does not answer, a session starts from the stored fallback key at once.
         let is_home_silent = has_failed && !self.keys.refreshed_at.contains_key(&account);
-        for device in self.sealer.select_sessions(account, &devices)? {
+        let claimed = self.sealer.select_sessions(account, &devices)?;
+        for &device in &claimed {
             if is_home_silent || fetched.claimed_devices.contains(&device.id) {
                 self.sealer.start_session(account, device, &fetched.prekeys)?;
             }
         }
         let mut unreachable = self.sealer.select_sessions(account, &devices)?;
         unreachable.retain(|device| fetched.claimed_devices.contains(&device.id));
-        Ok(Ok(Addressees { devices, unreachable }))
+        Ok(Ok(Addressees { devices, unreachable, claimed }))
     }
 
     /// The refresh of a stored list also claims the prekeys that `row` is expected to need.
