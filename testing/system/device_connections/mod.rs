@@ -1,5 +1,7 @@
 //! Handshakes, timeouts and proxies of device connections.
 
+mod slow_links;
+
 use std::time::Duration;
 
 use vireo_client::session::{Federation, ProxyRules, SessionOptions};
