@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use vireo_directory_client::{ClientOptions, DirectoryClient};
+use vireo_directory_client::DirectoryClient;
 use vireo_protocol::{ApiError, Timestamp};
 
 use crate::Result;
 use crate::client::Context;
 use crate::profile::properties::{Location, Property};
+use crate::session::create_directory_client;
 
 /// The times of the last checks, which all processes of a profile share.
 #[derive(Serialize, Deserialize)]
@@ -66,8 +67,7 @@ impl Context {
         let Some((urgency, mut addresses)) = start.await? else { return Ok(()) };
         let _guard = (urgency == Urgency::Overdue).then_some(guard);
         // The federation's client would keep its connections to all directory nodes open.
-        let directory =
-            DirectoryClient::new(self.federation.info().clone(), ClientOptions::default());
+        let directory = create_directory_client(self.federation.info(), self.federation.options());
         directory.add_addresses(&addresses.0);
         let result = self.adopt_newer_route(&directory).await;
         if result.is_ok() {

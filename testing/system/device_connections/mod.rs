@@ -7,7 +7,7 @@ use std::time::Duration;
 use vireo_client::session::{Federation, ProxyRules, SessionOptions};
 use vireo_faults::Fault;
 
-use crate::support::{TestAccount, TestFederation, TunnelProxy};
+use crate::support::{BINARY, TestAccount, TestFederation, TunnelProxy, apply_timeout};
 
 #[tokio::test]
 async fn tls_session_resumes_after_a_restart_of_the_relay() {
@@ -51,6 +51,27 @@ async fn text_overtakes_the_backlog_for_another_recipient() {
     let text_key = sender.send_text(sender.id, "text").await;
     // Keys are assigned in the order of transmission.
     assert!(text_key < backlog.remove(3).await.unwrap().key);
+}
+
+#[tokio::test]
+async fn commands_reach_relay_and_directory_through_the_proxy_unless_exempt() {
+    let federation = TestFederation::start(2).await;
+    let urls = [0, 1].map(|index| federation.get_relay(index).url.as_str());
+    for (exempt_hosts, is_proxied) in [("other.test", true), ("127.0.0.1", false)] {
+        let proxy = TunnelProxy::start(100_000_000, Duration::ZERO).await;
+        for arguments in [["create", "--relay", urls[0]], ["recover", "--to", urls[1]]] {
+            let mut command = tokio::process::Command::new(BINARY);
+            command.env("VIREO_PROFILE", federation.root_directory().join(exempt_hosts));
+            command.envs([("HTTPS_PROXY", proxy.url.as_str()), ("NO_PROXY", exempt_hosts)]);
+            let output =
+                apply_timeout(command.arg("account").args(arguments).output()).await.unwrap();
+            assert!(output.status.success(), "{output:?}");
+        }
+        let (targets, directory) =
+            (proxy.list_targets(), &federation.client.info().directory_addresses);
+        assert_eq!(directory.iter().any(|address| targets.contains(address)), is_proxied);
+        assert_eq!(count_relay_tunnels(&federation, &proxy) > 0, is_proxied);
+    }
 }
 
 async fn create_proxied_account(

@@ -15,7 +15,7 @@ use vireo_protocol::{
     RegisterOperation, RelayDescriptor, RelayId, Route, SecretKey, Signed, Verify,
 };
 use vireo_reliability::StallTimer;
-use vireo_transport::{DialPolicy, Dialer, Identity};
+use vireo_transport::{DialPolicy, Dialer, Identity, ProxyRules};
 
 use crate::connection::wait_for_expiry;
 use crate::nodes::NodePool;
@@ -38,13 +38,20 @@ pub struct ClientOptions {
     pub key: SecretKey,
     /// The local address of connections.
     pub source_address: Option<IpAddr>,
+    /// The proxy of connections; none by default.
+    pub proxy: ProxyRules,
     /// Bound on one request with its retries, not counting slow transfers; 10 s by default.
     pub timeout: Duration,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { key: SecretKey::generate(), source_address: None, timeout: Duration::from_secs(10) }
+        Self {
+            key: SecretKey::generate(),
+            source_address: None,
+            proxy: ProxyRules::default(),
+            timeout: Duration::from_secs(10),
+        }
     }
 }
 
@@ -79,7 +86,8 @@ impl DirectoryClient {
             allow_private_addresses: true,
             ..DialPolicy::default()
         };
-        let dialer = Dialer::new(Identity::from_seed(&options.key.to_seed()), policy);
+        let dialer = Dialer::new(Identity::from_seed(&options.key.to_seed()), policy)
+            .with_proxy(options.proxy);
         let pool = NodePool::new(id, dialer);
         pool.add_seeds(&directory_addresses);
         Self { pool, federation: id, delivery_window_ms, timeout: options.timeout }

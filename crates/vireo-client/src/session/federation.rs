@@ -52,13 +52,8 @@ pub(super) struct NodeConnection {
 impl Federation {
     /// Creates the context without connecting.
     pub fn new(info: FederationInfo, options: SessionOptions) -> Self {
-        let directory_options = ClientOptions {
-            source_address: options.source_address,
-            timeout: MAX_LOOKUP_TIMEOUT,
-            ..ClientOptions::default()
-        };
         Self(Arc::new(Shared {
-            directory: DirectoryClient::new(info.clone(), directory_options),
+            directory: create_directory_client(&info, &options),
             info,
             options,
             round_trip: Mutex::default(),
@@ -254,6 +249,20 @@ impl Federation {
             connection
         })
     }
+}
+
+/// Creates a client with its own connections to the directory.
+pub(crate) fn create_directory_client(
+    info: &FederationInfo,
+    options: &SessionOptions,
+) -> DirectoryClient {
+    let options = ClientOptions {
+        source_address: options.source_address,
+        proxy: options.proxy.clone(),
+        timeout: MAX_LOOKUP_TIMEOUT,
+        ..ClientOptions::default()
+    };
+    DirectoryClient::new(info.clone(), options)
 }
 
 async fn open_socket(url: &RelayUrl, options: &SessionOptions) -> Result<(Box<Socket>, Hello)> {

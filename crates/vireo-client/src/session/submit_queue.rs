@@ -138,9 +138,9 @@ impl SubmitQueue {
             let highest_key = self.unconfirmed_keys.entry(flow.recipient).or_insert(key);
             let after = Some(*highest_key).filter(|&previous| previous < key);
             *highest_key = key.max(*highest_key);
+            let transmission = self.upload.start_transmission(now, self.unanswered.is_empty());
             let request_id = transmit(Submit { after, ..submit.clone() });
-            self.unanswered
-                .insert_with_id(request_id, (sequence, self.upload.start_transmission(now)));
+            self.unanswered.insert_with_id(request_id, (sequence, transmission));
             self.waiting_since.get_or_insert(now);
         }
         self.first_unsent_sequence = self.next_sequence;

@@ -11,6 +11,8 @@ use tokio::time::Instant;
 pub(super) struct UploadWindow {
     limit_bytes: usize,
     answered_bytes: u64,
+    /// When `answered_bytes` last grew, or the link stopped being idle.
+    answered_at: Option<Instant>,
     round_trip: Duration,
 }
 
@@ -19,6 +21,7 @@ pub(super) struct UploadWindow {
 pub(super) struct Transmission {
     pub sent_at: Instant,
     answered_bytes: u64,
+    answered_at: Instant,
 }
 
 impl Default for UploadWindow {
@@ -29,25 +32,30 @@ impl Default for UploadWindow {
 
 impl UploadWindow {
     pub fn new(round_trip: Duration) -> Self {
-        Self { limit_bytes: MIN_WINDOW_BYTES, answered_bytes: 0, round_trip }
+        Self { limit_bytes: MIN_WINDOW_BYTES, answered_bytes: 0, answered_at: None, round_trip }
     }
 
     pub fn limit_bytes(&self) -> usize {
         self.limit_bytes
     }
 
-    pub fn start_transmission(&self, now: Instant) -> Transmission {
-        Transmission { sent_at: now, answered_bytes: self.answered_bytes }
+    pub fn start_transmission(&mut self, now: Instant, is_idle: bool) -> Transmission {
+        self.answered_at.take_if(|_| is_idle);
+        let answered_at = *self.answered_at.get_or_insert(now);
+        Transmission { sent_at: now, answered_bytes: self.answered_bytes, answered_at }
     }
 
     pub fn record_response(&mut self, transmission: Transmission, byte_count: usize, now: Instant) {
         self.answered_bytes += byte_count as u64;
+        self.answered_at = Some(now);
         let latency = now - transmission.sent_at;
         self.round_trip = self.round_trip.min(latency);
         let target_latency = 2 * self.round_trip + QUEUE_DELAY;
         let delivered_bytes = (self.answered_bytes - transmission.answered_bytes) as f64;
+        // Longer than `latency` if the request was sent in the middle of a large one.
+        let delivery_time = now - transmission.answered_at;
         // The cap keeps a burst that a rate limiter lets through from opening the whole window.
-        let gain = target_latency.div_duration_f64(latency).min(MAX_GAIN);
+        let gain = target_latency.div_duration_f64(delivery_time).min(MAX_GAIN);
         let estimate =
             ((delivered_bytes * gain) as usize).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         // A low rate at a low latency only shows that there was little to send.
@@ -61,3 +69,20 @@ pub(super) const MAX_WINDOW_BYTES: usize = 4 * 1024 * 1024;
 const MIN_WINDOW_BYTES: usize = 64 * 1024;
 const QUEUE_DELAY: Duration = Duration::from_millis(250);
 const MAX_GAIN: f64 = 4.0;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_that_is_sent_near_the_end_of_a_large_message_does_not_open_the_window() {
+        let started_at = Instant::now();
+        let get_time = |offset_ms| started_at + Duration::from_millis(offset_ms);
+        let mut window = UploadWindow::new(Duration::from_millis(50));
+        let large = window.start_transmission(get_time(0), true);
+        let text = window.start_transmission(get_time(940), false);
+        window.record_response(large, 240_000, get_time(1000));
+        window.record_response(text, 500, get_time(1002));
+        assert_eq!(window.limit_bytes() / 1000, 84);
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -25,6 +26,7 @@ pub(super) struct Invocation {
     timeout: Option<Duration>,
     client: OnceLock<Client>,
     progress: ProgressBar,
+    has_retried: AtomicBool,
 }
 
 impl Invocation {
@@ -38,6 +40,7 @@ impl Invocation {
             profile_directory,
             timeout: option.timeout,
             client: OnceLock::new(),
+            has_retried: AtomicBool::new(false),
             progress: ProgressBar::hidden().with_style(ProgressStyle::default_spinner()),
         })
     }
@@ -71,6 +74,7 @@ impl Invocation {
 
     /// Shows `progress` on a terminal, and keeps it for the timeout's error.
     pub fn show_progress(&self, progress: Result<PlacementStatus, Error>) {
+        self.has_retried.fetch_or(progress.is_err(), Relaxed);
         let message = match progress {
             Ok(PlacementStatus::Copying { source, source_reachable: false, .. }) => {
                 format!(
@@ -118,8 +122,14 @@ impl Invocation {
         operation: impl Future<Output = Result<T, Error>>,
     ) -> Result<T> {
         let timeout = self.timeout.unwrap_or(default_timeout);
+        let started_at = tokio::time::Instant::now();
         let mut operation = std::pin::pin!(operation);
         let mut result = tokio::time::timeout(timeout, &mut operation).await;
+        // Creating a profile takes about 20 round trips, so it can be slow without any failure.
+        let is_creating_profile = self.client.get().is_none() && !self.has_retried.load(Relaxed);
+        if result.is_err() && self.timeout.is_none() && is_creating_profile {
+            result = tokio::time::timeout(DEFAULT_TIMEOUT, &mut operation).await;
+        }
         while result.is_err() && self.timeout.is_none() && self.is_transfer_progressing() {
             result = tokio::time::timeout(TRANSFER_STALL_TIMEOUT, &mut operation).await;
         }
@@ -133,7 +143,9 @@ impl Invocation {
         }
         let cause = progress.or_else(|| Some(self.client.get()?.last_error()?.to_string()));
         let cause = cause.map(|cause| format!(": {cause}")).unwrap_or_default();
-        let timeout = humantime::format_duration(timeout);
+        let timeout = humantime::format_duration(
+            self.timeout.unwrap_or(Duration::from_secs(started_at.elapsed().as_secs())),
+        );
         Err(CodedError::new(
             "timeout",
             format!("timed out after {timeout} waiting for {goal}{cause}"),
