@@ -107,7 +107,7 @@ async fn http_client_sends_and_reads_240_kb_at_32_kbit_s() {
 async fn relay_keeps_a_silent_device_that_reads_at_32_kbit_s() {
     let federation = TestFederation::start_with(1, |spec| spec.network = None).await;
     let account = federation.create_account(0).await;
-    account.send_texts(account.id, &vec!["x".repeat(4000); 180]).await;
+    federation.create_account(0).await.send_texts(account.id, &vec!["x".repeat(4000); 180]).await;
     let mut socket = RawSocket::log_in(federation.get_relay(0), &account).await.unwrap();
     socket.send_request(Request::Subscribe(Cursor { incarnation: 1, position: 0 })).await.unwrap();
     for position in 1..=180 {

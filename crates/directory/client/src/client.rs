@@ -38,20 +38,13 @@ pub struct ClientOptions {
     pub key: SecretKey,
     /// The local address of connections.
     pub source_address: Option<IpAddr>,
-    /// The proxy of connections; none by default.
-    pub proxy: ProxyRules,
     /// Bound on one request with its retries, not counting slow transfers; 10 s by default.
     pub timeout: Duration,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self {
-            key: SecretKey::generate(),
-            source_address: None,
-            proxy: ProxyRules::default(),
-            timeout: Duration::from_secs(10),
-        }
+        Self { key: SecretKey::generate(), source_address: None, timeout: Duration::from_secs(10) }
     }
 }
 
@@ -79,6 +72,15 @@ impl From<DirectoryError> for ApiError {
 impl DirectoryClient {
     /// Creates a client of the directory of `federation`.
     pub fn new(federation: FederationInfo, options: ClientOptions) -> Self {
+        Self::with_proxy(federation, options, ProxyRules::default())
+    }
+
+    /// Like [`Self::new`], for connections through a proxy.
+    pub fn with_proxy(
+        federation: FederationInfo,
+        options: ClientOptions,
+        proxy: ProxyRules,
+    ) -> Self {
         let FederationInfo { id, delivery_window_ms, directory_addresses } = federation;
         // The addresses come from the federation that the user chose, not from other operators.
         let policy = DialPolicy {
@@ -86,8 +88,8 @@ impl DirectoryClient {
             allow_private_addresses: true,
             ..DialPolicy::default()
         };
-        let dialer = Dialer::new(Identity::from_seed(&options.key.to_seed()), policy)
-            .with_proxy(options.proxy);
+        let dialer =
+            Dialer::new(Identity::from_seed(&options.key.to_seed()), policy).with_proxy(proxy);
         let pool = NodePool::new(id, dialer);
         pool.add_seeds(&directory_addresses);
         Self { pool, federation: id, delivery_window_ms, timeout: options.timeout }

@@ -256,13 +256,12 @@ pub(crate) fn create_directory_client(
     info: &FederationInfo,
     options: &SessionOptions,
 ) -> DirectoryClient {
-    let options = ClientOptions {
+    let directory_options = ClientOptions {
         source_address: options.source_address,
-        proxy: options.proxy.clone(),
         timeout: MAX_LOOKUP_TIMEOUT,
         ..ClientOptions::default()
     };
-    DirectoryClient::new(info.clone(), options)
+    DirectoryClient::with_proxy(info.clone(), directory_options, options.proxy.clone())
 }
 
 async fn open_socket(url: &RelayUrl, options: &SessionOptions) -> Result<(Box<Socket>, Hello)> {

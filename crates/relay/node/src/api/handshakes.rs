@@ -113,7 +113,8 @@ impl Drop for QueueEntry<'_> {
 // The counts and the refill are for each worker thread.
 const MIN_BATCH_SIZE: u128 = 4;
 const MAX_BATCH_SIZE: u128 = 32;
-const MAX_TOKEN_COUNT: u32 = 128;
+/// Completions arrive in bursts, whose tokens must not be lost.
+const MAX_TOKEN_COUNT: u32 = 2048;
 /// While no handshake completes, 500 start in a second, which takes about a tenth of a core.
 const REFILL_INTERVAL: Duration = Duration::from_millis(2);
 const TOKENS_PER_COMPLETION: u32 = 2;
@@ -139,7 +140,7 @@ mod tests {
     fn admissions_follow_completions_and_continue_slowly_without_any() {
         let queue = HandshakeQueue::new(1);
         let created_at = queue.state.lock().refilled_at;
-        let mut waiters = add_waiters(&queue, 1000);
+        let mut waiters = add_waiters(&queue, 3000);
         let mut count_admissions = |elapsed| {
             while queue.admit_batch(created_at + elapsed, Duration::ZERO) {}
             take_admitted(&mut waiters).len() as u32
