@@ -78,6 +78,14 @@ impl Leader {
         peer.update_link(self, |link, now| {
             link.set_replicated(is_replicated);
             link.handle_timeout(now);
+            // Waiting for the next check would add up to its interval to a failover.
+            if let Some(time) = link.poll_timeout().filter(|&time| time < now + CHECK_INTERVAL) {
+                let (leader, peer) = (self.clone(), peer.clone());
+                self.spawn_task(async move {
+                    sleep(time.saturating_sub(now)).await;
+                    peer.update_link(&leader, Link::handle_timeout);
+                });
+            }
             link.take_demand()
         })
     }
