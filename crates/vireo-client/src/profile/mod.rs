@@ -47,6 +47,8 @@ impl Profile {
             let writer = open_connection(&path)?;
             initialize_schema(&writer, &path)?;
             erasure::enable_shrinking(&writer)?;
+            // The cache holds one batch of the outbox. A rebuild would not fit a temporary store in memory.
+            writer.execute_batch("PRAGMA cache_size = -16384; PRAGMA temp_store = MEMORY")?;
             let reader = Arc::new(Mutex::new(open_connection(&path)?));
             Ok(Self { directory, writer: Arc::new(Mutex::new(writer)), reader })
         })
