@@ -52,6 +52,15 @@ than that completes only when the queue has shortened.
 | Move, 240 kB | 140 kbit/s | 13.9 | 13.7 |
 | Move, 100 kB, directory as far | 10 Mbit/s, 2 s round trip | 15.2 | 0.1 |
 
+Seconds from a fault on a three-node relay's leader to the median receipt of the messages sent 0.1 to 0.3 s later, with 150 messages/s
+inbound only, so that the peers must notice. The machine was busy with other work.
+
+| Build | Kill | Pause | Partition |
+|---|---|---|---|
+| `9da5c7d` | 0.5, 0.6, 0.6 | 1.1, 1.1, 1.1 | 1.2, 1.2, 1.2 |
+| Timeouts checked every 250 ms, alternating with the above | 0.5, 0.6, 0.6 | 1.2, 1.2, 1.2 | 1.3, 1.2, 1.3 |
+| Timeouts run at their deadline (kept; one run of a debug build) | 0.6 | 1.0 | 1.0 |
+
 ## Handshakes
 
 1,024 idle sockets blocked a port for 10 s. Replacing the oldest handshake with each new socket would let a real burst abort its own
