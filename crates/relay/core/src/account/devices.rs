@@ -48,7 +48,6 @@ impl AccountTransaction<'_> {
             );
             return Err(ApiError::new(ErrorCode::DeviceListConflict, detail).into());
         }
-        self.write_read_floors(current, devices)?;
         self.transaction.write_devices(self.storage, Some(current), devices);
         for device in
             current.iter_active().map(|device| device.id).filter(|id| !devices.is_active(*id))
@@ -66,16 +65,6 @@ impl AccountTransaction<'_> {
         }
         self.schedule_trim(self.transaction.config.timeline_retention)?;
         Ok(AccountResponse::Done)
-    }
-
-    /// Hides from each added device the entries that any device has acknowledged. With their
-    /// envelopes, it could ask the senders to encrypt the account's history for it.
-    fn write_read_floors(&mut self, current: &DeviceList, devices: &DeviceList) -> Result {
-        for device in devices.iter_active().filter(|device| !current.is_active(device.id)) {
-            let (read_by_any, _) = self.read_acknowledged_positions()?;
-            self.transaction.write_row(&self.storage.read_floor_key(device.id), &read_by_any);
-        }
-        Ok(())
     }
 }
 
