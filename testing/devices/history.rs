@@ -83,6 +83,8 @@ pub struct MessageRecord {
     /// When `enqueue` returned.
     pub accepted_at: Option<Duration>,
     pub is_saved: bool,
+    /// Whether `wait_until_saved` returned an error.
+    pub is_refused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -54,6 +54,7 @@ pub enum Event {
     Entry(Entry),
     Accepted(usize),
     Saved(usize, MessageKey),
+    Refused(usize),
     /// The conversation lists a failed message under this key.
     Identified(usize, MessageKey),
     Revoked(DeviceId),
@@ -171,7 +172,11 @@ async fn run_command(client: &Client, command: Command) -> Result<()> {
             let draft = Draft::new(recipient, build_content(message_index, is_large));
             let outgoing = client.enqueue(vec![draft]).await?.remove(0);
             print_event(&Event::Accepted(message_index));
-            Event::Saved(message_index, outgoing.wait_until_saved().await?.key)
+            let result = outgoing.wait_until_saved().await;
+            Event::Saved(
+                message_index,
+                result.inspect_err(|_| print_event(&Event::Refused(message_index)))?.key,
+            )
         }
         Command::Approve { code, share_account_key } => {
             return client.approve_link(&code.parse()?, share_account_key).await.map(drop);

@@ -33,6 +33,8 @@ impl<'a> Checker<'a> {
                 );
             } else if !failures.is_empty() {
                 report.summary.add_count("messages reported as failed or unknown", 1);
+            } else if message.is_refused && self.has_been_removed(message.device_index) {
+                report.summary.add_count("messages refused with an error on a removed device", 1);
             } else if let Some(cause) = self.find_discard_cause(index) {
                 report.summary.add_count(format!("messages discarded: {cause}"), 1);
             } else {

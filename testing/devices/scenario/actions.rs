@@ -64,15 +64,15 @@ const MAX_DEVICES: usize = 7;
 impl Scenario<'_> {
     pub(super) async fn run_actions(&mut self) {
         // Each seed omits some kinds of faults, so that the others meet more often.
+        // Hashing passphrases costs more than all other actions together.
+        let has_exports = self.random.random_bool(0.3);
         let weights = ACTION_WEIGHTS.map(|(action, weight)| {
-            (
-                action,
-                if matches!(action, Action::Send) || self.random.random_bool(0.7) {
-                    weight
-                } else {
-                    0
-                },
-            )
+            let is_enabled = match action {
+                Action::Send => true,
+                Action::Import | Action::RecoverFromKey => has_exports,
+                _ => self.random.random_bool(0.75),
+            };
+            (action, if is_enabled { weight } else { 0 })
         });
         self.run_action(Action::Link, 0, 0).await;
         for _ in 0..ACTION_COUNT {

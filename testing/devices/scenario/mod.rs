@@ -165,6 +165,7 @@ impl Scenario<'_> {
             issued_at,
             accepted_at: None,
             is_saved: false,
+            is_refused: false,
         });
         let recipient = self.history.accounts[recipient_index].id;
         self.send_command(
@@ -241,6 +242,7 @@ impl Scenario<'_> {
                     self.account_keys.extend(account_key);
                 }
             }
+            (Some(Event::Refused(index)), _) => history.messages[index].is_refused = true,
             (Some(Event::Text(_)), _) => {}
             (Some(Event::Entry(entry)), _) => history.runs[run_index].entries.push((now, entry)),
             (Some(Event::Accepted(index)), _) => history.messages[index].accepted_at = Some(now),
@@ -303,4 +305,4 @@ fn describe_event(event: &Event) -> Option<String> {
 /// What revoked devices and concurrent changes of one account cause.
 const EXPECTED_ERROR_CODES: [&str; 3] = ["unauthorized", "route_conflict", "invalid_argument"];
 /// It only ends a failing seed, so it allows for a busy machine.
-const TIMEOUT: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(25);
