@@ -47,7 +47,10 @@ pub struct DeviceRecord {
     pub created_at: Duration,
     /// Set once the profile is complete.
     pub id: Option<DeviceId>,
+    /// The incarnation of its cursor at that time.
+    pub first_incarnation: u64,
     pub ready_at: Option<Duration>,
+    pub is_revocation_requested: bool,
     /// When `revoke_device` first returned for it.
     pub revoked_at: Option<Duration>,
     /// For each restore, the period from its backup to it.

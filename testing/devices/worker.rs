@@ -48,7 +48,7 @@ pub enum Command {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Event {
     LinkCode(String),
-    Ready(AccountId, DeviceId),
+    Ready(AccountId, DeviceId, Cursor),
     /// The profile could not be created, and the process exits.
     StartFailed,
     Entry(Entry),
@@ -132,7 +132,11 @@ async fn open_client(directory: PathBuf, origin: Origin) -> Result<Client> {
         }
         (result, _) => result,
     }?;
-    print_event(&Event::Ready(client.account(), client.device()));
+    print_event(&Event::Ready(
+        client.account(),
+        client.device(),
+        client.get_history_cursor().await?,
+    ));
     Ok(client)
 }
 

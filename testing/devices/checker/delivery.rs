@@ -61,7 +61,8 @@ impl<'a> Checker<'a> {
         let (history, message) = (self.history, &self.history.messages[index]);
         let sender = &history.devices[message.device_index];
         let is_recovered = |account_index: usize| history.accounts[account_index].incarnation > 1;
-        message.phase == Phase::Faults
+        let mut readers = self.iter_active_devices(message.recipient_index);
+        (message.phase == Phase::Faults || readers.any(|(index, _)| self.is_reinstated(index)))
             && match failure {
                 EntryKind::Unknown { .. } => {
                     is_recovered(sender.account_index) || is_recovered(message.recipient_index)
@@ -84,7 +85,14 @@ impl<'a> Checker<'a> {
 
     fn has_been_removed(&self, device_index: usize) -> bool {
         let device = &self.history.devices[device_index];
-        device.id.is_some() && device.final_state.is_none() || device.revoked_at.is_some()
+        device.id.is_some() && device.final_state.is_none() || self.is_reinstated(device_index)
+    }
+
+    /// Returns whether a recovery may have undone the device's revocation. Senders still exclude it.
+    fn is_reinstated(&self, device_index: usize) -> bool {
+        let device = &self.history.devices[device_index];
+        device.is_revocation_requested
+            && self.history.accounts[device.account_index].incarnation > 1
     }
 
     fn is_lost_by_restore(&self, message: &MessageRecord) -> bool {
@@ -130,6 +138,7 @@ impl<'a> Checker<'a> {
     /// Each active device that has passed the message's position shows it, or both sides know why not.
     fn check_readers(&self, index: usize, is_reported: bool, report: &mut Report) {
         let Some(&first) = self.list_envelopes(index).first() else { return };
+        let sender = &self.history.devices[self.history.messages[index].device_index];
         for (device_index, state) in
             self.iter_active_devices(self.history.messages[index].recipient_index)
         {
@@ -142,6 +151,12 @@ impl<'a> Checker<'a> {
             let rule = match failure {
                 None => "every device",
                 Some(failure) if !self.has_cause(index, failure) => "failure has a cause",
+                // The recovery that replaced the sending device can discard the report.
+                Some(EntryKind::RepairFailed { reason: RepairFailure::SenderGone, .. })
+                    if self.history.accounts[sender.account_index].incarnation > 1 =>
+                {
+                    continue;
+                }
                 Some(_) if !is_reported => "both sides",
                 Some(_) => continue,
             };
@@ -151,7 +166,10 @@ impl<'a> Checker<'a> {
 
     fn check_message_after_faults(&self, index: usize, report: &mut Report) {
         let message = &self.history.messages[index];
-        for (device_index, state) in self.iter_active_devices(message.recipient_index) {
+        let iter_devices = |account_index| {
+            self.iter_active_devices(account_index).filter(|(index, _)| !self.is_reinstated(*index))
+        };
+        for (device_index, state) in iter_devices(message.recipient_index) {
             if !state.entries.iter().any(|entry| get_shown_message(entry) == Some(index)) {
                 report.add_violation(
                     "service resumes",
@@ -168,7 +186,7 @@ impl<'a> Checker<'a> {
             }
         }
         for (device_index, state) in
-            self.iter_active_devices(self.history.devices[message.device_index].account_index)
+            iter_devices(self.history.devices[message.device_index].account_index)
         {
             let copies: Vec<_> =
                 state.sent.iter().filter(|(sent_index, _)| *sent_index == index).collect();

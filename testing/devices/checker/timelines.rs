@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vireo_client::{Entry, EntryKind};
+use vireo_client::{Cursor, Entry, EntryKind};
 
 use super::{Checker, Report, verify_shown_message};
 
@@ -40,22 +40,28 @@ impl Checker<'_> {
         report: &mut Report,
     ) {
         let (mut shown, mut previous) = (BTreeSet::new(), None::<&Entry>);
-        for (index, entry) in entries.enumerate() {
+        // An added device starts within its first incarnation, and within the archives before it.
+        let is_added = device_index >= self.history.accounts.len();
+        let first_incarnation = self.history.devices[device_index].first_incarnation;
+        for entry in entries {
             let cursor = entry.cursor;
-            let is_consecutive =
-                previous.replace(entry).is_none_or(|Entry { cursor: last, .. }| {
-                    cursor > *last
-                        && cursor.position
-                            == if cursor.incarnation == last.incarnation {
-                                last.position + 1
-                            } else {
-                                1
-                            }
-                });
-            // The home hides from an added device what others had read; that is its first entry.
-            let may_be_dropped = index == 0 && device_index >= self.history.accounts.len();
-            if !is_consecutive || matches!(entry.kind, EntryKind::Dropped { .. }) && !may_be_dropped
-            {
+            let last = previous.replace(entry).map(|last| last.cursor);
+            let is_first_of_incarnation =
+                last.is_none_or(|last| last.incarnation < cursor.incarnation);
+            let is_consecutive = match (&entry.kind, last) {
+                _ if is_first_of_incarnation
+                    && is_added
+                    && cursor.incarnation <= first_incarnation =>
+                {
+                    true
+                }
+                (EntryKind::Dropped { .. }, _) => false,
+                (_, Some(last)) if !is_first_of_incarnation => {
+                    cursor == Cursor { position: last.position + 1, ..last }
+                }
+                _ => cursor.position == 1,
+            };
+            if !is_consecutive {
                 report.add_violation(
                     "gapless positions",
                     format!("device {device_index} has a gap before {cursor:?}"),

@@ -184,6 +184,9 @@ impl Scenario<'_> {
                 let ids: Vec<_> =
                     others.filter_map(|index| self.history.devices[index].id).collect();
                 let device = select_item(&ids, choice)?;
+                for record in &mut self.history.devices {
+                    record.is_revocation_requested |= record.id == Some(device);
+                }
                 self.record_timeline(account_index).await;
                 self.send_command(device_index, Command::Revoke(device)).await;
             }

@@ -65,7 +65,6 @@ impl Scenario<'_> {
         for device_index in self.link_codes.keys().copied().collect::<Vec<_>>() {
             self.kill_device(device_index).await;
         }
-        self.wait_for_commands().await?;
         let accounts = fetch_accounts(sessions).await;
         let active: Vec<usize> = (0..self.devices.len())
             .filter(|index| {

@@ -223,10 +223,12 @@ impl Scenario<'_> {
                 self.approve_link(device_index).await;
             }
             (None | Some(Event::StartFailed | Event::Finished | Event::LinkCode(_)), None) => {}
-            (Some(Event::Ready(id, device)), process) => {
+            (Some(Event::Ready(id, device, cursor)), process) => {
                 process.into_iter().for_each(|process| process.is_ready = true);
                 let record = &mut history.devices[device_index];
-                record.id = Some(device);
+                if record.id.replace(device).is_none() {
+                    record.first_incarnation = cursor.incarnation;
+                }
                 record.ready_at.get_or_insert(now);
                 let (account_key, device_key) = self.devices[device_index].load_keys();
                 self.device_keys.insert(device_index, (device_key, account_key.is_some()));
