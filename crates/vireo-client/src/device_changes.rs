@@ -67,10 +67,10 @@ pub(crate) fn apply_changes(
     let mut devices = Reported::load_or_create(database, account)?.devices;
     added.retain(|device| devices.insert(*device));
     removed.retain(|device| devices.remove(device));
+    Reported { devices, queued_version: None }.store(database)?;
     if added.is_empty() && removed.is_empty() {
         return Ok(EntryKind::Control);
     }
-    Reported { devices, queued_version: None }.store(database)?;
     Ok(EntryKind::DevicesChanged { added, removed })
 }
 
@@ -99,7 +99,7 @@ fn queue_changes(
 #[derive(Serialize, Deserialize)]
 struct Reported {
     devices: BTreeSet<DeviceId>,
-    /// The list for which this device has queued a notice since `devices` last changed.
+    /// The list for which this device has queued a notice since it last read one.
     queued_version: Option<u64>,
 }
 
