@@ -85,18 +85,16 @@ async fn accounts_that_register_in_the_first_second_of_their_relay_are_drained()
 }
 
 #[tokio::test]
-async fn connected_device_signs_a_standby_route_once_another_relay_starts() {
+async fn account_is_drained_to_a_relay_that_started_after_its_last_connection() {
     let federation = TestFederation::start(2).await;
     let outage = remove_destination(&federation).await;
     federation.restart_relay(Fault::ProcessKill, 0).await;
     let client = federation.create_client("user", 0).await;
-    let count_routes = async || client.get_account().await.unwrap().standby_homes.len();
-    assert_eq!(count_routes().await, 0);
+    client.close().await.unwrap();
 
     federation.remove_fault(outage).await.unwrap();
     run_drain(&federation, &[]).await.expect_success();
     wait_until(async || get_state(&federation).await == "complete").await;
-    client.close().await.unwrap();
 }
 
 #[tokio::test]
@@ -136,7 +134,17 @@ async fn account_without_a_standby_route_is_listed_and_served_and_the_drain_can_
     run_drain(&federation, &["--cancel"]).await.expect_success();
     federation.restart_relay(Fault::PowerLoss, 0).await;
     assert_eq!(get_state(&federation).await, "idle");
-    federation.create_account(0).await;
+    contact.deliver_text(remaining.id, "served after the cancellation").await;
+    let registration = ["account", "create", "--relay", &federation.get_relay(0).url];
+    federation.run_user_command("late", &registration).await.expect_error("not_admitted");
+
+    let config = federation.cluster().directory_nodes()[0].config_path.to_str().unwrap();
+    let relay = federation.get_relay(0).id.to_string();
+    run_cli(&["directory", "admit", &relay, "--config", config], "").await.expect_success();
+    wait_until(async || {
+        federation.run_user_command("late", &registration).await.lines[0]["home"] == relay
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -171,9 +179,8 @@ async fn create_accounts(
     let standby_homes: Vec<_> =
         standby_indices.iter().map(|&index| federation.get_relay(index).id).collect();
     let accounts = join_all((0..account_count).map(async |_| {
-        let account =
-            TestAccount::register(&federation.client, federation.get_relay(0).id, &standby_homes)
-                .await;
+        let account = federation.create_account(0).await;
+        account.set_standby_homes(&standby_homes).await;
         contact.deliver_text(account.id, "before").await;
         let key = account.deliver_text(contact.id, "sent").await;
         (account, key)

@@ -25,6 +25,7 @@ mod replication;
 mod restored_home;
 mod rollback;
 mod slow_links;
+mod standby_policy;
 pub mod support;
 mod testbed;
 mod web_push;

@@ -2,7 +2,7 @@
 
 use vireo_protocol::{
     AccountId, AccountInfo, ApiError, CommittedRoute, DeviceList, ErrorCode, PlacementStatus,
-    RelayId, Route, SecretKey, Signed,
+    RelayId, Route, RouteRank, SecretKey, Signed,
 };
 
 use crate::client::IncompleteProfile;
@@ -76,7 +76,7 @@ impl Client {
             })) => verify_route(&federation, account, *route)?,
             result => result?,
         };
-        let location = Location::new(&federation, route.home, 0);
+        let location = Location::new(&federation, route.home, RouteRank::default());
         profile.complete(location, account_key.sign(federation.id(), devices)).await
     }
 
@@ -117,9 +117,9 @@ pub(crate) fn start_account_key_session(
     federation: &Federation,
     account_key: &SecretKey,
     home: RelayId,
-    route_version: u64,
+    route_rank: RouteRank,
 ) -> DeviceSession {
-    let config = DeviceConfig::new(account_key.to_id(), account_key.clone(), home, route_version);
+    let config = DeviceConfig::new(account_key.to_id(), account_key.clone(), home, route_rank);
     DeviceSession::start(federation, config)
 }
 

@@ -145,7 +145,7 @@ impl Client {
             receipt: location.receipt,
             last_key: last_key.unwrap_or_default(),
             resolutions: Some(resolution_sender),
-            ..DeviceConfig::new(account, device_key.clone(), location.home, location.route_version)
+            ..DeviceConfig::new(account, device_key.clone(), location.home, location.route_rank)
         };
         let context = Arc::new(Context {
             profile,

@@ -3,7 +3,7 @@
 use argon2::{Algorithm, Argon2, Params, Version};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountSettings, SecretKey, decode, encode};
+use vireo_protocol::{AccountSettings, RouteRank, SecretKey, decode, encode};
 
 use crate::account::start_account_key_session;
 use crate::client::IncompleteProfile;
@@ -56,7 +56,12 @@ impl Client {
         let (profile, account_key, location) =
             prepare_import(options.into(), export, passphrase).await?;
         let federation = location.to_federation(profile.options.clone())?;
-        let session = start_account_key_session(&federation, &account_key, location.home, 0);
+        let session = start_account_key_session(
+            &federation,
+            &account_key,
+            location.home,
+            RouteRank::default(),
+        );
         let info = session.get_account().await?;
         let cursor =
             Cursor { incarnation: info.route.incarnation, position: info.acknowledged_position };
@@ -65,7 +70,7 @@ impl Client {
             add_device(&federation, &session, &account_key, profile.identity.to_device()).await?;
         profile
             .complete_and_report(
-                Location::new(&federation, info.route.home, 0),
+                Location::new(&federation, info.route.home, RouteRank::default()),
                 Some(&devices),
                 devices.clone(),
             )

@@ -46,6 +46,7 @@ mod route_check;
 mod sending;
 pub mod session;
 mod settings;
+mod standby;
 mod timeline;
 
 pub use account::ProgressCallback;
@@ -64,5 +65,6 @@ pub use session::Saved;
 pub use timeline::Timeline;
 pub use vireo_protocol::{
     AccountId, AccountInfo, ApiError, CommittedRoute, Cursor, Device, DeviceId, ErrorCode,
-    ExpiryReason, MessageKey, MessageStatus, PlacementStatus, PushSubscription, RelayId, Timestamp,
+    ExpiryReason, MessageKey, MessageStatus, PlacementStatus, PushSubscription, RelayId,
+    StandbyPreferences, Timestamp,
 };

@@ -9,7 +9,7 @@ use bech32::{Bech32m, Hrp};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
-    AccountId, Device, EncryptionKey, Event, Message, Prekey, Timestamp, decode, encode,
+    AccountId, Device, EncryptionKey, Event, Message, Prekey, RouteRank, Timestamp, decode, encode,
 };
 
 use crate::account::{discover_federation, report_retries};
@@ -127,7 +127,11 @@ impl LinkRequest {
             account: identity.account,
             device: self.code.device.id,
         };
-        let location = Location::new(&self.federation, self.session.state().borrow().home, 0);
+        let location = Location::new(
+            &self.federation,
+            self.session.state().borrow().home,
+            RouteRank::default(),
+        );
         let stored_location = location.clone();
         // The parts can be decrypted once, so the same transaction completes the profile.
         let open = self.profile.profile.write(move |database| {

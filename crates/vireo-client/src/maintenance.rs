@@ -1,13 +1,12 @@
-//! Keeps prekeys, revocations, settings, standby routes and the stored location current.
+//! Keeps prekeys, revocations, settings, the standby policy and the stored location current.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{interval, timeout};
-use vireo_protocol::limits::MAX_STANDBY_ROUTES;
 use vireo_protocol::{AccountInfo, AccountRequest, Cursor};
-use vireo_reliability::Backoff;
 
+use crate::Result;
 use crate::account::verify_account;
 use crate::client::Context;
 use crate::crypto::fallback::{
@@ -17,7 +16,6 @@ use crate::crypto::prekeys::{create_prekey_upload, raise_upload_sequence};
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::delete_finished_rows;
 use crate::profile::properties::{Location, Property};
-use crate::{Error, Result};
 
 impl Context {
     /// Maintains the account after each login and periodically.
@@ -25,25 +23,16 @@ impl Context {
         let mut state = self.session.state().clone();
         let mut collection_timer = interval(COLLECTION_INTERVAL);
         let mut last_login = None;
-        // Consecutive passes that have found no relay for a first standby route.
-        let mut empty_sample_count: u32 = 0;
         loop {
-            let delay =
-                empty_sample_count.checked_sub(1).map_or(MAINTENANCE_INTERVAL, |retry_count| {
-                    STANDBY_BACKOFF.compute_delay(retry_count)
-                });
             let new_login = async {
                 let is_new =
                     state.wait_for(|state| state.login.is_some() && state.login != last_login);
-                drop(timeout(delay, is_new).await);
+                drop(timeout(MAINTENANCE_INTERVAL, is_new).await);
             };
             let result = tokio::select! {
                 () = new_login => {
                     last_login = state.borrow().login.clone();
-                    let result = self.run_pass(&mut *self.is_maintained.lock().await).await;
-                    let is_empty = result == Ok(false);
-                    empty_sample_count = if is_empty { empty_sample_count + 1 } else { 0 };
-                    result.map(drop)
+                    self.maintain_account().await
                 }
                 _ = collection_timer.tick() => self.collect_outbox().await,
             };
@@ -66,26 +55,28 @@ impl Context {
         Ok(())
     }
 
-    /// Returns false if the account lacks a standby route because its home offers no other relay.
-    async fn run_pass(&self, is_maintained: &mut bool) -> Result<bool> {
+    async fn run_pass(&self, is_maintained: &mut bool) -> Result<()> {
         *is_maintained = false;
         let info = self.fetch_account().await?;
         self.store_location().await?;
-        let (keys, settings) = tokio::join!(self.maintain_keys(&info), self.synchronize_settings());
-        let is_complete = settings.and(keys)?;
+        let (keys, settings, policy) = tokio::join!(
+            self.maintain_keys(&info),
+            self.synchronize_settings(),
+            self.maintain_standby_policy(*info.route)
+        );
+        settings.and(keys).and(policy)?;
         *is_maintained = true;
-        Ok(is_complete)
+        Ok(())
     }
 
-    async fn maintain_keys(&self, info: &AccountInfo) -> Result<bool> {
+    async fn maintain_keys(&self, info: &AccountInfo) -> Result<()> {
         if info.closed {
-            return Ok(true);
+            return Ok(());
         }
         self.refill_prekeys(info).await?;
         self.repeat_revocations(info).await?;
         self.raise_list_version(info).await?;
-        self.report_missed_changes(info).await?;
-        self.renew_standby_routes(info).await
+        self.report_missed_changes(info).await
     }
 
     /// Gets the account from its home, verifies it and stores its device list.
@@ -98,7 +89,7 @@ impl Context {
 
     pub async fn store_location(&self) -> Result<()> {
         let state = self.session.state().borrow().clone();
-        let mut location = Location::new(&self.federation, state.home, state.route_version);
+        let mut location = Location::new(&self.federation, state.home, state.route_rank);
         location.receipt = state.receipt;
         if !state.directory_addresses.is_empty() {
             location.federation.directory_addresses = state.directory_addresses;
@@ -106,12 +97,10 @@ impl Context {
         self.update_location(location).await
     }
 
-    /// Stores `location` unless the stored one has a higher route version.
+    /// Stores `location` unless the stored one has a higher route rank.
     pub async fn update_location(&self, location: Location) -> Result<()> {
         let store = self.profile.write(move |database| match Location::load(database)? {
-            Some(stored) if stored == location || stored.route_version > location.route_version => {
-                Ok(())
-            }
+            Some(stored) if stored == location || stored.route_rank > location.route_rank => Ok(()),
             _ => location.store(database),
         });
         store.await
@@ -149,29 +138,8 @@ impl Context {
         let now = self.session.wait_for_relay_time().await?;
         self.profile.write(move |database| record_publication(database, &upload, now)).await
     }
-
-    /// Returns false if the account has no standby route and its home offers no other relay.
-    async fn renew_standby_routes(&self, info: &AccountInfo) -> Result<bool> {
-        let (Some(account_key), ..MAX_STANDBY_ROUTES) =
-            (&self.account_key, info.standby_homes.len())
-        else {
-            return Ok(true);
-        };
-        let homes = self.session.sample_relays().await?;
-        let routes = self.federation.sign_standby_routes(account_key, *info.route, &homes);
-        if routes.len() <= info.standby_homes.len() {
-            return Ok(!info.standby_homes.is_empty());
-        }
-        match self.session.update_account(AccountRequest::SetStandbyRoutes(routes)).await {
-            // The account has moved again, and the login at its new home starts another pass.
-            Err(Error::Refused(error)) => tracing::debug!(%error, "standby routes were refused"),
-            result => result?,
-        }
-        Ok(true)
-    }
 }
 
 const TARGET_PREKEY_COUNT: usize = 100;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(120);
-const STANDBY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), MAINTENANCE_INTERVAL);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use vireo_protocol::{
     AccountId, AccountSettings, ApiError, CommittedRoute, Device, DeviceList, InitialSettings,
-    RelayId, SecretKey, call,
+    RelayId, RouteRank, SecretKey, call,
 };
 
 use crate::account::{
@@ -21,6 +21,7 @@ use crate::profile::history::load_cursor;
 use crate::profile::properties::Location;
 use crate::session::{CONNECTION_ROUND_TRIP_COUNT, Federation};
 use crate::settings::StoredSettings;
+use crate::standby::fetch_standby_policy;
 use crate::{Client, ClientOptions, Error, ProgressCallback, Result};
 
 impl Client {
@@ -86,7 +87,11 @@ impl Client {
         let previous =
             profile.profile.read(move |database| load_device_list(database, account)).await?;
         profile
-            .complete_and_report(Location::new(&federation, home, 0), previous.as_deref(), devices)
+            .complete_and_report(
+                Location::new(&federation, home, RouteRank::default()),
+                previous.as_deref(),
+                devices,
+            )
             .await
     }
 }
@@ -144,11 +149,11 @@ impl Claim<'_> {
         self.federation.request_placement(route, request, on_progress).await
     }
 
-    /// Updates the profile's device list and settings if the old home answers in time,
+    /// Updates the profile's device list, settings and policy if the old home answers in time,
     /// and returns the settings.
     async fn collect_settings(&self, route: CommittedRoute) -> Result<AccountSettings> {
         let session =
-            start_account_key_session(self.federation, self.account_key, route.home, route.version);
+            start_account_key_session(self.federation, self.account_key, route.home, route.rank());
         let stored = self.profile.read(StoredSettings::load_or_default).await?;
         let old_home_timeout =
             self.federation.add_round_trips(OLD_HOME_TIMEOUT, CONNECTION_ROUND_TRIP_COUNT + 1);
@@ -156,7 +161,9 @@ impl Claim<'_> {
             let devices =
                 verify_account(self.federation, route.account, &*session.wait_for_login().await?)?;
             self.profile.write(move |database| store_device_list(database, &devices)).await?;
-            stored.fetch_current(&session).await
+            let policy =
+                fetch_standby_policy(&session, self.federation, self.profile, route.account);
+            Ok(tokio::try_join!(stored.fetch_current(&session), policy)?.0)
         });
         let mut merged = match fetch.await {
             Ok(Ok(fetched)) => stored.merge_into(fetched, self.device_key.to_id()),

@@ -85,9 +85,9 @@ impl Context {
         // Any node answers this lookup, so read replicas share the load.
         let routes =
             directory.look_up_routes(&[self.account], |_| false).await.map_err(ApiError::from)?;
-        let known_version = self.session.state().borrow().route_version;
+        let known_rank = self.session.state().borrow().route_rank;
         let route = routes.into_iter().flatten().find(|route| route.account == self.account);
-        let Some(route) = route.filter(|route| route.version > known_version) else {
+        let Some(route) = route.filter(|route| route.rank() > known_rank) else {
             return Ok(());
         };
         self.federation.verify_record(&route)?;
@@ -98,7 +98,7 @@ impl Context {
         }
         self.session.update_route(route);
         // The process may end before the session has logged in at the new home.
-        self.update_location(Location::new(&self.federation, route.home, route.version)).await
+        self.update_location(Location::new(&self.federation, route.home, route.rank())).await
     }
 }
 

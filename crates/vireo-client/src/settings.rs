@@ -7,7 +7,8 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::limits::{MAX_BLOCKED_SENDERS, MAX_PAGE_BLOCKED_SENDERS};
 use vireo_protocol::{
-    AccountId, AccountRequest, AccountSettings, DeviceId, PushSubscription, SettingsQuery,
+    AccountId, AccountRequest, AccountSettings, DeviceId, PushSubscription, RouteRank,
+    SettingsQuery,
 };
 
 use crate::account::start_account_key_session;
@@ -97,9 +98,14 @@ impl Context {
             return self.session.update_account(request).await;
         }
         let home = self.session.state().borrow().home;
-        start_account_key_session(&self.federation, self.get_account_key()?, home, 0)
-            .update_account(request)
-            .await
+        start_account_key_session(
+            &self.federation,
+            self.get_account_key()?,
+            home,
+            RouteRank::default(),
+        )
+        .update_account(request)
+        .await
     }
 }
 

@@ -13,7 +13,9 @@ use vireo_client::{self as client, Cursor, PushSubscription};
 
 use crate::messages::{ConversationMessage, OutboxMessage};
 use crate::process::{ProcessLocal, check_process};
-use crate::records::{Device, Draft, Entry, Error, Outcome, Route, SendResult, parse_text};
+use crate::records::{
+    Device, Draft, Entry, Error, Outcome, Route, SendResult, StandbyPreferences, parse_text,
+};
 
 uniffi::setup_scaffolding!();
 
@@ -210,6 +212,31 @@ impl Client {
     #[uniffi::method(default(invite = None))]
     async fn recover_at(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
         Ok(self.0.get()?.recover_at(&relay_url, invite, &drop).await?.into())
+    }
+
+    /// Gets the relays to which a closing home may move the account.
+    async fn get_standby_preferences(&self) -> Result<StandbyPreferences> {
+        let preferences = self.0.get()?.get_standby_preferences().await?;
+        let preferred_homes = preferences.preferred_homes.iter().map(ToString::to_string).collect();
+        Ok(StandbyPreferences { preferred_homes, any_relay: preferences.any_relay })
+    }
+
+    /// Chooses up to 8 relay ids that a closing home tries first, and whether it may use others.
+    #[uniffi::method(default(any_relay = true))]
+    async fn set_standby_preferences(
+        &self,
+        preferred_homes: Vec<String>,
+        any_relay: bool,
+    ) -> Result<()> {
+        let preferred_homes =
+            preferred_homes.iter().map(|home| parse_text(home)).collect::<Result<_, _>>()?;
+        let preferences = client::StandbyPreferences { preferred_homes, any_relay };
+        Ok(self.0.get()?.set_standby_preferences(&preferences).await?)
+    }
+
+    /// Returns the id of the federation's relay at `relay_url`.
+    async fn discover_relay(&self, relay_url: String) -> Result<String> {
+        Ok(self.0.get()?.discover_relay(&relay_url).await?.to_string())
     }
 
     /// After a recovery, adds the unread entries that the former home at `relay_url` holds to the

@@ -249,6 +249,8 @@ pub(crate) struct Route {
     /// The id of the home relay.
     home: String,
     version: u64,
+    /// How often the account has moved under the standby policy of `version`.
+    hop_count: u16,
     incarnation: u64,
 }
 
@@ -257,9 +259,19 @@ impl From<client::CommittedRoute> for Route {
         Self {
             home: route.home.to_string(),
             version: route.version,
+            hop_count: route.rank().hop_count,
             incarnation: route.incarnation,
         }
     }
+}
+
+/// The relays that may take the account over if its home closes.
+#[derive(uniffi::Record)]
+pub(crate) struct StandbyPreferences {
+    /// The ids of the relays that are tried first.
+    pub preferred_homes: Vec<String>,
+    /// Whether any other relay is allowed.
+    pub any_relay: bool,
 }
 
 /// A device of the account.

@@ -43,6 +43,10 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((await alice.wait_for_outcome(saved.key)).status, vireo.Status.DELIVERED)
         first = await anext(vireo.stream_timeline(bob))
         self.assertEqual((await bob.move_to(self.urls[0])).version, 2)
+        homes = [await bob.discover_relay(self.urls[1])]
+        await bob.set_standby_preferences(homes, any_relay=False)
+        preferences = await bob.get_standby_preferences()
+        self.assertEqual((preferences.preferred_homes, preferences.any_relay), (homes, False))
         saved = await alice.send(bob.get_account_id(), b"\xff")
 
         second = await anext(vireo.stream_timeline(bob, first.cursor))

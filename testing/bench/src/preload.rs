@@ -109,8 +109,11 @@ impl PreloadedHistory {
         for index in 0..flow_count {
             let (delivered_through, mut random) = self.derive_key(account, index, flow_count);
             let sender_and_device: [u8; 64] = random.random();
-            let record =
-                FlowRecord { delivered_through, sender_route_version: 1, ..FlowRecord::default() };
+            let record = FlowRecord {
+                delivered_through,
+                sender_route_rank: 1.into(),
+                ..FlowRecord::default()
+            };
             Key::for_account(storage_id, AccountTable::FlowRecords)
                 .join(&sender_and_device)
                 .write(writer, &record);

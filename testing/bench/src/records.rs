@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{ErrorCode, MessageKey, MessageStatus};
+use vireo_protocol::{ErrorCode, MessageKey, MessageStatus, RouteRank};
 
 use crate::schedule::{AccountIndex, DeviceIndex, MessageId};
 use crate::time::{NEVER, Time};
@@ -149,8 +149,8 @@ pub struct DeviceRecord {
 pub struct AuditRead {
     /// The relay that served it.
     pub home: usize,
-    /// The account's route version there.
-    pub route_version: u64,
+    /// The rank of the account's route there.
+    pub route_rank: RouteRank,
     /// The newest position there.
     pub last_position: u64,
 }
@@ -209,7 +209,7 @@ pub enum MoveOrigin {
     Device,
     /// One of two devices that requested different destinations at once.
     ConcurrentDevice,
-    /// A decommissioned relay, with a standby route. Clients do not see the times of such a move,
+    /// A decommissioned relay, under a standby policy. Clients do not see the times of such a move,
     /// so the record spans the fault.
     Drain,
 }
@@ -229,6 +229,6 @@ pub struct ProbeRecord {
     pub answered_at: Time,
     /// The refusal; `None` if the relay accepted the subscription.
     pub refusal: Option<ErrorCode>,
-    /// The version of the route in the refusal.
-    pub supplied_version: Option<u64>,
+    /// The rank of the route in the refusal.
+    pub supplied_rank: Option<RouteRank>,
 }

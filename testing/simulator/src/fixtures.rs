@@ -1,8 +1,9 @@
 //! Identifiers and records with placeholder signatures.
 
 use vireo_protocol::{
-    AccountId, CommittedRoute, Device, DeviceId, DeviceList, EncryptionKey, Envelope, FlowId,
-    InitialState, Message, MessageKey, Placement, RelayId, Route, Signature, Signed, Timestamp,
+    AccountId, AccountRequest, CommittedRoute, Device, DeviceId, DeviceList, EncryptionKey,
+    Envelope, FlowId, InitialState, Message, MessageKey, Placement, PreferredHome, RelayId, Route,
+    Signature, Signed, StandbyPolicy, Timestamp,
 };
 
 /// The wall-clock time at which every run starts.
@@ -65,6 +66,19 @@ pub fn create_envelope(flow: FlowId, key: MessageKey, content: u8) -> Envelope {
 
 pub fn create_move(route: Route) -> Placement {
     Placement { route: sign_record(route), initial_state: None }
+}
+
+/// Creates the request that allows hops of the version of `route` to any relay.
+pub fn create_policy_request(route: Route) -> AccountRequest {
+    let Route { account, version, incarnation, .. } = route;
+    let preferred_homes = vec![PreferredHome { home: create_relay_id(0), signature: SIGNATURE }];
+    AccountRequest::SetStandbyPolicy(sign_record(StandbyPolicy {
+        account,
+        version,
+        incarnation,
+        preferred_homes,
+        any_relay: Some(SIGNATURE),
+    }))
 }
 
 /// Creates the request for a registration or a recovery.

@@ -20,6 +20,7 @@ mod simulation;
 
 pub use campaign::{Report, find_violation, run_campaign};
 pub use checker::{Property, Violation};
+pub use directory::DirectoryMutant;
 pub use mirror::{Condition, MirrorBounds, check_mirror_model, run_mirror_seed};
 pub use model::{Bounds, ModelResult, check_model};
 pub use modified_export::import_modified_export;

@@ -289,7 +289,7 @@ impl Host for NodeHost<'_> {
 
     fn update_route(&mut self, route: Route) {
         let cached = self.shared.routes.entry(route.account).or_insert(route);
-        if route.version > cached.version {
+        if route.rank() > cached.rank() {
             *cached = route;
         }
     }

@@ -1,15 +1,22 @@
 //! The exhaustive search passes on the production code and fails on mutants.
 
-use vireo_sim::{Bounds, check_model};
+use vireo_sim::{Bounds, DirectoryMutant, Property, check_model};
 
 const ONE_MESSAGE: Bounds = Bounds {
     message_count: 1,
     sender_move_count: 0,
     recipient_move_count: 0,
     recovery_count: 0,
+    sender_offer_count: 0,
+    recipient_offer_count: 0,
+    closing_count: 0,
+    directory_mutant: None,
     tick_count: 0,
     fault_count: 0,
 };
+
+const ONE_HOP: Bounds =
+    Bounds { message_count: 0, recipient_offer_count: 1, closing_count: 1, ..ONE_MESSAGE };
 
 #[test]
 fn promises_hold_in_every_behavior() {
@@ -20,6 +27,13 @@ fn promises_hold_in_every_behavior() {
         Bounds { recipient_move_count: 1, fault_count: 1, ..ONE_MESSAGE },
         Bounds { message_count: 2, tick_count: 3, ..ONE_MESSAGE },
         Bounds { recipient_move_count: 1, recovery_count: 1, ..ONE_MESSAGE },
+        Bounds { message_count: 1, ..ONE_HOP },
+        Bounds { sender_offer_count: 1, closing_count: 1, ..ONE_MESSAGE },
+        Bounds { recipient_move_count: 1, ..ONE_HOP },
+        Bounds { recovery_count: 1, ..ONE_HOP },
+        Bounds { recipient_move_count: 1, fault_count: 1, ..ONE_HOP },
+        Bounds { tick_count: 1, ..ONE_HOP },
+        Bounds { recipient_offer_count: 2, closing_count: 2, ..ONE_HOP },
     ] {
         let result = check_model(bounds, None);
         println!("{bounds:?}: {} states", result.state_count);
@@ -34,6 +48,7 @@ fn mutants_have_counterexamples() {
     use vireo_core::Mutant;
     for (mutant, bounds) in [
         (Mutant::NoCancelledCheck, Bounds { message_count: 2, tick_count: 4, ..ONE_MESSAGE }),
+        (Mutant::HopOutranksOwnRoute, Bounds { recipient_move_count: 1, ..ONE_HOP }),
         (Mutant::NoPreviousKeyCheck, Bounds { message_count: 2, ..ONE_MESSAGE }),
         (Mutant::NoFlowFloorCheck, Bounds { tick_count: 2, ..ONE_MESSAGE }),
         (Mutant::RetireOnTimer, Bounds { tick_count: 2, ..ONE_MESSAGE }),
@@ -53,5 +68,30 @@ fn mutants_have_counterexamples() {
         ),
     ] {
         assert!(check_model(bounds, Some(mutant)).counterexample.is_some(), "{mutant}");
+    }
+}
+
+#[test]
+fn each_condition_of_the_directory_is_necessary() {
+    for (mutant, bounds, expected) in [
+        (DirectoryMutant::OpenSource, ONE_HOP, Property::AccountControl),
+        (
+            DirectoryMutant::ClosingDestination,
+            Bounds { closing_count: 2, ..ONE_HOP },
+            Property::AccountControl,
+        ),
+        (
+            DirectoryMutant::PendingClaim,
+            Bounds { recovery_count: 1, ..ONE_HOP },
+            Property::AccountControl,
+        ),
+        (DirectoryMutant::VoidRelease, Bounds { tick_count: 1, ..ONE_HOP }, Property::SingleHome),
+    ] {
+        let result = check_model(Bounds { directory_mutant: Some(mutant), ..bounds }, None);
+        assert_eq!(
+            result.counterexample.map(|(violation, _)| violation.property),
+            Some(expected),
+            "{mutant:?}"
+        );
     }
 }

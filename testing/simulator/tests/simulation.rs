@@ -22,12 +22,16 @@ fn a_seed_replays_exactly() {
 #[test]
 #[cfg(debug_assertions)]
 fn every_mutant_is_caught() {
-    use Property::{ExactlyOnce, Idempotency, Liveness, LosslessMove, Order, SingleHome};
+    use Property::{
+        AccountControl, ExactlyOnce, Idempotency, Liveness, LosslessMove, Order, SingleHome,
+    };
     for &mutant in Mutant::ALL {
         let expected_properties: &[Property] = match mutant {
             Mutant::UnfenceOnTimeout => &[SingleHome],
             Mutant::CacheUncommittedRoute => &[Liveness, ExactlyOnce],
             Mutant::MoveOmitsKeyRecords => &[LosslessMove, Idempotency],
+            Mutant::ExportWithoutOffer | Mutant::HopOutranksOwnRoute => &[AccountControl],
+            Mutant::KeepOvertakenImport => &[Liveness],
             Mutant::MoveOmitsLastKey => &[ExactlyOnce, Order],
             Mutant::ReplyBeforeSync => &[ExactlyOnce, Idempotency, Order, SingleHome, LosslessMove],
             _ => &[ExactlyOnce],

@@ -31,16 +31,6 @@ async fn simultaneous_streams_stay_ordered_and_readable_while_both_sides_move() 
     })
     .await;
     assert_conversation(&alice, &bob, "after the moves").await;
-    // Each login adds standby routes to the relays that the home has learned of since the last.
-    for name in ["alice", "bob"] {
-        wait_until(async || {
-            let client = Client::open(federation.get_profile_path(name)).await.unwrap();
-            let standby_count = client.get_account().await.unwrap().standby_homes.len();
-            client.close().await.unwrap();
-            standby_count == 2
-        })
-        .await;
-    }
 }
 
 #[tokio::test]

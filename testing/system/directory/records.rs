@@ -48,7 +48,7 @@ async fn exactly_one_of_a_concurrent_commit_and_abort_takes_effect() {
         let account = route.account;
         let release = Release {
             account,
-            version: 1,
+            rank: 1.into(),
             fence_epoch: 0,
             source: source.id,
             destination: destination.id,
@@ -58,7 +58,7 @@ async fn exactly_one_of_a_concurrent_commit_and_abort_takes_effect() {
             route: source.sign_record(&key, route.move_to(destination.id)),
             release: source.sign_record(&source.key, release),
         };
-        let abort = RegisterOperation::AbortMove { account, version: 1, fence_epoch: 0 };
+        let abort = RegisterOperation::AbortMove { account, rank: 1.into(), fence_epoch: 0 };
         let (committed, aborted) =
             tokio::join!(destination.apply_operation(commit), source.apply_operation(abort));
         assert_eq!(committed, aborted);
@@ -126,7 +126,7 @@ async fn change_feed_resumes_in_order_after_a_power_loss_of_every_node() {
     }
     let (changes, mut feed) = reader.await.unwrap();
     let reported_version = match changes.last() {
-        Some(&Change::Route { version, .. }) => version,
+        Some(&Change::Route { rank, .. }) => rank.version,
         _ => 1,
     };
 
@@ -139,7 +139,7 @@ async fn change_feed_resumes_in_order_after_a_power_loss_of_every_node() {
     route = relay.renew_route(&key, route).await;
 
     let expected: Vec<_> = (reported_version + 1..=route.version)
-        .map(|version| Change::Route { account: route.account, version })
+        .map(|version| Change::Route { account: route.account, rank: version.into() })
         .collect();
     let mut changes = Vec::new();
     while changes.len() < expected.len() {

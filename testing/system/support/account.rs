@@ -6,7 +6,7 @@ use vireo_client::session::{DeviceConfig, DeviceSession, Federation, Saved, Subm
 use vireo_protocol::{
     AccountId, AccountRequest, CommittedRoute, Cursor, Device, DeviceList, EncryptionKey, Envelope,
     ErrorCode, Event, FlowId, Message, MessageKey, MessageStatus, Placement, ReadTimeline, RelayId,
-    Route, SecretKey, TimelineEntry, TimelinePage,
+    Route, SecretKey, StandbyPolicy, StandbyPreferences, TimelineEntry, TimelinePage,
 };
 
 use super::{apply_timeout, wait_until};
@@ -71,6 +71,21 @@ impl TestAccount {
         update(&mut list.devices);
         let request = AccountRequest::SetDevices(self.account_key.sign(self.federation.id(), list));
         apply_timeout(self.session.update_account(request)).await.unwrap();
+    }
+
+    /// Stores a standby policy for [`Self::route`] that allows only `preferred_homes`.
+    pub async fn set_standby_homes(&self, preferred_homes: &[RelayId]) {
+        let preferences =
+            StandbyPreferences { preferred_homes: preferred_homes.to_vec(), any_relay: false };
+        let policy = StandbyPolicy::sign(
+            &self.account_key,
+            self.federation.id(),
+            *self.route(),
+            &preferences,
+        );
+        apply_timeout(self.session.update_account(AccountRequest::SetStandbyPolicy(policy)))
+            .await
+            .unwrap();
     }
 
     /// Returns the route of the last placement that this device completed.
@@ -215,7 +230,7 @@ impl TestAccount {
     ) -> Self {
         let session = DeviceSession::start(
             federation,
-            DeviceConfig::new(route.account, device_key.clone(), route.home, route.version),
+            DeviceConfig::new(route.account, device_key.clone(), route.home, route.rank()),
         );
         apply_timeout(session.wait_for_login()).await.unwrap();
         Self {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use strum::FromRepr;
 
 use crate::{
-    Digest, ExpiryReason, MessageKey, MessageStatus, Prekey, RelayId, Row, Signed, Timestamp,
-    encode,
+    Digest, ExpiryReason, MessageKey, MessageStatus, Prekey, RelayId, RouteRank, Row, Signed,
+    Timestamp, encode,
 };
 
 /// The first byte of [`Row::key`]. Each variant names the rest of the key, if any, and the value.
@@ -42,6 +42,8 @@ pub enum RowKind {
     Timeline = 11,
     /// By device: the last position that it may not read, a `u64`.
     ReadFloors = 12,
+    /// `Signed<StandbyPolicy>`.
+    StandbyPolicy = 13,
 }
 
 /// The digest of a transfer before its first chunk.
@@ -156,8 +158,8 @@ impl OutgoingFlow {
 /// An unsigned copy of a recipient's route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Destination {
-    /// The route's version.
-    pub version: u64,
+    /// The route's rank.
+    pub rank: RouteRank,
     /// The recipient's incarnation.
     pub incarnation: u64,
     /// The recipient's home.
@@ -173,8 +175,8 @@ pub struct FlowRecord {
     pub cancelled_through: MessageKey,
     /// Why `cancelled_through` was last raised, if not by a `Cancel`.
     pub refusal_reason: Option<ExpiryReason>,
-    /// The highest version of the sender's route that has written this record.
-    pub sender_route_version: u64,
+    /// The highest rank of the sender's route that has written this record.
+    pub sender_route_rank: RouteRank,
 }
 
 impl FlowRecord {

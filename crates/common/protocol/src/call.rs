@@ -3,8 +3,8 @@
 use crate::{
     AccountInfo, AccountRequest, AccountResponse, ApiError, ErrorCode, InitialSettings, KeyBundle,
     KeyQuery, Login, MessageKey, MessageStatus, Placement, PlacementStatus, ReadTimeline,
-    RelayDescriptor, RelayId, Request, Response, SettingsPage, SettingsQuery, Signed, Submit,
-    TimelinePage, Timestamp,
+    RelayDescriptor, RelayId, Request, Response, SettingsPage, SettingsQuery, Signed,
+    StandbyPolicy, Submit, TimelinePage, Timestamp,
 };
 
 /// A request whose response holds an `Output`.
@@ -63,6 +63,14 @@ pub fn get_account() -> AccountCall<Box<AccountInfo>> {
 /// [`AccountRequest::GetSettings`].
 pub fn get_settings(query: SettingsQuery) -> AccountCall<SettingsPage> {
     Call { request: AccountRequest::GetSettings(query), parse_response: Response::into_settings }
+}
+
+/// [`AccountRequest::GetStandbyPolicy`].
+pub fn get_standby_policy() -> AccountCall<Option<Signed<StandbyPolicy>>> {
+    Call {
+        request: AccountRequest::GetStandbyPolicy,
+        parse_response: Response::into_standby_policy,
+    }
 }
 
 /// A `request` that is answered with `Done`.
@@ -139,6 +147,9 @@ define_parsers! {
     }
     into_settings -> SettingsPage {
         "Settings", Self::Account(AccountResponse::Settings(page)) => page
+    }
+    into_standby_policy -> Option<Signed<StandbyPolicy>> {
+        "StandbyPolicy", Self::Account(AccountResponse::StandbyPolicy(policy)) => policy
     }
     into_keys -> KeyBundle { "Keys", Self::Account(AccountResponse::Keys(bundle)) => bundle }
     into_relays -> Vec<Signed<RelayDescriptor>> { "Relays", Self::Relays(relays) => relays }

@@ -5,8 +5,8 @@ use utoipa::ToSchema;
 
 use crate::{
     AccountId, Blob, CommittedRoute, DeviceList, Envelope, KeyBundle, MessageKey, MessageStatus,
-    Prekey, RelayId, Route, SettingsPage, SettingsQuery, SignatureChecks, Signed, TimelinePage,
-    Verify,
+    Prekey, RelayId, Route, SettingsPage, SettingsQuery, SignatureChecks, Signed, StandbyPolicy,
+    TimelinePage, Verify,
 };
 
 /// A request of a logged-in device to its account's home.
@@ -41,6 +41,10 @@ pub enum AccountRequest {
     CloseAccount,
     /// Answered with `Settings`.
     GetSettings(SettingsQuery),
+    /// Stores the policy of the current or the next route version. Answered with `Done`.
+    SetStandbyPolicy(Signed<StandbyPolicy>),
+    /// Answered with `StandbyPolicy`.
+    GetStandbyPolicy,
 }
 
 impl Verify for AccountRequest {
@@ -49,6 +53,10 @@ impl Verify for AccountRequest {
             Self::Submit(submit) => submit.envelope.add_checks(checks),
             Self::SetDevices(devices) => devices.add_checks(checks),
             Self::SetStandbyRoutes(routes) => routes.add_checks(checks),
+            Self::SetStandbyPolicy(policy) => {
+                policy.add_checks(checks);
+                policy.record.add_checks(checks);
+            }
             Self::GetStatus(_)
             | Self::ReadTimeline(_)
             | Self::Acknowledge(_)
@@ -57,6 +65,7 @@ impl Verify for AccountRequest {
             | Self::SetBlocked { .. }
             | Self::SetPushSubscription(_)
             | Self::GetSettings(_)
+            | Self::GetStandbyPolicy
             | Self::CloseAccount => {}
         }
     }
@@ -164,6 +173,8 @@ pub enum AccountResponse {
     Keys(KeyBundle),
     /// One page of the account's settings.
     Settings(SettingsPage),
+    /// The last stored standby policy, which may be for another route version.
+    StandbyPolicy(Option<Signed<StandbyPolicy>>),
 }
 
 /// An account as one of its devices sees it.

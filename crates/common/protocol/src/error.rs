@@ -29,7 +29,7 @@ impl ApiError {
     /// Creates the redirect to the home that `route` names.
     pub fn new_moved(route: CommittedRoute) -> Self {
         let detail =
-            format!("the account's home is {} at route version {}", route.home, route.version);
+            format!("the account's home is {} at route version {}", route.home, route.rank());
         Self::new(ErrorCode::Moved, detail).with_route(route)
     }
 

@@ -20,6 +20,12 @@ pub const MAX_LISTED_DEVICES: usize = 1024;
 pub const MAX_PREKEYS_PER_DEVICE: usize = 200;
 /// Maximum number of standby routes of an account.
 pub const MAX_STANDBY_ROUTES: usize = 3;
+/// Maximum number of relays that a standby policy names.
+pub const MAX_PREFERRED_HOMES: usize = 8;
+/// Maximum route version: the highest integer that every JSON parser represents exactly.
+pub const MAX_ROUTE_VERSION: u64 = (1 << 53) - 1;
+/// Maximum number of hops of one route version. Each needs another relay to close.
+pub const MAX_HOP_COUNT: u16 = (1 << 11) - 1;
 /// Maximum number of senders that an account blocks.
 pub const MAX_BLOCKED_SENDERS: u64 = 100_000;
 /// Maximum number of blocked senders in one page of an account's settings.

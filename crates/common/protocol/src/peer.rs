@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Blob, CommittedRoute, Digest, Envelope, ExpiryReason, FlowId, MessageKey, RelayId,
-    Route, Signable, SignatureChecks, Signed, Verify,
+    Route, RouteRank, Signable, SignatureChecks, Signed, Verify,
 };
 
 /// A message from one relay to another, on a link that authenticates both.
@@ -27,8 +27,13 @@ pub enum PeerMessage {
     Pull(Pull),
     /// The answer to a `Pull`.
     PullReply(PullReply),
-    /// A draining home offers one of an account's standby routes to its destination.
-    OfferMove(Signed<Route>),
+    /// A closing home offers an account to another relay.
+    OfferMove {
+        /// A standby route or a hop to that relay.
+        route: Signed<Route>,
+        /// Proves that the offering relay is, or was, the home.
+        current: Box<CommittedRoute>,
+    },
     /// Tells a relay that acts on an older route about a newer one.
     RouteUpdate(CommittedRoute),
 }
@@ -39,7 +44,7 @@ impl PeerMessage {
         match self {
             Self::FlowRequest(request) => request.flow().recipient,
             Self::FlowReply(FlowReply { flow, .. }) | Self::Retire { flow, .. } => flow.sender,
-            Self::Pull(Pull { route, .. }) | Self::OfferMove(route) => route.account,
+            Self::Pull(Pull { route, .. }) | Self::OfferMove { route, .. } => route.account,
             Self::PullReply(reply) => reply.account,
             Self::RouteUpdate(route) => route.account,
         }
@@ -74,7 +79,11 @@ impl Verify for PeerMessage {
             Self::FlowReply(FlowReply { verdict: Verdict::Moved(route), .. }) => {
                 checks.add_route_evidence(route)
             }
-            Self::Pull(Pull { route, .. }) | Self::OfferMove(route) => route.add_checks(checks),
+            Self::Pull(Pull { route, .. }) => route.add_checks(checks),
+            Self::OfferMove { route, current } => {
+                route.add_checks(checks);
+                checks.add_route_evidence(current);
+            }
             Self::PullReply(PullReply { result: PullResult::Chunk(chunk), .. }) => {
                 chunk.release.add_checks(checks)
             }
@@ -213,8 +222,8 @@ pub enum PullResult {
     Chunk(Chunk),
     /// The source has no such transfer; the destination starts another.
     Restart,
-    /// The route is a standby route and the source is not draining.
-    NotDraining,
+    /// The route is a standby route and the source has not offered it.
+    NotOffered,
     /// The source cannot read part of the account.
     Damaged,
 }
@@ -244,8 +253,8 @@ pub struct Row {
 pub struct Release {
     /// The account.
     pub account: AccountId,
-    /// The route version that is fenced.
-    pub version: u64,
+    /// The rank of the route that is fenced.
+    pub rank: RouteRank,
     /// The register's fence epoch when the account was fenced.
     pub fence_epoch: u64,
     /// The current home, which signs the release.

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, CommittedRoute, Release, Route, SignatureChecks, Signed, Verify};
+use crate::{
+    AccountId, CommittedRoute, Release, Route, RouteRank, SignatureChecks, Signed, Verify,
+};
 
 /// The linearizable value that decides an account's home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,7 +32,7 @@ pub enum RegisterOperation {
     Read(AccountId),
     /// Creates the register with a route of version 1 that names the caller.
     Create(Signed<Route>),
-    /// Commits a move to the caller, if the register has the version and epoch of the release.
+    /// Commits a move to the caller, if the register has the rank and epoch of the release.
     CommitMove {
         /// The next route.
         route: Signed<Route>,
@@ -41,8 +43,8 @@ pub enum RegisterOperation {
     AbortMove {
         /// The account.
         account: AccountId,
-        /// The expected route version.
-        version: u64,
+        /// The expected rank of the route.
+        rank: RouteRank,
         /// The expected fence epoch.
         fence_epoch: u64,
     },

@@ -36,7 +36,8 @@ impl SecretKey {
 
     /// Signs `record` for use in `federation`.
     pub fn sign<T: Signable>(&self, federation: FederationId, record: T) -> Signed<T> {
-        Signed { signature: self.sign_detached(T::DOMAIN, federation, &record), record }
+        let signature = self.sign_detached(T::DOMAIN, federation, &record.to_signed_content());
+        Signed { signature, record }
     }
 
     pub(crate) fn sign_detached(
@@ -62,6 +63,11 @@ pub trait Signable: Serialize {
 
     /// Returns the public key that must have signed the record.
     fn get_signer(&self) -> [u8; 32];
+
+    /// Returns the part of the record that the signature covers.
+    fn to_signed_content(&self) -> impl Serialize {
+        self
+    }
 
     /// Returns the other signing keys that the record authorizes.
     fn list_authorized_keys(&self) -> impl IntoIterator<Item = [u8; 32]> {
@@ -90,7 +96,12 @@ impl<T> Deref for Signed<T> {
 
 impl<T: Signable> Verify for Signed<T> {
     fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
-        checks.add_signature(T::DOMAIN, self.get_signer(), &self.record, self.signature);
+        checks.add_signature(
+            T::DOMAIN,
+            self.get_signer(),
+            &self.to_signed_content(),
+            self.signature,
+        );
         for key in self.list_authorized_keys() {
             checks.check_key(T::DOMAIN, &key);
         }

@@ -47,7 +47,7 @@ fn add_signed_records(vectors: &mut Vectors) -> Records {
     };
     let release = Release {
         account,
-        version: 1,
+        rank: route.rank(),
         fence_epoch: 2,
         source: relay,
         destination: create_key(5).to_id(),
@@ -71,6 +71,16 @@ fn add_signed_records(vectors: &mut Vectors) -> Records {
         "Receipt",
         relay_key.sign(federation, Receipt { relay, boot_id: 1 << 40, durable_index: 129 }),
     );
+    let preferred_home = create_key(5).to_id();
+    let preferences = StandbyPreferences { preferred_homes: vec![preferred_home], any_relay: true };
+    let policy = StandbyPolicy::sign(&account_key, federation, *route, &preferences);
+    let policy = vectors.add_signed("StandbyPolicy", policy);
+    let mut current = *route;
+    for home in [preferred_home, create_key(7).to_id()] {
+        let hop =
+            CommittedRoute::sign(policy.derive_route(&current, home).unwrap(), &directory_key);
+        current = *vectors.add_signed("CommittedRoute", hop);
+    }
     Records {
         route: vectors.add_signed("Route", route),
         committed: vectors
@@ -118,14 +128,14 @@ fn add_peer_messages(vectors: &mut Vectors, records: &Records) {
     let results = [
         PullResult::Chunk(chunk),
         PullResult::Restart,
-        PullResult::NotDraining,
+        PullResult::NotOffered,
         PullResult::Damaged,
     ];
 
     let mut messages = vec![
         PeerMessage::Retire { flow, incarnation: 1, highest_key: key },
         PeerMessage::Pull(Pull { route: records.route, transfer_id: 11, chunk_index: 12 }),
-        PeerMessage::OfferMove(records.route),
+        PeerMessage::OfferMove { route: records.route, current: Box::new(records.committed) },
         PeerMessage::RouteUpdate(records.committed),
     ];
     messages.extend(operations.map(|operation| {

@@ -264,7 +264,12 @@ impl DirectoryClient {
         self.execute_request(Decommission { successor }).await
     }
 
-    /// Admits `relay` or revokes its admission. Needs the federation's key.
+    /// Registers this relay as closing. Only the federation's operator can undo that.
+    pub async fn close_relay(&self) -> Result<(), DirectoryError> {
+        self.execute_request(CloseRelay).await
+    }
+
+    /// Admits and reopens `relay`, or revokes its admission. Needs the federation's key.
     pub async fn set_admission(
         &self,
         relay: RelayId,

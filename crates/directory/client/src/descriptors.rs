@@ -18,6 +18,10 @@ pub struct DescriptorCache {
     descriptors: Arc<RwLock<HashMap<RelayId, Signed<RelayDescriptor>>>>,
     /// For each former member of the federation, when the leader last reported it as such.
     removal_times: Arc<Mutex<HashMap<RelayId, Instant>>>,
+    /// Whether each relay is closing, and the start of the linearizable read that reported it.
+    closing_states: Arc<RwLock<HashMap<RelayId, (Instant, bool)>>>,
+    /// The end of the last read of [`Self::confirm_closing`] for each relay; locked during one.
+    confirmation_times: Arc<tokio::sync::Mutex<HashMap<RelayId, Instant>>>,
     /// When [`Self::load_all`] first succeeded.
     first_load_time: Arc<OnceLock<Instant>>,
     /// The start of the last load of [`Self::complete_if_new`]; locked during it.
@@ -31,6 +35,8 @@ impl DescriptorCache {
             client,
             descriptors: Arc::default(),
             removal_times: Arc::default(),
+            closing_states: Arc::default(),
+            confirmation_times: Arc::default(),
             first_load_time: Arc::default(),
             reload_time: Arc::default(),
         }
@@ -44,6 +50,30 @@ impl DescriptorCache {
     /// Returns whether the descriptor of `relay` is cached.
     pub fn contains_relay(&self, relay: RelayId) -> bool {
         self.descriptors.read().contains_key(&relay)
+    }
+
+    /// Returns whether the last record of `relay` shows that it is closing.
+    pub fn is_closing(&self, relay: RelayId) -> bool {
+        self.closing_states.read().get(&relay).is_some_and(|&(_, is_closing)| is_closing)
+    }
+
+    /// Like [`Self::is_closing`], but first asks the leader if the answer would be false, at most
+    /// once a second for each relay.
+    pub async fn confirm_closing(&self, relay: RelayId) -> bool {
+        if !self.is_closing(relay) {
+            let mut times = self.confirmation_times.lock().await;
+            if times.get(&relay).is_none_or(|time| time.elapsed() >= CONFIRMATION_INTERVAL) {
+                // After an error the answer stays false.
+                let _ = self.refresh(relay).await;
+                times.insert(relay, Instant::now());
+            }
+        }
+        self.is_closing(relay)
+    }
+
+    /// Returns the relays that have a descriptor and are not closing.
+    pub fn list_open_relays(&self) -> Vec<RelayId> {
+        self.descriptors.read().keys().copied().filter(|&relay| !self.is_closing(relay)).collect()
     }
 
     /// Returns the descriptor of `relay`, from the directory if it is not cached.
@@ -128,7 +158,11 @@ impl DescriptorCache {
     /// `request_time` is the start of a linearizable read, and `None` for a stale one. A removed
     /// relay is cached again only from a record that is known to be newer than its removal.
     fn apply_record(&self, record: RelayRecord, request_time: Option<Instant>) {
-        let RelayRecord { relay, admission, descriptor } = record;
+        let RelayRecord { relay, admission, descriptor, is_closing } = record;
+        if let Some(state) = request_time.map(|time| (time, is_closing)) {
+            let mut states = self.closing_states.write();
+            states.entry(relay).and_modify(|known| *known = state.max(*known)).or_insert(state);
+        }
         let mut descriptors = self.descriptors.write();
         let mut removal_times = self.removal_times.lock();
         if admission != Admission::Admitted {
@@ -143,6 +177,7 @@ impl DescriptorCache {
     }
 }
 
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
 const NEW_CACHE_DURATION: Duration = Duration::from_secs(10);
 /// A device's request waits this long for an unreachable directory.
 const RELOAD_TIMEOUT: Duration = Duration::from_secs(1);

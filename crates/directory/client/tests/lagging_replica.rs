@@ -25,8 +25,12 @@ async fn revoked_relay_is_not_cached_until_the_leader_admits_it_again() {
         protocol_versions: vec![1],
     };
     let descriptor = Some(key.sign(key.to_id(), descriptor));
-    let admitted =
-        RelayRecord { relay, admission: Admission::Admitted, descriptor: descriptor.clone() };
+    let admitted = RelayRecord {
+        relay,
+        admission: Admission::Admitted,
+        descriptor: descriptor.clone(),
+        is_closing: false,
+    };
     let current_record = Arc::new(Mutex::new(admitted.clone()));
     let (stale_record, leader_record) = (admitted.clone(), current_record.clone());
     let cache = DescriptorCache::new(start_directory(&key, move |consistency| {
@@ -37,7 +41,8 @@ async fn revoked_relay_is_not_cached_until_the_leader_admits_it_again() {
     }));
     assert_eq!(cache.get(relay).await.unwrap(), descriptor);
 
-    *current_record.lock() = RelayRecord { relay, admission: Admission::Revoked, descriptor: None };
+    *current_record.lock() =
+        RelayRecord { relay, admission: Admission::Revoked, descriptor: None, is_closing: false };
     let result = cache.refresh_from_nearest_node(relay).await;
     assert_eq!(result.unwrap(), descriptor, "the leader was asked");
     assert_eq!(cache.refresh(relay).await.unwrap(), None);

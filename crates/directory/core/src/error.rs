@@ -15,6 +15,8 @@ pub enum RequestError {
     NotAdmitted(RelayId),
     #[error("{0} is permanently decommissioned")]
     Decommissioned(RelayId),
+    #[error("{0} is closing and can gain no more accounts")]
+    Closing(RelayId),
     #[error("{0} has never been admitted")]
     UnknownRelay(RelayId),
     #[error("{0} is a point of small order, for which anyone can sign")]
@@ -42,7 +44,7 @@ impl RequestError {
 impl From<RequestError> for ApiError {
     fn from(error: RequestError) -> Self {
         let code = match error {
-            RequestError::NotAdmitted(_) => ErrorCode::NotAdmitted,
+            RequestError::NotAdmitted(_) | RequestError::Closing(_) => ErrorCode::NotAdmitted,
             RequestError::Decommissioned(_) => ErrorCode::Unauthorized,
             RequestError::UnknownRelay(_) => ErrorCode::NotFound,
             RequestError::InvalidSegment(_)

@@ -3,6 +3,7 @@
 //! A node answers [`queries`] from its applied state. The leader runs each write as a
 //! [`Transaction`] of its [`Leader`]. The node and the simulator supply the state and the [`Host`].
 
+mod closing;
 mod error;
 mod leader;
 mod leases;
@@ -18,5 +19,5 @@ mod tests;
 
 pub use error::RequestError;
 pub use leader::{Caller, Config, ConnectionId, Host, Leader, Transaction};
-pub use register::apply_register_operation;
+pub use register::{RegisterConditions, apply_register_operation};
 pub use register_operations::{PreparedOperation, prepare_operations};

@@ -46,7 +46,7 @@ pub fn read_relay(
     source: &mut impl RowSource,
     relay: RelayId,
 ) -> Result<Option<RelayRecord>, RequestError> {
-    Ok(RELAYS.join(&relay.0).read(source)?.map(RelayRecord::from))
+    Ok(RELAYS.join(&relay.0).read(source)?.map(|row| row.into_record(source)).transpose()?)
 }
 
 /// Returns the admission and the mirror register of `relay`, unless it has never been admitted.
@@ -70,7 +70,7 @@ pub fn list_relays(
 ) -> Result<Vec<RelayRecord>, RequestError> {
     let after = after.map_or(RELAYS, |relay| RELAYS.join(&relay.0));
     let rows = RELAYS.scan(source, &after, RELAY_PAGE_LIMIT)?.decode_rows()?;
-    Ok(rows.into_iter().map(|(_, row)| row.into()).collect())
+    rows.into_iter().map(|(_, row)| Ok(row.into_record(source)?)).collect()
 }
 
 /// Returns the sequence number of the newest entry of the change feed.

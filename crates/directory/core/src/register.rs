@@ -2,17 +2,25 @@
 
 use vireo_protocol::{CommittedRoute, Register, RegisterOperation, RelayId, Route, Signed};
 
+/// What an operation on a register needs to know about relays.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RegisterConditions {
+    /// The home cannot be serving the account without knowing of the register's claim: a lease
+    /// period has passed since its last renewal that did not carry that claim.
+    pub is_lease_over: bool,
+    /// The home is registered as closing.
+    pub is_home_closing: bool,
+    /// The caller is registered as closing.
+    pub is_caller_closing: bool,
+}
+
 /// Returns the register's value after the verified `operation` of `caller`, or none if unchanged.
-///
-/// `is_lease_over` says that the home cannot be serving the account without knowing of
-/// `current.claim`: a lease period has passed since its last renewal that did not carry that claim.
-/// It matters only to `Claim`, and only once the register holds a claim. `commit` adds the
-/// directory's signature.
+/// `commit` adds the directory's signature.
 pub fn apply_register_operation(
     current: Option<&Register>,
     caller: RelayId,
     operation: &RegisterOperation,
-    is_lease_over: bool,
+    conditions: RegisterConditions,
     commit: impl FnOnce(Signed<Route>) -> CommittedRoute,
 ) -> Option<Register> {
     let create_register = |route| Register { route: commit(route), fence_epoch: 0, claim: None };
@@ -21,19 +29,24 @@ pub fn apply_register_operation(
         return (*route == Route::new(route.account, caller)).then(|| create_register(route));
     };
     let is_home = caller == current.route.home;
-    let value = (current.route.version, current.fence_epoch);
+    let value = (current.route.rank(), current.fence_epoch);
     match *operation {
         RegisterOperation::Read(_) | RegisterOperation::Create(_) => None,
         RegisterOperation::CommitMove { route, release } => {
             let is_released = release.account == route.account
-                && (release.version, release.fence_epoch) == value
+                && (release.rank, release.fence_epoch) == value
                 && (release.source, release.destination) == (current.route.home, caller);
             let is_valid =
                 is_released && route.home == caller && route.is_move_from(&current.route);
-            is_valid.then(|| create_register(route))
+            // Otherwise colluding homes could pass the account around, and each commit would
+            // clear the claim that recovers it.
+            let is_standby_allowed = conditions.is_home_closing
+                && !conditions.is_caller_closing
+                && current.claim.is_none();
+            (is_valid && (!route.standby || is_standby_allowed)).then(|| create_register(route))
         }
-        RegisterOperation::AbortMove { version, fence_epoch, .. } => (is_home
-            && (version, fence_epoch) == value)
+        RegisterOperation::AbortMove { rank, fence_epoch, .. } => (is_home
+            && (rank, fence_epoch) == value)
             .then(|| Register { fence_epoch: fence_epoch + 1, ..*current }),
         RegisterOperation::Renew(route) => {
             (is_home && *route == current.route.move_to(caller)).then(|| create_register(route))
@@ -42,7 +55,7 @@ pub fn apply_register_operation(
         RegisterOperation::Claim(route) if current.claim.is_none() => {
             Some(Register { claim: Some(route), ..*current })
         }
-        RegisterOperation::Claim(route) => is_lease_over.then(|| create_register(route)),
+        RegisterOperation::Claim(route) => conditions.is_lease_over.then(|| create_register(route)),
         RegisterOperation::AcknowledgeClaim { version, .. } => {
             current.claim.filter(|claim| is_home && claim.version == version).map(create_register)
         }

@@ -2,13 +2,12 @@
 
 use vireo_protocol::directory::{Change, OperationResult};
 use vireo_protocol::{
-    CommittedRoute, InvalidSignature, Register, RegisterOperation, RelayId, SecretKey, Verified,
-    verify_batch,
+    CommittedRoute, InvalidSignature, RegisterOperation, RelayId, SecretKey, Verified, verify_batch,
 };
 use vireo_state::ReadError;
 
 use crate::rows::REGISTERS;
-use crate::{RequestError, Transaction, apply_register_operation};
+use crate::{RegisterConditions, RequestError, Transaction, apply_register_operation};
 
 /// An operation whose cryptography is done.
 pub struct PreparedOperation {
@@ -53,7 +52,7 @@ impl Transaction<'_> {
         let mut results = Vec::with_capacity(operations.len());
         for operation in operations {
             results.push(match operation {
-                Ok(operation) => Ok(self.apply_operation(caller, operation)?),
+                Ok(operation) => self.apply_operation(caller, operation)?,
                 Err(error) => Err(error.into()),
             });
         }
@@ -64,39 +63,51 @@ impl Transaction<'_> {
         &mut self,
         caller: RelayId,
         prepared: PreparedOperation,
-    ) -> Result<Option<Register>, ReadError> {
+    ) -> Result<OperationResult, ReadError> {
         let PreparedOperation { operation, committed_route } = prepared;
         let account = operation.account();
         let current = REGISTERS.join(&account.0).read(self.state)?;
-        let is_lease_over = match (*operation, current) {
+        let mut conditions = RegisterConditions::default();
+        match (*operation, current) {
             (RegisterOperation::Claim(_), Some(register)) if register.claim.is_some() => {
-                self.is_lease_over(register.route.home, account)?
+                conditions.is_lease_over = self.is_lease_over(register.route.home, account)?;
             }
-            _ => false,
-        };
+            (RegisterOperation::CommitMove { route, .. }, Some(register)) if route.standby => {
+                conditions.is_home_closing = self.is_closing(register.route.home)?;
+                conditions.is_caller_closing = self.is_closing(caller)?;
+            }
+            _ => {}
+        }
         if let RegisterOperation::AcknowledgeClaim { version, .. } = *operation {
             self.delete_claim_notice(caller, account, version)?;
         }
         let sign_route = |route| committed_route.unwrap_or_else(|| self.host.sign_route(route));
-        let Some(register) = apply_register_operation(
-            current.as_ref(),
-            caller,
-            &operation,
-            is_lease_over,
-            sign_route,
-        ) else {
-            return Ok(current);
+        let Some(register) =
+            apply_register_operation(current.as_ref(), caller, &operation, conditions, sign_route)
+        else {
+            return Ok(Ok(current));
         };
+        // A claim is counted when it is stored, because a stored claim must be able to commit.
+        let is_arrival = match *operation {
+            RegisterOperation::Create(_) | RegisterOperation::CommitMove { .. } => true,
+            RegisterOperation::Claim(claim) => {
+                current.is_some_and(|current| current.claim != Some(claim))
+            }
+            _ => false,
+        };
+        if is_arrival && !self.admit_arrival(caller)? {
+            return Ok(Err(RequestError::Closing(caller).into()));
+        }
         REGISTERS.join(&account.0).write(self.state, &register);
         match (current, register.claim) {
-            (Some(current), _) if current.route.version < register.route.version => {
-                self.append_change(Change::Route { account, version: register.route.version })?;
+            (Some(current), _) if current.route.rank() < register.route.rank() => {
+                self.append_change(Change::Route { account, rank: register.route.rank() })?;
             }
             (Some(current), Some(claim)) if current.claim.is_none() => {
                 self.add_claim_notice(current.route.home, claim)?;
             }
             _ => {}
         }
-        Ok(Some(register))
+        Ok(Ok(Some(register)))
     }
 }

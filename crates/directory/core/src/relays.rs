@@ -63,6 +63,7 @@ impl Transaction<'_> {
         }
         if let Some(new_relay) = new_relay {
             self.set_admission(new_relay, Admission::Admitted)?;
+            self.copy_closing_state(relay, new_relay)?;
         }
         self.set_admission(relay, Admission::Decommissioned)
     }

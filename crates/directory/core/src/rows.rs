@@ -4,11 +4,12 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::directory::{Admission, Change, RelayRecord};
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::{AccountId, Receipt, Register, RelayDescriptor, RelayId, Route, Signed};
-use vireo_state::Key;
 use vireo_state::prefixes::directory as prefixes;
+use vireo_state::{Key, ReadError, RowSource};
 
 pub(crate) const REGISTERS: Key<Register> = Key::new(prefixes::REGISTERS);
 pub(crate) const RELAYS: Key<RelayRow> = Key::new(prefixes::RELAYS);
+pub(crate) const CLOSING_RELAYS: Key<u32> = Key::new(prefixes::CLOSING_RELAYS);
 pub(crate) const RELAY_COUNT: Key<usize> = Key::new(prefixes::RELAY_COUNT);
 pub(crate) const RECEIPTS: Key<Signed<Receipt>> = Key::new(prefixes::RECEIPTS);
 pub(crate) const WITHDRAWN_BOOTS: Key<Vec<u64>> = Key::new(prefixes::WITHDRAWN_BOOTS);
@@ -33,9 +34,11 @@ pub(crate) struct RelayRow {
     pub descriptor: Option<Signed<RelayDescriptor>>,
 }
 
-impl From<RelayRow> for RelayRecord {
-    fn from(RelayRow { relay, admission, descriptor }: RelayRow) -> Self {
-        Self { relay, admission, descriptor }
+impl RelayRow {
+    pub fn into_record(self, source: &mut impl RowSource) -> Result<RelayRecord, ReadError> {
+        let Self { relay, admission, descriptor } = self;
+        let is_closing = CLOSING_RELAYS.join(&relay.0).read(source)?.is_some();
+        Ok(RelayRecord { relay, admission, descriptor, is_closing })
     }
 }
 

@@ -87,6 +87,38 @@ fn id_of_small_order_is_not_admitted() {
     assert_eq!(result, Err(RequestError::SmallOrderId(relay)));
 }
 
+#[test]
+fn closing_relay_gains_a_bounded_number_of_accounts_also_under_a_new_key() {
+    let mut directory = TestDirectory::with_claim();
+    let (key, relay, successor) =
+        (create_key(FEDERATION), create_key(DESTINATION).to_id::<RelayId>(), create_key(5).to_id());
+    let mut account_keys = (10..).map(create_key);
+    let mut register_account = |directory: &mut TestDirectory, home| {
+        let account_key = account_keys.next().unwrap();
+        let route = account_key.sign(key.to_id(), Route::new(account_key.to_id(), home));
+        let operations = prepare_operations(&key, vec![RegisterOperation::Create(route)]);
+        directory
+            .begin_transaction()
+            .apply_operations(home, operations)
+            .unwrap()
+            .remove(0)
+            .map(drop)
+    };
+    rows::CLOSING_RELAYS.join(&relay.0).write(&mut directory.state, &1);
+    assert_eq!(register_account(&mut directory, relay), Ok(()));
+    directory.begin_transaction().close_relay(relay).unwrap();
+    assert_eq!(register_account(&mut directory, relay), Err(RequestError::Closing(relay).into()));
+
+    let caller = Caller { relay, connection: ConnectionId(9) };
+    directory.begin_transaction().decommission_relay(caller, Some(successor)).unwrap();
+    assert_eq!(
+        register_account(&mut directory, successor),
+        Err(RequestError::Closing(successor).into())
+    );
+    directory.begin_transaction().reopen_relay(successor).unwrap();
+    assert_eq!(register_account(&mut directory, successor), Ok(()));
+}
+
 /// A failure means that existing directories need a migration.
 #[test]
 fn stored_bytes_are_unchanged() {

@@ -112,6 +112,7 @@ impl Service {
             RenewLease => renew_lease,
             ReportRollback => report_rollback,
             Decommission => decommission_relay,
+            CloseRelay => close_relay,
             ProbeAddresses => probe_addresses,
             ProbePeerPort => probe_peer_port,
             SetAdmission => set_admission,
@@ -283,6 +284,13 @@ impl Service {
         .await
     }
 
+    async fn close_relay(&self, caller: Caller, _: CloseRelay) -> Result<(), ApiError> {
+        self.run_on_leader(Urgency::Immediate, move |transaction| {
+            transaction.close_relay(caller.relay)
+        })
+        .await
+    }
+
     async fn decommission_relay(
         &self,
         caller: Caller,
@@ -331,6 +339,9 @@ impl Service {
         self.authorize_administrator(caller)?;
         let admission = if request.is_admitted { Admission::Admitted } else { Admission::Revoked };
         self.run_on_leader(Urgency::Immediate, move |transaction| {
+            if request.is_admitted {
+                transaction.reopen_relay(request.relay)?;
+            }
             transaction.set_admission(request.relay, admission)
         })
         .await

@@ -135,9 +135,9 @@ impl StateMachines {
                     handler.handle_pull_reply(entry, peer, reply)
                 })
             }
-            PeerMessage::OfferMove(route) => {
+            PeerMessage::OfferMove { route, ref current } => {
                 transfers.with_placement(transaction, route.account, |handler, entry| {
-                    handler.handle_move_offer(entry, route)
+                    handler.handle_move_offer(entry, peer, route, current)
                 })
             }
             PeerMessage::RouteUpdate(route) => {

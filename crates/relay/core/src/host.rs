@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use vireo_protocol::{AccountId, FlowId, MessageKey, RelayId, Release, Route, Signed, Timestamp};
+use vireo_protocol::{
+    AccountId, FlowId, MessageKey, RelayId, Release, Route, RouteRank, Signed, Timestamp,
+};
 
 use crate::Rule;
 
@@ -11,7 +13,7 @@ pub trait Host {
     /// Returns the cached route of `account`. The cache may drop any entry at any time.
     fn get_route(&mut self, account: AccountId) -> Option<Route>;
 
-    /// Caches a verified, committed `route`, unless the same or a higher version is cached.
+    /// Caches a verified, committed `route`, unless the same or a higher rank is cached.
     fn update_route(&mut self, route: Route);
 
     /// Returns whether `relay` is this relay, or one whose admission this relay has seen.
@@ -48,8 +50,8 @@ pub trait Host {
     /// Counts one application of `rule`.
     fn record_rule(&mut self, rule: Rule);
 
-    /// Counts a redirect to `route_version` that the message `key` of `flow` has followed.
-    fn record_redirect(&mut self, _flow: FlowId, _key: MessageKey, _route_version: u64) {
+    /// Counts a redirect to the route of `rank` that the message `key` of `flow` has followed.
+    fn record_redirect(&mut self, _flow: FlowId, _key: MessageKey, _rank: RouteRank) {
         self.record_rule(Rule::Redirected);
     }
 
@@ -109,7 +111,7 @@ pub struct RuntimeStatus {
     pub has_lease: bool,
     /// False if the disk is nearly full. This suspends everything that adds messages or accounts.
     pub has_disk_space: bool,
-    /// True while the operator drains the relay. Only then are standby routes honored.
+    /// True if the relay drains or is closing. It then admits no account.
     pub is_draining: bool,
     /// True if verdicts or live deliveries wait for a later batch. Little backlog is sent then,
     /// because its verdicts would lengthen that queue.

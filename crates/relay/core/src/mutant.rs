@@ -37,6 +37,12 @@ pub enum Mutant {
     UnfenceOnTimeout,
     /// A route is cached before the directory has committed it.
     CacheUncommittedRoute,
+    /// A relay can pull an account with a standby route that it was not offered.
+    ExportWithoutOffer,
+    /// An import keeps its source after a hop has changed the home.
+    KeepOvertakenImport,
+    /// A hop makes the account's own pending move or recovery fail.
+    HopOutranksOwnRoute,
     /// Outputs are released before their batch is durable. The simulated runtime applies this one.
     ReplyBeforeSync,
 }

@@ -90,6 +90,8 @@ pub enum Rule {
     TimelineTrimmed,
     /// An account was registered here.
     Registered,
+    /// An account was offered to another relay under its standby policy or a standby route.
+    MoveOffered,
     /// A chunk was exported while the account was active.
     ChunkPreCopied,
     /// An account was fenced for a move.
@@ -102,6 +104,8 @@ pub enum Rule {
     Imported,
     /// A complete import was discarded.
     ImportDiscarded,
+    /// An import started again because a hop had changed its source.
+    ImportOvertaken,
     /// An imported account became active.
     MovedIn,
     /// A fenced account was deleted after its move.

@@ -23,8 +23,8 @@ impl Relay {
         loop {
             for change in feed.next_changes().await {
                 match change {
-                    Change::Route { account, version } => {
-                        if self.routes.invalidate_route(account, version)
+                    Change::Route { account, rank } => {
+                        if self.routes.invalidate_route(account, rank)
                             && let Ok(leader) = self.get_leader()
                         {
                             leader.look_up_route(vireo_core::REFRESH_LOOKUP_ID, account);

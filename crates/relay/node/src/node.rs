@@ -155,7 +155,7 @@ async fn monitor_disk(relay: Arc<Relay>) -> anyhow::Result<()> {
         let statistics = relay.replica.database().collect_statistics();
         // Compaction rewrites part of the store before it frees the old files.
         let reserved_bytes = (statistics.disk_bytes / 10).max(MIN_RESERVED_DISK_BYTES);
-        let is_closing = relay.is_draining.load(Relaxed);
+        let is_closing = relay.is_closing();
         relay.mirroring.host.set_node_needs(NodeNeeds { reserved_bytes, is_closing });
         let has_disk_space = statistics.available_bytes >= reserved_bytes;
         if relay.has_disk_space.swap(has_disk_space, Relaxed) && !has_disk_space {

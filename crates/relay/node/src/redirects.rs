@@ -3,13 +3,13 @@
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use quick_cache::unsync::Cache;
-use vireo_protocol::{FlowId, MessageKey};
+use vireo_protocol::{FlowId, MessageKey, RouteRank};
 
 pub(crate) struct RedirectCounts {
     /// The highest count since the process started.
     pub max_count: Gauge,
-    /// The recent redirects by message and by the route version that they supplied.
-    counts: Mutex<Cache<(FlowId, MessageKey, u64), i64>>,
+    /// The recent redirects by message and by the rank of the route that they supplied.
+    counts: Mutex<Cache<(FlowId, MessageKey, RouteRank), i64>>,
 }
 
 impl Default for RedirectCounts {
@@ -19,8 +19,8 @@ impl Default for RedirectCounts {
 }
 
 impl RedirectCounts {
-    pub fn add_redirect(&self, flow: FlowId, key: MessageKey, route_version: u64) {
-        let (mut counts, redirect) = (self.counts.lock(), (flow, key, route_version));
+    pub fn add_redirect(&self, flow: FlowId, key: MessageKey, rank: RouteRank) {
+        let (mut counts, redirect) = (self.counts.lock(), (flow, key, rank));
         let count = counts.get(&redirect).map_or(1, |count| count + 1);
         counts.insert(redirect, count);
         self.max_count.set(count.max(self.max_count.get()));
@@ -46,7 +46,7 @@ mod tests {
                 device: DeviceId([0; 32]),
                 recipient: AccountId([0; 32]),
             };
-            counts.add_redirect(flow, MessageKey([key; 16]), route_version);
+            counts.add_redirect(flow, MessageKey([key; 16]), route_version.into());
             counts.max_count.get()
         });
         assert_eq!(maxima, [1, 1, 1, 1, 2, 2]);

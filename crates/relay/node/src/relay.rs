@@ -1,7 +1,7 @@
 //! The state that outlives leadership terms.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::api::Sessions;
 use crate::drain::Drain;
@@ -116,8 +116,9 @@ impl Relay {
         Ok(leader)
     }
 
-    pub(crate) fn admits_offer_from(&self, source: RelayId) -> bool {
-        self.config.admission.admits_drain_from(source)
+    /// Returns whether the relay drains, or has done so and has not been reopened.
+    pub(crate) fn is_closing(&self) -> bool {
+        self.is_draining.load(Ordering::Relaxed) || self.descriptors.is_closing(self.id)
     }
 }
 

@@ -4,18 +4,18 @@ use std::collections::HashMap;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use vireo_protocol::{AccountId, Route};
+use vireo_protocol::{AccountId, Route, RouteRank};
 
 pub(crate) struct RouteCache {
     routes: Cache<AccountId, Route>,
     /// Locked during each change of `routes`, so that no insertion misses an invalidation.
-    reported_versions: RwLock<ReportedVersions>,
+    reported_ranks: RwLock<ReportedRanks>,
 }
 
 impl RouteCache {
     pub fn new(partition_count: usize) -> Self {
         let routes = Cache::new(ROUTES_PER_PARTITION * partition_count);
-        Self { routes, reported_versions: RwLock::default() }
+        Self { routes, reported_ranks: RwLock::default() }
     }
 
     pub fn get_route(&self, account: AccountId) -> Option<Route> {
@@ -24,54 +24,53 @@ impl RouteCache {
 
     /// A race can leave the older of two routes, until the change feed reports the newer.
     pub fn update_route(&self, route: Route) {
-        let reported_versions = self.reported_versions.read();
-        if self.routes.peek(&route.account).is_none_or(|cached| cached.version < route.version)
-            && !reported_versions.is_superseded(&route)
+        let reported_ranks = self.reported_ranks.read();
+        if self.routes.peek(&route.account).is_none_or(|cached| cached.rank() < route.rank())
+            && !reported_ranks.is_superseded(&route)
         {
             self.routes.insert(route.account, route);
         }
     }
 
-    /// Removes the account's route if it is below `version`, and returns whether it was. Such a
+    /// Removes the account's route if it is below `rank`, and returns whether it was. Such a
     /// route is also refused if it arrives later.
-    pub fn invalidate_route(&self, account: AccountId, version: u64) -> bool {
-        let mut reported_versions = self.reported_versions.write();
-        reported_versions.record_version(account, version);
-        self.routes.remove_if(&account, |cached| cached.version < version).is_some()
+    pub fn invalidate_route(&self, account: AccountId, rank: RouteRank) -> bool {
+        let mut reported_ranks = self.reported_ranks.write();
+        reported_ranks.record_rank(account, rank);
+        self.routes.remove_if(&account, |cached| cached.rank() < rank).is_some()
     }
 
-    /// Returns whether the change feed has recently reported a higher version than that of `route`.
+    /// Returns whether the change feed has recently reported a higher rank than that of `route`.
     pub fn is_superseded(&self, route: &Route) -> bool {
-        self.reported_versions.read().is_superseded(route)
+        self.reported_ranks.read().is_superseded(route)
     }
 }
 
-/// The versions in the last changes of the feed, in two generations.
+/// The ranks in the last changes of the feed, in two generations.
 #[derive(Default)]
-struct ReportedVersions {
-    current: HashMap<AccountId, u64>,
-    previous: HashMap<AccountId, u64>,
+struct ReportedRanks {
+    current: HashMap<AccountId, RouteRank>,
+    previous: HashMap<AccountId, RouteRank>,
 }
 
-impl ReportedVersions {
-    fn record_version(&mut self, account: AccountId, version: u64) {
-        if self.current.len() >= VERSIONS_PER_GENERATION {
+impl ReportedRanks {
+    fn record_rank(&mut self, account: AccountId, rank: RouteRank) {
+        if self.current.len() >= RANKS_PER_GENERATION {
             self.previous = std::mem::take(&mut self.current);
         }
-        self.current.insert(account, version);
+        self.current.insert(account, rank);
     }
 
     fn is_superseded(&self, route: &Route) -> bool {
-        let version =
-            self.current.get(&route.account).or_else(|| self.previous.get(&route.account));
-        version.is_some_and(|&version| route.version < version)
+        let rank = self.current.get(&route.account).or_else(|| self.previous.get(&route.account));
+        rank.is_some_and(|&rank| route.rank() < rank)
     }
 }
 
 /// About 20 MiB.
 const ROUTES_PER_PARTITION: usize = 131_072;
 /// Under 3 MiB, and 8 minutes of changes at 100 a second.
-const VERSIONS_PER_GENERATION: usize = 50_000;
+const RANKS_PER_GENERATION: usize = 50_000;
 
 #[cfg(test)]
 mod tests {
@@ -84,17 +83,17 @@ mod tests {
         let cache = RouteCache::new(1);
         let outdated = Route::new(AccountId([1; 32]), RelayId([2; 32]));
         let expected = outdated.recover_at(RelayId([3; 32]));
-        cache.invalidate_route(expected.account, expected.version);
+        cache.invalidate_route(expected.account, expected.rank());
         for _generation in 0..2 {
             cache.update_route(outdated);
             assert_eq!(cache.get_route(expected.account), None);
-            for _ in 0..VERSIONS_PER_GENERATION {
-                cache.invalidate_route(AccountId(rand::random()), 2);
+            for _ in 0..RANKS_PER_GENERATION {
+                cache.invalidate_route(AccountId(rand::random()), 2.into());
             }
         }
-        assert!(!cache.is_superseded(&outdated), "the reported versions are unbounded");
+        assert!(!cache.is_superseded(&outdated), "the reported ranks are unbounded");
 
-        cache.invalidate_route(expected.account, expected.version);
+        cache.invalidate_route(expected.account, expected.rank());
         cache.update_route(expected);
         assert_eq!(cache.get_route(expected.account), Some(expected));
     }

@@ -87,6 +87,8 @@ pub mod directory {
         RELAYS = Queues, *b"r";
         /// One row: the number of rows of [`RELAYS`].
         RELAY_COUNT = Queues, *b"R";
+        /// By relay id: how many more accounts the closing relay may gain.
+        CLOSING_RELAYS = Queues, *b"x";
         /// By relay id: the boots of its stale copies.
         WITHDRAWN_BOOTS = Queues, *b"w";
     }
@@ -122,6 +124,8 @@ pub enum AccountTable {
     Timeline = 11,
     /// By device id.
     ReadFloors = 12,
+    /// One row.
+    StandbyPolicy = 13,
 }
 
 impl AccountTable {

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
     AccountId, Device, EncryptionKey, FederationInfo, MessageKey, Receipt, RelayDescriptor,
-    RelayId, SecretKey, Signed,
+    RelayId, RouteRank, SecretKey, Signed,
 };
 
 use super::sql::{Encoded, Statements};
@@ -55,21 +55,15 @@ impl Property for Identity {
 pub(crate) struct Location {
     pub federation: FederationInfo,
     pub home: RelayId,
-    pub route_version: u64,
+    pub route_rank: RouteRank,
     pub descriptor: Option<Signed<RelayDescriptor>>,
     pub receipt: Option<Signed<Receipt>>,
 }
 
 impl Location {
-    pub fn new(federation: &Federation, home: RelayId, route_version: u64) -> Self {
+    pub fn new(federation: &Federation, home: RelayId, route_rank: RouteRank) -> Self {
         let descriptor = federation.get_descriptor(home).map(|descriptor| (*descriptor).clone());
-        Self {
-            federation: federation.info().clone(),
-            home,
-            route_version,
-            descriptor,
-            receipt: None,
-        }
+        Self { federation: federation.info().clone(), home, route_rank, descriptor, receipt: None }
     }
 
     pub fn to_federation(&self, options: SessionOptions) -> Result<Federation> {

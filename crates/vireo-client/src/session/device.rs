@@ -8,8 +8,8 @@ use vireo_protocol::call::{self, Call};
 use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
 use vireo_protocol::{
     AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, Cursor, KeyBundle, KeyQuery,
-    MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, SecretKey, SettingsPage,
-    SettingsQuery, Signed, TimelineEntry, TimelinePage, Timestamp,
+    MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, RouteRank, SecretKey, SettingsPage,
+    SettingsQuery, Signed, StandbyPolicy, TimelineEntry, TimelinePage, Timestamp,
 };
 
 use super::driver::{Command, Driver};
@@ -28,7 +28,7 @@ pub struct DeviceConfig {
     /// The last known home. Any relay redirects to the current one.
     pub home: RelayId,
     /// The route version that named `home`, or 0 if it is unknown.
-    pub route_version: u64,
+    pub route_rank: RouteRank,
     /// The last receipt from `home`.
     pub receipt: Option<Signed<Receipt>>,
     /// New keys are above this one, even if the clock has stepped back.
@@ -44,18 +44,11 @@ impl DeviceConfig {
         account: AccountId,
         device_key: SecretKey,
         home: RelayId,
-        route_version: u64,
+        route_rank: impl Into<RouteRank>,
     ) -> Self {
+        let route_rank = route_rank.into();
         let last_key = MessageKey::MIN;
-        Self {
-            account,
-            device_key,
-            home,
-            route_version,
-            receipt: None,
-            last_key,
-            resolutions: None,
-        }
+        Self { account, device_key, home, route_rank, receipt: None, last_key, resolutions: None }
     }
 }
 
@@ -65,7 +58,7 @@ pub struct SessionState {
     /// The home named by the highest route version seen.
     pub home: RelayId,
     /// The highest route version seen.
-    pub route_version: u64,
+    pub route_rank: RouteRank,
     /// The response to the current connection's login; `None` while disconnected.
     pub login: Option<Arc<AccountInfo>>,
     /// The last failure since that login.
@@ -125,10 +118,10 @@ pub struct DeviceSession {
 impl DeviceSession {
     /// Starts connecting on the current Tokio runtime.
     pub fn start(federation: &Federation, config: DeviceConfig) -> Self {
-        let DeviceConfig { account, device_key, home, route_version, receipt, .. } = config;
+        let DeviceConfig { account, device_key, home, route_rank, receipt, .. } = config;
         let (state_sender, state) = watch::channel(SessionState {
             home,
-            route_version,
+            route_rank,
             login: None,
             last_error: None,
             receipt,
@@ -256,10 +249,9 @@ impl DeviceSession {
         self.retry_call(call::update_account(request).into()).await
     }
 
-    /// Gets a random sample of the other relays, as standby destinations.
-    pub async fn sample_relays(&self) -> Result<Vec<RelayId>> {
-        let descriptors = self.retry_call(call::sample_relays()).await?;
-        Ok(descriptors.iter().map(|descriptor| descriptor.relay).collect())
+    /// Gets the account's last stored standby policy, unverified.
+    pub async fn get_standby_policy(&self) -> Result<Option<Signed<StandbyPolicy>>> {
+        self.retry_call(call::get_standby_policy().into()).await
     }
 
     async fn retry_call<Output: Clone>(&self, call: Call<Output>) -> Result<Output> {

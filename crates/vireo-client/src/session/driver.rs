@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{
     AccountRequest, CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus, RelayFrame,
-    Request, Response, Timestamp,
+    Request, Response, RouteRank, Timestamp,
 };
 use vireo_reliability::PendingRequests;
 
@@ -88,12 +88,12 @@ impl Driver {
         let options = connector.federation.options();
         let mut failure_count = 0;
         loop {
-            let mut route_version = u64::MAX;
+            let mut route_rank = RouteRank::from(u64::MAX);
             // Boxed, so that a connected session does not keep the memory of the handshake.
             let error = match self.wait_disconnected(Box::pin(connector.connect())).await {
                 Ok(connection) => {
                     let connected_at = Instant::now();
-                    route_version = connector.state.borrow().route_version;
+                    route_rank = connector.state.borrow().route_rank;
                     let error = self.serve_home(connection).await;
                     if connected_at.elapsed() > STABLE_CONNECTION_AGE {
                         failure_count = 0;
@@ -111,7 +111,7 @@ impl Driver {
             let back_off = async {
                 connector.handle_error(&error).await;
                 let mut state = connector.state.subscribe();
-                let newer_route = state.wait_for(|state| state.route_version > route_version);
+                let newer_route = state.wait_for(|state| state.route_rank > route_rank);
                 let delay = options.compute_retry_delay(failure_count, &error);
                 failure_count += u32::from(tokio::time::timeout(delay, newer_route).await.is_err());
             };

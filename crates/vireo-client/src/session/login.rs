@@ -137,13 +137,13 @@ impl Connector {
             .log_in(&mut connection, self.account, &self.device_key, receipt)
             .await?;
         self.update_route(&info.route);
-        let SessionState { home: expected_home, route_version, .. } = *self.state.borrow();
-        if (info.route.account, info.route.version, info.route.home, home)
-            != (self.account, route_version, expected_home, expected_home)
+        let SessionState { home: expected_home, route_rank, .. } = *self.state.borrow();
+        if (info.route.account, info.route.rank(), info.route.home, home)
+            != (self.account, route_rank, expected_home, expected_home)
         {
             return Err(Error::RelayMisbehaved(format!(
-                "{home} accepted the login at route version {}; expected {expected_home} at version {route_version}",
-                info.route.version
+                "{home} accepted the login at route version {}; expected {expected_home} at version {route_rank}",
+                info.route.rank()
             )));
         }
         let directory_addresses = &connection.hello.info.federation.directory_addresses;
@@ -157,14 +157,14 @@ impl Connector {
         Ok(connection)
     }
 
-    /// Adopts `route` if it is valid and raises the version, so that redirects cannot loop.
+    /// Adopts `route` if it is valid and raises the rank, so that redirects cannot loop.
     pub fn update_route(&self, route: &CommittedRoute) -> bool {
         self.state.send_if_modified(|state| {
             let is_newer = route.account == self.account
-                && route.version > state.route_version
+                && route.rank() > state.route_rank
                 && self.federation.verify_record(route).is_ok();
             if is_newer {
-                (state.home, state.route_version) = (route.home, route.version);
+                (state.home, state.route_rank) = (route.home, route.rank());
             }
             is_newer
         })

@@ -23,6 +23,7 @@ from ._native import (
     Route,
     SendResult,
     SentStatus,
+    StandbyPreferences,
     Status,
     Timeline,
 )
@@ -44,6 +45,7 @@ __all__ = [
     "Route",
     "SendResult",
     "SentStatus",
+    "StandbyPreferences",
     "Status",
     "Timeline",
     "stream_timeline",

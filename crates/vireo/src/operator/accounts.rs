@@ -63,7 +63,7 @@ fn print_account_page(node: &Node, page: &[AccountSummary]) -> Result<()> {
         vec![
             summary.account.to_string(),
             format_state(summary),
-            format_optional(summary.route.map(|route| route.version)),
+            format_optional(summary.route.map(|route| route.rank())),
             HumanBytes(summary.timeline_bytes).to_string(),
             summary.pending_message_count.to_string(),
             summary.flow_record_count.to_string(),

@@ -30,7 +30,7 @@ pub(crate) struct Options {
     /// List the remaining accounts with their standby destinations, without starting a drain
     #[arg(long, conflicts_with_all = ["wait", "rate", "cancel"])]
     list: bool,
-    /// Stop the drain and admit accounts again
+    /// Stop moving accounts. The relay admits none until the federation's operator reopens it
     #[arg(long, conflicts_with_all = ["wait", "rate"])]
     cancel: bool,
 }
@@ -49,7 +49,9 @@ pub(super) async fn run_command(node: &Node, options: Options) -> Result<()> {
         if options.wait {
             bail!(CodedError::new("drain_cancelled", "the drain was cancelled"));
         }
-        return node.output.print_result(&json!({ "state": "idle" }), "The relay is not draining.");
+        let text = "The relay is not draining. After a drain it admits no account until the federation's \
+                    operator reopens it with `vireo directory admit`.";
+        return node.output.print_result(&json!({ "state": "idle" }), text);
     };
     if options.wait && progress.state == DrainState::Stalled {
         print_remaining_accounts(node).await?;
@@ -95,7 +97,7 @@ fn describe_progress(progress: DrainProgress) -> String {
             format!("Drain complete: {counts}. The relay can be stopped and decommissioned.")
         }
         (DrainState::Stalled, _) => format!(
-            "Drain stalled: {counts}. The relay keeps serving those accounts and offering their standby routes; \
+            "Drain stalled: {counts}. The relay keeps serving those accounts and offering them to other relays; \
              their users can run `vireo account move`. `vireo admin drain --list` shows them."
         ),
         (DrainState::Running, None) => format!("Draining: {counts}."),
@@ -108,19 +110,26 @@ fn describe_progress(progress: DrainProgress) -> String {
 
 async fn print_remaining_accounts(node: &Node) -> Result<()> {
     visit_account_pages(node, |page| {
-        for AccountSummary { account, state, standby_routes, damage, .. } in page {
+        for summary in page {
+            let allowed = summary.merge_standby_destinations();
+            let AccountSummary { account, state, damage, .. } = summary;
             let reason = match state {
                 AccountState::Departed => continue,
-                AccountState::Active if standby_routes.is_empty() => "no_standby_route",
+                AccountState::Active if allowed.is_none() => "no_standby_route",
                 AccountState::Active => "not_accepted",
                 AccountState::Damaged => "damaged",
                 AccountState::Arriving => "arriving",
                 AccountState::Exporting | AccountState::Fenced | AccountState::Claimed => "leaving",
             };
-            let destinations: Vec<_> =
-                standby_routes.iter().map(|route| route.home.to_string()).collect();
+            let any_relay = allowed.as_ref().is_some_and(|allowed| allowed.any_relay);
+            let homes = allowed.iter().flat_map(|allowed| &allowed.preferred_homes);
+            let mut destinations: Vec<_> = homes.map(ToString::to_string).collect();
             let mut row =
                 json!({ "account": account, "reason": reason, "destinations": destinations });
+            if any_relay {
+                row["any_relay"] = json!(true);
+                destinations.push("(any relay)".to_owned());
+            }
             if let Some(damage) = &damage {
                 row["damage"] = json!(damage);
             }

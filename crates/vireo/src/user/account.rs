@@ -35,6 +35,8 @@ pub(crate) enum Command {
         #[command(flatten)]
         passphrase: PassphraseOption,
     },
+    /// Show or choose the relays that may take the account over if its home closes
+    Standby(super::standby::Options),
     /// Write the account key to a new file, encrypted under a passphrase
     Export(KeyFile),
     /// Make a new profile a device of an exported account
@@ -104,6 +106,7 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
             );
             wait_for_recovery(invocation, request).await?
         }
+        Command::Standby(options) => return super::standby::run_command(options, invocation).await,
         Command::Export(KeyFile { file, passphrase }) => {
             let client = invocation.open_client().await?;
             let export = client.export_key(&passphrase.read(true)?).await?;
@@ -167,6 +170,7 @@ fn describe_account(AccountInfo { route, closed, .. }: &AccountInfo) -> (Value, 
         "account": route.account,
         "home": route.home,
         "route_version": route.version,
+        "hop_count": route.rank().hop_count,
         "incarnation": route.incarnation,
         "closed": closed,
     });
@@ -174,7 +178,7 @@ fn describe_account(AccountInfo { route, closed, .. }: &AccountInfo) -> (Value, 
         "account        {}\nhome           {}\nroute version  {}\nstate          {}",
         route.account,
         route.home,
-        route.version,
+        route.rank(),
         if *closed { "closed" } else { "open" }
     );
     (value, text)

@@ -10,6 +10,7 @@ mod invocation;
 mod outbox;
 mod passphrase;
 mod send;
+mod standby;
 mod status;
 mod timeline;
 

@@ -70,10 +70,10 @@ impl<'a> Environment<'a> {
         }
     }
 
-    /// Returns whether `account` stayed on a relay that was destroyed. An account with standby
-    /// routes is expected to have left.
+    /// Returns whether `account` stayed on a relay that was destroyed. An account with a standby
+    /// policy is expected to have left.
     pub fn is_destroyed(&self, account: AccountIndex) -> bool {
-        self.find_decommission(account).is_some() && !self.schedule.has_standby_routes(account)
+        self.find_decommission(account).is_some() && !self.schedule.has_standby_policy(account)
     }
 
     /// Returns the decommission of the last recorded home of `account`.

@@ -1,30 +1,30 @@
 //! Invariants on moves: completion, route versions, final homes and former homes.
 
-use vireo_protocol::ErrorCode;
+use vireo_protocol::{ErrorCode, RouteRank};
 
 use super::{Environment, Invariant, Run, Violations};
 use crate::records::{MoveOrigin, MoveRecord, Records};
 use crate::schedule::{AccountIndex, Schedule};
 
-/// The version of the standby routes that an account signs at its registration.
-const STANDBY_ROUTE_VERSION: u64 = 2;
+/// The first hop under the standby policy that an account signs at its registration.
+const DRAINED_RANK: RouteRank = RouteRank { version: 1, hop_count: 1 };
 
 /// Returns a move for each account of a decommissioned relay that the audit found at one of its
-/// standby routes. Any other change of home has no record, and so violates invariant 6.
+/// preferred homes. Any other change of home has no record, and so violates invariant 6.
 pub fn list_drain_moves(schedule: &Schedule, records: &Records) -> Vec<MoveRecord> {
     let environment = Environment::new(schedule, &[]);
     let describe_move = |account| {
         let fault = environment.find_decommission(account)?;
         let read = records.devices.get(&schedule.population.get_devices(account).start)?.audit?;
-        let is_standby_route = read.route_version == STANDBY_ROUTE_VERSION
+        let is_allowed = read.route_rank == DRAINED_RANK
             && schedule.choose_standby_relays(account).contains(&read.home);
-        is_standby_route.then_some(MoveRecord {
+        is_allowed.then_some(MoveRecord {
             account,
             destination: read.home,
             origin: MoveOrigin::Drain,
             requested_at: fault.start,
             answered_at: fault.end.min(records.drain_end),
-            result: Some(Ok(read.route_version)),
+            result: Some(Ok(read.route_rank.version)),
         })
     };
     schedule.get_own_accounts().filter_map(describe_move).collect()
@@ -32,13 +32,13 @@ pub fn list_drain_moves(schedule: &Schedule, records: &Records) -> Vec<MoveRecor
 
 pub fn check_moves(run: &Run<'_>, account: AccountIndex, violations: &mut Violations) {
     let moves = run.environment.get_moves(account);
-    if run.schedule.has_standby_routes(account)
+    if run.schedule.has_standby_policy(account)
         && let Some(fault) = run.environment.find_decommission(account)
     {
         violations.add_violation(
             Invariant::Completion,
             format_args!(
-                "the audit did not find account {account} at a standby route after fault {:?}",
+                "the audit did not find account {account} at a preferred home after fault {:?}",
                 fault.entry.name
             ),
         );
@@ -86,10 +86,10 @@ pub fn check_moves(run: &Run<'_>, account: AccountIndex, violations: &mut Violat
                 Invariant::SingleHome,
                 format_args!("a device of account {account} reached relay {} at the audit, expected {expected_home}", audit.home),
             );
-        } else if audit.route_version < min_version {
+        } else if audit.route_rank.version < min_version {
             violations.add_violation(
                 Invariant::SingleHome,
-                format_args!("account {account} had route version {} at the audit, expected at least {min_version}", audit.route_version),
+                format_args!("account {account} had route version {} at the audit, expected at least {min_version}", audit.route_rank),
             );
         }
     }
@@ -103,7 +103,7 @@ pub fn check_probes(run: &Run<'_>, violations: &mut Violations) {
                 && record.get_route_version().is_none_or(|version| version > probe.former_version)
         });
         let has_newer_route =
-            probe.refusal.is_some() && probe.supplied_version > Some(probe.former_version);
+            probe.refusal.is_some() && probe.supplied_rank > Some(probe.former_version.into());
         if !has_newer_route && !is_moving_back {
             violations.add_violation(
                 Invariant::SingleHome,

@@ -1,6 +1,6 @@
 //! Shows that the checker passes a correct history and detects each kind of corruption.
 
-use vireo_protocol::{ErrorCode, ExpiryReason, MessageKey, MessageStatus};
+use vireo_protocol::{ErrorCode, ExpiryReason, MessageKey, MessageStatus, RouteRank};
 
 use super::environment::Exposure;
 use super::*;
@@ -116,16 +116,17 @@ impl Fixture {
             called_at,
             answered_at,
             refusal,
-            supplied_version,
+            supplied_rank: supplied_version.map(Into::into),
         });
     }
 
     /// Records that each device of `account` has read to the end of its timeline at `home`.
-    fn add_audit(&mut self, account: AccountIndex, home: usize, route_version: u64) {
+    fn add_audit(&mut self, account: AccountIndex, home: usize, route_rank: impl Into<RouteRank>) {
+        let route_rank = route_rank.into();
         for device in self.schedule.population.get_devices(account) {
             let record = self.records.devices.entry(device).or_default();
             let last_position = record.observations.len() as u64;
-            record.audit = Some(AuditRead { home, route_version, last_position });
+            record.audit = Some(AuditRead { home, route_rank, last_position });
         }
     }
 
@@ -273,7 +274,7 @@ fn detects_gaps_divergent_devices_and_truncated_timelines() {
     assert_violates(&expected, |fixture| {
         let home = fixture.schedule.population.get_initial_home(fixture.message.recipient);
         fixture.get_first_device().audit =
-            Some(AuditRead { home, route_version: 1, last_position: 1 });
+            Some(AuditRead { home, route_rank: 1.into(), last_position: 1 });
     });
 }
 
@@ -313,24 +314,24 @@ fn detects_an_old_copy_after_a_move_back() {
 }
 
 #[test]
-fn accepts_only_a_signed_standby_route_after_a_decommission() {
+fn accepts_only_one_hop_to_a_preferred_home_after_a_decommission() {
     use Invariant::{Completion, SingleHome};
     const COHORT: &str = "[[cohorts]]\nname = 'leaving'\nrelay_range = [0, 0]\naccount_count = 1\n\
         standby_relay_range = [1, 2]\n";
     const DRAIN: &str = "[[faults]]\nname = 'drain'\nkind = 'decommission'\nmanual = true\n\
         relay_range = [0, 0]\nstart_s = 1\nduration_s = 5\n";
-    for (fault, home, route_version, expected) in [
-        (DRAIN, 1, 2, &[][..]),
-        ("", 0, 1, &[]),
-        ("", 1, 2, &[SingleHome]),
-        (DRAIN, 0, 1, &[Completion]),
-        (DRAIN, 3, 2, &[SingleHome, Completion]),
-        (DRAIN, 1, 3, &[SingleHome, Completion]),
+    for (fault, home, hop_count, expected) in [
+        (DRAIN, 1, 1, &[][..]),
+        ("", 0, 0, &[]),
+        ("", 1, 1, &[SingleHome]),
+        (DRAIN, 0, 0, &[Completion]),
+        (DRAIN, 3, 1, &[SingleHome, Completion]),
+        (DRAIN, 1, 2, &[SingleHome, Completion]),
     ] {
         let mut fixture = Fixture::new(&[COHORT, fault].concat());
         let schedule = &fixture.schedule;
-        let account = schedule.get_own_accounts().find(|&index| schedule.has_standby_routes(index));
-        fixture.add_audit(account.unwrap(), home, route_version);
+        let account = schedule.get_own_accounts().find(|&index| schedule.has_standby_policy(index));
+        fixture.add_audit(account.unwrap(), home, RouteRank { version: 1, hop_count });
         fixture.records.moves = list_drain_moves(&fixture.schedule, &fixture.records);
         let violations = fixture.compute_findings().violations;
         assert_eq!(Vec::from_iter(violations.0.keys().copied()), expected, "{violations:?}");

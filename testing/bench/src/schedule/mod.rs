@@ -16,11 +16,12 @@ pub use events::ScheduledMove;
 pub use population::{AccountIndex, DeviceIndex, Population};
 pub use presence::{Presence, Session};
 use sha2::{Digest, Sha256};
-use vireo_protocol::limits::MAX_STANDBY_ROUTES;
 
 use crate::random::Generator;
 use crate::time::Time;
 use crate::workload::Workload;
+
+const PREFERRED_HOME_COUNT: usize = 3;
 
 /// Identifies a message within a run. It is the first four bytes of the payload.
 pub type MessageId = u32;
@@ -150,12 +151,12 @@ impl Schedule {
         (self.shard.index as AccountIndex..self.workload.accounts.count).step_by(self.shard.count)
     }
 
-    /// Returns whether `account` signs standby routes.
-    pub fn has_standby_routes(&self, account: AccountIndex) -> bool {
+    /// Returns whether `account` signs a standby policy.
+    pub fn has_standby_policy(&self, account: AccountIndex) -> bool {
         self.get_cohort(account).is_some_and(|cohort| cohort.standby_relay_range.is_some())
     }
 
-    /// Returns the relays to which `account` signs standby routes.
+    /// Returns the preferred homes in the standby policy of `account`.
     pub fn choose_standby_relays(&self, account: AccountIndex) -> Vec<usize> {
         let Some(range) = self.get_cohort(account).and_then(|cohort| cohort.standby_relay_range)
         else {
@@ -165,7 +166,7 @@ impl Schedule {
         let candidates = self.workload.resolve_relay_range(range).filter(|&relay| relay != home);
         Generator::for_table(self.workload.seed, "client", 0)
             .derive_for(u64::from(account) << 32)
-            .sample_subset(candidates.collect(), MAX_STANDBY_ROUTES)
+            .sample_subset(candidates.collect(), PREFERRED_HOME_COUNT)
     }
 
     /// Returns the `[[cohorts]]` entry of `account`, or `None` for the cohort `default`.

@@ -145,7 +145,7 @@ impl Audit<'_> {
                     if self.driver.get_cursor(device).position >= page.last_position {
                         let read = AuditRead {
                             home,
-                            route_version: route.version,
+                            route_rank: route.rank(),
                             last_position: page.last_position,
                         };
                         records.lock().devices.entry(device).or_default().audit = Some(read);
@@ -180,7 +180,7 @@ impl Audit<'_> {
         let state = connection.session.state().borrow();
         let home = self.driver.identities.relays.iter().position(|&relay| relay == state.home);
         let home = home.with_context(|| format!("{} is not a relay of this run", state.home))?;
-        let read = AuditRead { home, route_version: state.route_version, last_position };
+        let read = AuditRead { home, route_rank: state.route_rank, last_position };
         self.driver.records.lock().devices.entry(device).or_default().audit = Some(read);
         Ok(())
     }
@@ -275,6 +275,6 @@ impl Audit<'_> {
     fn may_have_moved(&self, account: AccountIndex) -> bool {
         !self.environment.get_moves(account).is_empty()
             || self.environment.find_decommission(account).is_some()
-            || self.driver.schedule.has_standby_routes(account)
+            || self.driver.schedule.has_standby_policy(account)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use tokio_util::sync::CancellationToken;
 use vireo_client::session::{DeviceConfig, DeviceSession};
-use vireo_protocol::{AccountId, DeviceId, MessageKey, Receipt, RelayId, Signed};
+use vireo_protocol::{AccountId, DeviceId, MessageKey, Receipt, RelayId, RouteRank, Signed};
 
 use super::driver::Driver;
 use crate::schedule::DeviceIndex;
@@ -18,15 +18,15 @@ pub struct DeviceState {
     /// The highest saved key.
     pub last_key: MessageKey,
     home: RelayId,
-    route_version: u64,
+    route_rank: RouteRank,
     receipt: Option<Signed<Receipt>>,
 }
 
 impl DeviceState {
     /// Notes a route that the device has observed.
-    pub fn update_home(&mut self, home: RelayId, route_version: u64) {
-        if route_version > self.route_version {
-            (self.home, self.route_version) = (home, route_version);
+    pub fn update_home(&mut self, home: RelayId, route_rank: RouteRank) {
+        if route_rank > self.route_rank {
+            (self.home, self.route_rank) = (home, route_rank);
         }
     }
 }
@@ -46,7 +46,7 @@ impl Drop for Connection {
     fn drop(&mut self) {
         let session = self.session.state().borrow();
         self.driver.access_device(self.device, |state| {
-            state.update_home(session.home, session.route_version);
+            state.update_home(session.home, session.route_rank);
             state.receipt = session.receipt;
         });
         self.closed.cancel();
@@ -67,7 +67,7 @@ impl Driver {
             let config = DeviceConfig {
                 receipt: state.receipt,
                 last_key: state.last_key,
-                ..DeviceConfig::new(account_id, device_key, state.home, state.route_version)
+                ..DeviceConfig::new(account_id, device_key, state.home, state.route_rank)
             };
             let session = DeviceSession::start(&self.federation, config);
             let closed = CancellationToken::new();
@@ -97,7 +97,7 @@ impl Driver {
             last_key: MessageKey::MIN,
             home: self.identities.relays
                 [population.get_initial_home(population.get_account(device))],
-            route_version: 1,
+            route_rank: 1.into(),
             receipt: None,
         }))
     }

@@ -50,7 +50,7 @@ pub fn start_drain_probes(driver: &Arc<Driver>) {
     let generator = Generator::for_table(schedule.workload.seed, "drain_probes", 0);
     for account in schedule.get_own_accounts() {
         let mut generator = generator.derive_for(account.into());
-        if schedule.has_standby_routes(account)
+        if schedule.has_standby_policy(account)
             && let Some(fault) = environment.find_decommission(account)
             && generator.sample_bool(schedule.workload.client.former_home_probe_fraction)
         {
@@ -75,7 +75,7 @@ async fn probe_after_drain(
         driver.get_clock().sleep_until(time).await;
         let account_id = driver.identities.get_account_id(account);
         let route = Box::pin(driver.federation.look_up_route(account_id)).await;
-        if matches!(route, Ok(Some(route)) if route.version > home.route_version) {
+        if matches!(route, Ok(Some(route)) if route.rank() > home.route_version.into()) {
             return probe_former_home(driver, account, home).await;
         }
     }
@@ -161,7 +161,9 @@ async fn request_move(
     let record = &mut driver.records.lock().moves[record_index];
     (record.answered_at, record.result) = (driver.get_clock().now(), result);
     let route_version = record.get_route_version()?;
-    driver.access_device(device, |state| state.update_home(relays[destination], route_version));
+    driver.access_device(device, |state| {
+        state.update_home(relays[destination], route_version.into())
+    });
     Some(Home { relay: destination, route_version })
 }
 
@@ -201,7 +203,7 @@ async fn probe_former_home(
             called_at,
             answered_at: clock.now(),
             refusal: refusal.as_ref().map(|refusal| refusal.code),
-            supplied_version: refusal.and_then(|refusal| refusal.route).map(|route| route.version),
+            supplied_rank: refusal.and_then(|refusal| refusal.route).map(|route| route.rank()),
         });
     }
 }

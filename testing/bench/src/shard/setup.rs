@@ -8,7 +8,8 @@ use futures_util::future::try_join_all;
 use futures_util::{TryStreamExt, stream};
 use tokio::sync::oneshot;
 use tokio_util::task::TaskTracker;
-use vireo_protocol::{DeviceList, Route};
+use vireo_client::session::{DeviceConfig, DeviceSession};
+use vireo_protocol::{AccountRequest, DeviceList, Route, StandbyPolicy, StandbyPreferences};
 
 use super::driver::Driver;
 use super::sender::send_messages;
@@ -109,11 +110,21 @@ async fn register_account(driver: &Driver, account: AccountIndex, relay: usize) 
         .map(|device| identities.derive_device(device, 0))
         .collect();
     let devices = DeviceList { account: route.account, version: 1, devices };
-    let standby_relays = schedule.choose_standby_relays(account);
-    let standby_homes: Vec<_> =
-        standby_relays.into_iter().map(|relay| identities.relays[relay]).collect();
-    let placement = federation.sign_initial_placement(&account_key, route, devices, &standby_homes);
+    let placement = federation.sign_initial_placement(&account_key, route, devices, &[]);
     federation.place_account(placement, None, drop).await?;
+    if schedule.has_standby_policy(account) {
+        let relays = schedule.choose_standby_relays(account).into_iter();
+        let preferred_homes = relays.map(|relay| identities.relays[relay]).collect();
+        let preferences = StandbyPreferences { preferred_homes, any_relay: false };
+        let device_key =
+            identities.derive_device_key(schedule.population.get_devices(account).start, 0);
+        let policy = StandbyPolicy::sign(&account_key, federation.id(), route, &preferences);
+        let session = DeviceSession::start(
+            federation,
+            DeviceConfig::new(route.account, device_key, route.home, route.rank()),
+        );
+        session.update_account(AccountRequest::SetStandbyPolicy(policy)).await?;
+    }
     Ok(())
 }
 

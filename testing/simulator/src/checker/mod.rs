@@ -3,6 +3,7 @@
 mod idempotency;
 mod order;
 mod outcome;
+mod standby;
 
 use std::fmt;
 
@@ -15,6 +16,7 @@ use vireo_protocol::{
 use self::idempotency::IdempotencyChecker;
 use self::order::OrderChecker;
 use self::outcome::OutcomeChecker;
+pub use self::standby::StandbyChecker;
 use crate::directory::Registers;
 use crate::node::{Effect, Node};
 
@@ -27,10 +29,12 @@ pub enum Property {
     Idempotency,
     /// P3: flows keep their order, and positions have no gaps.
     Order,
-    /// P4: only the relay with the highest route version accepts messages.
+    /// P4: only the relay with the highest route rank accepts messages.
     SingleHome,
     /// P5: a move loses nothing and delays delivery by at most 60 s.
     LosslessMove,
+    /// An account moves unasked only from a closing relay, and its own moves and claims prevail.
+    AccountControl,
     /// Once faults stop, messages resolve, moves end and deduplication state is collected.
     Liveness,
     /// No assertion of the core or of the simulator fails.
@@ -68,6 +72,7 @@ pub(crate) use ensure;
 pub struct Checkers {
     pub outcomes: OutcomeChecker,
     pub submits: IdempotencyChecker,
+    pub standby: StandbyChecker,
     timelines: OrderChecker,
 }
 
@@ -80,6 +85,7 @@ impl Checkers {
         registers: &Registers,
     ) -> CheckResult {
         self.submits.observe_clock(node);
+        self.standby.observe_output(node.config.relay, &effect.output);
         match (&effect.output, &effect.request) {
             (Output::Appended { account, entry }, _) => {
                 if let Event::Message(envelope) = &entry.event {

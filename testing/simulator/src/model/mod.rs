@@ -11,7 +11,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use vireo_core::Mutant;
 
 use self::state::{Action, State};
-use crate::Violation;
+use crate::{DirectoryMutant, Violation};
 
 /// How many of each event a behavior may contain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, clap::Args)]
@@ -28,6 +28,19 @@ pub struct Bounds {
     /// Recoveries of either account, acknowledged by its home.
     #[arg(long, default_value_t = 0)]
     pub recovery_count: u8,
+    /// Offers of the sender by its home, closing or not. With offers there is a third relay, and
+    /// moves and recoveries go to any relay, the home included.
+    #[arg(long, default_value_t = 0)]
+    pub sender_offer_count: u8,
+    /// Offers of the recipient.
+    #[arg(long, default_value_t = 0)]
+    pub recipient_offer_count: u8,
+    /// Relays that register as closing. They keep accepting offers.
+    #[arg(long, default_value_t = 0)]
+    pub closing_count: u8,
+    /// Makes the directory commit standby routes without one of its conditions.
+    #[arg(long)]
+    pub directory_mutant: Option<DirectoryMutant>,
     /// Clock ticks. One advances a relay by 25 s, past every timeout and one delivery window.
     #[arg(long, default_value_t = 1)]
     pub tick_count: u8,

@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use vireo_core::{Config, Input, Mutant, Output};
+use vireo_core::{AdminQuery, Config, Input, Mutant, Output};
 use vireo_protocol::{
     AccountRequest, FlowId, MessageKey, MessageStatus, RegisterOperation, Route, Submit,
 };
@@ -12,20 +12,21 @@ use vireo_protocol::{
 use super::Bounds;
 use super::shared::Shared;
 use crate::Violation;
-use crate::checker::{CheckResult, Checkers, check_single_home, ensure};
+use crate::checker::{CheckResult, Checkers, StandbyChecker, check_single_home, ensure};
 use crate::directory::Registers;
 use crate::fixtures::*;
 use crate::node::{Batch, Node};
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub(super) struct State {
-    nodes: [Shared<Node>; RELAY_COUNT],
+    nodes: Vec<Shared<Node>>,
     registers: Registers,
     /// A set, sorted by hash.
     packets: Vec<Shared<Packet>>,
     checkers: Checkers,
     remaining: Bounds,
     submitted_count: u8,
+    hop_count: u8,
     pub violation: Option<Violation>,
     depth: Depth,
 }
@@ -52,9 +53,18 @@ pub(super) enum Action {
     Submit,
     Move {
         account_index: usize,
+        relay: usize,
     },
     Recover {
         account_index: usize,
+        relay: usize,
+    },
+    Offer {
+        account_index: usize,
+        relay: usize,
+    },
+    Close {
+        relay: usize,
     },
     Tick {
         relay: usize,
@@ -65,22 +75,24 @@ pub(super) enum Action {
 }
 
 impl State {
-    /// Returns the state after each relay has registered one account.
+    /// Returns the state after each of the first two relays has registered one account.
     pub fn new(bounds: Bounds, mutant: Option<Mutant>) -> Self {
         let create_node = |index| {
             Shared::new(Node::new(Config::new(create_relay_id(index), DELIVERY_WINDOW), 1, mutant))
         };
+        let has_offers = bounds.sender_offer_count + bounds.recipient_offer_count > 0;
         let mut state = Self {
-            nodes: std::array::from_fn(create_node),
+            nodes: (0..ACCOUNT_COUNT + usize::from(has_offers)).map(create_node).collect(),
             registers: Registers::default(),
             packets: Vec::new(),
             checkers: Checkers::default(),
             remaining: bounds,
             submitted_count: 0,
+            hop_count: 0,
             violation: None,
             depth: Depth(0),
         };
-        for index in 0..RELAY_COUNT {
+        for index in 0..ACCOUNT_COUNT {
             let placement = create_initial_placement(Route::new(
                 create_account_id(index),
                 create_relay_id(index),
@@ -90,7 +102,18 @@ impl State {
             let result = registration
                 .and_then(|()| state.apply_action(Action::Receive(state.packets[0].clone())));
             result.expect("a registration violates nothing");
+            if has_offers {
+                let (route, device) = (state.get_route(index), create_device_id(0));
+                let input = Input::Request {
+                    request_id: 0,
+                    account: route.account,
+                    device,
+                    request: create_policy_request(route),
+                };
+                state.run_node(index, Some(input)).expect("a policy violates nothing");
+            }
         }
+        state.registers.mutant = bounds.directory_mutant;
         state
     }
 
@@ -102,13 +125,26 @@ impl State {
         let remaining = self.remaining;
         let mut add_action = |count: u8, action| actions.extend((count > 0).then_some(action));
         add_action(remaining.message_count, Action::Submit);
-        for (index, move_count) in
-            [remaining.sender_move_count, remaining.recipient_move_count].into_iter().enumerate()
-        {
-            add_action(move_count, Action::Move { account_index: index });
-            add_action(remaining.recovery_count, Action::Recover { account_index: index });
-            add_action(remaining.tick_count, Action::Tick { relay: index });
-            add_action(remaining.fault_count, Action::Crash { relay: index });
+        let counts = [
+            (remaining.sender_move_count, remaining.sender_offer_count),
+            (remaining.recipient_move_count, remaining.recipient_offer_count),
+        ];
+        for relay in 0..self.nodes.len() {
+            for (account_index, (move_count, offer_count)) in counts.into_iter().enumerate() {
+                let is_home = self.get_route(account_index).home == create_relay_id(relay);
+                if !is_home {
+                    add_action(offer_count, Action::Offer { account_index, relay });
+                }
+                if !is_home || self.nodes.len() > ACCOUNT_COUNT {
+                    add_action(move_count, Action::Move { account_index, relay });
+                    add_action(remaining.recovery_count, Action::Recover { account_index, relay });
+                }
+            }
+            if !self.registers.closing_relays.contains(&create_relay_id(relay)) {
+                add_action(remaining.closing_count, Action::Close { relay });
+            }
+            add_action(remaining.tick_count, Action::Tick { relay });
+            add_action(remaining.fault_count, Action::Crash { relay });
         }
         for packet in &self.packets {
             add_action(1, Action::Receive(packet.clone()));
@@ -130,9 +166,9 @@ impl State {
                 self.receive_packet(&packet, true)
             }
             Action::Submit => self.submit_message(),
-            Action::Move { account_index } | Action::Recover { account_index } => {
+            Action::Move { account_index, relay: destination }
+            | Action::Recover { account_index, relay: destination } => {
                 let route = self.get_route(account_index);
-                let destination = RELAY_COUNT - 1 - get_relay_index(route.home);
                 let Bounds { sender_move_count, recipient_move_count, recovery_count, .. } =
                     &mut self.remaining;
                 let placement = if let Action::Move { .. } = action {
@@ -142,10 +178,23 @@ impl State {
                     *recovery_count -= 1;
                     create_initial_placement(route.recover_at(create_relay_id(destination)))
                 };
+                let request_id = placement.route.version;
                 self.run_node(
                     destination,
-                    Some(Input::Place { request_id: 0, placement, settings: None }),
+                    Some(Input::Place { request_id, placement, settings: None }),
                 )
+            }
+            Action::Offer { account_index, relay } => {
+                let Bounds { sender_offer_count, recipient_offer_count, .. } = &mut self.remaining;
+                *[sender_offer_count, recipient_offer_count][account_index] -= 1;
+                let Route { account, home, .. } = self.get_route(account_index);
+                let query = AdminQuery::OfferMove { account, destination: create_relay_id(relay) };
+                self.run_node(get_relay_index(home), Some(Input::Admin { request_id: 0, query }))
+            }
+            Action::Close { relay } => {
+                self.remaining.closing_count -= 1;
+                self.registers.closing_relays.insert(create_relay_id(relay));
+                Ok(())
             }
             Action::Tick { relay } => {
                 self.remaining.tick_count -= 1;
@@ -168,7 +217,18 @@ impl State {
         match (**packet).clone() {
             Packet::ToRelay(relay, input) => self.run_node(relay, Some(input)),
             Packet::ToDirectory(relay, operation) => {
+                let previous = self.registers.get(operation.account());
                 let response = self.registers.execute_operation(create_relay_id(relay), &operation);
+                let next = self.registers.get(operation.account());
+                self.checkers.standby.check_transition(
+                    previous,
+                    next,
+                    &self.registers.closing_relays,
+                )?;
+                let transition =
+                    previous.zip(next).filter(|(previous, next)| previous.route != next.route);
+                self.hop_count +=
+                    u8::from(transition.is_some_and(|(_, next)| next.route.hop.is_some()));
                 for node in &self.nodes {
                     let route = Node::clone(node).get_served_route(operation.account());
                     route.map_or(Ok(()), |route| check_single_home(route, &self.registers))?;
@@ -241,6 +301,10 @@ impl State {
                     Output::Directory(operation) => {
                         self.add_packet(Packet::ToDirectory(relay, operation))
                     }
+                    // The id of a placement's request is its route version.
+                    Output::Reply { request_id, result: Err(error) } => {
+                        StandbyChecker::check_refusal(request_id, &error)?
+                    }
                     Output::LookUp { lookup_id, account } => {
                         inputs.push(Input::LookedUp {
                             lookup_id,
@@ -252,7 +316,7 @@ impl State {
                 }
             }
         }
-        for index in 0..RELAY_COUNT {
+        for index in 0..ACCOUNT_COUNT {
             if let Some(route) = node.get_served_route(create_account_id(index)) {
                 check_single_home(route, &self.registers)?;
                 self.checkers.audit_home(&mut node, route, &self.registers)?;
@@ -282,6 +346,7 @@ impl State {
         let change_count =
             bounds.sender_move_count + bounds.recipient_move_count + bounds.recovery_count;
         self.get_route(0).version + self.get_route(1).version == 2 + u64::from(change_count)
+            && self.hop_count == bounds.sender_offer_count + bounds.recipient_offer_count
             && (0..bounds.message_count)
                 .all(|index| get_status(index) == Some(MessageStatus::Delivered))
     }
@@ -300,6 +365,6 @@ fn create_key(index: u8) -> MessageKey {
 }
 
 const MAX_DEPTH: usize = 250;
-const RELAY_COUNT: usize = 2;
+const ACCOUNT_COUNT: usize = 2;
 const TICK: Duration = Duration::from_secs(25);
 const DELIVERY_WINDOW: Duration = Duration::from_secs(20);

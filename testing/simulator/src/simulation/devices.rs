@@ -15,6 +15,7 @@ use super::faults::FaultKind;
 use super::network::{Endpoint, Payload};
 use super::profile::Profile;
 use super::{Event, Simulation};
+use crate::checker::{CheckResult, StandbyChecker};
 use crate::fixtures::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,20 +26,25 @@ pub enum Action {
     Resubmit,
     ResubmitChanged,
     Move,
-    MoveByStandby,
+    /// A relay pulls an account that it was not offered.
+    UnsolicitedHop,
+    SetStandbyPolicy,
+    SetStandbyRoute,
     Recover,
     ToggleBlock,
     Close,
 }
 
 /// Each action but `Send`, with its weight and the probability that a seed enables it.
-pub const ACTION_WEIGHTS: [(Action, usize, f64); 9] = [
+pub const ACTION_WEIGHTS: [(Action, usize, f64); 11] = [
     (Action::SendToUnregistered, 1, 0.3),
     (Action::SendFromFuture, 1, 0.1),
     (Action::Resubmit, 6, 0.7),
     (Action::ResubmitChanged, 2, 0.5),
     (Action::Move, 10, 0.85),
-    (Action::MoveByStandby, 3, 0.3),
+    (Action::UnsolicitedHop, 3, 0.3),
+    (Action::SetStandbyPolicy, 12, 0.7),
+    (Action::SetStandbyRoute, 3, 0.3),
     (Action::Recover, 2, 0.25),
     (Action::ToggleBlock, 3, 0.3),
     (Action::Close, 1, 0.03),
@@ -85,7 +91,7 @@ impl Clients {
 
     fn learn_route(&mut self, route: Route) {
         let known = self.routes[get_account_index(route.account)].get_or_insert(route);
-        if route.version > known.version {
+        if route.rank() > known.rank() {
             *known = route;
         }
     }
@@ -129,10 +135,18 @@ impl Simulation {
                 self.start_submit(Submit { envelope, after: None, ..*submit });
             }
             Action::Move => self.start_placement(create_move(route.move_to(home))),
-            Action::MoveByStandby if home != route.home => {
-                self.start_placement(create_move(Route { standby: true, ..route.move_to(home) }));
+            Action::UnsolicitedHop => {
+                if let Some(hop) = route.hop_to(home, true) {
+                    self.start_placement(create_move(hop));
+                }
             }
-            Action::MoveByStandby => {}
+            Action::SetStandbyPolicy => {
+                self.send_request(route.account, device, create_policy_request(route));
+            }
+            Action::SetStandbyRoute => {
+                let routes = vec![sign_record(Route { standby: true, ..route.move_to(home) })];
+                self.send_request(route.account, device, AccountRequest::SetStandbyRoutes(routes));
+            }
             Action::Recover => {
                 self.start_placement(create_initial_placement(route.recover_at(home)))
             }
@@ -196,7 +210,13 @@ impl Simulation {
         &mut self,
         request_id: RequestId,
         result: Result<AccountResponse, ApiError>,
-    ) {
+    ) -> CheckResult {
+        if let (Input::Place { placement, .. }, Err(error)) =
+            (self.clients.get_request(request_id), &result)
+            && !placement.route.standby
+        {
+            StandbyChecker::check_refusal(placement.route.version, error)?;
+        }
         let account = self
             .clients
             .get_request(request_id)
@@ -232,6 +252,7 @@ impl Simulation {
         if is_definite && is_refused {
             self.remove_dependencies(request_id);
         }
+        Ok(())
     }
 
     /// Lets the successor of a refused submit proceed without it.

@@ -13,6 +13,7 @@ use vireo_state::MemoryState;
 use super::Simulation;
 use super::profile::Profile;
 use super::relay::Relay;
+use crate::Violation;
 use crate::fixtures::{START_TIME, commit_route, create_relay_id};
 
 pub struct Directory {
@@ -55,24 +56,40 @@ impl Simulation {
         self.run_transaction(|transaction| transaction.renew_lease(caller, update))
     }
 
+    pub(super) fn set_closing(&mut self, relay: usize, is_closing: bool) {
+        let relay = create_relay_id(relay);
+        if is_closing {
+            self.run_transaction(|transaction| transaction.close_relay(relay));
+            self.registers.closing_relays.insert(relay);
+        } else {
+            self.run_transaction(|transaction| transaction.reopen_relay(relay));
+            self.registers.closing_relays.remove(&relay);
+        }
+    }
+
     pub(super) fn execute_operation(
         &mut self,
         relay: usize,
         operation: &RegisterOperation,
-    ) -> Input {
+    ) -> Result<Input, Violation> {
         let operations = vec![Ok(Verified::assume(*operation).into())];
         let mut results = self.run_transaction(|transaction| {
             transaction.apply_operations(create_relay_id(relay), operations)
         });
         let (account, register) =
             (operation.account(), results.remove(0).expect("the operation is verified"));
+        self.checkers.standby.check_transition(
+            self.registers.get(account),
+            register,
+            &self.registers.closing_relays,
+        )?;
         if let Some(register) = register {
             if self.registers.get_route(account) != Some(register.route.route) {
                 self.route_history.push(register.route);
             }
             self.registers.record_value(register);
         }
-        Input::Register { account, register }
+        Ok(Input::Register { account, register })
     }
 
     fn run_transaction<T>(

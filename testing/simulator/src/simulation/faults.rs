@@ -32,13 +32,18 @@ pub enum FaultKind {
     StaleReplica,
     /// Makes the probes of the relay's peer port fail or wait.
     FailedProbes,
+    /// The relay closes and drains, until the federation's operator reopens it.
     Drain,
+    /// A relay other than the first closes and drains for good.
+    Shutdown,
+    /// The relay offers its accounts without closing.
+    OffersWhileOpen,
     /// The directory gets a new leader.
     DirectoryElection,
 }
 
 /// Each kind with the probability that a seed enables it.
-pub const FAULT_KINDS: [(FaultKind, f64); 16] = [
+pub const FAULT_KINDS: [(FaultKind, f64); 18] = [
     (FaultKind::Crash, 0.5),
     (FaultKind::Destroy, 0.05),
     (FaultKind::Pause, 0.4),
@@ -53,6 +58,8 @@ pub const FAULT_KINDS: [(FaultKind, f64); 16] = [
     (FaultKind::ClearRouteCache, 0.3),
     (FaultKind::StaleReplica, 0.4),
     (FaultKind::Drain, 0.3),
+    (FaultKind::Shutdown, 0.1),
+    (FaultKind::OffersWhileOpen, 0.1),
     (FaultKind::FailedProbes, 0.15),
     (FaultKind::DirectoryElection, 0.3),
 ];
@@ -95,6 +102,8 @@ impl Simulation {
             kind,
             relay: if kind == FaultKind::Destroy {
                 self.relays.len() - 1
+            } else if kind == FaultKind::Shutdown {
+                self.draw_relay().max(1)
             } else {
                 self.draw_relay()
             },
@@ -108,11 +117,14 @@ impl Simulation {
         self.active_faults.push(fault);
         match kind {
             FaultKind::Crash | FaultKind::Destroy => self.crash_relay(fault.relay),
+            FaultKind::Drain | FaultKind::Shutdown | FaultKind::OffersWhileOpen => {
+                self.run_drain_step(fault.relay)?
+            }
             FaultKind::DirectoryElection => self.directory.elect_leader(self.time),
             FaultKind::ClearRouteCache => self.relays[fault.relay].node.shared.routes.clear(),
             _ => {}
         }
-        if kind != FaultKind::Destroy {
+        if ![FaultKind::Destroy, FaultKind::Shutdown].contains(&kind) {
             let max_duration_ms = choose_value(&mut self.random, [500, 5000, 40_000]);
             let duration =
                 self.draw_delay(0..=max_duration_ms).min(self.profile.fault_duration - self.time);

@@ -88,6 +88,7 @@ impl Simulation {
             if self.has_fault(FaultKind::Destroy, index) {
                 continue;
             }
+            let is_draining = self.is_draining(index);
             let node = &mut self.relays[index].node;
             let mut hosted_count = 0;
             for summary in (0..self.profile.account_count)
@@ -97,6 +98,11 @@ impl Simulation {
                     matches!(summary.state, AccountState::Active | AccountState::Departed);
                 let is_empty = summary.progress.is_none() && summary.flow_record_count == 0;
                 ensure!(is_stable && is_empty, Liveness, "relay {index} still has {summary:?}");
+                ensure!(
+                    !is_draining || summary.standby_preferences.is_none(),
+                    Liveness,
+                    "relay {index} has not drained {summary:?}"
+                );
                 hosted_count += u64::from(summary.state == AccountState::Active);
             }
             let mut account_count = 0;

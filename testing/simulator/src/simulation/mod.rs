@@ -2,6 +2,7 @@
 
 mod devices;
 mod directory;
+mod drain;
 mod faults;
 mod links;
 mod liveness;
@@ -102,6 +103,7 @@ enum Event {
     RenewLease(usize),
     StartAction,
     RetryRequests,
+    RunDrainStep(usize),
     StartFault,
     EndFault(Fault),
     CheckLiveness,
@@ -162,6 +164,7 @@ impl Simulation {
                 Event::RenewLease(index) => self.handle_renewal_timer(index)?,
                 Event::StartAction => self.start_action(),
                 Event::RetryRequests => self.retry_requests(),
+                Event::RunDrainStep(index) => self.run_drain_step(index)?,
                 Event::StartFault => self.start_fault()?,
                 Event::EndFault(fault) => self.end_fault(fault)?,
                 Event::CheckLiveness if self.check_liveness()? => break,

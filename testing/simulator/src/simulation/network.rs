@@ -121,11 +121,11 @@ impl Simulation {
                 return self.handle_renewal(relay, connection, request, renewal);
             }
             Payload::Reply(request_id, result) => {
-                self.handle_reply(request_id, result);
+                self.handle_reply(request_id, result)?;
                 return Ok(());
             }
             Payload::Operation(operation) => {
-                Payload::Input(self.execute_operation(relay, &operation))
+                Payload::Input(self.execute_operation(relay, &operation)?)
             }
             Payload::Lookup { lookup_id, account } => Payload::Input(Input::LookedUp {
                 lookup_id,

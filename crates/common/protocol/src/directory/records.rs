@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ApiError, Receipt, Register, RelayDescriptor, RelayId, Route, Signed, Timestamp,
+    AccountId, ApiError, Receipt, Register, RelayDescriptor, RelayId, Route, RouteRank, Signed,
+    Timestamp,
 };
 
 /// How recent the answer to a read is.
@@ -76,6 +77,8 @@ pub struct RelayRecord {
     pub admission: Admission,
     /// The newest descriptor; absent before the first start and unless the relay is admitted.
     pub descriptor: Option<Signed<RelayDescriptor>>,
+    /// Whether the relay has registered as closing.
+    pub is_closing: bool,
 }
 
 /// A relay's membership in the federation.
@@ -113,12 +116,12 @@ pub struct AccountCountPage {
 /// A hint that a cached value is out of date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// A route above version 1 has been committed.
+    /// A route other than an account's first has been committed.
     Route {
         /// The account.
         account: AccountId,
-        /// The committed version.
-        version: u64,
+        /// The rank of the committed route.
+        rank: RouteRank,
     },
     /// A relay's descriptor or admission has changed.
     Relay(RelayId),

@@ -74,6 +74,7 @@ define_requests! {
     ReadMirrorRegister -> Option<(Admission, MirrorRegister)>,
     MirrorOperation -> MirrorOperationResult,
     ProbePeerPort -> Option<String>,
+    CloseRelay -> (),
 }
 
 impl Request {
@@ -168,6 +169,11 @@ pub struct ReportRollback {
     pub forked_boot_ids: Vec<u64>,
 }
 
+/// From an admitted relay: registers it as closing, so that standby routes and hops from it commit.
+/// Only [`SetAdmission`] undoes that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CloseRelay;
+
 /// From an admitted relay: ends its membership and its lease permanently.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decommission {
@@ -186,7 +192,7 @@ pub struct ProbePeerPort {
     pub address: String,
 }
 
-/// From a holder of the federation's key: admits a relay or revokes its admission.
+/// From a holder of the federation's key: admits and reopens a relay, or revokes its admission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetAdmission {
     /// The relay.

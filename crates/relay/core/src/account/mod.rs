@@ -6,6 +6,7 @@ mod prekeys;
 mod request;
 mod retention;
 mod settings;
+mod standby;
 mod timeline;
 
 use vireo_protocol::{AccountId, ApiError, CommittedRoute, DeviceId, ErrorCode};
@@ -13,9 +14,8 @@ use vireo_protocol::{AccountId, ApiError, CommittedRoute, DeviceId, ErrorCode};
 pub(crate) use self::devices::validate_devices;
 pub(crate) use self::prekeys::handle_key_query;
 pub(crate) use self::request::{RequestError, RequestResult, handle_request, separate_refusal};
-pub(crate) use self::settings::{
-    validate_initial_settings, validate_push_subscription, validate_standby_routes,
-};
+pub(crate) use self::settings::{validate_initial_settings, validate_push_subscription};
+pub(crate) use self::standby::validate_standby_routes;
 use crate::partition::get_slot;
 use crate::store::{
     AccountEntry, Header, Hosting, Stage, StorageId, build_counter_deltas_key, build_counters_key,

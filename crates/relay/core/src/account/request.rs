@@ -73,6 +73,10 @@ pub(crate) fn handle_request(
             AccountRequest::SetStandbyRoutes(ref routes) => {
                 account.set_standby_routes(routes.clone())
             }
+            AccountRequest::SetStandbyPolicy(ref policy) => account.set_standby_policy(policy),
+            AccountRequest::GetStandbyPolicy => {
+                Ok(AccountResponse::StandbyPolicy(account.read_standby_policy()?))
+            }
             AccountRequest::SetBlocked { sender, blocked } => account.set_blocked(sender, blocked),
             AccountRequest::SetPushSubscription(ref subscription) => {
                 account.set_push_subscription(device, subscription.clone())
@@ -136,6 +140,7 @@ impl AccountTransaction<'_> {
         match request {
             AccountRequest::GetAccount
             | AccountRequest::GetSettings(_)
+            | AccountRequest::GetStandbyPolicy
             | AccountRequest::SetDevices(_)
             | AccountRequest::CloseAccount
                 if is_account_key =>

@@ -1,12 +1,11 @@
-//! Account settings: standby routes, blocked senders, wake-up endpoints and closure.
+//! Account settings: blocked senders, wake-up endpoints and closure.
 
 use vireo_protocol::limits::{
     MAX_ACTIVE_DEVICES, MAX_BLOCKED_SENDERS, MAX_PAGE_BLOCKED_SENDERS, MAX_PUSH_ENDPOINT_BYTES,
 };
 use vireo_protocol::{
     AccountId, AccountResponse, AccountSettings, ApiError, DeviceId, DeviceList, ErrorCode,
-    InitialSettings, Placement, PushSubscription, Route, SettingsPage, SettingsQuery, Signed,
-    check_standby_route_count,
+    InitialSettings, Placement, PushSubscription, SettingsPage, SettingsQuery,
 };
 use vireo_state::{ReadError, ScanLimit};
 
@@ -42,19 +41,6 @@ impl Transaction<'_> {
 }
 
 impl AccountTransaction<'_> {
-    /// Returns the standby routes that are valid for the account's current route.
-    pub fn read_standby_routes(&mut self) -> Result<Vec<Signed<Route>>> {
-        let mut routes = self.transaction.read_or_default(&self.storage.standby_routes_key())?;
-        routes.retain(|route| route.is_move_from(&self.route));
-        Ok(routes)
-    }
-
-    pub(super) fn set_standby_routes(&mut self, routes: Vec<Signed<Route>>) -> RequestResult {
-        validate_standby_routes(&self.route, &routes)?;
-        self.transaction.write_row(&self.storage.standby_routes_key(), &routes);
-        Ok(AccountResponse::Done)
-    }
-
     pub fn is_sender_blocked(&mut self, sender: AccountId) -> Result<bool> {
         Ok(self.header.blocked_sender_count > 0
             && self.transaction.read_row(&self.storage.blocked_sender_key(sender))?.is_some())
@@ -160,22 +146,4 @@ pub(crate) fn validate_initial_settings(
         MAX_ACTIVE_DEVICES,
     )?;
     settings.push_subscriptions.values().try_for_each(validate_push_subscription)
-}
-
-pub(crate) fn validate_standby_routes(
-    current: &Route,
-    routes: &[Signed<Route>],
-) -> Result<(), ApiError> {
-    check_standby_route_count(routes)?;
-    if routes
-        .iter()
-        .all(|route| route.standby && route.home != current.home && route.is_move_from(current))
-    {
-        return Ok(());
-    }
-    let detail = format!(
-        "a standby route needs the standby flag, another home, incarnation {} and the version after {}",
-        current.incarnation, current.version
-    );
-    Err(ApiError::new(ErrorCode::InvalidRequest, detail))
 }

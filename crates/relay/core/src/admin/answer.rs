@@ -38,6 +38,14 @@ impl QueryHandler<'_> {
                     .discard_entries(account, position)
                     .map(AdminResponse::DiscardedEntryCount);
             }
+            AdminQuery::OfferMove { account, destination } => {
+                self.transfers.with_placement(
+                    &mut self.transaction,
+                    account,
+                    |handler, entry| handler.offer_move(&entry, destination),
+                )?;
+                BTreeSet::new()
+            }
             AdminQuery::GetAccount(account) => BTreeSet::from([account]),
             AdminQuery::ListAccounts { after, limit } => {
                 self.list_accounts(after, limit.clamp(1, MAX_ADMIN_ROWS))?
@@ -144,9 +152,13 @@ impl QueryHandler<'_> {
             None if entry.pending.is_some() => AccountState::Arriving,
             None => AccountState::Departed,
         };
-        let (standby_routes, header) = match entry.hosting {
+        let (standby_routes, standby_preferences, header) = match entry.hosting {
             Some(hosting) => self.transaction.with_account(hosting, |account| {
-                Ok((account.read_standby_routes()?, account.header.clone()))
+                Ok((
+                    account.read_standby_routes()?,
+                    account.read_standby_preferences()?,
+                    account.header.clone(),
+                ))
             })?,
             None => Default::default(),
         };
@@ -159,6 +171,7 @@ impl QueryHandler<'_> {
             pending_message_count: header.outbox_count,
             flow_record_count: header.flow_record_count,
             standby_routes,
+            standby_preferences,
             damage,
         }))
     }
@@ -179,6 +192,7 @@ impl QueryHandler<'_> {
             pending_message_count: 0,
             flow_record_count: 0,
             standby_routes: Vec::new(),
+            standby_preferences: None,
             damage: Some(cause),
         })
     }

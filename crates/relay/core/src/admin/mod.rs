@@ -5,6 +5,7 @@ mod answer;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
     AccountId, Blob, FlowId, MessageKey, MessageStatus, PlacementStatus, RelayId, Route, Signed,
+    StandbyPreferences,
 };
 
 pub(crate) use self::answer::QueryHandler;
@@ -36,6 +37,14 @@ pub enum AdminQuery {
         /// The cursor of the previous page; empty at first.
         cursor: Blob,
     },
+    /// Offers an active account to another relay, if its standby policy or one of its standby
+    /// routes allows that. The offer may be lost. Answered with an empty `Accounts`.
+    OfferMove {
+        /// The account.
+        account: AccountId,
+        /// The relay.
+        destination: RelayId,
+    },
     /// Answered with `Message`.
     LocateMessage {
         /// The sending account.
@@ -58,6 +67,7 @@ impl AdminQuery {
         match self {
             Self::GetAccount(account)
             | Self::DiscardEntries { account, .. }
+            | Self::OfferMove { account, .. }
             | Self::LocateMessage { sender: account, .. } => Some(*account),
             _ => None,
         }
@@ -121,8 +131,24 @@ pub struct AccountSummary {
     pub flow_record_count: u64,
     /// The standby routes that a drain can offer.
     pub standby_routes: Vec<Signed<Route>>,
+    /// The content of the standby policy for its route version.
+    pub standby_preferences: Option<StandbyPreferences>,
     /// What is unreadable, in state `Damaged`.
     pub damage: Option<String>,
+}
+
+impl AccountSummary {
+    /// Returns the relays that the standby policy and the standby routes allow, if there are any.
+    pub fn merge_standby_destinations(&self) -> Option<StandbyPreferences> {
+        let empty = StandbyPreferences { preferred_homes: Vec::new(), any_relay: false };
+        let mut merged = self.standby_preferences.clone().unwrap_or(empty);
+        let homes = &mut merged.preferred_homes;
+        homes.extend(self.standby_routes.iter().map(|route| route.home));
+        homes.retain(|home| self.route.is_some_and(|route| route.home != *home));
+        homes.sort_unstable();
+        homes.dedup();
+        (merged.any_relay || !merged.preferred_homes.is_empty()).then_some(merged)
+    }
 }
 
 /// Whether a relay serves an account.

@@ -101,7 +101,7 @@ impl PlacementHandler<'_> {
             entry.archives.push((hosting.route.incarnation, hosting.storage));
         }
         entry.tombstone = Some(Box::new(successor));
-        self.export = None;
+        (self.export, self.offers) = (None, None);
         let error = ApiError::new_moved(successor);
         self.transaction.outputs.push(Output::CloseSessions {
             account: self.account,

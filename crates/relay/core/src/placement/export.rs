@@ -162,9 +162,13 @@ impl PlacementHandler<'_> {
 
     fn start_export(&mut self, hosting: Hosting, pull: Pull) -> Result {
         let destination = pull.route.home;
+        // The account's own move displaces a standby one, unless that may have been committed.
+        self.export.take_if(|export| {
+            export.pull.route.standby && export.fenced_at.is_none() && !pull.route.standby
+        });
         let current_destination = self.export.as_ref().map(|export| export.pull.route.home);
-        let refusal = if pull.route.standby && !self.transaction.runtime.is_draining {
-            Some(PullResult::NotDraining)
+        let refusal = if pull.route.standby && !self.is_offered_to(destination) {
+            Some(PullResult::NotOffered)
         } else {
             (pull.chunk_index > 0).then_some(PullResult::Restart)
         };
@@ -209,11 +213,11 @@ impl PlacementHandler<'_> {
         }
         let destination = export.pull.route.home;
         let release = hosting.fence_epoch.filter(|_| is_complete).map(|fence_epoch| {
-            let (account, version) = (hosting.route.account, hosting.route.version);
+            let (account, rank) = (hosting.route.account, hosting.route.rank());
             let source = self.transaction.config.relay;
             self.transaction.host.sign_release(Release {
                 account,
-                version,
+                rank,
                 fence_epoch,
                 source,
                 destination,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vireo_protocol::{
     ApiError, Chunk, Digest, ErrorCode, PeerMessage, PlacementStatus, Pull, PullReply, PullResult,
-    RelayId, Release, Signed,
+    RelayId, Release, RouteRank, Signed,
 };
 use vireo_reliability::Backoff;
 
@@ -18,6 +18,8 @@ use crate::{Host, LinkState, Result, Rule};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Import {
     source: RelayId,
+    /// The rank of the route that names `source`.
+    pub source_rank: RouteRank,
     /// The outstanding request.
     pull: Pull,
     repeat_at: Duration,
@@ -44,7 +46,12 @@ impl Import {
 
 impl PlacementHandler<'_> {
     /// Starts to copy the account from `source`, unless a copy is in progress or too many are.
-    pub(super) fn start_import(&mut self, pending: &mut PendingRoute, source: RelayId) {
+    pub(super) fn start_import(
+        &mut self,
+        pending: &mut PendingRoute,
+        source: RelayId,
+        source_rank: RouteRank,
+    ) {
         let imports =
             self.transfers.imports.iter().filter(|(account, _)| **account != self.account);
         let source_count = imports.clone().filter(|(_, import)| import.source == source).count();
@@ -60,6 +67,7 @@ impl PlacementHandler<'_> {
         };
         let import = Import {
             source,
+            source_rank,
             pull,
             repeat_at: Duration::ZERO,
             repeat_count: 0,
@@ -115,12 +123,12 @@ impl PlacementHandler<'_> {
         let result = match &reply.result {
             PullResult::Chunk(chunk) => self.apply_chunk(pending, import, chunk)?,
             PullResult::Restart => {
-                self.start_import(pending, peer);
+                self.start_import(pending, peer, import.source_rank);
                 Ok(())
             }
-            PullResult::NotDraining => Err(ApiError::new(
+            PullResult::NotOffered => Err(ApiError::new(
                 ErrorCode::NotAdmitted,
-                format!("{peer} is not draining, so it refuses a standby route"),
+                format!("{peer} has not offered this standby route"),
             )),
             PullResult::Damaged => Err(ApiError::new(
                 ErrorCode::DataDamaged,
@@ -188,9 +196,12 @@ impl PlacementHandler<'_> {
         release: Signed<Release>,
     ) -> Result<Result<(), ApiError>> {
         let (route, source) = (pending.route.record, import.source);
+        let RouteRank { version, hop_count } = import.source_rank;
+        // The source may have become the home again, by hops that the register has not yet shown.
+        let hop_count = hop_count.max(release.rank.hop_count);
         let expected_release = Release {
             account: route.account,
-            version: route.version - 1,
+            rank: RouteRank { version, hop_count },
             fence_epoch: release.fence_epoch,
             source,
             destination: route.home,

@@ -4,6 +4,7 @@ mod consistency;
 mod copy;
 mod export;
 mod import;
+mod offer;
 mod reconcile;
 mod request;
 mod rows;
@@ -18,6 +19,7 @@ use vireo_state::ReadError;
 pub(crate) use self::copy::delete_copy;
 use self::export::Export;
 use self::import::Import;
+use self::offer::Offers;
 use self::request::describe_progress;
 pub(crate) use self::rows::add_row_checks;
 use crate::store::{AccountEntry, StorageId};
@@ -29,6 +31,8 @@ use crate::{Host, RequestId, Result};
 pub(crate) struct Transfers {
     exports: BTreeMap<StorageId, Export>,
     imports: BTreeMap<AccountId, Import>,
+    /// At most those that a drain makes in 30 s.
+    offers: BTreeMap<AccountId, Offers>,
     /// Until when an account whose move timed out is not fenced again.
     cooldowns: BTreeMap<AccountId, Duration>,
     /// The requests that wait, for at most a second, for the outcome of a route.
@@ -45,6 +49,7 @@ pub(crate) struct PlacementHandler<'a> {
     account: AccountId,
     export: Option<Export>,
     import: Option<Import>,
+    offers: Option<Offers>,
     cooldown_until: Option<Duration>,
     waiters: Vec<(RequestId, Route)>,
     export_failure: Option<(String, Duration)>,
@@ -69,13 +74,21 @@ impl Transfers {
             account,
             export: self.exports.get(&storage).cloned(),
             import: self.imports.get(&account).cloned(),
+            offers: self.offers.get(&account).cloned(),
             cooldown_until: self.cooldowns.get(&account).copied(),
             waiters: self.waiters.get(&account).cloned().unwrap_or_default(),
             export_failure: self.export_failures.get(&account).cloned(),
         };
         let result = run(&mut handler, entry);
-        let PlacementHandler { export, import, cooldown_until, waiters, export_failure, .. } =
-            handler;
+        let PlacementHandler {
+            export,
+            import,
+            offers,
+            cooldown_until,
+            waiters,
+            export_failure,
+            ..
+        } = handler;
         if result == Err(ReadError::NotCached) {
             return result;
         }
@@ -83,6 +96,7 @@ impl Transfers {
         set_value(&mut self.exports, storage, export.filter(|_| result.is_ok()));
         set_value(&mut self.imports, account, import.filter(|_| result.is_ok()));
         result?;
+        set_value(&mut self.offers, account, offers);
         set_value(&mut self.cooldowns, account, cooldown_until);
         set_value(&mut self.waiters, account, (!waiters.is_empty()).then_some(waiters));
         if let Some(export) = self.exports.get_mut(&storage) {
@@ -93,7 +107,7 @@ impl Transfers {
 
     /// Returns whether no timeout needs the partition's tick.
     pub fn is_idle(&self) -> bool {
-        self.exports.is_empty() && self.cooldowns.is_empty()
+        self.exports.is_empty() && self.cooldowns.is_empty() && self.offers.is_empty()
     }
 
     pub fn has_exports(&self) -> bool {
@@ -137,6 +151,7 @@ impl Transfers {
 
     pub fn remove_timed_out(&mut self, uptime: Duration, host: &mut dyn Host) {
         self.exports.retain(|_, export| !export.is_abandoned(uptime, host));
+        self.offers.retain(|_, offers| uptime < offers.expires_at);
         self.cooldowns.retain(|_, until| uptime < *until);
         self.export_failures.retain(|_, (_, until)| uptime < *until);
     }

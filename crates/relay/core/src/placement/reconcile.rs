@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use vireo_protocol::{
-    ApiError, CommittedRoute, ErrorCode, PeerMessage, Register, RegisterOperation, Route,
+    ApiError, CommittedRoute, ErrorCode, PeerMessage, Register, RegisterOperation, Route, RouteRank,
 };
 
 use super::PlacementHandler;
-use super::request::create_conflict_error;
+use super::request::{create_conflict_error, create_draining_error};
 use crate::store::{AccountEntry, Hosting, PendingRoute, Stage, StorageId, Timer, build_entry_key};
 use crate::timer::{MAX_RETRY_DELAY, TimerKind, TimerProgress};
 use crate::{Output, Reachability, Result, Rule};
@@ -57,7 +57,7 @@ impl PlacementHandler<'_> {
     ) -> Result {
         self.transaction.host.update_route(route.route);
         if entry.hosting.is_some_and(|hosting| {
-            hosting.fence_epoch.is_some() && route.version > hosting.route.version
+            hosting.fence_epoch.is_some() && route.rank() > hosting.route.rank()
         }) {
             self.reconcile_hosting(&mut entry, &Register { route, fence_epoch: 0, claim: None })?;
             self.save_entry(&mut entry);
@@ -142,7 +142,7 @@ impl PlacementHandler<'_> {
         self.transaction.record_rule(Rule::MoveAborting);
         self.send_operation(RegisterOperation::AbortMove {
             account: route.account,
-            version: route.version,
+            rank: route.rank(),
             fence_epoch,
         });
     }
@@ -164,9 +164,9 @@ impl PlacementHandler<'_> {
     fn reconcile_hosting(&mut self, entry: &mut AccountEntry, register: &Register) -> Result {
         let Some(hosting) = entry.hosting else { return Ok(()) };
         let route = register.route;
-        if route.version < hosting.route.version {
+        if route.rank() < hosting.route.rank() {
             Ok(())
-        } else if route.version == hosting.route.version {
+        } else if route.rank() == hosting.route.rank() {
             match hosting.fence_epoch {
                 Some(fence_epoch) if register.fence_epoch > fence_epoch => {
                     self.unfence_account(entry)
@@ -199,6 +199,7 @@ impl PlacementHandler<'_> {
         // A fence that ended early, after a restart of either side, delayed little.
         if self.export.is_some() && self.is_fence_timed_out() {
             self.cooldown_until = Some(self.transaction.runtime.uptime + FENCE_COOLDOWN);
+            self.offers = None;
         }
         self.export = None;
         Ok(())
@@ -211,6 +212,11 @@ impl PlacementHandler<'_> {
             Stage::Claim(_) => requested == current.recover_at(requested.home),
             _ => requested.is_move_from(&current),
         };
+        #[cfg(feature = "mutants")]
+        let is_predecessor = is_predecessor
+            && !(crate::Mutant::HopOutranksOwnRoute.is_enabled(&self.transaction)
+                && current.hop.is_some()
+                && !requested.standby);
         if current.route == requested
             && let Some(storage) = pending.storage.filter(|_| pending.stage != Stage::Copy)
         {
@@ -220,6 +226,13 @@ impl PlacementHandler<'_> {
             if let Stage::Imported(release) = stage {
                 self.transaction.send_message(release.source, PeerMessage::RouteUpdate(current));
             }
+        } else if requested.standby
+            && pending.stage == Stage::Copy
+            && self.import.is_none()
+            && self.transaction.runtime.is_draining
+        {
+            // The directory commits no standby route to a closing relay.
+            self.fail_placement(entry, &create_draining_error());
         } else if is_predecessor {
             // Both stages can still be aborted, and have not involved the current home.
             let is_starting =
@@ -233,7 +246,7 @@ impl PlacementHandler<'_> {
                     self.fail_placement(entry, &create_unreachable_error(&requested, &cause))
                 }
             }
-        } else if current.version + 1 >= requested.version {
+        } else if current.rank() >= compute_predecessor_rank(&requested) {
             if let Stage::Imported(_) = pending.stage {
                 self.transaction.record_rule(Rule::ImportDiscarded);
                 if current.incarnation > requested.incarnation {
@@ -257,21 +270,46 @@ impl PlacementHandler<'_> {
 
     /// Continues a route whose predecessor is still the register's route.
     fn advance_pending_route(&mut self, pending: &mut PendingRoute, register: &Register) {
+        let (home, rank) = (register.route.home, register.route.rank());
+        let source_rank = match pending.stage {
+            Stage::Imported(release) => Some(release.rank),
+            _ => self.import.as_ref().map(|import| import.source_rank),
+        };
+        #[cfg(feature = "mutants")]
+        let source_rank = source_rank
+            .filter(|_| !crate::Mutant::KeepOvertakenImport.is_enabled(&self.transaction));
         match pending.stage {
+            _ if source_rank.is_some_and(|source_rank| rank > source_rank) => {
+                self.reset_import(pending, Rule::ImportOvertaken)
+            }
             Stage::Claim(None) => {
-                pending.stage = Stage::Claim(Some(register.route.home));
+                pending.stage = Stage::Claim(Some(home));
                 self.send_operation(RegisterOperation::Claim(pending.route));
             }
-            Stage::Imported(release) if register.fence_epoch > release.fence_epoch => {
-                self.transaction.record_rule(Rule::ImportDiscarded);
-                self.discard_import(pending.storage.take());
-                pending.stage = Stage::Copy;
+            Stage::Imported(release)
+                if rank == release.rank && register.fence_epoch > release.fence_epoch =>
+            {
+                self.reset_import(pending, Rule::ImportDiscarded)
             }
             _ => {}
         }
         if pending.stage == Stage::Copy {
-            self.start_import(pending, register.route.home);
+            self.start_import(pending, home, rank);
         }
+    }
+
+    fn reset_import(&mut self, pending: &mut PendingRoute, rule: Rule) {
+        self.transaction.record_rule(rule);
+        self.discard_import(pending.storage.take());
+        pending.stage = Stage::Copy;
+    }
+}
+
+/// Returns the lowest rank of a route that `route` can follow.
+fn compute_predecessor_rank(route: &Route) -> RouteRank {
+    match route.rank() {
+        RouteRank { version, hop_count: 0 } => RouteRank { version: version - 1, hop_count: 0 },
+        RouteRank { version, hop_count } => RouteRank { version, hop_count: hop_count - 1 },
     }
 }
 

@@ -1,8 +1,9 @@
 //! Requests to become an account's home, and their answers.
 
+use vireo_protocol::limits::MAX_ROUTE_VERSION;
 use vireo_protocol::{
     AccountResponse, AccountSettings, ApiError, CommittedRoute, ErrorCode, InitialSettings,
-    Placement, PlacementStatus, Route, Signed,
+    Placement, PlacementStatus, Route,
 };
 
 use super::PlacementHandler;
@@ -43,14 +44,6 @@ impl PlacementHandler<'_> {
         Ok(())
     }
 
-    pub fn handle_move_offer(&mut self, mut entry: AccountEntry, route: Signed<Route>) -> Result {
-        let placement = Placement { route, initial_state: None };
-        if separate_refusal(self.admit_placement(&entry, &placement))?.is_ok() {
-            self.start_placement(&mut entry, &placement, None)?;
-        }
-        Ok(())
-    }
-
     /// Answers the waiting requests whose route is decided, or all of them if `is_timeout`.
     pub(super) fn answer_waiters(&mut self, entry: &AccountEntry, is_timeout: bool) {
         let is_due = |route: &Route| {
@@ -63,7 +56,7 @@ impl PlacementHandler<'_> {
 
     /// Answers the requests that wait behind another pending route although `current` has decided them.
     pub(super) fn refuse_superseded_waiters(&mut self, current: CommittedRoute) {
-        for (request_id, route) in self.take_waiters(|route| route.version <= current.version) {
+        for (request_id, route) in self.take_waiters(|route| route.rank() <= current.rank()) {
             self.transaction.send_reply(request_id, Err(create_conflict_error(&route, current)));
         }
     }
@@ -78,7 +71,7 @@ impl PlacementHandler<'_> {
     }
 
     /// Always admits a route that is pending or decided, because its device polls for the outcome.
-    fn admit_placement(
+    pub(super) fn admit_placement(
         &mut self,
         entry: &AccountEntry,
         placement: &Placement,
@@ -89,9 +82,8 @@ impl PlacementHandler<'_> {
         if is_pending || find_outcome(entry, route).is_some() {
             return Ok(());
         }
-        if self.transaction.runtime.is_draining {
-            let detail = "the relay is draining and admits no account";
-            return Err(ApiError::new(ErrorCode::NotAdmitted, detail).into());
+        if self.transaction.runtime.is_draining && !is_renewal(entry, route) {
+            return Err(create_draining_error().into());
         }
         if !is_renewal(entry, route) {
             self.check_archives(entry)?;
@@ -140,7 +132,7 @@ impl PlacementHandler<'_> {
         let is_registration = *route == Route::new(route.account, route.home);
         let is_valid = match &placement.initial_state {
             Some(_) => is_registration || (route.incarnation > 1 && !route.standby),
-            None => route.version > 1,
+            None => route.version > 1 || route.hop.is_some(),
         };
         if !is_valid
             || !(1..=route.version).contains(&route.incarnation)
@@ -159,7 +151,7 @@ impl PlacementHandler<'_> {
     }
 
     /// Durably notes the route, unless it is decided or another one must be decided first.
-    fn start_placement(
+    pub(super) fn start_placement(
         &mut self,
         entry: &mut AccountEntry,
         placement: &Placement,
@@ -168,7 +160,7 @@ impl PlacementHandler<'_> {
         let route = placement.route;
         let is_renewal = is_renewal(entry, &route);
         // Only a copy can be aborted: in every other stage the directory may commit the route.
-        let get_priority = |route: &Route| (route.version, route.incarnation, !route.standby);
+        let get_priority = |route: &Route| (route.rank(), route.incarnation, !route.standby);
         let is_blocked = (is_renewal && (route.standby || entry.get_active_hosting().is_none()))
             || entry.pending.as_ref().is_some_and(|pending| {
                 pending.stage != Stage::Copy || get_priority(&pending.route) >= get_priority(&route)
@@ -234,7 +226,11 @@ fn find_outcome(entry: &AccountEntry, route: &Route) -> Option<Result<PlacementS
     if *route == (Route { standby: route.standby, ..known.route }) {
         return Some(Ok(PlacementStatus::Complete(known)));
     }
-    (known.version >= route.version).then(|| Err(create_conflict_error(route, known)))
+    (known.rank() >= route.rank()).then(|| Err(create_conflict_error(route, known)))
+}
+
+pub(super) fn create_draining_error() -> ApiError {
+    ApiError::new(ErrorCode::NotAdmitted, "the relay is draining or closing, and admits no account")
 }
 
 pub(super) fn create_conflict_error(requested: &Route, current: CommittedRoute) -> ApiError {
@@ -248,7 +244,10 @@ pub(super) fn create_conflict_error(requested: &Route, current: CommittedRoute) 
     }
     let detail = format!(
         "route version {} cannot be committed: the account is at {} with version {} and incarnation {}",
-        requested.version, current.home, current.version, current.incarnation
+        requested.rank(),
+        current.home,
+        current.rank(),
+        current.incarnation
     );
     ApiError::new(ErrorCode::RouteConflict, detail).with_route(current)
 }
@@ -259,5 +258,3 @@ const MAX_FULL_ARCHIVES: u64 = 8;
 const MAX_ARCHIVES: usize = 64;
 /// Further requests get the current progress at once.
 const MAX_WAITERS_PER_ACCOUNT: usize = 8;
-/// The highest integer that every JSON parser represents exactly.
-const MAX_ROUTE_VERSION: u64 = (1 << 53) - 1;

@@ -6,7 +6,8 @@ use serde::de::DeserializeOwned;
 use vireo_protocol::limits::MAX_ACTIVE_DEVICES;
 use vireo_protocol::{
     AccountId, Blob, DeviceId, DeviceList, Envelope, Event, PeerMessage, PullReply, PullResult,
-    PushSubscription, Route, Row, SignatureChecks, Signed, TimelineEntry, Verify, decode, encode,
+    PushSubscription, Route, Row, SignatureChecks, Signed, StandbyPolicy, TimelineEntry, Verify,
+    decode, encode,
 };
 
 use super::PlacementHandler;
@@ -27,21 +28,28 @@ pub(super) fn export_row(key: &[u8], value: Option<Bytes>) -> Row {
     Row { key: Blob(key.into()), value: value.map(Blob) }
 }
 
-/// Adds the signature of a transferred device list, so that a former home cannot add a device.
+/// Adds the signatures of a transferred device list and standby policy, so that a former home can
+/// neither add a device nor leave a policy that blocks the account's own.
 pub(crate) fn add_row_checks(message: &PeerMessage, checks: &mut SignatureChecks<'_>) {
     let PeerMessage::PullReply(PullReply { result: PullResult::Chunk(chunk), .. }) = message else {
         return;
     };
-    for row in select_device_lists(&chunk.rows).take(MAX_DEVICE_LISTS_PER_CHUNK) {
-        row.value
-            .as_ref()
-            .and_then(|value| decode::<Signed<DeviceList>>(value).ok())
-            .add_checks(checks);
+    add_value_checks::<Signed<DeviceList>>(&chunk.rows, RowKind::Devices, checks);
+    add_value_checks::<Signed<StandbyPolicy>>(&chunk.rows, RowKind::StandbyPolicy, checks);
+}
+
+fn add_value_checks<T: DeserializeOwned + Verify>(
+    rows: &[Row],
+    kind: RowKind,
+    checks: &mut SignatureChecks<'_>,
+) {
+    for row in select_rows(rows, kind).take(MAX_ROW_COPIES_PER_CHUNK) {
+        row.value.as_ref().and_then(|value| decode::<T>(value).ok()).add_checks(checks);
     }
 }
 
-fn select_device_lists(rows: &[Row]) -> impl Iterator<Item = &Row> {
-    rows.iter().filter(|row| row.key[..] == [RowKind::Devices as u8])
+fn select_rows(rows: &[Row], kind: RowKind) -> impl Iterator<Item = &Row> {
+    rows.iter().filter(move |row| row.key[..] == [kind as u8])
 }
 
 /// A validated row, with its key at the destination.
@@ -58,11 +66,15 @@ pub(super) fn parse_rows(
     storage: StorageId,
     rows: &[Row],
 ) -> Result<Vec<ImportedRow>, String> {
-    let list_count = select_device_lists(rows).count();
-    if list_count > MAX_DEVICE_LISTS_PER_CHUNK {
-        return Err(format!(
-            "a chunk has {list_count} device lists; the maximum is {MAX_DEVICE_LISTS_PER_CHUNK}"
-        ));
+    for (kind, name) in
+        [(RowKind::Devices, "device lists"), (RowKind::StandbyPolicy, "standby policies")]
+    {
+        let row_count = select_rows(rows, kind).count();
+        if row_count > MAX_ROW_COPIES_PER_CHUNK {
+            return Err(format!(
+                "a chunk has {row_count} {name}; the maximum is {MAX_ROW_COPIES_PER_CHUNK}"
+            ));
+        }
     }
     let parse_row = |(index, row): (usize, &Row)| {
         let table = validate_row(route, row).ok_or_else(|| {
@@ -89,6 +101,12 @@ fn validate_row(route: &Route, row: &Row) -> Option<Table> {
             }),
         ),
         RowKind::StandbyRoutes => (0, is_decodable::<Vec<Signed<Route>>>(row)),
+        RowKind::StandbyPolicy => (
+            0,
+            check_value(row, |policy: Signed<StandbyPolicy>| {
+                policy.account == account && policy.check_home_count().is_ok()
+            }),
+        ),
         RowKind::PushSubscriptions => (0, check_value(row, is_valid_subscription_list)),
         RowKind::Cursors => (
             32,
@@ -189,7 +207,7 @@ fn check_value<T: DeserializeOwned>(row: &Row, is_valid: impl FnOnce(T) -> bool)
 }
 
 /// The table that stores each kind of row.
-const TRANSFERRED_TABLES: [(RowKind, Table); 13] = [
+const TRANSFERRED_TABLES: [(RowKind, Table); 14] = [
     (RowKind::Header, Table::Header),
     (RowKind::Devices, Table::Devices),
     (RowKind::StandbyRoutes, Table::StandbyRoutes),
@@ -203,9 +221,10 @@ const TRANSFERRED_TABLES: [(RowKind, Table); 13] = [
     (RowKind::Outbox, Table::Outbox),
     (RowKind::Timeline, Table::Timeline),
     (RowKind::ReadFloors, Table::ReadFloors),
+    (RowKind::StandbyPolicy, Table::StandbyPolicy),
 ];
 /// A chunk has a row at most once from the scan and once as a changed row.
-const MAX_DEVICE_LISTS_PER_CHUNK: usize = 2;
+const MAX_ROW_COPIES_PER_CHUNK: usize = 2;
 /// Keeps imported counters far from overflow.
 const MAX_COUNTER: u64 = 1 << 40;
 /// Above the largest timeline entry, and small enough that a chunk with it fits a frame.

@@ -51,7 +51,7 @@ impl ReplyAddress {
 struct IncomingFlow<'f, 'a> {
     account: &'f mut AccountTransaction<'a>,
     id: FlowId,
-    /// The stored record with the request's `sender_route_version`.
+    /// The stored record with the request's `sender_route_rank`.
     record: FlowRecord,
     is_stored: bool,
 }
@@ -95,9 +95,9 @@ fn is_valid_request(
     request: &FlowRequest,
 ) -> bool {
     let route = request.sender_route.route;
-    let cached_version =
-        transaction.host.get_route(route.account).map_or(0, |cached| cached.version);
-    if route.version > cached_version {
+    let cached_rank =
+        transaction.host.get_route(route.account).map(|cached| cached.rank()).unwrap_or_default();
+    if route.rank() > cached_rank {
         transaction.host.update_route(route);
     }
     let is_well_formed = match &request.operation {
@@ -109,7 +109,7 @@ fn is_valid_request(
     is_well_formed
         && route.account == request.flow().sender
         && route.home == peer
-        && route.version >= cached_version
+        && route.rank() >= cached_rank
 }
 
 fn apply_flow_request(
@@ -124,11 +124,11 @@ fn apply_flow_request(
     let stored = account.transaction.read_row(&account.storage.flow_record_key(id))?;
     let is_stored = stored.is_some();
     let mut record = stored.unwrap_or_default();
-    if request.sender_route.version < record.sender_route_version {
+    if request.sender_route.rank() < record.sender_route_rank {
         account.transaction.record_rule(Rule::PeerRefused);
         return Ok(Some(Verdict::Refused));
     }
-    record.sender_route_version = request.sender_route.version;
+    record.sender_route_rank = request.sender_route.rank();
     let mut flow = IncomingFlow { account, id, record, is_stored };
     Ok(match request.operation {
         FlowOperation::Deliver { ref envelope, previous_key } => {

@@ -27,7 +27,7 @@ impl Outbox<'_, '_> {
 
 impl Scheduler {
     /// Moves a loaded flow to the home that `route` names. Returns false, and changes nothing, unless
-    /// `route` raises the version, so that redirects cannot form a cycle.
+    /// `route` raises the rank, so that redirects cannot form a cycle.
     pub(super) fn redirect_flow(
         &mut self,
         outbox: &mut Outbox<'_, '_>,
@@ -128,10 +128,9 @@ impl Scheduler {
 }
 
 fn find_newer_destination(flow: &OutgoingFlow, route: Route) -> Option<Destination> {
-    let Route { version, incarnation, home, .. } = route;
+    let (rank, Route { incarnation, home, .. }) = (route.rank(), route);
     let replaces = |current: Destination| {
-        version > current.version
-            || (version == current.version && current.home == OutgoingFlow::UNKNOWN_PEER)
+        rank > current.rank || (rank == current.rank && current.home == OutgoingFlow::UNKNOWN_PEER)
     };
-    flow.destination.is_none_or(replaces).then_some(Destination { version, incarnation, home })
+    flow.destination.is_none_or(replaces).then_some(Destination { rank, incarnation, home })
 }

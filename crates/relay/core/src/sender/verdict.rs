@@ -67,7 +67,7 @@ impl Scheduler {
                     outbox.account.transaction.host.record_redirect(
                         reply.flow,
                         reply.key,
-                        route.version,
+                        route.rank(),
                     );
                 } else if is_current {
                     self.retry_flow(outbox, TRANSIENT_REFUSAL);

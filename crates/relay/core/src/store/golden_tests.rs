@@ -21,7 +21,7 @@ const FLOW: FlowId = FlowId { sender: ACCOUNT, device: DEVICE, recipient: Accoun
 const SIGNATURE: Signature = Signature([0x25; 64]);
 const TIME: Timestamp = Timestamp(1_800_000_000_000);
 const ROUTE: Route =
-    Route { account: ACCOUNT, version: 3, incarnation: 2, home: RELAY, standby: false };
+    Route { account: ACCOUNT, version: 3, incarnation: 2, home: RELAY, standby: false, hop: None };
 
 fn format_relay_rows() -> Vec<String> {
     let storage = StorageId::new(2, 5);
@@ -32,7 +32,7 @@ fn format_relay_rows() -> Vec<String> {
     };
     let release = Release {
         account: ACCOUNT,
-        version: 2,
+        rank: 2.into(),
         fence_epoch: 1,
         source: RelayId([0x27; 32]),
         destination: RELAY,
@@ -119,7 +119,7 @@ fn format_account_rows() -> Vec<String> {
         proof: vec![Digest([0x2b; 32])],
         signature: SIGNATURE,
     };
-    let destination = Some(Destination { version: 3, incarnation: 2, home: RELAY });
+    let destination = Some(Destination { rank: ROUTE.rank(), incarnation: 2, home: RELAY });
     let mut rows = vec![
         format_row("header", storage.header_key(), header),
         format_row(
@@ -170,7 +170,7 @@ fn format_account_rows() -> Vec<String> {
                 delivered_through: keys[0],
                 cancelled_through: keys[1],
                 refusal_reason: Some(ExpiryReason::SenderBlocked),
-                sender_route_version: 3,
+                sender_route_rank: ROUTE.rank(),
             },
         ),
         format_row("outbox", outbox.outbox_key(keys[2]), envelope.clone()),

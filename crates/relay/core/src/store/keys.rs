@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::account_rows::*;
 use vireo_protocol::{
     AccountId, DeviceId, DeviceList, Envelope, FlowId, MessageKey, PushSubscription, RelayId,
-    Route, Signed, TimelineEntry, Timestamp,
+    Route, Signed, StandbyPolicy, TimelineEntry, Timestamp,
 };
 use vireo_state::{Key, ReadError, prefixes};
 
@@ -49,6 +49,10 @@ impl StorageId {
 
     pub fn devices_key(self) -> Key<Signed<DeviceList>> {
         self.table_prefix(Table::Devices)
+    }
+
+    pub fn standby_policy_key(self) -> Key<Signed<StandbyPolicy>> {
+        self.table_prefix(Table::StandbyPolicy)
     }
 
     pub fn standby_routes_key(self) -> Key<Vec<Signed<Route>>> {

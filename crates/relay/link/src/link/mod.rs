@@ -314,7 +314,7 @@ fn is_request(frame: &LinkFrame) -> bool {
             !matches!(request.operation, FlowOperation::ConfirmRetire { .. })
         }
         LinkFrame::Message(
-            PeerMessage::Retire { .. } | PeerMessage::Pull(_) | PeerMessage::OfferMove(_),
+            PeerMessage::Retire { .. } | PeerMessage::Pull(_) | PeerMessage::OfferMove { .. },
         )
         | LinkFrame::KeyRequest(..) => true,
         _ => false,

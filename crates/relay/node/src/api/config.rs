@@ -111,7 +111,7 @@ pub struct AdmissionConfig {
     pub registrations: AdmissionPolicy,
     /// The policy for accounts that move or are recovered from another relay.
     pub moves: AdmissionPolicy,
-    /// Whether to admit, unless `moves` is closed, the accounts that a draining relay offers. Their
+    /// Whether to admit, unless `moves` is closed, the accounts that a closing relay offers. Their
     /// devices are offline, so they cannot present an invite.
     pub drains: bool,
     /// Relays whose accounts are admitted regardless of `moves` and `drains`.

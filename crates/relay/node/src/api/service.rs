@@ -129,6 +129,7 @@ impl Service {
                 .build_request(subscription)
                 .map(drop)
                 .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, format!("{error:#}"))),
+            AccountRequest::SetStandbyPolicy(policy) => policy.check_home_count(),
             AccountRequest::SetStandbyRoutes(routes) => check_standby_route_count(routes),
             _ => Ok(()),
         }

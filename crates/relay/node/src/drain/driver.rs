@@ -9,7 +9,7 @@ use vireo_core::{
 };
 use vireo_protocol::{AccountId, RelayId};
 
-use crate::drain::scheduler::{Destinations, PartitionScheduler};
+use crate::drain::scheduler::{Assignment, Destinations, PartitionScheduler};
 use crate::drain::{DrainHost, DrainProgress, DrainState, Settings};
 
 /// A drain during one leadership term.
@@ -65,8 +65,14 @@ impl Driver {
         }
         self.departures.retain(|&(time, _)| now < time + RATE_WINDOW);
         self.departures.push_back((self.step_time, departure_count));
-        self.destinations.remove_idle_entries(now);
-        self.send_offers(host, now);
+        if let Some(relays) = host.list_destinations() {
+            self.destinations.set_open_relays(relays, now);
+            let offers = self.collect_offers(now).into_iter();
+            join_all(offers.map(|(index, Assignment { account, destination })| {
+                query_accounts(host, index, AdminQuery::OfferMove { account, destination })
+            }))
+            .await;
+        }
         self.step_time = now;
     }
 
@@ -98,7 +104,9 @@ impl Driver {
         }
     }
 
-    fn send_offers(&mut self, host: &impl DrainHost, now: Instant) {
+    /// Returns the offers of this step, each with the index of its partition.
+    fn collect_offers(&mut self, now: Instant) -> Vec<(usize, Assignment)> {
+        let mut offers = Vec::new();
         let rate = f64::from(self.settings.accounts_per_second.get());
         let refill = rate * (now - self.step_time).min(MAX_BURST_DURATION).as_secs_f64();
         self.token_count = self.token_count.min(1.0) + refill;
@@ -106,23 +114,29 @@ impl Driver {
         while self.token_count >= 1.0 && idle_count < self.schedulers.len() {
             self.next_index = (self.next_index + 1) % self.schedulers.len();
             idle_count += 1;
-            if let Some(route) =
+            if let Some(assignment) =
                 self.schedulers[self.next_index].poll_offer(&mut self.destinations, now)
             {
-                host.offer_move(route);
+                offers.push((self.next_index, assignment));
                 self.token_count -= 1.0;
-                self.complete_batch(host, route.home, now);
+                self.complete_batch(&mut offers, assignment.destination, now);
                 idle_count = 0;
             }
         }
+        offers
     }
 
-    fn complete_batch(&mut self, host: &impl DrainHost, home: RelayId, now: Instant) {
-        for scheduler in &mut self.schedulers {
+    fn complete_batch(
+        &mut self,
+        offers: &mut Vec<(usize, Assignment)>,
+        home: RelayId,
+        now: Instant,
+    ) {
+        for (index, scheduler) in self.schedulers.iter_mut().enumerate() {
             while self.token_count >= 1.0
-                && let Some(route) = scheduler.poll_offer_to(home, &mut self.destinations, now)
+                && let Some(assignment) = scheduler.poll_offer_to(home, &mut self.destinations, now)
             {
-                host.offer_move(route);
+                offers.push((index, assignment));
                 self.token_count -= 1.0;
             }
         }

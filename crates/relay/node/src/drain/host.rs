@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::drain::DrainHost;
 use vireo_core::{AdminQuery, AdminResponse, Statistics};
-use vireo_protocol::{ApiError, PeerMessage, Route, Signed};
+use vireo_protocol::{ApiError, RelayId};
 use vireo_storage::Writer;
 
 use crate::Leader;
@@ -33,8 +33,14 @@ impl DrainHost for Host<'_> {
         self.0.collect_statistics().await
     }
 
-    fn offer_move(&self, route: Signed<Route>) {
-        self.0.send_peer_message(route.home, PeerMessage::OfferMove(route));
+    async fn close_relay(&self) -> Result<(), ApiError> {
+        self.0.relay.directory.close_relay().await?;
+        Ok(self.0.relay.descriptors.load_all().await?)
+    }
+
+    fn list_destinations(&self) -> Option<Vec<RelayId>> {
+        let descriptors = &self.0.relay.descriptors;
+        descriptors.is_closing(self.0.relay.id).then(|| descriptors.list_open_relays())
     }
 
     fn set_draining(&self, is_draining: bool) {

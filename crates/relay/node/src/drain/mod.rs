@@ -1,4 +1,4 @@
-//! Moves every account off a relay by offering its standby routes. See `docs/drain.md`.
+//! Moves every account off a relay under its standby policy. See `docs/drain.md`.
 //!
 //! Only the request to drain is stored. The moves are ordinary ones, so a restart or a new leader
 //! resumes by scanning the accounts that remain.
@@ -21,9 +21,9 @@ use axum::{Json, Router};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use vireo_core::{AdminQuery, AdminResponse, Statistics};
-use vireo_protocol::{ApiError, ErrorCode, Route, Signed};
+use vireo_protocol::{ApiError, ErrorCode, RelayId};
 use vireo_state::{Key, prefixes};
 use vireo_storage::{Urgency, Writer};
 
@@ -48,10 +48,13 @@ pub trait DrainHost: Sync {
     /// Returns the totals of all partitions.
     fn collect_statistics(&self) -> impl Future<Output = Result<Statistics, ApiError>> + Send;
 
-    /// Sends `OfferMove` to the route's destination. The message may be lost.
-    fn offer_move(&self, route: Signed<Route>);
+    /// Registers the relay as closing at the directory, and learns which relays are open.
+    fn close_relay(&self) -> impl Future<Output = Result<(), ApiError>> + Send;
 
-    /// Sets whether the relay honors standby routes and refuses new accounts.
+    /// Returns the relays that can take accounts over, or none unless this relay is closing.
+    fn list_destinations(&self) -> Option<Vec<RelayId>>;
+
+    /// Sets whether the relay refuses new accounts.
     fn set_draining(&self, is_draining: bool);
 }
 
@@ -85,7 +88,7 @@ pub struct DrainProgress {
 pub enum DrainState {
     /// Accounts are leaving.
     Running,
-    /// The remaining accounts are damaged or have no standby route that is accepted. Offers continue.
+    /// The remaining accounts are damaged or allow no relay that accepts them. Offers continue.
     Stalled,
     /// The relay hosts no account, and none is arriving.
     Complete,
@@ -136,8 +139,14 @@ impl Drain {
         *self.commands.lock() = Some(sender);
         let mut ticks = interval(STEP_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // A separate future, so that commands are answered while the directory is unreachable.
+        let mut registration = None;
         loop {
+            if driver.is_none() {
+                registration = None;
+            }
             tokio::select! {
+                () = registration.get_or_insert_with(|| Box::pin(register_closing(host))), if driver.is_some() => {}
                 Some((command, reply)) = commands.recv() => {
                     // The operator may have disconnected.
                     let _ = reply.send(handle_command(command, host, &mut writer, &mut driver).await);
@@ -146,6 +155,20 @@ impl Drain {
                     driver.run_step(host).await;
                 }
             }
+        }
+    }
+}
+
+/// Keeps the relay registered as closing. Never returns.
+async fn register_closing(host: &impl DrainHost) {
+    let mut is_registered = false;
+    loop {
+        sleep(CLOSING_DELAY).await;
+        if !is_registered || host.list_destinations().is_none() {
+            let result = host.close_relay().await;
+            is_registered = result
+                .inspect_err(|error| tracing::warn!(%error, "the drain waits for the directory"))
+                .is_ok();
         }
     }
 }
@@ -205,5 +228,7 @@ async fn commit_writes(writer: &mut Writer) -> Result<(), ApiError> {
 }
 
 const SETTINGS: Key<Settings> = Key::new(prefixes::relay::DRAIN_SETTINGS);
+/// Lets other drains finish their moves to this relay, which the directory would then refuse.
+const CLOSING_DELAY: Duration = Duration::from_secs(1);
 /// About the duration of one small move in a data center.
 const STEP_INTERVAL: Duration = Duration::from_millis(40);

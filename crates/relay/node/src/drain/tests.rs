@@ -35,7 +35,13 @@ impl DrainHost for EmptyRelay {
         Ok(Statistics::default())
     }
 
-    fn offer_move(&self, _: Signed<Route>) {}
+    async fn close_relay(&self) -> Result<(), ApiError> {
+        Ok(())
+    }
+
+    fn list_destinations(&self) -> Option<Vec<RelayId>> {
+        None
+    }
 
     fn set_draining(&self, _: bool) {}
 }

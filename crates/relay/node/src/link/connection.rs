@@ -106,8 +106,9 @@ impl Connection {
         match incoming {
             Incoming::OwnReceipt(receipt) if leader.relay.lease.check_receipt(receipt) => {}
             Incoming::OwnReceipt(_) => return Err(LinkError::Rollback),
-            Incoming::Message(PeerMessage::OfferMove(_))
-                if !leader.relay.admits_offer_from(peer) => {}
+            Incoming::Message(message @ PeerMessage::OfferMove { .. }) => {
+                leader.admit_offer(peer, message, self.acquire_permit(0, OFFER_TASK_BYTES))
+            }
             Incoming::Message(message) => {
                 let permit =
                     self.acquire_permit(message.get_credit_bytes(), get_chunk_bytes(&message));
@@ -131,3 +132,6 @@ impl Connection {
         Permit { peer, connection_id: self.id, credit_bytes, memory_bytes }
     }
 }
+
+/// The approximate memory of an offer that waits for the directory.
+const OFFER_TASK_BYTES: usize = 4096;

@@ -44,9 +44,8 @@ impl Leader {
                 }
                 result => return result,
             };
-            let newer_route = error
-                .route
-                .filter(|newer| newer.account == account && newer.version > route.version);
+            let newer_route =
+                error.route.filter(|newer| newer.account == account && newer.rank() > route.rank());
             let Some(Ok(newer_route)) = newer_route.map(|newer| newer.verify(relay.federation))
             else {
                 self.look_up_route(vireo_core::REFRESH_LOOKUP_ID, account);

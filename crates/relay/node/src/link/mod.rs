@@ -7,6 +7,7 @@ mod dial;
 mod error;
 mod health;
 mod keys;
+mod offers;
 mod pause;
 mod peer;
 mod reachability;

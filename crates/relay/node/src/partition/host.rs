@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vireo_core::{Host, LinkState, Reachability, Rule, TrafficClass};
-use vireo_protocol::{AccountId, FlowId, MessageKey, RelayId, Release, Route, Signed};
+use vireo_protocol::{AccountId, FlowId, MessageKey, RelayId, Release, Route, RouteRank, Signed};
 
 use crate::Leader;
 
@@ -55,8 +55,8 @@ impl Host for LeaderHost {
         self.0.relay.metrics.rules[rule as usize].inc();
     }
 
-    fn record_redirect(&mut self, flow: FlowId, key: MessageKey, route_version: u64) {
+    fn record_redirect(&mut self, flow: FlowId, key: MessageKey, rank: RouteRank) {
         self.record_rule(Rule::Redirected);
-        self.0.relay.metrics.redirects.add_redirect(flow, key, route_version);
+        self.0.relay.metrics.redirects.add_redirect(flow, key, rank);
     }
 }

@@ -94,7 +94,7 @@ impl Runner {
             is_clock_trusted: relay.lease.is_clock_synchronized(),
             has_lease: relay.lease.is_valid(),
             has_disk_space: relay.has_disk_space.load(Relaxed),
-            is_draining: relay.is_draining.load(Relaxed),
+            is_draining: relay.is_closing(),
             has_waiting_inputs,
         };
         batch.had_lease = runtime.has_lease;

@@ -2,12 +2,12 @@
 
 use axum::Json;
 use axum::response::NoContent;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 use vireo_protocol::{
     AccountId, AccountInfo, AccountRequest, DeviceList, KeyBundle, KeyQuery, PrekeyUpload,
-    PushSubscription, Route, SettingsPage, SettingsQuery, Signed, call,
+    PushSubscription, Route, SettingsPage, SettingsQuery, Signed, StandbyPolicy, call,
 };
 
 use super::extract::{JsonBody, Path, Query};
@@ -21,6 +21,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(close_account))
         .routes(routes!(set_devices))
         .routes(routes!(add_prekeys))
+        .routes(routes!(get_standby_policy, set_standby_policy))
         .routes(routes!(set_standby_routes))
         .routes(routes!(block_sender, unblock_sender))
         .routes(routes!(set_push_subscription, remove_push_subscription))
@@ -92,6 +93,35 @@ async fn add_prekeys(
     JsonBody(upload): JsonBody<PrekeyUpload>,
 ) -> UpdateResult {
     update_account(service, caller, AccountRequest::AddPrekeys(upload)).await
+}
+
+/// The answer to a request for the standby policy.
+#[derive(Serialize, ToSchema)]
+struct StoredStandbyPolicy {
+    /// The last stored policy, which may be for another route version.
+    policy: Option<Signed<StandbyPolicy>>,
+}
+
+/// Gets the standby policy.
+#[utoipa::path(get, path = "/v1/account/standby-policy",
+    responses((status = OK, body = StoredStandbyPolicy)))]
+async fn get_standby_policy(
+    service: ServiceState,
+    caller: Caller,
+) -> Result<Json<StoredStandbyPolicy>, Problem> {
+    let policy = service.call_partition(caller, call::get_standby_policy()).await?;
+    Ok(Json(StoredStandbyPolicy { policy }))
+}
+
+/// Stores the standby policy of the current or the next route version.
+#[utoipa::path(put, path = "/v1/account/standby-policy", request_body = Signed<StandbyPolicy>,
+    responses((status = NO_CONTENT)))]
+async fn set_standby_policy(
+    service: ServiceState,
+    caller: Caller,
+    JsonBody(policy): JsonBody<Signed<StandbyPolicy>>,
+) -> UpdateResult {
+    update_account(service, caller, AccountRequest::SetStandbyPolicy(policy)).await
 }
 
 /// Standby routes for the version after the current route.

@@ -1,64 +1,32 @@
-//! Decides which standby routes to offer, and when. It does no I/O.
+//! Decides which relay to offer each account to, and when. It does no I/O.
 //!
 //! A destination does not answer an offer that it refuses. So an offer counts as accepted when the
 //! export starts, and as refused after a timeout.
 
+mod destinations;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use vireo_core::{AccountState, AccountSummary, MAX_ADMIN_ROWS};
-use vireo_protocol::{AccountId, RelayId, Route, Signed};
+use vireo_protocol::{AccountId, RelayId, StandbyPreferences};
 
-/// The record of each relay that a standby route has named in the last [`DESTINATION_RETENTION`].
-#[derive(Default)]
-pub(crate) struct Destinations(HashMap<RelayId, Destination>);
+use self::destinations::Destination;
+pub(crate) use self::destinations::Destinations;
 
-#[derive(Clone, Copy, Default)]
-struct Destination {
-    pending_count: usize,
-    moved_count: usize,
-    /// Offers that have timed out since the last completed move.
-    refusal_count: u32,
-    last_offer_time: Option<Instant>,
-}
-
-impl Destination {
-    fn get_load(&self) -> usize {
-        self.moved_count + self.pending_count
-    }
-
-    fn is_refusing(&self) -> bool {
-        self.refusal_count >= REFUSAL_THRESHOLD
-    }
-
-    /// A refusing destination gets one offer at a time, which finds out when it accepts again.
-    fn has_capacity(&self) -> bool {
-        self.pending_count < if self.is_refusing() { 1 } else { MAX_MOVES_PER_DESTINATION }
-    }
-}
-
-impl Destinations {
-    pub fn remove_idle_entries(&mut self, now: Instant) {
-        self.0.retain(|_, destination| {
-            destination.pending_count > 0
-                || destination
-                    .last_offer_time
-                    .is_some_and(|time| now < time + DESTINATION_RETENTION)
-        });
-    }
-
-    fn get(&self, relay: RelayId) -> Destination {
-        self.0.get(&relay).copied().unwrap_or_default()
-    }
+/// An offer to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Assignment {
+    pub account: AccountId,
+    pub destination: RelayId,
 }
 
 /// What one scan over a partition's accounts found.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ScanResult {
-    /// Hosted accounts that have a standby route or are leaving already.
+    /// Hosted accounts that allow some relay or are leaving already.
     pub movable_count: u64,
     /// Accounts that were admitted before the drain, and may yet become hosted.
     pub arriving_count: u64,
@@ -81,7 +49,8 @@ pub(crate) struct PartitionScheduler {
 /// An account that can move.
 struct Candidate {
     account: AccountId,
-    untried_routes: Vec<Signed<Route>>,
+    /// The allowed relays, without the preferred ones that have had an offer.
+    untried: StandbyPreferences,
     /// What its move takes of [`MAX_TRANSIT_BYTES`].
     transit_bytes: u64,
 }
@@ -125,19 +94,21 @@ impl PartitionScheduler {
         let queued_accounts: HashSet<AccountId> =
             self.queue.iter().map(|candidate| candidate.account).collect();
         for summary in page {
+            let destinations = summary.merge_standby_destinations();
             match summary.state {
                 AccountState::Departed | AccountState::Damaged => {}
                 AccountState::Arriving => self.current_scan.arriving_count += 1,
-                AccountState::Active if summary.standby_routes.is_empty() => {}
+                AccountState::Active if destinations.is_none() => {}
                 state => {
                     self.current_scan.movable_count += 1;
                     if state == AccountState::Active
                         && !self.offers.contains_key(&summary.account)
                         && !queued_accounts.contains(&summary.account)
+                        && let Some(untried) = destinations
                     {
                         self.queue.push_back(Candidate {
                             account: summary.account,
-                            untried_routes: summary.standby_routes,
+                            untried,
                             transit_bytes: summary.timeline_bytes.min(MAX_TRANSIT_BYTES_PER_MOVE),
                         });
                     }
@@ -165,35 +136,26 @@ impl PartitionScheduler {
         if (has_left || is_refused)
             && let Some(offer) = self.offers.remove(&account)
         {
-            let destination = destinations.0.entry(offer.destination).or_default();
-            destination.pending_count -= 1;
+            destinations.record_result(offer.destination, has_left);
             self.transit_bytes -= offer.candidate.transit_bytes;
-            if has_left {
-                destination.moved_count += 1;
-                destination.refusal_count = 0;
-            } else {
-                destination.refusal_count = destination.refusal_count.saturating_add(1);
+            if !has_left {
                 self.queue.push_front(offer.candidate);
             }
         }
         is_leaving || has_left
     }
 
-    /// Returns the next route to offer: that of the next account's least loaded destination.
+    /// Returns the offer of the next account to its least loaded destination.
     pub fn poll_offer(
         &mut self,
         destinations: &mut Destinations,
         now: Instant,
-    ) -> Option<Signed<Route>> {
+    ) -> Option<Assignment> {
+        let fallback = destinations.choose_among_all();
         while self.has_capacity() {
-            let routes = &self.queue.front()?.untried_routes;
-            let candidates = routes.iter().map(|route| destinations.get(route.home)).enumerate();
-            let best = candidates.min_by_key(|(_, destination)| {
-                (destination.is_refusing(), !destination.has_capacity(), destination.get_load())
-            });
-            match best {
-                Some((index, destination)) if destination.has_capacity() => {
-                    return self.start_offer(0, index, destinations, now);
+            match self.queue.front()?.choose_destination(destinations, fallback) {
+                Some((home, destination)) if destination.has_capacity() => {
+                    return self.start_offer(0, home, destinations, now);
                 }
                 Some((_, destination)) if !destination.is_refusing() => return None,
                 // The next scan finds the account again.
@@ -203,7 +165,7 @@ impl PartitionScheduler {
         None
     }
 
-    /// Returns a route of any queued account to `home`, which has just received an offer.
+    /// Returns an offer of any queued account to `home`, which has just received one.
     ///
     /// Moves that start together share the destination's fsyncs and directory requests.
     pub fn poll_offer_to(
@@ -211,22 +173,23 @@ impl PartitionScheduler {
         home: RelayId,
         destinations: &mut Destinations,
         now: Instant,
-    ) -> Option<Signed<Route>> {
+    ) -> Option<Assignment> {
         let destination = destinations.get(home);
         if !self.has_capacity() || !destination.has_capacity() {
             return None;
         }
-        let is_preferable = |route: &Signed<Route>| {
-            let other = destinations.get(route.home);
-            !other.is_refusing() && other.get_load() + MAX_IMBALANCE <= destination.get_load()
-        };
-        let (queue_index, route_index) =
-            self.queue.iter().enumerate().find_map(|(queue_index, candidate)| {
-                let routes = &candidate.untried_routes;
-                let route_index = routes.iter().position(|route| route.home == home)?;
-                (!routes.iter().any(is_preferable)).then_some((queue_index, route_index))
-            })?;
-        self.start_offer(queue_index, route_index, destinations, now)
+        let fallback = destinations.choose_among_all();
+        let queue_index = self.queue.iter().position(|candidate| {
+            let is_preferred = |relay| candidate.untried.preferred_homes.contains(&relay);
+            (is_preferred(home) || candidate.untried.any_relay)
+                && candidate.choose_destination(destinations, fallback).is_some_and(
+                    |(best_home, best)| {
+                        is_preferred(home) == is_preferred(best_home)
+                            && destination.get_load() < best.get_load() + MAX_IMBALANCE
+                    },
+                )
+        })?;
+        self.start_offer(queue_index, home, destinations, now)
     }
 
     fn has_capacity(&self) -> bool {
@@ -236,19 +199,33 @@ impl PartitionScheduler {
     fn start_offer(
         &mut self,
         queue_index: usize,
-        route_index: usize,
+        destination: RelayId,
         destinations: &mut Destinations,
         now: Instant,
-    ) -> Option<Signed<Route>> {
+    ) -> Option<Assignment> {
         let mut candidate = self.queue.remove(queue_index)?;
+        let account = candidate.account;
         self.transit_bytes += candidate.transit_bytes;
-        let route = candidate.untried_routes.swap_remove(route_index);
-        let destination = destinations.0.entry(route.home).or_default();
-        destination.pending_count += 1;
-        destination.last_offer_time = Some(now);
-        let offer = Offer { destination: route.home, deadline: now + OFFER_TIMEOUT, candidate };
-        self.offers.insert(route.account, offer);
-        Some(route)
+        candidate.untried.preferred_homes.retain(|home| *home != destination);
+        destinations.record_offer(destination, now);
+        self.offers
+            .insert(account, Offer { destination, deadline: now + OFFER_TIMEOUT, candidate });
+        Some(Assignment { account, destination })
+    }
+}
+
+impl Candidate {
+    /// Returns a preferred home, unless each is closed, has been tried, or refuses and is being
+    /// probed. `fallback` is the best of all open relays.
+    fn choose_destination(
+        &self,
+        destinations: &Destinations,
+        fallback: Option<(RelayId, Destination)>,
+    ) -> Option<(RelayId, Destination)> {
+        destinations
+            .choose_among(&self.untried.preferred_homes)
+            .filter(|(_, destination)| destination.has_capacity() || !destination.is_refusing())
+            .or(fallback.filter(|_| self.untried.any_relay))
     }
 }
 
@@ -259,12 +236,8 @@ const MAX_MOVES_PER_PARTITION: usize = 256;
 const MAX_TRANSIT_BYTES: u64 = 16 << 20;
 /// A large account is copied in chunks, so 64 of any size move at once.
 const MAX_TRANSIT_BYTES_PER_MOVE: u64 = MAX_TRANSIT_BYTES / 64;
-/// The number of imports that a destination with one partition runs at once.
-const MAX_MOVES_PER_DESTINATION: usize = 32;
 /// An account joins a batch unless another of its destinations has received this many fewer accounts.
 const MAX_IMBALANCE: usize = 16;
 /// Covers opening a link, a directory read and the first pull, at a round trip of 300 ms.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(4);
-const REFUSAL_THRESHOLD: u32 = 3;
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
-const DESTINATION_RETENTION: Duration = Duration::from_mins(5);

@@ -1,5 +1,6 @@
-use vireo_protocol::Signature;
+use vireo_protocol::Route;
 
+use super::destinations::MAX_MOVES_PER_DESTINATION;
 use super::*;
 
 #[test]
@@ -28,9 +29,9 @@ fn window_holds_more_small_accounts_than_large_ones_and_reopens_as_they_leave() 
         for _ in 0..2 {
             let offers = poll_offers(&mut scheduler, &mut destinations, now);
             assert_eq!(offers.len(), expected_count, "{timeline_bytes} bytes");
-            for route in offers {
+            for offer in offers {
                 scheduler.handle_state(
-                    route.account,
+                    offer.account,
                     AccountState::Departed,
                     &mut destinations,
                     now,
@@ -59,11 +60,14 @@ fn refusing_destination_is_avoided_after_its_first_timeouts() {
     let (mut scheduler, mut destinations, mut now) = create_scheduler(200, &[1, 2]);
     let mut offers = Vec::new();
     while !scheduler.needs_page(now) {
-        for route in poll_offers(&mut scheduler, &mut destinations, now) {
-            let state =
-                if route.home.0[0] == 1 { AccountState::Active } else { AccountState::Departed };
-            scheduler.handle_state(route.account, state, &mut destinations, now + OFFER_TIMEOUT);
-            offers.push(route);
+        for offer in poll_offers(&mut scheduler, &mut destinations, now) {
+            let state = if offer.destination.0[0] == 1 {
+                AccountState::Active
+            } else {
+                AccountState::Departed
+            };
+            scheduler.handle_state(offer.account, state, &mut destinations, now + OFFER_TIMEOUT);
+            offers.push(offer);
         }
         now += OFFER_TIMEOUT;
     }
@@ -73,17 +77,20 @@ fn refusing_destination_is_avoided_after_its_first_timeouts() {
 #[test]
 fn export_outlasts_the_offer_timeout_and_an_aborted_one_tries_the_next_route() {
     let (mut scheduler, mut destinations, now) = create_scheduler(1, &[1, 2]);
-    let route = scheduler.poll_offer(&mut destinations, now).unwrap();
+    let offer = scheduler.poll_offer(&mut destinations, now).unwrap();
     let later = now + OFFER_TIMEOUT * 100;
     assert!(scheduler.handle_state(
-        route.account,
+        offer.account,
         AccountState::Exporting,
         &mut destinations,
         later
     ));
     assert_eq!(scheduler.poll_offer(&mut destinations, later), None);
-    assert!(!scheduler.handle_state(route.account, AccountState::Active, &mut destinations, later));
-    assert_ne!(scheduler.poll_offer(&mut destinations, later).unwrap().home, route.home);
+    assert!(!scheduler.handle_state(offer.account, AccountState::Active, &mut destinations, later));
+    assert_ne!(
+        scheduler.poll_offer(&mut destinations, later).unwrap().destination,
+        offer.destination
+    );
 }
 
 #[test]
@@ -96,6 +103,49 @@ fn account_that_awaits_a_retry_is_not_queued_again_by_a_page() {
     assert_eq!(poll_offers(&mut scheduler, &mut destinations, later).len(), 1);
     scheduler.handle_state(account, AccountState::Departed, &mut destinations, later);
     assert!(destinations.0.values().all(|destination| destination.pending_count == 0));
+}
+
+#[test]
+fn other_relays_get_an_account_only_if_its_preferred_homes_are_closed_or_refuse() {
+    // Relay 4 is closed.
+    for (preferred_homes, refusing_home, expected_homes) in [
+        (&[1][..], 0, [true, false, false, false]),
+        (&[1, 2], 1, [false, true, false, false]),
+        (&[1], 1, [false, true, true, false]),
+        (&[4], 0, [true, true, true, false]),
+        (&[], 2, [true, false, true, false]),
+    ] {
+        let mut now = Instant::now();
+        let (mut scheduler, mut destinations) =
+            (PartitionScheduler::new(now), create_destinations(1..=3, now));
+        let mut page = create_page(200, preferred_homes, 0);
+        page.iter_mut()
+            .flat_map(|summary| &mut summary.standby_preferences)
+            .for_each(|preferences| preferences.any_relay = true);
+        scheduler.handle_page(page, now);
+        let mut moves = Vec::new();
+        for _round in 0..20 {
+            let mut offers = Vec::new();
+            while let Some(offer) = scheduler.poll_offer(&mut destinations, now) {
+                offers.push(offer);
+                offers.extend(std::iter::from_fn(|| {
+                    scheduler.poll_offer_to(offer.destination, &mut destinations, now)
+                }));
+            }
+            now += OFFER_TIMEOUT;
+            for offer in offers {
+                let is_moved = offer.destination.0[0] != refusing_home;
+                let state = if is_moved { AccountState::Departed } else { AccountState::Active };
+                scheduler.handle_state(offer.account, state, &mut destinations, now);
+                moves.extend(is_moved.then_some(offer));
+            }
+        }
+        assert_eq!(
+            (moves.len(), count_by_destination(&moves).map(|count| count > 0)),
+            (200, expected_homes),
+            "preferred {preferred_homes:?}, refusing {refusing_home}"
+        );
+    }
 }
 
 fn create_scheduler(
@@ -114,19 +164,22 @@ fn create_scheduler_with_timelines(
     let mut scheduler = PartitionScheduler::new(now);
     scheduler.handle_page(create_page(account_count, homes, timeline_bytes), now);
     scheduler.handle_page(Vec::new(), now);
-    (scheduler, Destinations::default(), now)
+    (scheduler, create_destinations(1..=16, now), now)
+}
+
+fn create_destinations(homes: impl IntoIterator<Item = u8>, now: Instant) -> Destinations {
+    let mut destinations = Destinations::default();
+    destinations.set_open_relays(homes.into_iter().map(|home| RelayId([home; 32])).collect(), now);
+    destinations
 }
 
 fn create_page(account_count: u16, homes: &[u8], timeline_bytes: u64) -> Vec<AccountSummary> {
     let create_summary = |index: u16| {
         let account = AccountId(std::array::from_fn(|offset| index.to_be_bytes()[offset % 2]));
         let route = Route::new(account, RelayId([0; 32]));
-        let create_standby_route = |&home| Signed {
-            record: Route { standby: true, ..route.move_to(RelayId([home; 32])) },
-            signature: Signature([0; 64]),
-        };
+        let preferred_homes = homes.iter().map(|&home| RelayId([home; 32])).collect();
         AccountSummary {
-            account: route.account,
+            account,
             state: AccountState::Active,
             damage: None,
             route: Some(route),
@@ -134,7 +187,8 @@ fn create_page(account_count: u16, homes: &[u8], timeline_bytes: u64) -> Vec<Acc
             timeline_bytes,
             pending_message_count: 0,
             flow_record_count: 0,
-            standby_routes: homes.iter().map(create_standby_route).collect(),
+            standby_routes: Vec::new(),
+            standby_preferences: Some(StandbyPreferences { preferred_homes, any_relay: false }),
         }
     };
     (0..account_count).map(create_summary).collect()
@@ -144,10 +198,10 @@ fn poll_offers(
     scheduler: &mut PartitionScheduler,
     destinations: &mut Destinations,
     now: Instant,
-) -> Vec<Signed<Route>> {
+) -> Vec<Assignment> {
     std::iter::from_fn(|| scheduler.poll_offer(destinations, now)).collect()
 }
 
-fn count_by_destination(offers: &[Signed<Route>]) -> [usize; 4] {
-    [1, 2, 3, 4].map(|home| offers.iter().filter(|route| route.home.0[0] == home).count())
+fn count_by_destination(offers: &[Assignment]) -> [usize; 4] {
+    [1, 2, 3, 4].map(|home| offers.iter().filter(|offer| offer.destination.0[0] == home).count())
 }

@@ -1,0 +1,93 @@
+//! The relays that a drain can offer accounts to, with their load and their refusals.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use vireo_protocol::RelayId;
+
+/// Each open relay, and each other one with an offer in progress. The order is random, so that
+/// concurrent drains break ties differently.
+#[derive(Default)]
+pub(crate) struct Destinations(pub(super) HashMap<RelayId, Destination>);
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Destination {
+    pub is_open: bool,
+    pub pending_count: usize,
+    moved_count: usize,
+    /// Offers that have timed out since the last completed move.
+    refusal_count: u32,
+    last_offer_time: Option<Instant>,
+}
+
+impl Destinations {
+    /// Replaces the set of admitted relays that are not closing, and forgets old refusals.
+    pub fn set_open_relays(&mut self, relays: Vec<RelayId>, now: Instant) {
+        for destination in self.0.values_mut() {
+            destination.is_open = false;
+            if destination.last_offer_time.is_some_and(|time| now >= time + REFUSAL_RETENTION) {
+                destination.refusal_count = 0;
+            }
+        }
+        relays.into_iter().for_each(|relay| self.0.entry(relay).or_default().is_open = true);
+        self.0.retain(|_, destination| destination.is_open || destination.pending_count > 0);
+    }
+
+    pub(super) fn get(&self, relay: RelayId) -> Destination {
+        self.0.get(&relay).copied().unwrap_or_default()
+    }
+
+    /// Returns the open relay among `relays` that should get the next offer.
+    pub(super) fn choose_among<'a>(
+        &self,
+        relays: impl IntoIterator<Item = &'a RelayId>,
+    ) -> Option<(RelayId, Destination)> {
+        let entries = relays.into_iter().map(|&relay| (relay, self.get(relay)));
+        entries.filter(|(_, destination)| destination.is_open).min_by_key(|(_, destination)| {
+            // Refusing destinations come last, and take turns.
+            let refusal_time = destination.last_offer_time.filter(|_| destination.is_refusing());
+            (refusal_time, !destination.has_capacity(), destination.get_load())
+        })
+    }
+
+    pub(super) fn choose_among_all(&self) -> Option<(RelayId, Destination)> {
+        self.choose_among(self.0.keys())
+    }
+
+    pub(super) fn record_offer(&mut self, relay: RelayId, now: Instant) {
+        let destination = self.0.entry(relay).or_default();
+        destination.pending_count += 1;
+        destination.last_offer_time = Some(now);
+    }
+
+    pub(super) fn record_result(&mut self, relay: RelayId, is_moved: bool) {
+        let destination = self.0.entry(relay).or_default();
+        destination.pending_count -= 1;
+        if is_moved {
+            destination.moved_count += 1;
+            destination.refusal_count = 0;
+        } else {
+            destination.refusal_count = destination.refusal_count.saturating_add(1);
+        }
+    }
+}
+
+impl Destination {
+    pub fn get_load(&self) -> usize {
+        self.moved_count + self.pending_count
+    }
+
+    pub fn is_refusing(&self) -> bool {
+        self.refusal_count >= REFUSAL_THRESHOLD
+    }
+
+    /// A refusing destination gets one offer at a time, which finds out when it accepts again.
+    pub fn has_capacity(&self) -> bool {
+        self.pending_count < if self.is_refusing() { 1 } else { MAX_MOVES_PER_DESTINATION }
+    }
+}
+
+/// The number of imports that a destination with one partition runs at once.
+pub(super) const MAX_MOVES_PER_DESTINATION: usize = 32;
+const REFUSAL_THRESHOLD: u32 = 3;
+const REFUSAL_RETENTION: Duration = Duration::from_mins(5);

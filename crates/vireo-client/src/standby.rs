@@ -1,0 +1,122 @@
+//! The standby policy, under which a closing home moves the account while its devices are offline.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use vireo_protocol::{
+    AccountId, AccountRequest, RelayId, Route, StandbyPolicy, StandbyPreferences,
+};
+
+use crate::account::discover_destination;
+use crate::client::Context;
+use crate::profile::Profile;
+use crate::profile::properties::Property;
+use crate::session::{DeviceSession, Federation};
+use crate::{Client, Error, Result};
+
+impl Client {
+    /// Gets the relays to which a closing home may move the account. By default that is any relay.
+    pub async fn get_standby_preferences(&self) -> Result<StandbyPreferences> {
+        let context = &self.context;
+        context.fetch_standby_policy().await?;
+        context.load_standby_preferences().await
+    }
+
+    /// Replaces the preferences for all devices; needs the account key. This raises the route
+    /// version, which revokes the previous policy and any move that has not completed.
+    pub async fn set_standby_preferences(&self, preferences: &StandbyPreferences) -> Result<()> {
+        let context = &self.context;
+        let route = *context.fetch_account().await?.route;
+        context.store_standby_policy(route.move_to(route.home), preferences).await?;
+        context.renew_route(route).await
+    }
+
+    /// Returns the id of the federation's relay at `relay_url`.
+    pub async fn discover_relay(&self, relay_url: &str) -> Result<RelayId> {
+        discover_destination(&self.context.federation, relay_url, &drop).await
+    }
+}
+
+impl Context {
+    /// Signs the newest known preferences for `route`, unless the home has a policy for it.
+    pub async fn maintain_standby_policy(&self, route: Route) -> Result<()> {
+        if self.account_key.is_none() {
+            return Ok(());
+        }
+        let result = match self.fetch_standby_policy().await? {
+            Some(policy) if policy.applies_to(&route) => Ok(()),
+            // A change of the preferences was interrupted. After a timeout the next pass continues.
+            Some(policy) if policy.applies_to(&route.move_to(route.home)) => {
+                timeout(RENEWAL_TIMEOUT, self.renew_route(route)).await.unwrap_or(Ok(()))
+            }
+            _ => self.store_standby_policy(route, &self.load_standby_preferences().await?).await,
+        };
+        // The route has changed again, or another device has signed first.
+        if let Err(Error::Refused(error)) = &result {
+            tracing::debug!(%error, "the standby policy was refused");
+            return Ok(());
+        }
+        result
+    }
+
+    async fn fetch_standby_policy(&self) -> Result<Option<StandbyPolicy>> {
+        fetch_standby_policy(&self.session, &self.federation, &self.profile, self.account).await
+    }
+
+    async fn load_standby_preferences(&self) -> Result<StandbyPreferences> {
+        let policy = self.profile.read(StandbyPolicy::load).await?;
+        Ok(policy.map(|policy| policy.to_preferences()).unwrap_or_default())
+    }
+
+    async fn store_standby_policy(
+        &self,
+        route: Route,
+        preferences: &StandbyPreferences,
+    ) -> Result<()> {
+        let policy =
+            StandbyPolicy::sign(self.get_account_key()?, self.federation.id(), route, preferences);
+        policy.check_home_count()?;
+        self.session.update_account(AccountRequest::SetStandbyPolicy(policy.clone())).await?;
+        record_policy(&self.profile, policy.record).await
+    }
+
+    async fn renew_route(&self, route: Route) -> Result<()> {
+        let placement = self.federation.sign_move(self.get_account_key()?, route, route.home);
+        self.session.update_route(self.federation.place_account(placement, None, drop).await?);
+        Ok(())
+    }
+}
+
+/// Gets the home's policy, verifies it and records it in `profile`.
+pub(crate) async fn fetch_standby_policy(
+    session: &DeviceSession,
+    federation: &Federation,
+    profile: &Profile,
+    account: AccountId,
+) -> Result<Option<StandbyPolicy>> {
+    let Some(policy) = session.get_standby_policy().await? else { return Ok(None) };
+    if policy.account != account {
+        let detail =
+            format!("got the standby policy of {}, expected that of {account}", policy.account);
+        return Err(Error::RelayMisbehaved(detail));
+    }
+    let policy = federation.verify_record(policy)?.record;
+    record_policy(profile, policy.clone()).await?;
+    Ok(Some(policy))
+}
+
+/// Keeps the newest policy, so that neither a recovery nor a home can reset the preferences.
+async fn record_policy(profile: &Profile, policy: StandbyPolicy) -> Result<()> {
+    let store = profile.write(move |database| match StandbyPolicy::load(database)? {
+        Some(stored) if stored == policy || stored.version > policy.version => Ok(()),
+        _ => policy.store(database),
+    });
+    store.await
+}
+
+impl Property for StandbyPolicy {
+    const NAME: &'static str = "standby_policy";
+}
+
+/// The home may vanish, and a maintenance pass must end before the next can start.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(30);
