@@ -33,6 +33,30 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Free disk space before the relay refuses messages.
+      - alert: VireoMirrorStalled
+        expr: vireo_mirror_stalled == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The relay has no working mirror and saves nothing. Run `vireo admin doctor`.
+      - alert: VireoMirrorIncomplete
+        expr: vireo_mirror_protected == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: No mirror holds a complete copy, so a lost disk could lose messages.
+      - alert: VireoMirrorNearlyFull
+        expr: vireo_mirror_quota_used_ratio > 0.75
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Set up a standalone mirror before this one is full and the relay stops saving.
+      - alert: VireoMirrorHostFailing
+        expr: vireo_mirror_host_up == 0 or increase(vireo_mirror_host_damaged_files_total[1h]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: This node cannot store other relays' data intact. Check its disk.
       - alert: VireoDataDamaged
         expr: vireo_damaged_reads_total > 0
         labels: { severity: critical }

@@ -15,7 +15,7 @@ use crate::support::{
 
 #[tokio::test]
 async fn only_an_unacknowledged_damaged_entry_blocks_a_move_until_the_operator_discards_it() {
-    let federation = TestFederation::start(2).await;
+    let federation = TestFederation::start_without_mirrors(2).await;
     let (source, destination) = (federation.get_relay(0).id, federation.get_relay(1).id);
     let texts = generate_large_texts(3);
     let mut accounts = Vec::new();
@@ -58,9 +58,11 @@ async fn only_an_unacknowledged_damaged_entry_blocks_a_move_until_the_operator_d
 
 #[tokio::test]
 async fn claim_of_an_unreadable_account_holds_in_a_later_term() {
-    let federation =
-        TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_secs(5))
-            .await;
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.lease_period = Duration::from_secs(5);
+        spec.cluster.disable_mirrors();
+    })
+    .await;
     // The entry with the lowest id shares no block with the rows that a node needs to start.
     let accounts = join_all((0..32).map(|_| federation.create_account(0))).await;
     let bob = accounts.into_iter().min_by_key(|account| account.id).unwrap();

@@ -156,6 +156,7 @@ async fn send_interrupted_before_its_sync_is_stored_by_the_retry() {
 #[tokio::test]
 async fn directory_outage_does_not_stop_delivery_on_cached_routes() {
     let federation = TestFederation::start(2).await;
+    federation.cluster().wait_until_mirrored().await.unwrap();
     let leader_outage =
         federation.inject_fault(Fault::PowerLoss, &[Target::DirectoryLeader]).await.unwrap();
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);

@@ -117,7 +117,7 @@ pub(crate) fn generate_large_texts(count: usize) -> Vec<String> {
 
 #[tokio::test]
 async fn flipped_bit_in_a_stored_message_is_reported_and_does_not_affect_the_others() {
-    let federation = TestFederation::start(2).await;
+    let federation = TestFederation::start_without_mirrors(2).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
     let texts = generate_large_texts(7);
     for text in &texts {
@@ -147,7 +147,7 @@ async fn flipped_bit_in_a_stored_message_is_reported_and_does_not_affect_the_oth
 
 #[tokio::test]
 async fn flipped_bit_in_the_log_stops_the_relay_instead_of_truncating_it() {
-    let federation = TestFederation::start(1).await;
+    let federation = TestFederation::start_without_mirrors(1).await;
     let alice = federation.create_account(0).await;
     alice.deliver_text(alice.id, &"marker in the log ".repeat(4)).await;
     let node = federation.get_node(0);

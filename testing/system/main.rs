@@ -14,6 +14,7 @@ mod disk_faults;
 mod drain;
 mod expiry;
 mod fixtures;
+mod mirrors;
 mod move_crashes;
 mod moves;
 mod peer_guards;

@@ -58,11 +58,12 @@ async fn restarted_sender_home_does_not_transmit_to_the_earlier_incarnation() {
 
 #[tokio::test]
 async fn flow_without_a_cached_route_uses_its_stored_destination_in_a_directory_outage() {
-    let federation = TestFederation::start(1).await;
+    let federation = TestFederation::start(2).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(0).await);
     alice.deliver_text(bob.id, "before").await;
     federation.restart_relay(Fault::ProcessKill, 0).await;
     alice.session.get_account().await.unwrap();
+    federation.cluster().wait_until_mirrored().await.unwrap();
     let _outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
     alice.deliver_text(bob.id, "during").await;
     assert_eq!(bob.read_texts().await, ["before", "during"]);
@@ -134,8 +135,11 @@ async fn home_without_the_directory_stops_serving_before_the_claim_commits_and_n
 
 #[tokio::test]
 async fn session_closes_if_the_lease_ends_before_a_verdict_is_pushed() {
-    let federation =
-        TestFederation::start_with(2, |spec| spec.cluster.lease_period = LEASE_DURATION).await;
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.lease_period = LEASE_DURATION;
+        spec.cluster.disable_mirrors();
+    })
+    .await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
     let key = alice.deliver_text(bob.id, "opens the link").await;
     let envelope =
@@ -158,7 +162,7 @@ async fn session_closes_if_the_lease_ends_before_a_verdict_is_pushed() {
 
 #[tokio::test]
 async fn running_relays_deliver_without_the_directory_and_a_starting_relay_waits_for_it() {
-    let federation = TestFederation::start(2).await;
+    let federation = TestFederation::start_without_mirrors(2).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
     alice.deliver_text(bob.id, "caches the route").await;
     let outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();

@@ -86,7 +86,7 @@ async fn doctor_reports_exactly_the_faults_that_exist() {
 
 #[tokio::test]
 async fn relocated_data_directory_serves_but_an_outdated_backup_does_not() {
-    let federation = TestFederation::start(1).await;
+    let federation = TestFederation::start_without_mirrors(1).await;
     let (node, account) = (federation.get_node(0), federation.create_account(0).await);
     let [backup, relocated] = ["backup", "relocated"]
         .map(|name| federation.root_directory().join(name).to_str().unwrap().to_owned());

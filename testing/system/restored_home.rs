@@ -32,9 +32,11 @@ async fn assert_message_decrypts(sender: &Client, recipient: &Client, text: &'st
 
 #[tokio::test]
 async fn new_session_decrypts_after_a_restore_has_undone_a_prekey_claim() {
-    let federation =
-        TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_secs(10))
-            .await;
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.lease_period = Duration::from_secs(10);
+        spec.cluster.disable_mirrors();
+    })
+    .await;
     let bob = federation.create_client("bob", 0).await;
     let (alice, carol) =
         (federation.create_client("alice", 1).await, federation.create_client("carol", 1).await);
@@ -46,7 +48,7 @@ async fn new_session_decrypts_after_a_restore_has_undone_a_prekey_claim() {
 
 #[tokio::test]
 async fn relay_restored_to_before_a_move_does_not_act_as_the_home() {
-    let federation = TestFederation::start(3).await;
+    let federation = TestFederation::start_without_mirrors(3).await;
     let (alice, bob) = (federation.create_account(2).await, federation.create_account(0).await);
     alice.deliver_text(bob.id, "before").await;
     roll_back_relay(&federation, async {

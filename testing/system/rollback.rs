@@ -1,7 +1,7 @@
-//! A relay whose store has gone back in time refuses to serve.
+//! A relay without a mirror whose store has gone back in time refuses to serve.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::support::{
 
 #[tokio::test]
 async fn older_copy_is_refused_and_the_newest_data_directory_still_serves() {
-    let federation = TestFederation::start(1).await;
+    let federation = TestFederation::start_without_mirrors(1).await;
     let (node, alice) = (federation.get_node(0), federation.create_account(0).await);
     let snapshot = take_snapshot(node);
     alice.deliver_text(alice.id, "after the snapshot").await;
@@ -39,7 +39,7 @@ async fn older_copy_is_refused_and_the_newest_data_directory_still_serves() {
 
 #[tokio::test]
 async fn newest_data_starts_after_a_stale_copy_that_the_directory_accepted_is_refused() {
-    let federation = TestFederation::start(1).await;
+    let federation = TestFederation::start_without_mirrors(1).await;
     let (relay, node) = (federation.get_relay(0), federation.get_node(0));
     let alice = federation.create_account(0).await;
     let directory_nodes = federation.cluster().directory_nodes();
@@ -104,7 +104,7 @@ async fn newest_data_starts_after_a_stale_copy_that_the_directory_accepted_is_re
 
 #[tokio::test]
 async fn mistyped_data_directory_is_named_and_leaves_the_data_usable() {
-    let federation = TestFederation::start(1).await;
+    let federation = TestFederation::start_without_mirrors(1).await;
     let (node, alice) = (federation.get_node(0), federation.create_account(0).await);
     stop_node(node).await;
     let mut config: toml::Table = fs::read_to_string(&node.config_path).unwrap().parse().unwrap();
@@ -124,7 +124,7 @@ async fn mistyped_data_directory_is_named_and_leaves_the_data_usable() {
 
 #[tokio::test]
 async fn graceful_stop_covers_the_last_commit() {
-    let federation = TestFederation::start(1).await;
+    let federation = TestFederation::start_without_mirrors(1).await;
     let (node, alice) = (federation.get_node(0), federation.create_account(0).await);
     let snapshot = take_snapshot(node);
     alice.send_text(alice.id, "after the snapshot").await;
@@ -137,9 +137,11 @@ async fn graceful_stop_covers_the_last_commit() {
 
 #[tokio::test]
 async fn erased_relay_is_refused_and_returns_to_service_through_reset_and_recovery() {
-    let federation =
-        TestFederation::start_with(2, |spec| spec.cluster.lease_period = Duration::from_hours(24))
-            .await;
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.lease_period = Duration::from_hours(24);
+        spec.cluster.disable_mirrors();
+    })
+    .await;
     let (alice, bob) = start_conversation(&federation).await;
     let node = federation.get_node(1);
     let reset_arguments =
@@ -213,7 +215,7 @@ async fn restored_group_serves_nothing_and_returns_to_service_through_reset_and_
 
 #[tokio::test]
 async fn second_copy_stops_and_the_first_keeps_serving() {
-    let federation = TestFederation::start(2).await;
+    let federation = TestFederation::start_without_mirrors(2).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
     let (config_path, _ports) = create_exact_copy(&federation, federation.get_node(1)).await;
 
@@ -226,7 +228,7 @@ async fn second_copy_stops_and_the_first_keeps_serving() {
 
 #[tokio::test]
 async fn original_stops_if_its_copy_renews_first_at_a_new_directory_leader() {
-    let federation = TestFederation::start(2).await;
+    let federation = TestFederation::start_without_mirrors(2).await;
     let (node, directory_nodes) = (federation.get_node(1), federation.cluster().directory_nodes());
     let (config_path, _ports) = create_exact_copy(&federation, node).await;
     let directory = create_directory_client(&federation, 1);
@@ -246,7 +248,7 @@ async fn original_stops_if_its_copy_renews_first_at_a_new_directory_leader() {
 
 #[tokio::test]
 async fn receipt_from_a_device_stops_the_relay_permanently_only_if_the_relay_signed_it() {
-    let federation = TestFederation::start(1).await;
+    let federation = TestFederation::start_without_mirrors(1).await;
     let (relay, node) = (federation.get_relay(0), federation.get_node(0));
     let alice = federation.create_account(0).await;
     let present_receipt = async |key: &SecretKey| {
@@ -295,8 +297,13 @@ async fn create_exact_copy(
     // The copy of an idle relay contains every receipt, so only the running process exposes it.
     let renewal_count = count_renewals(federation).await;
     wait_until(async || count_renewals(federation).await >= renewal_count + 6.0).await;
+    configure_copy(node, &take_snapshot(node))
+}
+
+/// Returns the config of a second process of `node` on `data_directory`, and its ports.
+pub fn configure_copy(node: &Node, data_directory: &Path) -> (PathBuf, [PortReservation; 3]) {
     let mut config: toml::Table = fs::read_to_string(&node.config_path).unwrap().parse().unwrap();
-    config["data_directory"] = take_snapshot(node).to_str().unwrap().into();
+    config["data_directory"] = data_directory.to_str().unwrap().into();
     let ports = ["api", "peers", "metrics"].map(|section| {
         let port = PortReservation::bind(0).unwrap();
         config[section]["listen"] = port.address().to_string().into();

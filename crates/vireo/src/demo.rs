@@ -1,4 +1,5 @@
-//! `vireo demo`: encrypted messages through a move and two crashes, followed by a check of the timeline.
+//! `vireo demo`: encrypted messages through a move, a lost disk and a crash, followed by a check of
+//! the timeline.
 
 use std::{
     fmt::Display,
@@ -55,6 +56,7 @@ struct Demo {
 impl Demo {
     async fn run(&self) -> Result<()> {
         self.cluster.start().await?;
+        self.cluster.wait_until_mirrored().await?;
         self.report_step(
             "started",
             "3 directory nodes and 3 relays are running, one process each",
@@ -103,22 +105,30 @@ impl Demo {
             format_args!("Bob has moved to relay {SECOND_HOME}; his address is unchanged"),
         )?;
         self.wait_for_saved_count(MESSAGE_COUNT / 2).await?;
-        self.crash_relay(SECOND_HOME, "Bob's new home").await?;
+        self.crash_relay(SECOND_HOME, "Bob's new home", true).await?;
         self.wait_for_saved_count(MESSAGE_COUNT * 3 / 4).await?;
-        self.crash_relay(SENDER_HOME, "Alice's home").await
+        self.crash_relay(SENDER_HOME, "Alice's home", false).await
     }
 
-    async fn crash_relay(&self, relay_index: usize, role: &str) -> Result<()> {
+    async fn crash_relay(&self, relay_index: usize, role: &str, erases_disk: bool) -> Result<()> {
         let node = &self.cluster.relays()[relay_index].nodes[0];
         node.kill().await?;
         self.report_step(
             "killed",
             format_args!("Relay {relay_index}, {role}, is killed with SIGKILL"),
         )?;
+        if erases_disk {
+            std::fs::remove_dir_all(&node.data_directory)?;
+            self.report_step(
+                "erased",
+                format_args!("Its disk is erased, with Bob's unread messages"),
+            )?;
+        }
         sleep(OUTAGE_DURATION).await;
         node.start()?;
         node.wait_until_ready(DEMO_TIMEOUT).await?;
-        self.report_step("restarted", format_args!("Relay {relay_index} is running again"))
+        let cause = if erases_disk { "has restored itself from its mirror and " } else { "" };
+        self.report_step("restarted", format_args!("Relay {relay_index} {cause}is running again"))
     }
 
     async fn check_result(&self, alice: &Client, bob: &Client, keys: &[MessageKey]) -> Result<()> {

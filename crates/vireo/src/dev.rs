@@ -68,6 +68,7 @@ async fn supervise_cluster(
     output: Output,
 ) -> Result<()> {
     cluster.start().await?;
+    cluster.wait_until_mirrored().await?;
     let description = describe_cluster(cluster)?;
     vireo_cluster::replace_file(description_path, format!("{description:#}\n"))?;
     let relays = cluster.relays().iter().enumerate();

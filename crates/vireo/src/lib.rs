@@ -5,6 +5,7 @@ mod dev;
 mod directory;
 pub mod error;
 mod logging;
+mod mirror;
 mod node;
 mod node_files;
 mod operator;
@@ -78,7 +79,7 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Send messages through an account move and relay crashes on a temporary federation
+    /// Send messages through an account move, a crash and a lost disk on a temporary federation
     Demo,
     #[command(flatten)]
     User(user::Command),
@@ -90,6 +91,9 @@ enum Command {
     /// Found, run or administer the federation's directory
     #[command(subcommand)]
     Directory(DirectoryCommand),
+    /// Set up or run a standalone mirror, which stores an encrypted copy of a relay's data
+    #[command(subcommand)]
+    Mirror(MirrorCommand),
     /// Run a local federation, one process per node, until interrupted
     Dev(dev::Arguments),
     /// Print a shell completion script
@@ -115,10 +119,20 @@ enum DirectoryCommand {
     Manage(directory::Command),
 }
 
+#[derive(Subcommand)]
+enum MirrorCommand {
+    /// Write the key and the configuration of a new mirror
+    Init(mirror::Options),
+    /// Run a mirror in the foreground
+    Run(node::Arguments),
+}
+
 fn start_runtime(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let is_node = matches!(
         arguments.command,
-        Command::Relay(RelayCommand::Run(_)) | Command::Directory(DirectoryCommand::Run(_))
+        Command::Relay(RelayCommand::Run(_))
+            | Command::Directory(DirectoryCommand::Run(_))
+            | Command::Mirror(MirrorCommand::Run(_))
     );
     logging::init_logging(arguments.log_format, if is_node { node::LOG_FILTER } else { "error" })?;
     // Work stealing costs a one-core node 7% of its CPU time; see journal/relay-runtime.md.
@@ -153,6 +167,10 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Directory(DirectoryCommand::Manage(command)) => {
             directory::run_command(command, context).await
         }
+        Command::Mirror(MirrorCommand::Init(options)) => {
+            mirror::write_mirror_files(options, context.output)
+        }
+        Command::Mirror(MirrorCommand::Run(arguments)) => node::run_mirror(arguments).await,
         Command::Dev(arguments) => dev::run_command(arguments, context.output).await,
         Command::Completions { shell } => {
             let mut script = Vec::new();

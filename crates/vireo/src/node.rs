@@ -1,8 +1,9 @@
-//! `vireo relay run` and `vireo directory run`.
+//! `vireo relay run`, `vireo directory run` and `vireo mirror run`.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
+use vireo_mirror_host::standalone;
 
 use crate::{error::CodedError, signals::create_shutdown_token};
 
@@ -27,6 +28,13 @@ pub(crate) async fn run_directory(arguments: Arguments) -> Result<()> {
         vireo_directory::DirectoryConfig::load(&arguments.config).map_err(convert_config_error)?;
     vireo_transport::raise_open_file_limit()?;
     Ok(vireo_directory::run(config, create_shutdown_token()?).await?)
+}
+
+pub(crate) async fn run_mirror(arguments: Arguments) -> Result<()> {
+    let config =
+        standalone::StandaloneConfig::load(&arguments.config).map_err(convert_config_error)?;
+    vireo_transport::raise_open_file_limit()?;
+    standalone::run(config, create_shutdown_token()?).await
 }
 
 fn convert_config_error(error: impl Into<anyhow::Error>) -> CodedError {

@@ -17,6 +17,7 @@ async fn device_leaves_a_former_home_that_still_accepts_its_logins() {
     // directory addresses that do not answer.
     let start_federation = |relay_count| {
         TestFederation::start_with(relay_count, |spec| {
+            spec.cluster.disable_mirrors();
             spec.cluster.key_seed = [1; 32];
             spec.cluster.lease_period = Duration::from_hours(24);
         })

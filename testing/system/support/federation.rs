@@ -24,6 +24,11 @@ impl TestFederation {
         Self::start_with(relay_count, |_| {}).await
     }
 
+    /// Like [`Self::start`], with relays whose own disks are their only copy.
+    pub async fn start_without_mirrors(relay_count: usize) -> Self {
+        Self::start_with(relay_count, |spec| spec.cluster.disable_mirrors()).await
+    }
+
     /// Like [`Self::start`], after `configure` has changed the specification.
     pub async fn start_with(relay_count: usize, configure: impl FnOnce(&mut TestbedSpec)) -> Self {
         let directory = TempDir::with_prefix("vireo-test-").unwrap();
@@ -79,18 +84,9 @@ impl TestFederation {
         }
     }
 
-    /// Waits until each of at most four relays knows all others, which it cannot learn during a lookup outage.
+    /// Waits until each relay knows all others and is mirrored on one, so that it needs no directory.
     pub async fn wait_for_descriptors(&self) {
-        let relays = self.cluster().relays();
-        for relay in relays {
-            wait_until(async || {
-                self.client
-                    .sample_relays(relay.id)
-                    .await
-                    .is_ok_and(|others| others.len() == relays.len() - 1)
-            })
-            .await;
-        }
+        self.cluster().wait_until_mirrored().await.unwrap();
     }
 
     /// Looks up the route of `account`, retrying while the directory is unavailable.

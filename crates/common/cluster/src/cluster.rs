@@ -7,12 +7,12 @@ use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
 use vireo_protocol::{Digest, FederationInfo, RelayId, SecretKey};
 
-use crate::{ClusterSpec, Node, Signal, address::AddressAllocator, config};
+use crate::{ClusterSpec, Metrics, Node, Signal, address::AddressAllocator, config};
 
 /// Long, because hundreds of processes may start at once on a busy machine.
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
-const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A directory and its relays. Dropping it kills all nodes.
@@ -68,6 +68,32 @@ impl Cluster {
             local_nodes.iter().try_for_each(|node| node.start())?;
             for node in local_nodes {
                 node.wait_until_ready(READY_TIMEOUT).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until each of this machine's relay nodes knows all other relays and, if it uses mirrors,
+    /// has a complete copy on another relay. A federation's only relay has it on the directory.
+    pub async fn wait_until_mirrored(&self) -> Result<()> {
+        let other_count = self.relays.len().saturating_sub(1) as f64;
+        let is_mirrored = |metrics: Metrics| {
+            let uses_mirrors =
+                metrics.samples.iter().any(|(name, _)| name == "vireo_mirror_protected");
+            metrics.sum("vireo_known_relays") >= other_count
+                && (!uses_mirrors || metrics.sum("vireo_mirror_protected") == 1.0)
+                && (other_count == 0.0 || metrics.sum("vireo_mirror_last_resort") == 0.0)
+        };
+        let deadline = Instant::now() + READY_TIMEOUT;
+        for node in self.relay_nodes().filter(|node| node.is_local) {
+            while !node.fetch_metrics().await.is_ok_and(is_mirrored) {
+                ensure!(
+                    Instant::now() < deadline,
+                    "{} is not mirrored after {READY_TIMEOUT:?}:\n{}",
+                    node.name,
+                    node.read_log_tail()
+                );
+                sleep(POLL_INTERVAL).await;
             }
         }
         Ok(())
@@ -133,7 +159,7 @@ pub async fn find_leader(nodes: &[Arc<Node>]) -> Result<&Arc<Node>> {
             Instant::now() < deadline,
             "none of {names:?} is the leader after {LEADER_TIMEOUT:?}"
         );
-        sleep(LEADER_POLL_INTERVAL).await;
+        sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -57,6 +57,13 @@ impl ClusterSpec {
             relays: vec![RelaySpec::default(); relay_count],
         }
     }
+
+    /// Makes each relay's own disks its only copy.
+    pub fn disable_mirrors(&mut self) {
+        for relay in &mut self.relays {
+            relay.config_overrides.extend(toml::toml! { mirror.enabled = false });
+        }
+    }
 }
 
 /// One relay of a [`ClusterSpec`].

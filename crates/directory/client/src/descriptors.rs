@@ -142,6 +142,12 @@ impl DescriptorCache {
         let _ = tokio::time::timeout(RELOAD_TIMEOUT, reload).await;
     }
 
+    /// Returns the number of cached descriptors of relays other than `excluded`.
+    pub fn count_descriptors(&self, excluded: RelayId) -> usize {
+        let descriptors = self.descriptors.read();
+        descriptors.len() - usize::from(descriptors.contains_key(&excluded))
+    }
+
     /// Returns up to `count` cached descriptors, drawn at random, of relays other than `excluded`.
     pub fn sample_descriptors(
         &self,

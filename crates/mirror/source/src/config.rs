@@ -40,7 +40,7 @@ pub struct StandaloneMirror {
 impl Default for MirrorConfig {
     fn default() -> Self {
         Self {
-            enabled: false,
+            enabled: true,
             count: 1,
             quorum: 1,
             failure_domain: None,

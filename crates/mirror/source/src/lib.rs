@@ -137,6 +137,7 @@ impl MirrorSource {
                 self.serve(writer?, node, stop, repair_at).await?;
                 restart_count += 1;
             }
+            self.update_status(|status| status.state = SourceState::Stopped);
             Ok(())
         };
         tokio::select! {

@@ -308,7 +308,7 @@ impl<N: SourceNode> Start<'_, N> {
             failures.into_iter().map(|(mirror, _)| mirror).collect();
         StartError::Wait(format!(
             "the relay is waiting for {}, which may hold saved messages that the data directory \
-             lacks. If it will never return, run `vireo admin mirror declare-lost`",
+             lacks. If it will never return, run `vireo admin mirror declare-lost --yes`",
             causes.join(" and ")
         ))
     }

@@ -26,6 +26,8 @@ pub enum SourceState {
     Protected,
     /// Too few mirrors answer, so the relay confirms nothing.
     Stalled,
+    /// The relay is shutting down, or has become a replication group.
+    Stopped,
 }
 
 /// The state of a relay's own mirrors.
@@ -184,7 +186,11 @@ impl MirrorSource {
         let registry = registry.sub_registry_with_prefix("mirror");
         let sample = |get_value: Sampler| {
             let source = self.clone();
-            move || get_value(source.get_status())
+            move || match source.get_status() {
+                // No alert rule matches this value.
+                SourceStatus { state: SourceState::Stopped, .. } => f64::NAN,
+                status => get_value(status),
+            }
         };
         for (name, help, get_value) in gauges {
             register_gauge_fn(registry, name, help, sample(get_value));

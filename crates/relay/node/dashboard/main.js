@@ -52,7 +52,13 @@ async function fetchJson(path) {
 function findProblem(status) {
   if (status.is_damaged) return "Stored data has failed a checksum. Run `vireo admin doctor`.";
   if (!status.has_disk_space) return "The disk is nearly full, so new messages are refused.";
-  return status.unavailable_reason;
+  return status.unavailable_reason ?? findMirrorProblem(status.mirror);
+}
+
+function findMirrorProblem(source) {
+  if (source?.state === "unmirrored") return "The relay has no mirror yet. Run `vireo admin doctor`.";
+  const isNearlyFull = (mirror) => mirror.stored_bytes > 3 * mirror.available_bytes;
+  return source?.mirrors.some(isNearlyFull) ? "The mirror is nearly full. Run `vireo admin doctor`." : null;
 }
 
 function renderStatus(status, metrics) {
@@ -65,6 +71,7 @@ function renderStatus(status, metrics) {
     Memory: formatBytes(metrics.get("vireo_process_resident_memory_bytes")),
     Storage: formatBytes(status.storage_bytes),
     "Free disk space": formatBytes(status.available_bytes),
+    Mirror: status.mirror?.state ?? "none",
   };
   const createTile = ([name, value]) => createElement("div", createElement("dt", name), createElement("dd", value));
   getElement("totals").replaceChildren(...Object.entries(totals).map(createTile));

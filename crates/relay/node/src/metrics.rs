@@ -103,6 +103,9 @@ impl Relay {
         register_gauge("leader", "1 if this node is the leader", |relay| {
             relay.get_leader().is_ok().into()
         });
+        register_gauge("known_relays", "Other relays whose descriptor this node has", |relay| {
+            relay.descriptors.count_descriptors(relay.id) as f64
+        });
         register_gauge("storage_bytes", "Size of the store's tables", |relay| {
             relay.replica.database().collect_statistics().disk_bytes as f64
         });

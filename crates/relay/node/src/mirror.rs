@@ -1,5 +1,6 @@
 //! The relay as the source of its own mirrors, and as a mirror of other relays.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -15,7 +16,7 @@ use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 use vireo_protocol::{ApiError, ErrorCode, Receipt, SecretKey, Signed};
 use vireo_replication::{ExternalLog, Replica, ReplicaOptions, ReplicationError};
 use vireo_state::Migration;
-use vireo_storage::{CommitQueue, Database, StoreError};
+use vireo_storage::{CommitQueue, Database, StoreError, remove_durably};
 
 use crate::api::Problem;
 use crate::{Relay, RelayConfig};
@@ -52,6 +53,12 @@ pub(crate) async fn open_replica(
 }
 
 impl RelayConfig {
+    /// Returns the path of a file that exists while the last start has found that neither the data
+    /// directory nor a mirror has the relay's current data.
+    pub fn get_refusal_marker_path(&self) -> PathBuf {
+        self.data_directory.join("start-refused")
+    }
+
     fn is_mirrored(&self) -> bool {
         self.mirror.enabled && self.replication.is_none()
     }
@@ -101,6 +108,11 @@ impl Relay {
         if let Some((source, log)) = self.mirroring.source.as_ref().zip(log) {
             let result =
                 source.run(&MirroredRelay { relay: &self, log: &log }, log.stop_token()).await;
+            if let Err(error @ (SourceError::Rollback(_) | SourceError::Unrestorable(_))) = &result
+            {
+                // Without the marker, `vireo relay reset` only needs one more option.
+                let _ = std::fs::write(self.config.get_refusal_marker_path(), error.to_string());
+            }
             result.map_err(|error| self.convert_source_error(error))?;
         }
         if self.replica.wait_for_term().await.is_ok() {
@@ -140,6 +152,7 @@ struct MirroredRelay<'a> {
 
 impl SourceNode for MirroredRelay<'_> {
     fn prepare_start(&self) -> anyhow::Result<()> {
+        remove_durably(&self.relay.config.get_refusal_marker_path())?;
         vireo_lease::check_owner(&mut self.relay.replica.database().reader(), self.relay.id)?;
         match self.relay.lease.load_stored_state() {
             // A restore may replace the store. Otherwise the lease refuses it later.

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use vireo_config::{read_federation_file, read_key_file, write_key_file};
 use vireo_directory_client::{ClientOptions, DirectoryClient, DirectoryError};
+use vireo_protocol::directory::Consistency;
 use vireo_protocol::{ErrorCode, RelayId, SecretKey};
 use vireo_relay::RelayConfig;
 use vireo_replication::{Bootstrap, Replica, ReplicaOptions, request_bootstrap};
@@ -46,7 +47,10 @@ pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> 
     let config = RelayConfig::load(&options.config)?;
     let RelayConfig { key_file, data_directory, .. } = &config;
     // The accounts of a store that is lost or rolled back have nothing left to lose.
-    if !options.discard_accounts && has_usable_store(&config).await? {
+    if !options.discard_accounts
+        && !config.get_refusal_marker_path().exists()
+        && can_still_serve(&config).await?
+    {
         check_no_accounts(&config).await?;
     }
     let lock = lock_data_directory(data_directory)?;
@@ -98,6 +102,15 @@ async fn check_no_accounts(config: &RelayConfig) -> Result<()> {
          command with --discard-accounts"
     );
     Err(CodedError::new("accounts_remaining", detail).into())
+}
+
+async fn can_still_serve(config: &RelayConfig) -> Result<bool> {
+    drop(lock_data_directory(&config.data_directory)?);
+    let (directory, relay) =
+        (create_directory_client(config)?, read_key_file(&config.key_file)?.to_id());
+    let record = directory.read_mirror_register(relay, Consistency::Linearizable).await?;
+    let has_mirror = record.is_some_and(|(_, register)| !register.segments.is_empty());
+    Ok(has_mirror || has_usable_store(config).await?)
 }
 
 /// Returns false for a replicated relay, because one node need not know of its group's rollback.

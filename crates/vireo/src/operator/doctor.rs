@@ -17,6 +17,7 @@ use vireo_relay::admin::{NodeStatus, PeerReport, PeersReport};
 use vireo_relay::api::TlsConfig;
 use vireo_transport::build_device_client_config;
 
+use super::mirror::{check_host, check_mirrors};
 use super::node::Node;
 use crate::error::CodedError;
 
@@ -53,7 +54,7 @@ pub(super) async fn run_checks(node: &Node) -> Result<()> {
 }
 
 #[derive(Serialize)]
-struct Finding {
+pub(super) struct Finding {
     check: &'static str,
     severity: Severity,
     detail: String,
@@ -62,14 +63,14 @@ struct Finding {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-enum Severity {
+pub(super) enum Severity {
     Ok,
     Warning,
     Error,
 }
 
 impl Severity {
-    fn from_conditions(is_warning: bool, is_error: bool) -> Self {
+    pub(super) fn from_conditions(is_warning: bool, is_error: bool) -> Self {
         match (is_warning, is_error) {
             (_, true) => Self::Error,
             (true, false) => Self::Warning,
@@ -79,11 +80,11 @@ impl Severity {
 }
 
 impl Finding {
-    fn new(check: &'static str, detail: impl Display) -> Self {
+    pub(super) fn new(check: &'static str, detail: impl Display) -> Self {
         Self { check, severity: Severity::Ok, detail: format!("{detail:#}"), fix: None }
     }
 
-    fn with_fix(self, severity: Severity, fix: impl Display) -> Self {
+    pub(super) fn with_fix(self, severity: Severity, fix: impl Display) -> Self {
         Self { severity, fix: (severity != Severity::Ok).then(|| fix.to_string()), ..self }
     }
 }
@@ -117,6 +118,10 @@ async fn check_node(node: &Node) -> Vec<Finding> {
             .with_fix(Severity::Warning, "None, if another node of this relay is serving."),
     };
     let mut findings = vec![process, check_disk(&status), check_connections(&status)];
+    if node.config.replication.is_none() {
+        findings.push(check_mirrors(status.mirror.as_ref()));
+    }
+    findings.push(check_host(&status.mirror_host));
     // A query of the queue waits for pending writes, which a full disk blocks.
     if status.unavailable_reason.is_none() && status.has_disk_space {
         findings.push(check_peers(node).await.unwrap_or_else(|error| {

@@ -6,6 +6,7 @@ mod doctor;
 mod drain;
 mod init;
 mod invites;
+mod mirror;
 mod node;
 mod queue;
 mod replication;
@@ -91,7 +92,10 @@ pub(crate) enum AdminCommand {
     /// Show and change the nodes of a replicated relay
     #[command(subcommand)]
     Replication(replication::Command),
-    /// Check keys, disk, directory, clock, reachability and TLS, and say how to fix each finding
+    /// Give up on a mirror; `status` shows the mirrors
+    #[command(subcommand)]
+    Mirror(mirror::Command),
+    /// Check keys, disk, mirrors, directory, clock, reachability and TLS, and say how to fix each finding
     Doctor,
     /// Move every account to other relays
     Drain(drain::Options),
@@ -129,6 +133,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         AdminCommand::Invite(command) => invites::run_command(node, command).await,
         AdminCommand::Drain(options) => drain::run_command(node, options).await,
         AdminCommand::Replication(command) => replication::run_command(node, command).await,
+        AdminCommand::Mirror(command) => mirror::run_command(node, command).await,
         AdminCommand::Doctor => doctor::run_checks(node).await,
         AdminCommand::Dashboard => node.print_dashboard_url().await,
         AdminCommand::Backup { output_directory } => node.write_backup(&output_directory).await,

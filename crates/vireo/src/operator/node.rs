@@ -11,6 +11,7 @@ use serde_json::json;
 use vireo_relay::RelayConfig;
 use vireo_relay::admin::{AdminClient, BackupRequest, ClientError, NodeStatus};
 
+use super::mirror::{describe_host, describe_mirrors};
 use super::table::{format_milliseconds, format_table};
 use crate::error::CodedError;
 use crate::output::Output;
@@ -59,6 +60,8 @@ impl Node {
             ("Queued messages", status.pending_message_count.to_string()),
             ("Connections", format!("{} of {}", status.connection_count, status.connection_limit)),
             ("Storage", format!("{used} used, {free} free")),
+            ("Mirror", status.mirror.as_ref().map_or("none".into(), describe_mirrors)),
+            ("Other relays", describe_host(&status.mirror_host)),
         ];
         let table = format_table(rows.map(|(name, value)| vec![name.to_owned(), value]));
         self.output.print_result(&status, table)

@@ -5,6 +5,8 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, try_join_all};
 use serde::{Deserialize, Serialize};
 use vireo_core::{AdminQuery, AdminResponse, get_partition_index};
+use vireo_mirror_host::HostStatus;
+use vireo_mirror_source::SourceStatus;
 use vireo_protocol::{AccountId, ApiError, ErrorCode, RelayId};
 use vireo_storage::{Database, Ticket};
 
@@ -72,6 +74,10 @@ pub struct NodeStatus {
     pub is_damaged: bool,
     /// How long the relay can serve without reaching the directory.
     pub lease_remaining_seconds: u64,
+    /// This relay's mirrors, unless it is replicated or has disabled them.
+    pub mirror: Option<SourceStatus>,
+    /// What this node stores for other relays.
+    pub mirror_host: HostStatus,
 }
 
 /// The state of the link to a peer.
@@ -111,7 +117,7 @@ impl dyn Backend {
         self.wait_for_commit(self.query_partition(partition_index, query)).await?
     }
 
-    /// Awaits `response`, unless a full disk blocks it.
+    /// Awaits `response`, unless a full disk or a missing mirror blocks it.
     pub(crate) async fn wait_for_commit<T>(
         &self,
         response: impl Future<Output = T>,
@@ -121,7 +127,11 @@ impl dyn Backend {
             if let Ok(result) = tokio::time::timeout(DISK_CHECK_INTERVAL, &mut response).await {
                 return Ok(result);
             }
-            if self.get_status().available_bytes == 0 {
+            let status = self.get_status();
+            if let Some(Err(reason)) = status.mirror.map(|mirror| mirror.check_committing()) {
+                let detail = format!("{reason}; a requested change may still take effect later");
+                return Err(ApiError::new(ErrorCode::Unavailable, detail));
+            } else if status.available_bytes == 0 {
                 let detail = "the relay's disk is full, and this request waits for pending writes; \
                               a requested change may still take effect once there is free space";
                 return Err(ApiError::new(ErrorCode::Unavailable, detail));

@@ -14,12 +14,13 @@ use crate::link::PeerStatus;
 impl crate::admin::Backend for Relay {
     fn get_status(&self) -> NodeStatus {
         let storage = self.database().collect_statistics();
+        let mirror = self.get_mirror_status();
         NodeStatus {
             relay: self.id,
             url: self.config.api.url.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: self.metrics.started_at.elapsed().as_secs(),
-            is_leader: self.get_leader().is_ok(),
+            is_leader: mirror.is_some() || self.get_leader().is_ok(),
             unavailable_reason: self.check_serving().err(),
             account_count: self.metrics.accounts.get() as u64,
             pending_message_count: self.metrics.outbox_messages.get() as u64,
@@ -28,8 +29,12 @@ impl crate::admin::Backend for Relay {
             storage_bytes: storage.disk_bytes,
             available_bytes: storage.available_bytes,
             has_disk_space: self.has_disk_space.load(Relaxed),
-            is_damaged: storage.is_damaged || self.metrics.damaged_reads.get() > 0,
+            // A repair from the mirror ends the damage, but the counter stays.
+            is_damaged: self.database().has_found_damage()
+                || (mirror.is_none() && self.metrics.damaged_reads.get() > 0),
             lease_remaining_seconds: self.lease.get_remaining_duration().as_secs(),
+            mirror,
+            mirror_host: self.mirroring.host.get_status(),
         }
     }
 

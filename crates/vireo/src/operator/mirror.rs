@@ -1,0 +1,100 @@
+//! Commands and findings about a relay's mirrors.
+
+use anyhow::Result;
+use indicatif::HumanBytes;
+use serde_json::json;
+use vireo_mirror_host::HostStatus;
+use vireo_mirror_source::{MirrorHealth, SourceState, SourceStatus};
+use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
+
+use super::doctor::{Finding, Severity};
+use super::node::Node;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Let a start continue without the mirrors that it is waiting for
+    DeclareLost {
+        /// Confirm that commits which only those mirrors hold are lost
+        #[arg(long, required = true)]
+        yes: bool,
+    },
+}
+
+pub(super) async fn run_command(
+    node: &Node,
+    Command::DeclareLost { yes: _ }: Command,
+) -> Result<()> {
+    for mirror in node.post::<Vec<MirrorAddress>>("/mirror/declare-lost", &()).await? {
+        let text = format!("The relay no longer waits for {mirror}.");
+        node.output.print_result(&json!({ "lost": mirror }), text)?;
+    }
+    Ok(())
+}
+
+/// Describes the relay's own mirrors in one line.
+pub(super) fn describe_mirrors(status: &SourceStatus) -> String {
+    let describe_mirror = |mirror: &MirrorHealth| {
+        let (used, free) = (HumanBytes(mirror.stored_bytes), HumanBytes(mirror.available_bytes));
+        let usage = format!("{:.1} ms away, {used} used, {free} free", mirror.round_trip_ms);
+        format!("{} ({})", mirror.address, mirror.error.as_ref().unwrap_or(&usage))
+    };
+    let mirrors = Vec::from_iter(status.mirrors.iter().map(describe_mirror)).join(" and ");
+    let summary = match status.state {
+        SourceState::Starting => "starting".to_owned(),
+        SourceState::Stopped => "none".to_owned(),
+        SourceState::Restoring => "restoring".to_owned(),
+        SourceState::Unmirrored => "none yet".to_owned(),
+        SourceState::Copying => format!("copying older data to {mirrors}"),
+        SourceState::Protected => format!("protected by {mirrors}"),
+        SourceState::Stalled => format!("commits wait for {mirrors}"),
+    };
+    status.wait_reason.iter().fold(summary, |summary, reason| format!("{summary}; {reason}"))
+}
+
+/// Describes in one line what the node stores for other relays.
+pub(super) fn describe_host(status: &HostStatus) -> String {
+    let (used, quota) = (HumanBytes(status.stored_bytes), HumanBytes(status.quota_bytes));
+    let usage = format!("{} mirrored here, {used} of {quota}", status.relay_count);
+    status.error.clone().unwrap_or(usage)
+}
+
+pub(super) fn check_mirrors(status: Option<&SourceStatus>) -> Finding {
+    let Some(status) = status else {
+        return Finding::new("mirror", "mirror.enabled is false, so this disk is the only copy")
+            .with_fix(Severity::Warning, "Remove that key, or replicate the relay.");
+    };
+    let has_mirror = |condition: fn(&MirrorHealth) -> bool| status.mirrors.iter().any(condition);
+    let (severity, fix) = match status.state {
+        SourceState::Starting | SourceState::Stalled => (Severity::Error, CONNECTION_FIX),
+        SourceState::Unmirrored => (Severity::Warning, CONNECTION_FIX),
+        _ if has_mirror(|mirror| mirror.error.is_some()) => (Severity::Warning, CONNECTION_FIX),
+        _ if has_mirror(|mirror| mirror.get_quota_fraction() > QUOTA_WARNING_FRACTION) => (
+            Severity::Warning,
+            "The mirror is nearly full, and without room the relay stops saving. Set up another \
+             with `vireo mirror init`.",
+        ),
+        SourceState::Restoring | SourceState::Copying => {
+            (Severity::Warning, "Wait for the transfer.")
+        }
+        _ if has_mirror(|mirror| mirror.address.kind == MirrorKind::Directory) => (
+            Severity::Warning,
+            "An outage of the directory stops this relay from saving. It changes to another relay \
+             once one has room; `vireo mirror init` sets up a mirror of your own.",
+        ),
+        SourceState::Protected | SourceState::Stopped => (Severity::Ok, ""),
+    };
+    Finding::new("mirror", describe_mirrors(status)).with_fix(severity, fix)
+}
+
+pub(super) fn check_host(status: &HostStatus) -> Finding {
+    let is_nearly_full =
+        status.stored_bytes as f64 > status.quota_bytes as f64 * QUOTA_WARNING_FRACTION;
+    let severity = Severity::from_conditions(is_nearly_full || status.error.is_some(), false);
+    let fix = "Free disk space, raise mirror_host.max_disk_mib, or read the log. Meanwhile those \
+               relays change to other mirrors.";
+    Finding::new("mirror_host", describe_host(status)).with_fix(severity, fix)
+}
+
+const QUOTA_WARNING_FRACTION: f64 = 0.75;
+const CONNECTION_FIX: &str = "Allow outgoing connections to the directory and the mirror, or set up \
+                              a mirror with `vireo mirror init`; see docs/mirrors.md.";

@@ -1,0 +1,65 @@
+//! Standalone mirrors and quotas.
+
+use std::fs;
+
+use tokio::process::Command;
+use toml::toml;
+use vireo_cluster::PortReservation;
+use vireo_faults::Fault;
+use vireo_protocol::mirror::MirrorKind;
+
+use super::{MessageLog, find_mirror, is_protected_by, list_block_files, wait_for_status};
+use crate::support::{BINARY, TestFederation, run_cli, wait_until};
+
+#[tokio::test]
+async fn relay_prefers_its_standalone_mirror() {
+    let federation = TestFederation::start(2).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let port = PortReservation::bind(0).unwrap();
+    let arguments = [
+        format!("--federation={}", node.root_directory.join("federation.toml").display()),
+        format!("--address={}", port.address()),
+        format!("--relay={}", federation.get_relay(0).id),
+        format!("--output-directory={}", federation.root_directory().join("mirror").display()),
+    ];
+    let arguments = [&["mirror", "init"][..], &arguments.each_ref().map(String::as_str)].concat();
+    let result = run_cli(&arguments, "").await.expect_success().remove(0);
+    let [id, address, config_path] =
+        ["id", "address", "config"].map(|key| result[key].as_str().unwrap());
+    // The next port is not reserved for the metrics.
+    let mut config: toml::Table = fs::read_to_string(config_path).unwrap().parse().unwrap();
+    config.remove("metrics").unwrap();
+    fs::write(config_path, config.to_string()).unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["mirror", "run", "--config", config_path]).env("VIREO_LOG", "off");
+    let _mirror = command.kill_on_drop(true).spawn().unwrap();
+
+    node.update_config(toml! { mirror.standalone = [{ id = id, address = address }] }).unwrap();
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    wait_for_status(node, |status| is_protected_by(status, MirrorKind::Standalone)).await;
+    wait_until(async || list_block_files(federation.get_node(1)).is_empty()).await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn relay_that_outgrows_its_mirror_never_exceeds_the_quota_and_moves_on() {
+    const QUOTA_MIB: u64 = 4;
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.relays[1].config_overrides = toml! { mirror_host.max_disk_mib = QUOTA_MIB };
+    })
+    .await;
+    find_mirror(&federation).await;
+    let (host, mut messages) = (federation.get_node(1), MessageLog::create(&federation).await);
+    for _ in 0..10 {
+        messages.save_messages(10, 60_000).await;
+        let stored_bytes: u64 =
+            list_block_files(host).iter().flat_map(fs::metadata).map(|file| file.len()).sum();
+        assert!(stored_bytes <= QUOTA_MIB << 20, "the mirror stores {stored_bytes} bytes");
+    }
+    wait_for_status(federation.get_node(0), |status| {
+        is_protected_by(status, MirrorKind::Directory)
+    })
+    .await;
+    messages.assert_survives_erasure(&federation).await;
+    wait_until(async || list_block_files(host).is_empty()).await;
+}

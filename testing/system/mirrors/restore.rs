@@ -1,0 +1,155 @@
+//! Starts from an erased, old or current disk.
+
+use std::fs;
+
+use toml::toml;
+use vireo_faults::{Fault, Target, copy_directory};
+use vireo_protocol::MessageStatus;
+use vireo_protocol::mirror::MirrorKind;
+
+use super::{
+    MessageLog, fetch_status, find_mirror, is_protected_by, list_block_files, wait_for_status,
+};
+use crate::support::{TIMEOUT, TestFederation, generate_texts, stop_node, wait_until};
+
+#[tokio::test]
+async fn erased_relay_restores_timelines_outboxes_and_message_keys() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    let unread_key = bob.deliver_text(alice.id, "unread").await;
+    let texts = generate_texts("message", 20);
+    let delivered_key = alice.deliver_text(bob.id, &texts[0]).await;
+    let partition = federation.inject_relay_fault(Fault::Partition, 1).await;
+    let queued_keys = alice.send_texts(bob.id, &texts[1..]).await;
+
+    federation.restart_relay(Fault::DiskErase, 0).await;
+    assert!(federation.get_node(0).read_log_tail().contains("restoring from the mirror"));
+    federation.remove_fault(partition).await.unwrap();
+    for key in queued_keys.into_iter().chain([delivered_key]) {
+        assert_eq!(alice.wait_for_resolution(key).await, MessageStatus::Delivered);
+    }
+    alice.assert_key_conflict(bob.id, delivered_key, "other content").await;
+    bob.submit_text(alice.id, Some(unread_key), "unread").await.unwrap();
+    assert_eq!(bob.read_texts().await, texts);
+    assert_eq!(alice.read_texts().await, ["unread"]);
+}
+
+#[tokio::test]
+async fn old_disk_catches_up_after_a_crash_and_after_a_graceful_stop() {
+    let federation = TestFederation::start(1).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let old_disk = federation.root_directory().join("old");
+    node.kill().await.unwrap();
+    copy_directory(&node.data_directory, &old_disk).unwrap();
+    node.start().unwrap();
+    for (is_graceful, commit_count) in [(false, 1), (true, 80)] {
+        for _ in 0..commit_count {
+            messages.save_messages(1, 20).await;
+        }
+        if is_graceful {
+            stop_node(node).await
+        } else {
+            node.kill().await.unwrap()
+        }
+        copy_directory(&old_disk, &node.data_directory).unwrap();
+        node.start().unwrap();
+        messages.assert_complete().await;
+    }
+}
+
+#[tokio::test]
+async fn relays_that_mirror_each_other_return_from_a_common_power_loss() {
+    let federation = TestFederation::start(2).await;
+    federation.wait_for_descriptors().await;
+    let mut messages = MessageLog::create(&federation).await;
+    let power_loss = federation.inject_fault(Fault::PowerLoss, &[0, 1].map(Target::Relay)).await;
+    federation.remove_fault(power_loss.unwrap()).await.unwrap();
+    messages.assert_complete().await;
+    federation.get_node(1).wait_until_ready(TIMEOUT).await.unwrap();
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn current_disk_is_copied_again_if_the_mirror_lost_its_disk_meanwhile() {
+    let federation = TestFederation::start(2).await;
+    federation.wait_for_descriptors().await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    // A backup writes a checkpoint, after which the log no longer has the mirror's lost records.
+    let backup = federation.root_directory().join("backup");
+    node.run_admin_command(&["backup", backup.to_str().unwrap()]).await.unwrap();
+    node.kill().await.unwrap();
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 1).await;
+    federation.remove_fault(erasure).await.unwrap();
+    node.start().unwrap();
+    messages.assert_complete().await;
+    federation.wait_for_descriptors().await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn start_waits_for_a_silent_mirror_until_it_is_declared_lost() {
+    let federation = TestFederation::start(2).await;
+    find_mirror(&federation).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let command = ["mirror", "declare-lost", "--yes"];
+    node.run_admin_command(&command).await.unwrap_err();
+    node.kill().await.unwrap();
+    let _loss = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    node.start().unwrap();
+    wait_for_status(node, |status| {
+        status.check_committing().is_err_and(|reason| reason.contains("declare-lost"))
+    })
+    .await;
+    assert!(!node.is_ready().await);
+
+    node.run_admin_command(&command).await.unwrap();
+    messages.assert_complete().await;
+    wait_for_status(node, |status| is_protected_by(status, MirrorKind::Directory)).await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn relay_without_mirrors_releases_its_copy_and_gets_a_new_one_when_they_are_enabled() {
+    let federation = TestFederation::start(2).await;
+    find_mirror(&federation).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    for enabled in [false, true] {
+        node.update_config(toml! { mirror.enabled = enabled }).unwrap();
+        federation.restart_relay(Fault::ProcessKill, 0).await;
+        messages.assert_complete().await;
+        wait_until(async || list_block_files(federation.get_node(1)).is_empty() != enabled).await;
+    }
+    find_mirror(&federation).await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn checkpoints_replace_the_log_on_the_mirror_and_restore_any_older_disk() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.relays[0].config_overrides = toml! { storage.memory_mib = 8 };
+    })
+    .await;
+    find_mirror(&federation).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let backup = federation.root_directory().join("backup");
+    node.run_admin_command(&["backup", backup.to_str().unwrap()]).await.unwrap();
+    // The log has each message twice: in the outbox, and in the timeline.
+    let (message_count, length) = (400, 60_000);
+    for _ in 0..message_count / 20 {
+        messages.save_messages(20, length).await;
+    }
+    messages.assert_complete().await;
+    wait_until(async || {
+        let files = list_block_files(federation.get_node(1));
+        let mirror_bytes: u64 = files.iter().flat_map(fs::metadata).map(|file| file.len()).sum();
+        mirror_bytes < (message_count * length) as u64 * 9 / 5
+    })
+    .await;
+    assert!(fetch_status(node).await.unwrap().mirror.unwrap().checkpoint_bytes > 4 << 20);
+
+    node.kill().await.unwrap();
+    copy_directory(&backup, &node.data_directory).unwrap();
+    node.start().unwrap();
+    messages.assert_complete().await;
+    wait_until(async || fetch_status(node).await.unwrap().pending_message_count == 0).await;
+}

@@ -1,0 +1,96 @@
+//! A relay keeps saving when a mirror fails.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use tokio::time::timeout;
+use toml::toml;
+use vireo_faults::Fault;
+use vireo_mirror_source::SourceState;
+use vireo_protocol::mirror::MirrorKind;
+
+use super::{MessageLog, fetch_status_in, find_mirror, is_protected_by, wait_for_status};
+use crate::rollback::configure_copy;
+use crate::support::{BINARY, TIMEOUT, TestFederation, wait_until};
+
+#[tokio::test]
+async fn failed_mirror_is_replaced() {
+    let federation = TestFederation::start(3).await;
+    let mut messages = MessageLog::create(&federation).await;
+    for fault in [Fault::ProcessKill, Fault::ProcessPause, Fault::MirrorPartition, Fault::DiskFull]
+    {
+        let active = federation.inject_relay_fault(fault, find_mirror(&federation).await).await;
+        messages.save_messages(3, 20).await;
+        federation.remove_fault(active).await.unwrap();
+    }
+    // The last backfill may be incomplete, so this restore may read from two mirrors.
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn relay_without_any_mirror_confirms_nothing_and_resumes_without_the_directory() {
+    let federation = TestFederation::start(2).await;
+    find_mirror(&federation).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    messages.assert_complete().await;
+    let _outage = federation.inject_relay_fault(Fault::LookupOutage, 0).await;
+    let partition = federation.inject_relay_fault(Fault::MirrorPartition, 0).await;
+    {
+        let mut save = pin!(messages.save_messages(1, 20));
+        assert!(timeout(Duration::from_secs(1), &mut save).await.is_err());
+        wait_for_status(node, |status| status.state == SourceState::Stalled).await;
+        assert!(!node.is_ready().await);
+        federation.remove_fault(partition).await.unwrap();
+        save.await;
+    }
+    messages.assert_complete().await;
+}
+
+#[tokio::test]
+async fn first_of_two_mirrors_confirms_during_a_directory_outage() {
+    let federation = TestFederation::start_with(3, |spec| {
+        spec.cluster.relays[0].config_overrides = toml! { mirror.count = 2 };
+    })
+    .await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    messages.assert_complete().await;
+    wait_for_status(node, |status| {
+        status.mirrors.len() == 2 && is_protected_by(status, MirrorKind::Relay)
+    })
+    .await;
+    let outage = federation.inject_relay_fault(Fault::LookupOutage, 0).await;
+    let pause = federation.inject_relay_fault(Fault::MirrorPartition, 1).await;
+    messages.assert_complete().await;
+
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    for fault in [outage, pause, erasure] {
+        federation.remove_fault(fault).await.unwrap();
+    }
+    messages.assert_complete().await;
+}
+
+#[tokio::test]
+async fn paused_process_confirms_nothing_after_a_new_machine_has_restored_the_relay() {
+    let federation = TestFederation::start(1).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let data_directory = node.root_directory.join("new-machine");
+    let (config_path, ports) = configure_copy(node, &data_directory);
+    let pause = federation.inject_relay_fault(Fault::ProcessPause, 0).await;
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["relay", "run", "--config"]).arg(config_path).env("VIREO_LOG", "off");
+    let mut copy = command.kill_on_drop(true).spawn().unwrap();
+    wait_until(async || {
+        let status = fetch_status_in(&data_directory).await;
+        status
+            .is_some_and(|status| status.unavailable_reason.is_none() && status.account_count == 1)
+    })
+    .await;
+
+    federation.remove_fault(pause).await.unwrap();
+    assert!(!node.wait_for_exit(TIMEOUT).await.unwrap().success());
+    // The old machine's log may have forked, so its next start takes the new machine's.
+    copy.kill().await.unwrap();
+    drop(ports);
+    node.start().unwrap();
+    messages.assert_complete().await;
+}
