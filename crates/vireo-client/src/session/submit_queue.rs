@@ -250,8 +250,8 @@ impl SubmitQueue {
             return;
         }
         let backlog_limit = self.upload.limit_bytes();
-        let is_backlog_due =
-            self.backlog_bytes <= backlog_limit / 2 && self.backlog_paused_until.is_none();
+        let is_backlog_due = self.backlog_bytes <= self.upload.get_refill_bytes()
+            && self.backlog_paused_until.is_none();
         let mut messages = Vec::new();
         let mut entries = Vec::new();
         while self.window.len() + messages.len() < MAX_WINDOW_MESSAGES
