@@ -188,7 +188,7 @@ async fn directory_keeps_every_route_through_faults_of_its_leader() {
 
 #[tokio::test]
 async fn random_bit_flip_in_a_relay_or_directory_node_never_returns_incorrect_data() {
-    let federation = TestFederation::start(8).await;
+    let federation = TestFederation::start_without_mirrors(8).await;
     let texts = generate_large_texts(3);
     let directory_flip = federation
         .inject_fault(Fault::BitFlip { seed: 0 }, &[Target::DirectoryLeader])
