@@ -26,7 +26,8 @@ use crate::profile::outbox::{RowId, insert_draft, load_result};
 use crate::profile::properties::{Identity, Location, Property};
 use crate::session::{DeviceConfig, DeviceSession, Federation, Push};
 use crate::{
-    Client, ClientOptions, DeviceId, Draft, Error, MAX_CONTENT_BYTES, ProgressCallback, Result,
+    Client, ClientOptions, DeviceId, Draft, Error, MAX_CONTENT_BYTES, MessageStatus,
+    ProgressCallback, Result, Saved,
 };
 
 /// The public keys of a device that asks to join an account. It holds no secret, and is valid for
@@ -83,6 +84,21 @@ impl Client {
     /// With `share_account_key` it can also move the account and link or revoke devices, and
     /// revoking it does not take that power away.
     pub async fn approve_link(&self, code: &LinkCode, share_account_key: bool) -> Result<DeviceId> {
+        let approve = async {
+            // A recovery discards the envelopes that were sealed before it.
+            while self.send_approval(code, share_account_key).await?.status
+                == MessageStatus::Unknown
+            {}
+            Ok(code.device.id)
+        };
+        tokio::select! {
+            biased;
+            result = approve => result,
+            error = self.context.session.wait_for_login_refusal() => Err(error),
+        }
+    }
+
+    async fn send_approval(&self, code: &LinkCode, share_account_key: bool) -> Result<Saved> {
         let context = &self.context;
         let account_key = context.get_account_key()?;
         code.validate(context.account, context.session.wait_for_relay_time().await?)?;
@@ -94,7 +110,7 @@ impl Client {
                 break sender;
             }
         };
-        let (device, code) = (code.device.id, code.clone());
+        let code = code.clone();
         let account_seed = share_account_key.then(|| account_key.to_seed());
         let last_row_id = context.profile.write(move |database| {
             store_device_list(database, &devices)?;
@@ -105,7 +121,7 @@ impl Client {
         self.enqueue(Vec::new()).await?;
         loop {
             match context.profile.read(move |database| load_result(database, id)).await? {
-                Some(result) => return result.map(|_| device),
+                Some(result) => return result,
                 None => tokio::time::sleep(RESULT_POLL_INTERVAL).await,
             }
         }

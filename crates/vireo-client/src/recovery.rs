@@ -19,7 +19,7 @@ use crate::profile::device_lists::{
 };
 use crate::profile::history::load_cursor;
 use crate::profile::properties::Location;
-use crate::session::{CONNECTION_ROUND_TRIP_COUNT, Federation};
+use crate::session::{CONNECTION_ROUND_TRIP_COUNT, DeviceConfig, DeviceSession, Federation};
 use crate::settings::StoredSettings;
 use crate::standby::fetch_standby_policy;
 use crate::{Client, ClientOptions, Error, ProgressCallback, Result};
@@ -76,14 +76,10 @@ impl Client {
         };
         let home = claim.submit(relay_url, invite, on_progress).await?.home;
         // After an interrupted call, the home has that call's list.
-        let info = federation
-            .options()
-            .retry_request(
-                || federation.probe_relay(home, account, &device_key),
-                report_retries(on_progress),
-            )
-            .await?;
-        let devices = federation.verify_device_list(account, info.devices)?;
+        let session =
+            DeviceSession::start(&federation, DeviceConfig::new(account, device_key, home, 0));
+        let devices = verify_account(&federation, account, &*session.wait_for_login().await?)?;
+        drop(session);
         let previous =
             profile.profile.read(move |database| load_device_list(database, account)).await?;
         profile
