@@ -73,7 +73,7 @@ pub struct Checkers {
     pub outcomes: OutcomeChecker,
     pub submits: IdempotencyChecker,
     pub standby: StandbyChecker,
-    timelines: OrderChecker,
+    pub timelines: OrderChecker,
 }
 
 impl Checkers {

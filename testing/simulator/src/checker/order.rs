@@ -10,7 +10,11 @@ use super::{CheckResult, ensure};
 use crate::fixtures::{DEVICES_PER_ACCOUNT, SMALL_TIMELINE_QUOTA, get_device_index};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct OrderChecker(BTreeMap<(AccountId, u64), Timeline>);
+pub struct OrderChecker {
+    timelines: BTreeMap<(AccountId, u64), Timeline>,
+    /// An entry that is deleted while it is unreadable still counts against the quota.
+    pub has_read_errors: bool,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Timeline {
@@ -22,7 +26,7 @@ struct Timeline {
 
 impl OrderChecker {
     pub fn observe_entry(&mut self, account: AccountId, entry: &TimelineEntry) -> CheckResult {
-        let timeline = self.0.entry((account, entry.incarnation)).or_default();
+        let timeline = self.timelines.entry((account, entry.incarnation)).or_default();
         timeline.events.push(entry.event.clone());
         let expected_position = timeline.events.len() as u64;
         ensure!(
@@ -50,7 +54,7 @@ impl OrderChecker {
         device: DeviceId,
         cursor: Cursor,
     ) {
-        let timeline = self.0.entry((account, cursor.incarnation)).or_default();
+        let timeline = self.timelines.entry((account, cursor.incarnation)).or_default();
         let position = &mut timeline.acknowledged_positions[get_device_index(device)];
         *position = cursor.position.max(*position);
     }
@@ -65,13 +69,14 @@ impl OrderChecker {
     ) -> CheckResult {
         let empty_timeline = Timeline::default();
         let Timeline { events, acknowledged_positions, .. } =
-            self.0.get(&(account, page.incarnation)).unwrap_or(&empty_timeline);
+            self.timelines.get(&(account, page.incarnation)).unwrap_or(&empty_timeline);
         let trimmed_position = page.first_retained_position - 1;
+        let first_counted = if self.has_read_errors { 1 } else { trimmed_position as usize };
         let has_read = |position: &u64| trimmed_position <= *position;
         ensure!(
             acknowledged_positions.iter().all(has_read)
                 || acknowledged_positions.iter().any(has_read)
-                    && is_near_quota(&events[trimmed_position as usize - 1..]),
+                    && is_near_quota(&events[first_counted - 1..]),
             ExactlyOnce,
             "position {trimmed_position} was dropped, but the devices acknowledged {acknowledged_positions:?}"
         );
@@ -104,7 +109,7 @@ mod tests {
     #[test]
     fn entry_below_the_quota_may_be_dropped_only_after_every_device_has_acknowledged_it() {
         let (account, mut checker) = (create_account_id(0), OrderChecker::default());
-        checker.0.entry((account, 2)).or_default().events.push(Event::Reset);
+        checker.timelines.entry((account, 2)).or_default().events.push(Event::Reset);
         let page = TimelinePage {
             incarnation: 2,
             first_retained_position: 2,

@@ -79,6 +79,7 @@ impl Simulation {
         let relay = &mut self.relays[index];
         relay.node.runtime = runtime;
         if has_read_errors {
+            self.checkers.timelines.has_read_errors = true;
             relay
                 .node
                 .unreadable_ranges
