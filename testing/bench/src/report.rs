@@ -65,10 +65,11 @@ pub struct Report {
     pub criteria: Vec<CriterionResult>,
     /// Unique messages that were scheduled in a second and reached their recipient's timeline.
     pub messages_per_second: f64,
-    /// The same messages per CPU-second of all relay and directory processes.
+    /// The same messages per CPU-second of all relay, mirror and directory processes.
     pub messages_per_cpu_second: f64,
     pub relay_core_usage: f64,
     pub directory_core_usage: f64,
+    pub standalone_mirror_core_usage: f64,
     pub shard_core_usages: Vec<f64>,
     /// On the coordinator's machine.
     pub cpu_steal: CpuSteal,
@@ -114,14 +115,9 @@ impl Report {
             .iter()
             .filter_map(|fault| Some(format!("fault {:?}: {}", fault.name, fault.error.as_ref()?)));
         let window_s = workload.duration_s - workload.warmup_s;
-        let [directory_cpu_time_s, relay_cpu_time_s]: [f64; 2] = [false, true].map(|is_relay| {
-            results
-                .nodes
-                .iter()
-                .filter(|node| node.relay.is_some() == is_relay)
-                .map(|node| node.cpu_time_s)
-                .sum()
-        });
+        let sum_cpu_time_s = |is_selected: fn(&&NodeReport) -> bool| {
+            results.nodes.iter().filter(is_selected).fold(0.0, |sum, node| sum + node.cpu_time_s)
+        };
         let seconds = measurements.seconds.iter().map(|(&time_s, second)| SecondReport {
             time_s,
             scheduled_count: second.scheduled_count,
@@ -141,10 +137,13 @@ impl Report {
             node_error: results.node_error,
             criteria: measurements.evaluate_criteria(workload),
             messages_per_second: measurements.appended_count as f64 / window_s,
-            messages_per_cpu_second: measurements.appended_count as f64
-                / (relay_cpu_time_s + directory_cpu_time_s),
-            relay_core_usage: relay_cpu_time_s / window_s,
-            directory_core_usage: directory_cpu_time_s / window_s,
+            messages_per_cpu_second: measurements.appended_count as f64 / sum_cpu_time_s(|_| true),
+            relay_core_usage: sum_cpu_time_s(|node| node.relay.is_some()) / window_s,
+            directory_core_usage: sum_cpu_time_s(|node| {
+                node.relay.is_none() && !node.is_standalone_mirror
+            }) / window_s,
+            standalone_mirror_core_usage: sum_cpu_time_s(|node| node.is_standalone_mirror)
+                / window_s,
             shard_core_usages,
             cpu_steal: results.cpu_steal,
             scheduling_lag_ms: measurements.scheduling_lag_ms.to_summary(),
@@ -279,9 +278,14 @@ impl Display for Report {
         let driver_core_usage: f64 = self.shard_core_usages.iter().sum();
         writeln!(
             formatter,
-            "cores: relays {:.2}, directory {:.2}, driver {driver_core_usage:.2}",
-            self.relay_core_usage, self.directory_core_usage
+            "cores: relays {:.2}, standalone mirrors {:.2}, directory {:.2}, driver {driver_core_usage:.2}",
+            self.relay_core_usage, self.standalone_mirror_core_usage, self.directory_core_usage
         )?;
+        let switch_counts =
+            self.nodes.iter().filter_map(|node| node.counters.get("vireo_mirror_switches_total"));
+        if let Some(switch_count) = switch_counts.copied().reduce(|sum, count| sum + count) {
+            writeln!(formatter, "mirror switches: {switch_count}")?;
+        }
         let CpuSteal { mean, worst_second } = self.cpu_steal;
         writeln!(
             formatter,

@@ -50,6 +50,18 @@ pub enum Fault {
     },
     /// Sends SIGKILL and empties the data directory.
     DiskErase,
+    /// Sends SIGSTOP and copies the data directory, and sends SIGCONT on removal.
+    DiskSnapshot {
+        /// Distinguishes the snapshots of one node.
+        snapshot_id: usize,
+    },
+    /// Sends SIGKILL and replaces the data directory with a snapshot, which this consumes.
+    DiskRollback {
+        /// That of an earlier [`Fault::DiskSnapshot`].
+        snapshot_id: usize,
+    },
+    /// Sends SIGKILL and empties the data directory. The node never starts again.
+    Destruction,
 }
 
 impl Fault {
@@ -94,6 +106,8 @@ pub enum Target {
     DirectoryLeader,
     /// The directory node with this index.
     DirectoryNode(usize),
+    /// The node with this index in [`Cluster::nodes`](vireo_cluster::Cluster::nodes).
+    Node(usize),
 }
 
 /// An injected fault.

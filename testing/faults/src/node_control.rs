@@ -1,19 +1,22 @@
 //! The effects of overlapping faults on one node's process, disk and clock.
 
 use std::{
+    fs,
+    path::PathBuf,
     process::ExitStatus,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use tokio::sync::Mutex;
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use tokio::{sync::Mutex, task::spawn_blocking};
 use vireo_cluster::{Node, Signal};
 
 use crate::{
     Fault,
     disk::{
-        files::{erase_directory, flip_random_bit},
+        files::{copy_directory, erase_directory, flip_random_bit},
         interface::Setting,
         preload::PreloadControl,
     },
@@ -85,10 +88,15 @@ impl NodeControl {
                 flip_random_bit(&self.node.data_directory, seed)?;
                 state.has_flipped_bit = true;
             }
-            Fault::DiskErase => {
-                self.stop_node(&mut state).await?;
-                erase_directory(&self.node.data_directory)?;
-                state.has_flipped_bit = false;
+            Fault::DiskErase | Fault::Destruction => self.erase_disk(&mut state).await?,
+            Fault::DiskRollback { snapshot_id } => {
+                self.erase_disk(&mut state).await?;
+                fs::rename(self.get_snapshot_path(snapshot_id), &self.node.data_directory)?;
+            }
+            Fault::DiskSnapshot { snapshot_id } => {
+                state.pause_count += 1;
+                self.node.send_signal(Signal::STOP)?;
+                self.write_snapshot(snapshot_id).await?;
             }
             Fault::ProcessPause => {
                 state.pause_count += 1;
@@ -104,15 +112,14 @@ impl NodeControl {
         let mut state = self.state.lock().await;
         self.change_setting(fault, -1)?;
         match fault {
-            Fault::ProcessKill | Fault::PowerLoss | Fault::BitFlip { .. } | Fault::DiskErase => {
-                state.stop_count -= 1
-            }
-            Fault::ProcessPause => state.pause_count -= 1,
+            Fault::ProcessKill
+            | Fault::PowerLoss
+            | Fault::BitFlip { .. }
+            | Fault::DiskErase
+            | Fault::DiskRollback { .. } => state.stop_count -= 1,
+            Fault::ProcessPause | Fault::DiskSnapshot { .. } => state.pause_count -= 1,
             Fault::DiskFull | Fault::FsyncFailure => state.disk_error_count -= 1,
-            Fault::Decommission => {
-                self.stop_node(&mut state).await?;
-                erase_directory(&self.node.data_directory)?;
-            }
+            Fault::Decommission => self.erase_disk(&mut state).await?,
             _ => return Ok(()),
         }
         self.resume_node(&mut state).await
@@ -164,6 +171,31 @@ impl NodeControl {
         state.stop_count += 1;
         state.is_ended_by_fault |= self.node.pid().is_some() || state.has_flipped_bit;
         self.node.kill().await
+    }
+
+    async fn erase_disk(&self, state: &mut FaultState) -> Result<()> {
+        self.stop_node(state).await?;
+        state.has_flipped_bit = false;
+        let data_directory = self.node.data_directory.clone();
+        spawn_blocking(move || erase_directory(&data_directory)).await?
+    }
+
+    /// Copies the data directory once all threads of the process, which was sent SIGSTOP, have stopped.
+    async fn write_snapshot(&self, snapshot_id: usize) -> Result<()> {
+        let (node, snapshot_path) = (self.node.clone(), self.get_snapshot_path(snapshot_id));
+        spawn_blocking(move || {
+            if let Some(process_id) = node.pid().and_then(|id| Pid::from_raw(id.cast_signed())) {
+                let options =
+                    WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+                waitid(WaitId::Pid(process_id), options)?;
+            }
+            copy_directory(&node.data_directory, &snapshot_path)
+        })
+        .await?
+    }
+
+    fn get_snapshot_path(&self, snapshot_id: usize) -> PathBuf {
+        self.node.root_directory.join(format!("snapshot-{snapshot_id}"))
     }
 
     /// Continues or starts the node, unless a fault still stops it.

@@ -82,21 +82,13 @@ impl Testbed {
 
     /// Applies `fault` to all `targets`, which form one side of a partition.
     pub async fn inject_fault(&self, fault: Fault, targets: &[Target]) -> Result<ActiveFault> {
-        let mut node_indices = Vec::new();
-        for &target in targets {
-            let nodes = self.resolve_target(target).await?;
-            ensure!(
-                nodes.iter().all(|node| node.is_local),
-                "{target:?} has a node on another host"
-            );
-            if fault == Fault::Decommission {
-                self.controls[self.get_node_index(find_leader(nodes).await?)].start_drain().await?;
+        let active = ActiveFault { fault, node_indices: self.list_node_indices(targets).await? };
+        if fault == Fault::Decommission {
+            for &target in targets {
+                let leader = find_leader(self.resolve_target(target).await?).await?;
+                self.controls[self.get_node_index(leader)].start_drain().await?;
             }
-            node_indices.extend(nodes.iter().map(|node| self.get_node_index(node)));
         }
-        node_indices.sort_unstable();
-        node_indices.dedup();
-        let active = ActiveFault { fault, node_indices };
         if fault.needs_network() {
             self.get_network()?.change_fault(&active, 1)?;
         }
@@ -105,6 +97,22 @@ impl Testbed {
         )
         .await?;
         Ok(active)
+    }
+
+    /// Returns the sorted indices in [`Cluster::nodes`] of the nodes that `targets` now denote.
+    pub async fn list_node_indices(&self, targets: &[Target]) -> Result<Vec<usize>> {
+        let mut node_indices = Vec::new();
+        for &target in targets {
+            let nodes = self.resolve_target(target).await?;
+            ensure!(
+                nodes.iter().all(|node| node.is_local),
+                "{target:?} has a node on another host"
+            );
+            node_indices.extend(nodes.iter().map(|node| self.get_node_index(node)));
+        }
+        node_indices.sort_unstable();
+        node_indices.dedup();
+        Ok(node_indices)
     }
 
     /// Ends a fault. A node that it stopped is started, but is not yet ready when this returns.
@@ -143,9 +151,12 @@ impl Testbed {
             Target::Directory | Target::DirectoryLeader | Target::DirectoryNode(_) => {
                 self.cluster.directory_nodes()
             }
+            Target::Node(index) => {
+                std::slice::from_ref(self.cluster.nodes().nth(index).with_context(describe_error)?)
+            }
         };
         match target {
-            Target::Relay(_) | Target::Directory => Ok(group),
+            Target::Relay(_) | Target::Directory | Target::Node(_) => Ok(group),
             Target::RelayLeader(_) | Target::DirectoryLeader => {
                 find_leader(group).await.map(std::slice::from_ref)
             }
@@ -181,8 +192,10 @@ fn create_controls(
         let nodes = relay.nodes.iter().enumerate();
         nodes.map(move |(node_index, node)| (node, spec.limits.get(index), node_index > 0))
     });
+    let mirrors = cluster.relays().iter().flat_map(|relay| &relay.standalone_mirrors);
+    let mirror_nodes = mirrors.map(|mirror| (&mirror.node, None, false));
     let (mut nodes, mut follower_indices) = (Vec::new(), Vec::new());
-    for (node, limits, is_follower) in directory_nodes.chain(relay_nodes) {
+    for (node, limits, is_follower) in directory_nodes.chain(relay_nodes).chain(mirror_nodes) {
         let limits = limits.filter(|_| node.is_local).copied().unwrap_or_default();
         let is_follower = is_follower && limits.has_fixed_leader;
         follower_indices.extend(is_follower.then_some(nodes.len()));
@@ -210,15 +223,13 @@ fn create_controls(
             options.environment = preload.insert(control).build_environment(library);
         }
         node.set_launch_options(options);
-        let is_replicated = !is_single_node_relay(cluster, node);
+        let is_replicated = has_raft_log(cluster, node);
         controls.push(NodeControl::new(node.clone(), is_replicated, preload, limits.memory_mib));
     }
     Ok(controls)
 }
 
-fn is_single_node_relay(cluster: &Cluster, node: &Arc<Node>) -> bool {
-    cluster
-        .relays()
-        .iter()
-        .any(|relay| matches!(&relay.nodes[..], [only] if Arc::ptr_eq(only, node)))
+fn has_raft_log(cluster: &Cluster, node: &Arc<Node>) -> bool {
+    let groups = cluster.relays().iter().map(|relay| &relay.nodes).filter(|nodes| nodes.len() > 1);
+    groups.flatten().chain(cluster.directory_nodes()).any(|other| Arc::ptr_eq(other, node))
 }

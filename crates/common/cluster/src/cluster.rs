@@ -13,6 +13,7 @@ use crate::{ClusterSpec, Metrics, Node, Signal, address::AddressAllocator, confi
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const COPIED_BYTES_METRIC: &str = "vireo_mirror_checkpoint_bytes_total";
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A directory and its relays. Dropping it kills all nodes.
@@ -38,6 +39,18 @@ pub struct Relay {
     pub peer_addresses: Vec<String>,
     /// The nodes.
     pub nodes: Vec<Arc<Node>>,
+    /// The mirrors in the relay's config.
+    pub standalone_mirrors: Vec<StandaloneMirror>,
+}
+
+/// A process of `vireo mirror run`.
+pub struct StandaloneMirror {
+    /// The mirror's public key.
+    pub id: RelayId,
+    /// The address that its relay dials.
+    pub address: String,
+    /// The process.
+    pub node: Arc<Node>,
 }
 
 impl Cluster {
@@ -60,10 +73,11 @@ impl Cluster {
         Ok(Self { federation, directory_nodes, relays, _allocator: allocator })
     }
 
-    /// Starts this machine's directory nodes, then its relay nodes, and waits until they are ready.
+    /// Starts this machine's directory nodes, mirrors and relay nodes, in this order, and waits until they are ready.
     pub async fn start(&self) -> Result<()> {
         let relay_nodes: Vec<_> = self.relay_nodes().cloned().collect();
-        for nodes in [&self.directory_nodes, &relay_nodes] {
+        let mirror_nodes: Vec<_> = self.mirror_nodes().cloned().collect();
+        for nodes in [&self.directory_nodes, &mirror_nodes, &relay_nodes] {
             let local_nodes: Vec<_> = nodes.iter().filter(|node| node.is_local).collect();
             local_nodes.iter().try_for_each(|node| node.start())?;
             for node in local_nodes {
@@ -73,23 +87,31 @@ impl Cluster {
         Ok(())
     }
 
-    /// Waits until each of this machine's relay nodes knows all other relays and, if it uses mirrors,
-    /// has a complete copy on another relay. A federation's only relay has it on the directory.
+    /// Waits until each relay node knows all other relays and, if it uses mirrors, has a complete
+    /// copy outside the directory. A federation's only relay may have it on the directory.
     pub async fn wait_until_mirrored(&self) -> Result<()> {
         let other_count = self.relays.len().saturating_sub(1) as f64;
-        let is_mirrored = |metrics: Metrics| {
+        let is_mirrored = |metrics: &Metrics| {
             let uses_mirrors =
                 metrics.samples.iter().any(|(name, _)| name == "vireo_mirror_protected");
             metrics.sum("vireo_known_relays") >= other_count
                 && (!uses_mirrors || metrics.sum("vireo_mirror_protected") == 1.0)
                 && (other_count == 0.0 || metrics.sum("vireo_mirror_last_resort") == 0.0)
         };
-        let deadline = Instant::now() + READY_TIMEOUT;
-        for node in self.relay_nodes().filter(|node| node.is_local) {
-            while !node.fetch_metrics().await.is_ok_and(is_mirrored) {
+        for node in self.relay_nodes() {
+            let (mut copied_bytes, mut progress_time) = (0.0, Instant::now());
+            loop {
+                match node.fetch_metrics().await {
+                    Ok(metrics) if is_mirrored(&metrics) => break,
+                    Ok(metrics) if metrics.sum(COPIED_BYTES_METRIC) > copied_bytes => {
+                        copied_bytes = metrics.sum(COPIED_BYTES_METRIC);
+                        progress_time = Instant::now();
+                    }
+                    _ => {}
+                }
                 ensure!(
-                    Instant::now() < deadline,
-                    "{} is not mirrored after {READY_TIMEOUT:?}:\n{}",
+                    progress_time.elapsed() < READY_TIMEOUT,
+                    "{} is not mirrored after {READY_TIMEOUT:?} without progress:\n{}",
                     node.name,
                     node.read_log_tail()
                 );
@@ -99,12 +121,12 @@ impl Cluster {
         Ok(())
     }
 
-    /// Stops the relays and then the directory with SIGTERM, and kills each node that does not exit in time.
+    /// Stops the relays and then the other nodes with SIGTERM, and kills each node that does not exit in time.
     pub async fn stop(&self) -> Result<()> {
         let relay_results = join_all(self.relay_nodes().map(|node| stop_node(node))).await;
-        let directory_results =
-            join_all(self.directory_nodes.iter().map(|node| stop_node(node))).await;
-        relay_results.into_iter().chain(directory_results).collect()
+        let other_nodes = self.directory_nodes.iter().chain(self.mirror_nodes());
+        let other_results = join_all(other_nodes.map(|node| stop_node(node))).await;
+        relay_results.into_iter().chain(other_results).collect()
     }
 
     /// Returns the federation's public description.
@@ -122,9 +144,13 @@ impl Cluster {
         &self.relays
     }
 
-    /// Returns the directory nodes, followed by the nodes of each relay.
+    /// Returns the directory nodes, then the nodes of each relay, then the standalone mirrors.
     pub fn nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
-        self.directory_nodes.iter().chain(self.relay_nodes())
+        self.directory_nodes.iter().chain(self.relay_nodes()).chain(self.mirror_nodes())
+    }
+
+    fn mirror_nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
+        self.relays.iter().flat_map(|relay| &relay.standalone_mirrors).map(|mirror| &mirror.node)
     }
 
     fn relay_nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
@@ -232,6 +258,7 @@ fn create_relay(
         .map(|host_index| allocator.allocate_node(host_index))
         .collect::<Result<Vec<_>>>()?;
     let key = derive_key(spec, &format!("relay-{relay_index}"));
+    let standalone_mirrors = create_mirrors(spec, relay_index, key.to_id(), federation, allocator)?;
     let (mut nodes, mut peer_addresses) = (Vec::new(), Vec::new());
     for (index, addresses) in group.iter().enumerate() {
         let mut node = Node::new(
@@ -242,14 +269,44 @@ fn create_relay(
             addresses,
         );
         let peer_listener = allocator.allocate_listener(relay.host_index + index)?;
-        let config = config::build_relay_config(relay, &group, index, &peer_listener);
+        let config =
+            config::build_relay_config(relay, &group, index, &peer_listener, &standalone_mirrors);
         config::write_node_files(&node, &config, &key, federation, index == 0 && group.len() > 1)?;
         peer_addresses.push(peer_listener.advertised_address.clone());
         node.listeners.push(peer_listener);
         nodes.push(Arc::new(node));
     }
     let urls: Vec<_> = group.iter().map(config::format_client_url).collect();
-    Ok(Relay { id: key.to_id(), key, url: urls[0].clone(), urls, peer_addresses, nodes })
+    Ok(Relay {
+        id: key.to_id(),
+        key,
+        url: urls[0].clone(),
+        urls,
+        peer_addresses,
+        nodes,
+        standalone_mirrors,
+    })
+}
+
+fn create_mirrors(
+    spec: &ClusterSpec,
+    relay_index: usize,
+    relay_id: RelayId,
+    federation: &FederationInfo,
+    allocator: &mut AddressAllocator,
+) -> Result<Vec<StandaloneMirror>> {
+    let mut mirrors = Vec::new();
+    for (index, &host_index) in spec.relays[relay_index].mirror_host_indices.iter().enumerate() {
+        let addresses = allocator.allocate_node(host_index)?;
+        let suffix = format!("{relay_index}-{index}");
+        let node = Node::new(&spec.binary, &spec.root_directory, "mirror", &suffix, &addresses);
+        let key = derive_key(spec, &node.name);
+        let config = config::build_mirror_config(&addresses, relay_id);
+        config::write_node_files(&node, &config, &key, federation, false)?;
+        let address = addresses.service.advertised_address;
+        mirrors.push(StandaloneMirror { id: key.to_id(), address, node: Arc::new(node) });
+    }
+    Ok(mirrors)
 }
 
 fn derive_key(spec: &ClusterSpec, name: &str) -> SecretKey {

@@ -5,10 +5,10 @@ use std::fs;
 use anyhow::Result;
 use humantime::format_duration;
 use toml::{Table, Value, toml};
-use vireo_protocol::{FederationInfo, SecretKey};
+use vireo_protocol::{FederationInfo, RelayId, SecretKey};
 use vireo_replication::{Bootstrap, request_bootstrap};
 
-use crate::{ClusterSpec, Listener, Node, RelaySpec, address::NodeAddresses};
+use crate::{ClusterSpec, Listener, Node, RelaySpec, StandaloneMirror, address::NodeAddresses};
 
 const KEY_FILE_NAME: &str = "node.key";
 const FEDERATION_FILE_NAME: &str = "federation.toml";
@@ -76,6 +76,7 @@ pub(crate) fn build_relay_config(
     group: &[NodeAddresses],
     index: usize,
     peer_listener: &Listener,
+    mirrors: &[StandaloneMirror],
 ) -> Table {
     let addresses = &group[index];
     let mut peers = toml! { allow_private_addresses = true };
@@ -105,7 +106,31 @@ pub(crate) fn build_relay_config(
         config
             .insert("replication".into(), build_replication_section(group, index, "voter").into());
     }
+    if !mirrors.is_empty() {
+        let tables = Vec::from_iter(mirrors.iter().map(|mirror| {
+            toml! {
+                id = (mirror.id.to_string())
+                address = (mirror.address.clone())
+            }
+        }));
+        config.extend(toml! { mirror.standalone = tables });
+    }
     merge_tables(&mut config, relay.config_overrides.clone());
+    config
+}
+
+pub(crate) fn build_mirror_config(addresses: &NodeAddresses, relay: RelayId) -> Table {
+    let mut config = toml! {
+        key_file = KEY_FILE_NAME
+        federation_file = FEDERATION_FILE_NAME
+        data_directory = "data"
+        listen = (addresses.service.listen_address.to_string())
+        relays = [(relay.to_string())]
+
+        [metrics]
+        listen = (addresses.metrics.listen_address.to_string())
+    };
+    config.extend(build_source_address_key(addresses));
     config
 }
 

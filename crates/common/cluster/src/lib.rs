@@ -15,7 +15,7 @@ mod spec;
 mod usage;
 
 pub use address::Listener;
-pub use cluster::{Cluster, Relay, find_leader};
+pub use cluster::{Cluster, Relay, StandaloneMirror, find_leader};
 pub use files::replace_file;
 pub use metrics::Metrics;
 pub use node::{LaunchOptions, Node};

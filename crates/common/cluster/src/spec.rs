@@ -73,13 +73,20 @@ pub struct RelaySpec {
     pub replica_count: usize,
     /// Host of the first node. Further nodes run on the following hosts, cyclically.
     pub host_index: usize,
+    /// The host of each of the relay's standalone mirrors.
+    pub mirror_host_indices: Vec<usize>,
     /// TOML that is merged into the config of each node.
     pub config_overrides: toml::Table,
 }
 
 impl Default for RelaySpec {
     fn default() -> Self {
-        Self { replica_count: 1, host_index: 0, config_overrides: toml::Table::new() }
+        Self {
+            replica_count: 1,
+            host_index: 0,
+            mirror_host_indices: Vec::new(),
+            config_overrides: toml::Table::new(),
+        }
     }
 }
 

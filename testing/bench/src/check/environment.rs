@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use crate::records::MoveRecord;
 use crate::schedule::{AccountIndex, Schedule};
 use crate::time::{SECOND, Time};
-use crate::workload::{FaultKind, ScheduledFault, Scope};
+use crate::workload::{ScheduledFault, Scope};
 
 const MOVE_LOOKBEHIND: Time = 10 * SECOND;
 const FAULT_LOOKBEHIND: Time = 30 * SECOND;
@@ -76,10 +76,10 @@ impl<'a> Environment<'a> {
         self.find_decommission(account).is_some() && !self.schedule.has_standby_policy(account)
     }
 
-    /// Returns the decommission of the last recorded home of `account`.
+    /// Returns the decommission or destruction of the last recorded home of `account`.
     pub fn find_decommission(&self, account: AccountIndex) -> Option<&ScheduledFault<'a>> {
         self.faults.iter().find(|fault| {
-            fault.entry.kind == FaultKind::Decommission
+            fault.entry.kind.destroys_relay()
                 && fault.affects_relay(self.get_home(account, Time::MAX))
         })
     }

@@ -8,7 +8,8 @@ use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 use vireo_faults::{Fault, Target, Testbed};
 
-use crate::time::{Clock, to_seconds};
+use super::mirrors::MirrorTracker;
+use crate::time::{Clock, from_seconds, to_seconds};
 use crate::workload::{FaultKind, FaultTarget, ScheduledFault, Workload};
 
 /// One fault occurrence as it was applied.
@@ -18,8 +19,12 @@ pub struct FaultReport {
     pub kind: FaultKind,
     pub target: FaultTarget,
     pub relays: Vec<usize>,
+    /// The names of the nodes that the target denoted.
+    pub nodes: Vec<String>,
     pub applied_at_s: Option<f64>,
     pub removed_at_s: Option<f64>,
+    /// When the nodes whose data the fault deleted were ready again.
+    pub restored_at_s: Option<f64>,
     /// Why the fault could not be applied or removed.
     pub error: Option<String>,
 }
@@ -31,39 +36,118 @@ pub async fn run_faults(
     clock: Clock,
     drain_ended: &CancellationToken,
 ) -> Vec<FaultReport> {
-    let run_fault = async |fault: ScheduledFault<'_>| {
+    let mirrors = MirrorTracker::new(workload, testbed.cluster());
+    let runner = FaultRunner { testbed, mirrors, clock, drain_ended };
+    let faults = workload.schedule_faults().into_iter().filter(|fault| !fault.entry.manual);
+    join_all(faults.enumerate().map(|(index, fault)| runner.run_fault(fault, index))).await
+}
+
+struct FaultRunner<'a> {
+    testbed: &'a Testbed,
+    mirrors: MirrorTracker<'a>,
+    clock: Clock,
+    drain_ended: &'a CancellationToken,
+}
+
+impl FaultRunner<'_> {
+    async fn run_fault(&self, fault: ScheduledFault<'_>, fault_index: usize) -> FaultReport {
         let mut report = FaultReport {
             name: fault.entry.name.clone(),
             kind: fault.entry.kind,
             target: fault.entry.target,
             relays: fault.relays.clone(),
+            nodes: Vec::new(),
             applied_at_s: None,
             removed_at_s: None,
+            restored_at_s: None,
             error: None,
         };
-        let result: Result<()> = async {
-            drain_ended
-                .run_until_cancelled(clock.sleep_until(fault.start))
-                .await
-                .context("start_s is after the end of the drain")?;
-            let active = testbed.inject_fault(convert_fault(&fault), &list_targets(&fault)).await?;
-            report.applied_at_s = Some(to_seconds(clock.now()));
-            drain_ended.run_until_cancelled(clock.sleep_until(fault.end)).await;
-            testbed.remove_fault(active).await?;
-            report.removed_at_s = Some(to_seconds(clock.now()));
-            Ok(())
-        }
-        .await;
+        let result = self.apply_and_remove(&fault, fault_index, &mut report).await;
         FaultReport { error: result.err().map(|error| format!("{error:#}")), ..report }
-    };
-    let faults = workload.schedule_faults().into_iter().filter(|fault| !fault.entry.manual);
-    join_all(faults.map(run_fault)).await
+    }
+
+    async fn apply_and_remove(
+        &self,
+        fault: &ScheduledFault<'_>,
+        snapshot_id: usize,
+        report: &mut FaultReport,
+    ) -> Result<()> {
+        let Self { testbed, mirrors, clock, drain_ended } = self;
+        let snapshot_age = fault.entry.snapshot_age_s.map(from_seconds);
+        let find_nodes = async {
+            clock.sleep_until(fault.start - snapshot_age.unwrap_or_default()).await;
+            testbed.list_node_indices(&self.list_targets(fault).await?).await
+        };
+        let node_indices = drain_ended
+            .run_until_cancelled(find_nodes)
+            .await
+            .context("the drain ended before start_s, or before the target was known")??;
+        let nodes = node_indices.iter().filter_map(|&index| testbed.cluster().nodes().nth(index));
+        report.nodes = nodes.map(|node| node.name.clone()).collect();
+        let targets = match fault.entry.kind {
+            FaultKind::Decommission => self.list_targets(fault).await?,
+            _ => node_indices.iter().copied().map(Target::Node).collect(),
+        };
+        if snapshot_age.is_some() {
+            let pause = testbed.inject_fault(Fault::DiskSnapshot { snapshot_id }, &targets).await?;
+            testbed.remove_fault(pause).await?;
+        }
+        let wait_for_start = async {
+            clock.sleep_until(fault.start).await;
+            match fault.entry.kind.deletes_data() {
+                true => Some(mirrors.wait_for_other_copies(&node_indices).await),
+                false => None,
+            }
+        };
+        let loss = drain_ended
+            .run_until_cancelled(wait_for_start)
+            .await
+            .context("the drain ended before all data of the target had another copy")?;
+        let delay = if loss.is_some() { clock.now() - fault.start } else { 0 };
+        let active = testbed.inject_fault(convert_fault(fault, snapshot_id), &targets).await?;
+        report.applied_at_s = Some(to_seconds(clock.now()));
+        drain_ended.run_until_cancelled(clock.sleep_until(fault.end + delay)).await;
+        testbed.remove_fault(active).await?;
+        report.removed_at_s = Some(to_seconds(clock.now()));
+        if let Some(loss) = loss.filter(|_| !fault.entry.kind.destroys_relay()) {
+            let restored = drain_ended.run_until_cancelled(loss.wait_until_restored()).await;
+            report.restored_at_s = restored.map(|()| to_seconds(clock.now()));
+        }
+        Ok(())
+    }
+
+    async fn list_targets(&self, fault: &ScheduledFault<'_>) -> Result<Vec<Target>> {
+        let relays = fault.relays.iter().copied();
+        Ok(match (fault.entry.target, fault.entry.node_index) {
+            (FaultTarget::Relay, None) => relays.map(Target::Relay).collect(),
+            (FaultTarget::Relay, Some(node)) => {
+                relays.map(|relay| Target::RelayNode(relay, node)).collect()
+            }
+            (FaultTarget::RelayLeader, _) => relays.map(Target::RelayLeader).collect(),
+            (FaultTarget::Directory, node) => {
+                vec![node.map_or(Target::Directory, Target::DirectoryNode)]
+            }
+            (FaultTarget::DirectoryLeader, _) => vec![Target::DirectoryLeader],
+            (target @ (FaultTarget::Mirror | FaultTarget::RelayAndMirror), mirror_index) => {
+                let mut targets = Vec::new();
+                for relay in relays {
+                    let mirrors = self.mirrors.find_mirrors(relay, mirror_index).await?;
+                    targets.extend(mirrors.into_iter().map(Target::Node));
+                    if target == FaultTarget::RelayAndMirror {
+                        targets.push(Target::Relay(relay));
+                    }
+                }
+                targets
+            }
+        })
+    }
 }
 
-/// Returns the testbed's form of `fault`.
-pub fn convert_fault(fault: &ScheduledFault<'_>) -> Fault {
+/// Returns the testbed's form of `fault`. A rollback goes to the snapshot `snapshot_id`.
+pub fn convert_fault(fault: &ScheduledFault<'_>, snapshot_id: usize) -> Fault {
     let entry = fault.entry;
     match entry.kind {
+        FaultKind::Partition if entry.target == FaultTarget::Mirror => Fault::MirrorPartition,
         FaultKind::Partition => Fault::Partition,
         FaultKind::OutboundPartition => Fault::OutboundPartition,
         FaultKind::ProcessKill => Fault::ProcessKill,
@@ -84,20 +168,8 @@ pub fn convert_fault(fault: &ScheduledFault<'_>) -> Fault {
         FaultKind::FsyncFailure => Fault::FsyncFailure,
         FaultKind::BitFlip => Fault::BitFlip { seed: fault.start.cast_unsigned() },
         FaultKind::DiskErase => Fault::DiskErase,
-    }
-}
-
-fn list_targets(fault: &ScheduledFault<'_>) -> Vec<Target> {
-    let relays = fault.relays.iter().copied();
-    match (fault.entry.target, fault.entry.node_index) {
-        (FaultTarget::Relay, None) => relays.map(Target::Relay).collect(),
-        (FaultTarget::Relay, Some(node)) => {
-            relays.map(|relay| Target::RelayNode(relay, node)).collect()
-        }
-        (FaultTarget::RelayLeader, _) => relays.map(Target::RelayLeader).collect(),
-        (FaultTarget::Directory, node) => {
-            vec![node.map_or(Target::Directory, Target::DirectoryNode)]
-        }
-        (FaultTarget::DirectoryLeader, _) => vec![Target::DirectoryLeader],
+        FaultKind::DiskRollback => Fault::DiskRollback { snapshot_id },
+        FaultKind::MirrorPartition => Fault::MirrorPartition,
+        FaultKind::Destruction => Fault::Destruction,
     }
 }

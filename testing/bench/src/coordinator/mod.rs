@@ -2,6 +2,7 @@
 
 mod counters;
 mod faults;
+mod mirrors;
 mod monitor;
 mod shards;
 mod steal;
@@ -24,7 +25,7 @@ use crate::phases::Layout;
 use crate::preload::PreloadedHistory;
 use crate::report::{Report, RunResults, create_file};
 use crate::time::{Clock, MILLISECOND, SECOND, Time, from_seconds, to_seconds};
-use crate::workload::{FaultKind, Workload};
+use crate::workload::Workload;
 
 /// From the announcement of the start time to that time.
 const START_DELAY: Time = SECOND;
@@ -189,6 +190,7 @@ impl Coordinator<'_> {
         );
         self.wait_for_empty_outboxes().await?;
         let cluster = self.testbed.cluster();
+        cluster.wait_until_mirrored().await?;
         let relays = cluster.relays().iter().map(|relay| relay.id).collect();
         self.log_phase(&format!("registering {} accounts", self.workload.accounts.count));
         let setup_time = vireo_protocol::Timestamp::now();
@@ -206,6 +208,7 @@ impl Coordinator<'_> {
         self.log_phase("sending preload messages");
         self.run_step(&()).await?;
         self.wait_for_empty_outboxes().await?;
+        cluster.wait_until_mirrored().await?;
         self.log_phase("connecting devices");
         self.run_step(&()).await?;
         self.log_phase("synchronizing clocks");
@@ -234,9 +237,9 @@ impl Coordinator<'_> {
     async fn run_drain(&mut self, clock: Clock) -> Result<(Time, bool)> {
         let faults = self.workload.schedule_faults();
         let exists = |relay| {
-            !faults.iter().any(|fault| {
-                fault.entry.kind == FaultKind::Decommission && fault.affects_relay(relay)
-            })
+            !faults
+                .iter()
+                .any(|fault| fault.entry.kind.destroys_relay() && fault.affects_relay(relay))
         };
         let deadline = self.workload.get_duration() + from_seconds(self.workload.drain_timeout_s);
         let last_fault_end = faults.iter().map(|fault| fault.end).max().unwrap_or_default();

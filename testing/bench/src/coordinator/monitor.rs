@@ -23,8 +23,9 @@ const OUTBOX_METRIC: &str = "vireo_outbox_messages";
 #[derive(Default, Serialize)]
 pub struct NodeReport {
     pub name: String,
-    /// The node's relay; `None` for a directory node.
+    /// The node's relay; `None` for a directory node or a standalone mirror.
     pub relay: Option<usize>,
+    pub is_standalone_mirror: bool,
     /// CPU time between the end of the warmup and the end of the load phase.
     pub cpu_time_s: f64,
     /// Includes setup, but not the audit.
@@ -63,10 +64,18 @@ pub async fn monitor_nodes(
     let relays = cluster.relays().iter().enumerate();
     let relay_nodes =
         relays.flat_map(|(index, relay)| relay.nodes.iter().map(move |node| (node, Some(index))));
+    let mirrors = cluster.relays().iter().flat_map(|relay| &relay.standalone_mirrors);
+    let nodes = directory_nodes.chain(relay_nodes).map(|(node, relay)| (node, relay, false));
+    let nodes = nodes.chain(mirrors.map(|mirror| (&mirror.node, None, true)));
     let window = [from_seconds(workload.warmup_s), workload.get_duration()];
     let mut tasks = JoinSet::new();
-    for (index, (node, relay)) in directory_nodes.chain(relay_nodes).enumerate() {
-        let report = NodeReport { name: node.name.clone(), relay, ..NodeReport::default() };
+    for (index, (node, relay, is_standalone_mirror)) in nodes.enumerate() {
+        let report = NodeReport {
+            name: node.name.clone(),
+            relay,
+            is_standalone_mirror,
+            ..NodeReport::default()
+        };
         let monitor = Monitor { node: node.clone(), report, counters: Counters::default() };
         // Distinct intervals keep hundreds of nodes from being scraped at the same moment.
         let interval = if index < DETAILED_NODE_COUNT {

@@ -16,6 +16,8 @@ use crate::workload::{Network, SITE_COUNT, Workload, get_relay_value};
 const CONNECTIONS_PER_PROXY: usize = 5_000;
 /// One proxy process forwards the four hops of this many messages a second.
 const MESSAGE_RATE_PER_PROXY: f64 = 5_000.0;
+/// A relay with at least this core limit gets standalone mirrors.
+const STANDALONE_MIRROR_CORE_COUNT: usize = 4;
 
 /// Starts the nodes that belong on this machine: all of them without `--hosts`, otherwise those
 /// of `local_host`.
@@ -36,9 +38,15 @@ pub async fn start_testbed(
     cluster.delivery_window = Duration::from_secs_f64(workload.relays.delivery_window_s);
     cluster.directory_voter_count = workload.directory.voter_count;
     cluster.directory_read_replica_count = workload.directory.read_replica_count;
+    cluster.directory_config_overrides.extend(workload.directory.config.clone());
     for (index, relay) in cluster.relays.iter_mut().enumerate() {
         relay.replica_count = get_relay_value(&workload.relays.replica_counts, index).unwrap_or(1);
         relay.config_overrides = workload.relays.config.clone();
+        if get_relay_value(&workload.relays.core_limits, index)
+            >= Some(STANDALONE_MIRROR_CORE_COUNT)
+        {
+            relay.mirror_host_indices = vec![0; workload.get_mirror_count(index)];
+        }
     }
     let limits = workload.get_relay_shares().into_iter().enumerate().map(|(index, load_weight)| {
         ResourceLimits {
@@ -50,7 +58,8 @@ pub async fn start_testbed(
     });
     let mut spec = TestbedSpec { cluster, limits: limits.collect(), network: None, preload: false };
     if arguments.hosts.is_empty() {
-        let faults: Vec<_> = workload.schedule_faults().iter().map(convert_fault).collect();
+        let faults: Vec<_> =
+            workload.schedule_faults().iter().map(|fault| convert_fault(fault, 0)).collect();
         spec.preload = faults.iter().any(|fault| fault.needs_preload());
         if workload.network != Network::default()
             || faults.iter().any(|fault| fault.needs_network())
@@ -61,7 +70,12 @@ pub async fn start_testbed(
                 arguments: vec!["proxy".into()],
                 process_count,
             };
-            spec.network = Some(NetworkSpec { proxy, ..NetworkSpec::default() });
+            spec.network = Some(NetworkSpec {
+                proxy,
+                site_round_trips: convert_site_round_trips(&workload.network),
+                delays_only_mirror_links: true,
+                ..NetworkSpec::default()
+            });
         }
     } else {
         assign_hosts(&mut spec.cluster, workload, arguments, local_host)?;
@@ -69,14 +83,21 @@ pub async fn start_testbed(
     Testbed::start(spec).await.context("cannot start the federation")
 }
 
-/// Applies the round trips of `network`, which setup runs without.
+/// Applies the round trips of `network`. During setup, only mirror connections have them.
 pub fn apply_round_trips(testbed: &Testbed, network: &Network) -> Result<()> {
     if *network == Network::default() {
         return Ok(());
     }
-    let convert = |round_trip_ms: f64| Duration::from_secs_f64(round_trip_ms / 1000.0);
-    let site_round_trips = network.site_round_trip_ms.map(|row| row.map(convert).to_vec());
-    testbed.set_round_trips(&site_round_trips, convert(network.client_round_trip_ms))
+    let client_round_trip = convert_round_trip(network.client_round_trip_ms);
+    testbed.set_round_trips(&convert_site_round_trips(network), client_round_trip)
+}
+
+fn convert_site_round_trips(network: &Network) -> Vec<Vec<Duration>> {
+    network.site_round_trip_ms.map(|row| row.map(convert_round_trip).to_vec()).to_vec()
+}
+
+fn convert_round_trip(round_trip_ms: f64) -> Duration {
+    Duration::from_secs_f64(round_trip_ms / 1000.0)
 }
 
 fn count_proxy_processes(workload: &Workload) -> usize {
@@ -117,12 +138,19 @@ fn assign_hosts(
         arguments.hosts.len(),
     )) {
         relay.host_index = host_index;
+        let mirror_hosts = list_next_hosts_in_site(host_index, arguments.hosts.len());
+        relay.mirror_host_indices = mirror_hosts.take(relay.mirror_host_indices.len()).collect();
     }
     cluster.key_seed = Sha256::digest(arguments.key_seed.as_deref().unwrap_or_default()).into();
     let local_host_index = local_host.map(find_host).transpose()?;
     cluster.placement =
         Placement::Hosts { hosts, local_host_index, first_port: arguments.first_port };
     Ok(())
+}
+
+/// Returns the hosts of the site of `host`, cyclically, starting after `host`.
+fn list_next_hosts_in_site(host: usize, host_count: usize) -> impl Iterator<Item = usize> {
+    (host % SITE_COUNT..host_count).step_by(SITE_COUNT).cycle().skip(host / SITE_COUNT + 1)
 }
 
 /// Returns for each relay the least loaded host of its site.
@@ -152,6 +180,12 @@ fn balance_relays(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn mirrors_go_to_other_hosts_of_the_site_if_it_has_any() {
+        let list_hosts = |host| Vec::from_iter(list_next_hosts_in_site(host, 6).take(2));
+        assert_eq!([0, 5, 2].map(list_hosts), [[4, 0], [1, 5], [2, 2]]);
+    }
 
     #[test]
     fn relays_go_to_the_least_loaded_host_of_their_site() {

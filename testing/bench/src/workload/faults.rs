@@ -17,13 +17,15 @@ pub struct ScheduledFault<'a> {
 }
 
 impl ScheduledFault<'_> {
-    /// Returns whether the fault affects `relay`. A fault on the directory affects every relay.
+    /// Returns whether the fault affects `relay`. A fault on the directory affects every relay, and
+    /// so does one on a mirror, which any relay may be.
     pub fn affects_relay(&self, relay: usize) -> bool {
-        self.relays.is_empty() || self.relays.binary_search(&relay).is_ok()
+        !matches!(self.entry.target, FaultTarget::Relay | FaultTarget::RelayLeader)
+            || self.relays.binary_search(&relay).is_ok()
     }
 
-    /// Returns whether the active interval is outage time. A fault on the directory or on one
-    /// node of a relay is not, because the system is expected to tolerate it.
+    /// Returns whether the active interval is outage time. A fault on the directory, on a mirror or
+    /// on one node of a relay is not, because the system is expected to tolerate it.
     pub fn is_outage(&self) -> bool {
         use FaultKind::*;
         self.entry.target == FaultTarget::Relay
@@ -37,6 +39,18 @@ impl ScheduledFault<'_> {
                     | ProcessPause
                     | LookupOutage
             )
+    }
+}
+
+impl FaultKind {
+    /// Returns whether the relay no longer exists after the fault.
+    pub fn destroys_relay(self) -> bool {
+        matches!(self, Self::Decommission | Self::Destruction)
+    }
+
+    /// Returns whether the fault deletes synced data, of which another node needs a copy.
+    pub fn deletes_data(self) -> bool {
+        matches!(self, Self::DiskErase | Self::DiskRollback | Self::Destruction)
     }
 }
 

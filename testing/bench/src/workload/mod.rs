@@ -12,6 +12,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 pub use faults::ScheduledFault;
 pub use schema::*;
+use vireo_protocol::mirror::MAX_MIRROR_COUNT;
 
 use crate::time::{MILLISECOND, Time, from_seconds};
 
@@ -73,6 +74,16 @@ impl Workload {
             .map(|index| ((index + 1) as f64).powf(-self.relays.size_zipf_exponent));
         let scale = (1.0 - largest.unwrap_or_default()) / weights.clone().sum::<f64>();
         largest.into_iter().chain(weights.map(|weight| weight * scale)).collect()
+    }
+
+    /// Returns the number of mirrors of `relay`.
+    pub fn get_mirror_count(&self, relay: usize) -> usize {
+        let get_key = |key: &str| self.relays.config.get("mirror")?.get(key);
+        let is_enabled = get_key("enabled").and_then(toml::Value::as_bool).unwrap_or(true);
+        let is_replicated = get_relay_value(&self.relays.replica_counts, relay) > Some(1);
+        let count = get_key("count").and_then(toml::Value::as_integer).unwrap_or(1);
+        // The relay refuses a count outside of this range, and names the key.
+        if is_enabled && !is_replicated { (count as usize).clamp(1, MAX_MIRROR_COUNT) } else { 0 }
     }
 
     /// Returns the destinations of a `[[moves]]` entry with their weights.

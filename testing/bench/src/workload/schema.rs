@@ -74,11 +74,12 @@ pub struct Preload {
 pub struct Directory {
     pub voter_count: usize,
     pub read_replica_count: usize,
+    pub config: toml::Table,
 }
 
 impl Default for Directory {
     fn default() -> Self {
-        Self { voter_count: 3, read_replica_count: 0 }
+        Self { voter_count: 3, read_replica_count: 0, config: toml::Table::new() }
     }
 }
 
@@ -277,6 +278,7 @@ pub struct Fault {
     pub offset_ms: Option<i64>,
     pub bandwidth_mbit_s: Option<f64>,
     pub sync_delay_ms: Option<f64>,
+    pub snapshot_age_s: Option<f64>,
     pub relay_count: Option<usize>,
     #[serde(default = "get_one")]
     pub repeat_count: usize,
@@ -295,6 +297,8 @@ pub enum FaultTarget {
     RelayLeader,
     Directory,
     DirectoryLeader,
+    Mirror,
+    RelayAndMirror,
 }
 
 /// `kind` of a fault.
@@ -315,6 +319,9 @@ pub enum FaultKind {
     FsyncFailure,
     BitFlip,
     DiskErase,
+    DiskRollback,
+    MirrorPartition,
+    Destruction,
 }
 
 /// `[[criteria]]`

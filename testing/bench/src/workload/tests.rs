@@ -73,12 +73,29 @@ fn refuses_fields_that_would_be_ignored_or_disable_the_audit() {
         (FAULT, "kind = 'decommission'\ntarget = 'directory'", "requires target"),
         (FAULT, "kind = 'decommission'\nrelay_range = [0, 0]\nnode_index = 0", "no node_index"),
         (FAULT, "kind = 'partition'\nrelay_range = [0, 1]\nrelay_count = 3", "relay_count is 3"),
+        (FAULT, "kind = 'destruction'\ntarget = 'mirror'\nrelay_range = [0, 0]", "requires target"),
+        (FAULT, "kind = 'disk_rollback'\nrelay_range = [0, 0]", "snapshot_age_s is required"),
+        (
+            FAULT,
+            "kind = 'disk_rollback'\nrelay_range = [0, 0]\nsnapshot_age_s = 2",
+            "snapshot_age_s is 2",
+        ),
         (CRITERION, "metric = 'expired'\ncohorts = ['default']", "cohorts is not allowed"),
         (CRITERION, "metric = 'catch_up_ms'\nstreams = ['direct']", "streams is not allowed"),
     ] {
         let error =
             Workload::parse(&format!("{SMOKE_WORKLOAD}\n{table}\n{keys}"), 1.0).unwrap_err();
         assert!(format!("{error:#}").contains(expected), "{keys}: {error:#}");
+    }
+}
+
+#[test]
+fn mirror_count_follows_the_relay_config_and_is_zero_for_replicated_relays() {
+    for (config, expected) in [("", 1), ("mirror.count = 2", 2), ("mirror.enabled = false", 0)] {
+        let text = format!("{SMOKE_WORKLOAD}\n[relays.config]\n{config}");
+        let mut workload = Workload::parse(&text, 1.0).unwrap();
+        workload.relays.replica_counts = vec![3, 1];
+        assert_eq!([0, 1].map(|relay| workload.get_mirror_count(relay)), [0, expected], "{config}");
     }
 }
 

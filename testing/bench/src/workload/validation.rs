@@ -215,12 +215,12 @@ fn validate_device_event(workload: &Workload, event: &DeviceEvent) -> Result<()>
 fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
     ensure!(
         fault.relay_range.is_some()
-            == matches!(fault.target, FaultTarget::Relay | FaultTarget::RelayLeader),
+            != matches!(fault.target, FaultTarget::Directory | FaultTarget::DirectoryLeader),
         "relay_range is required for a relay target and not allowed for a directory target"
     );
     ensure!(
         fault.node_index.is_none()
-            || matches!(fault.target, FaultTarget::Relay | FaultTarget::Directory),
+            || !matches!(fault.target, FaultTarget::RelayLeader | FaultTarget::DirectoryLeader),
         "node_index is not allowed for a leader target"
     );
     ensure!(
@@ -229,9 +229,9 @@ fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
     );
     // The audit skips the accounts of every relay that a decommission affects.
     ensure!(
-        fault.kind != FaultKind::Decommission
+        !fault.kind.destroys_relay()
             || (fault.target == FaultTarget::Relay && fault.node_index.is_none()),
-        "kind \"decommission\" requires target \"relay\" and no node_index"
+        "kind \"decommission\" requires target \"relay\" and no node_index, and so does kind \"destruction\""
     );
     check_relay_range(workload, "relay_range", fault.relay_range)?;
     check_value("start_s", fault.start_s, 0.0..=MAX_TIME_S)?;
@@ -257,6 +257,12 @@ fn validate_fault_parameters(fault: &Fault) -> Result<()> {
             "bandwidth_limit",
         ),
         ("sync_delay_ms", fault.sync_delay_ms.is_some(), FaultKind::SlowDisk, "slow_disk"),
+        (
+            "snapshot_age_s",
+            fault.snapshot_age_s.is_some(),
+            FaultKind::DiskRollback,
+            "disk_rollback",
+        ),
     ] {
         ensure!(
             is_set == (fault.kind == kind),
@@ -268,6 +274,7 @@ fn validate_fault_parameters(fault: &Fault) -> Result<()> {
         fault.offset_ms.unwrap_or_default() as f64,
         -1e4 * YEAR_S..=1e4 * YEAR_S,
     )?;
+    check_value("snapshot_age_s", fault.snapshot_age_s.unwrap_or_default(), 0.0..=fault.start_s)?;
     check_value("bandwidth_mbit_s", fault.bandwidth_mbit_s.unwrap_or(1.0), 0.001..=1e6)?;
     check_value("sync_delay_ms", fault.sync_delay_ms.unwrap_or_default(), 0.0..=1e6)
 }

@@ -20,10 +20,13 @@ use crate::{ActiveFault, Fault};
 #[derive(Clone, Debug, Default)]
 pub struct NetworkSpec {
     /// Square matrix of round trips between sites, or empty for no delay. Relay `i` and directory
-    /// node `i` are in site `i` modulo the site count.
+    /// node `i` are in site `i` modulo the site count. A standalone mirror is in its relay's site.
     pub site_round_trips: Vec<Vec<Duration>>,
     /// Round trip between a device and any node.
     pub client_round_trip: Duration,
+    /// Whether only mirror connections are delayed until the round trips are next set. Relays then
+    /// choose their mirrors by distance, while all other traffic is fast.
+    pub delays_only_mirror_links: bool,
     /// Where the proxy runs.
     pub proxy: ProxyPlacement,
 }
@@ -53,6 +56,10 @@ impl Network {
             .collect();
         for (relay_index, relay) in cluster.relays().iter().enumerate() {
             endpoints.extend(relay.nodes.iter().map(|_| Endpoint::Relay { relay_index }));
+        }
+        for (relay_index, relay) in cluster.relays().iter().enumerate() {
+            endpoints
+                .extend(relay.standalone_mirrors.iter().map(|_| Endpoint::Relay { relay_index }));
         }
         endpoints.push(Endpoint::Devices);
 
@@ -84,6 +91,11 @@ impl Network {
             }
         }
         network.set_round_trips(&spec.site_round_trips, spec.client_round_trip)?;
+        if spec.delays_only_mirror_links {
+            for (link, ..) in network.list_links().filter(|(link, ..)| !link.is_mirror) {
+                network.table.set_delay(link, Duration::ZERO);
+            }
+        }
         Ok(network)
     }
 

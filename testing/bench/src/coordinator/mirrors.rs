@@ -1,0 +1,164 @@
+//! Finds the current mirrors of relays, and keeps faults from deleting both copies of a relay's data.
+//!
+//! A node index is an index in [`Cluster::nodes`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tokio::time::sleep;
+use vireo_cluster::{Cluster, Node};
+
+use crate::workload::Workload;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The mirrors of all relays of a run.
+pub struct MirrorTracker<'a> {
+    nodes: Vec<&'a Arc<Node>>,
+    /// By relay, the index of its node if it uses mirrors.
+    source_indices: Vec<Option<usize>>,
+    /// By node, its roles in the existing [`DataLoss`] values.
+    roles: Mutex<Vec<LossRoles>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct LossRoles {
+    /// How many faults have deleted the node's data.
+    deletion_count: isize,
+    /// For how many relays the node holds the only copy.
+    last_copy_count: isize,
+}
+
+/// While this exists, no other fault deletes the data from which its nodes are restored.
+pub struct DataLoss<'a> {
+    tracker: &'a MirrorTracker<'a>,
+    node_indices: &'a [usize],
+    mirror_indices: Vec<usize>,
+}
+
+/// The field `mirror` of `vireo admin status`.
+#[derive(Deserialize)]
+struct SourceStatus {
+    state: String,
+    mirrors: Vec<MirrorStatus>,
+}
+
+#[derive(Deserialize)]
+struct MirrorStatus {
+    address: String,
+}
+
+impl<'a> MirrorTracker<'a> {
+    /// Tracks the relays of `cluster`, which runs `workload`.
+    pub fn new(workload: &Workload, cluster: &'a Cluster) -> Self {
+        let nodes = Vec::from_iter(cluster.nodes());
+        let source_indices = cluster.relays().iter().enumerate().map(|(index, relay)| {
+            let node_index = nodes.iter().position(|node| Arc::ptr_eq(node, &relay.nodes[0]));
+            node_index.filter(|_| workload.get_mirror_count(index) > 0)
+        });
+        let roles = Mutex::new(vec![LossRoles::default(); nodes.len()]);
+        Self { source_indices: source_indices.collect(), roles, nodes }
+    }
+
+    /// Waits until `relay` reports its mirrors, and returns the node of each or of `mirror_index`.
+    pub async fn find_mirrors(
+        &self,
+        relay: usize,
+        mirror_index: Option<usize>,
+    ) -> Result<Vec<usize>> {
+        let source_index =
+            self.source_indices[relay].with_context(|| format!("relay {relay} uses no mirror"))?;
+        loop {
+            if let Some(status) = self.fetch_status(source_index).await
+                && !status.mirrors.is_empty()
+            {
+                let nodes = self.list_mirror_nodes(&status);
+                let Some(index) = mirror_index else { return Ok(nodes) };
+                ensure!(
+                    index < nodes.len(),
+                    "node_index is {index}, but relay {relay} has {} mirrors",
+                    nodes.len()
+                );
+                return Ok(vec![nodes[index]]);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the mirrored data on `node_indices` has a complete copy on other nodes.
+    pub async fn wait_for_other_copies<'b>(&'b self, node_indices: &'b [usize]) -> DataLoss<'b> {
+        loop {
+            if let Some(mirror_indices) = self.find_other_copies(node_indices).await
+                && self.can_lose_data(node_indices, &mirror_indices)
+            {
+                let loss = DataLoss { tracker: self, node_indices, mirror_indices };
+                loss.change_roles(1);
+                return loss;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the other nodes that mirror the relays on `node_indices`, if each relay has one.
+    async fn find_other_copies(&self, node_indices: &[usize]) -> Option<Vec<usize>> {
+        let sources =
+            node_indices.iter().filter(|&&index| self.source_indices.contains(&Some(index)));
+        let statuses = join_all(sources.map(|&index| self.fetch_status(index))).await;
+        let list_copies = |status: Option<SourceStatus>| {
+            let mut nodes =
+                self.list_mirror_nodes(&status.filter(|status| status.state == "protected")?);
+            nodes.retain(|index| !node_indices.contains(index));
+            Some(nodes).filter(|nodes| !nodes.is_empty())
+        };
+        Some(statuses.into_iter().map(list_copies).collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    fn can_lose_data(&self, node_indices: &[usize], mirror_indices: &[usize]) -> bool {
+        let roles = self.roles.lock();
+        // A relay may not have noticed yet that its mirror has lost the copy.
+        node_indices.iter().all(|&index| roles[index].last_copy_count == 0)
+            && mirror_indices.iter().all(|&index| roles[index].deletion_count == 0)
+    }
+
+    /// Returns `None` if the relay is not running.
+    async fn fetch_status(&self, node_index: usize) -> Option<SourceStatus> {
+        let lines = self.nodes[node_index].run_admin_command(&["status"]).await.ok()?;
+        SourceStatus::deserialize(&lines.first()?["mirror"]).ok()
+    }
+
+    fn list_mirror_nodes(&self, status: &SourceStatus) -> Vec<usize> {
+        let find_node = |mirror: &MirrorStatus| {
+            self.nodes.iter().position(|node| {
+                node.listeners.iter().any(|listener| listener.advertised_address == mirror.address)
+            })
+        };
+        status.mirrors.iter().filter_map(find_node).collect()
+    }
+}
+
+impl DataLoss<'_> {
+    /// Waits until the nodes, which were started after the loss, are ready.
+    pub async fn wait_until_restored(&self) {
+        for &index in self.node_indices {
+            while !self.tracker.nodes[index].is_ready().await {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    fn change_roles(&self, delta: isize) {
+        let mut roles = self.tracker.roles.lock();
+        self.node_indices.iter().for_each(|&index| roles[index].deletion_count += delta);
+        self.mirror_indices.iter().for_each(|&index| roles[index].last_copy_count += delta);
+    }
+}
+
+impl Drop for DataLoss<'_> {
+    fn drop(&mut self) {
+        self.change_roles(-1);
+    }
+}
