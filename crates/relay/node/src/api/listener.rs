@@ -21,6 +21,7 @@ use rustls::{HandshakeKind, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::coop::unconstrained;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::LazyConfigAcceptor;
@@ -70,8 +71,13 @@ pub(crate) async fn accept_connections(
     let queue = handshakes.clone();
     let _admissions =
         AbortOnDropHandle::new(tokio::spawn(async move { queue.admit_handshakes().await }));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        let (stream, address) = Listener::accept(&mut listener).await;
+    // Tokio's own budget would leave connections in the kernel's queue, which serves the oldest first.
+    for index in (0..MAX_ACCEPTS_PER_ROUND).cycle() {
+        if index == 0 {
+            tokio::task::yield_now().await;
+        }
+        let Ok(permit) = unconstrained(permits.clone().acquire_owned()).await else { return };
+        let (stream, address) = unconstrained(Listener::accept(&mut listener)).await;
         metrics.connections.inc();
         let prefix = get_prefix(address.ip());
         let count = *address_counts.entry(prefix).and_modify(|count| *count += 1).or_insert(1);
@@ -194,6 +200,7 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(90);
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_SOCKET_BYTES: u32 = 64 * 1024;
+const MAX_ACCEPTS_PER_ROUND: u32 = 1024;
 /// File descriptors left for storage, peer links and the other listeners.
 const RESERVED_FILE_COUNT: u64 = 2000;
 const MAX_HEADER_BYTES: usize = 64 * 1024;
