@@ -1,0 +1,43 @@
+# Reconnect storms
+
+## Problem
+
+After a restart, a one-core relay answered the `ClientHello` of all 16,000 devices in turn, and each handshake's next step
+waited behind all of them. No handshake finished within the clients' 600 ms, and each retry started another. In
+`reconnect_storm_at_relay.toml`, release 9da5c7d had still not saved 965 of 1,200 messages at the end.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| A limit on concurrent handshakes | Not built. The right limit depends on the clients' round trips, and slow clients would hold every slot. |
+| Accept only at the handshake rate | Not built. The kernel's queue serves the oldest first, which is the client closest to its timeout. |
+| A limit in the library, for each process | Not built. It would help only the load driver, and hide storms from it. |
+| Read each `ClientHello`, then start the newest first, one batch in each round of the scheduler, with two tokens for each completion | Chosen. |
+
+The library now times out only on silence, and doubles its timeout. Ticket keys are random and stored; deriving them from
+the relay key would make every past key recoverable. A process keeps 8 tickets for a relay, so the driver's devices rarely resume
+in a storm, and the gain of resumption is not measured.
+
+## Measurements
+
+`reconnect_storm_at_relay.toml` with the driver of 9da5c7d, which abandons each attempt after 600 ms. The figure is the p99 time from the kill,
+which lasts 3 s, until a device resumes. These are single runs of unoptimized builds on a shared machine, whose load average
+varied from 30 to 190 on 32 cores, so small differences mean nothing.
+
+| Relay | Resumption |
+|---|---|
+| 9da5c7d | never |
+| Batches of 4 to 32, at most 128 tokens | 19.9 s |
+| Batches of 32, 2,048 tokens | 33.5 s, which fails; the load was highest in this run |
+| Batches of 4 to 32, 2,048 tokens, up to 1,024 accepts a round (chosen) | 12.2 s |
+
+Larger batches were a wrong guess. Tokio's budget allowed 64 accepts in a round, so a longer round probably let connections
+age in the kernel's queue. With the current driver and before the last change, the figure was 16.8 s, and 7.9 s for `reconnect_storm.toml`.
+
+## What does not pass
+
+- `reconnect_storm.toml` with the driver of 9da5c7d, tried once with the first variant. That workload is built so that the driver's own process
+  needs more than one timeout for its handshakes.
+- `mass_reconnect.toml`, which needs 15,000 logins in 8 s on a core that also carries 4,000 messages a second. The unoptimized relay
+  completed about 900 a second and refused submits as `overloaded` meanwhile. No message was lost.
