@@ -32,7 +32,7 @@ pub struct Client {
     pub(crate) context: Arc<Context>,
     /// Holds one request for each waiting caller. A wait for capacity would reorder them.
     pub(crate) outbox: mpsc::UnboundedSender<EnqueueRequest>,
-    /// Started on first use, so that a client that only sends downloads nothing.
+    /// Started on first use, so that a client that only sends stores and acknowledges nothing.
     pub(crate) inbox: Arc<OnceLock<Inbox>>,
     _tasks: Arc<JoinSet<()>>,
 }
@@ -119,6 +119,9 @@ impl Client {
             }
         };
         let _ = tokio::join!(self.context.poll_outcomes(), review, self.flush_outbox());
+        if let Err(error) = self.context.review_sent_messages(false).await {
+            tracing::debug!(%error, "the review of sent messages failed");
+        }
         // Storing the last results queues their copies.
         self.flush_outbox().await
     }
@@ -168,6 +171,7 @@ impl Client {
         tasks.spawn(run_outbox(context.clone(), requests));
         tasks.spawn(context.clone().record_resolutions(resolutions));
         tasks.spawn(context.clone().run_outcome_polls());
+        tasks.spawn(context.clone().run_sent_reviews());
         tasks.spawn(context.clone().run_maintenance());
         tasks.spawn(context.clone().run_route_checks());
         Ok(Self { context, outbox, inbox: Arc::default(), _tasks: Arc::new(tasks) })

@@ -74,7 +74,7 @@ fn load_page(
 ) -> Result<Vec<ConversationMessage>> {
     // A message to the own account is listed once, as a received one.
     let mut statement = database.prepare_cached(
-        "SELECT key, NULL, device, status, content FROM sent
+        "SELECT key, NULL, device, status, content FROM sent CROSS JOIN sent_contents USING (id)
          WHERE recipient = ?1 AND key < ?2 AND NOT is_deleted AND ?1 != ?3
          UNION ALL
          SELECT key, entry, NULL, NULL, NULL FROM history_senders CROSS JOIN history

@@ -130,6 +130,11 @@ pub(crate) fn compute_first_version(incarnation: u64) -> u64 {
     }
 }
 
+/// Returns the incarnation in which a list with `version` was signed.
+pub(crate) fn compute_incarnation(version: u64) -> u64 {
+    (version.saturating_sub(MAX_TIMESTAMP_VERSION) / VERSIONS_PER_INCARNATION).max(1)
+}
+
 /// Above any wall time in milliseconds, which stored lists have as their version: the year 10889.
 const MAX_TIMESTAMP_VERSION: u64 = 1 << 48;
 /// Keeps the versions of 500 million incarnations below 2^53, so that they are exact in JSON.

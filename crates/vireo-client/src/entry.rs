@@ -128,6 +128,10 @@ pub enum RepairFailure {
     /// One account has blocked the other or is closed.
     #[error("one account has blocked the other or is closed")]
     Undeliverable,
+    /// The recipient has lost its home or a device, and no remaining device confirms that it has
+    /// shown the message. A lost device may have. Only the sending account gets this entry.
+    #[error("the recipient has lost its home or a device, and may not have read it")]
+    Unconfirmed,
 }
 
 /// What this device knows about the outcome of a sent message.

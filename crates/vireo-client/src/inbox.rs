@@ -1,6 +1,7 @@
 //! The task that checks, decrypts and stores the entries that the home pushes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -16,6 +17,7 @@ use vireo_protocol::{
 use crate::client::Context;
 use crate::crypto::opener::{OpenError, Opener, Recipient, create_unreadable_error};
 use crate::crypto::ratchets::delete_obsolete_keys;
+use crate::entry::START_CURSOR;
 use crate::profile::history::{insert_entry, load_cursor, store_cursor};
 use crate::profile::properties::Property;
 use crate::profile::run_blocking;
@@ -27,26 +29,30 @@ use crate::{Entry, EntryKind, Error, Result, SentStatus};
 pub(crate) struct Inbox {
     /// The last stored entry, or why the task is not storing entries; `None` at the start.
     pub progress: watch::Receiver<Option<Result<Cursor>>>,
-    _tasks: [AbortOnDropHandle<()>; 2],
+    _tasks: [AbortOnDropHandle<()>; 3],
 }
 
 impl Inbox {
     pub fn start(context: Arc<Context>) -> Self {
         let (sender, progress) = watch::channel(None);
         let reviews = tokio::spawn(context.clone().run_repair_reviews());
+        context.review.is_inbox_started.store(true, Ordering::Relaxed);
+        let (stored_sender, stored) = watch::channel(START_CURSOR);
+        let acknowledgements = tokio::spawn(context.clone().run_acknowledgements(stored));
         let task = tokio::spawn(async move {
-            while let Err(error) = receive_entries(&context, &sender).await {
+            while let Err(error) = receive_entries(&context, &sender, &stored_sender).await {
                 sender.send_replace(Some(Err(error)));
                 tokio::time::sleep(RESTART_DELAY).await;
             }
         });
-        Self { progress, _tasks: [task, reviews].map(AbortOnDropHandle::new) }
+        Self { progress, _tasks: [task, reviews, acknowledgements].map(AbortOnDropHandle::new) }
     }
 }
 
 async fn receive_entries(
     context: &Context,
     progress: &watch::Sender<Option<Result<Cursor>>>,
+    stored_sender: &watch::Sender<Cursor>,
 ) -> Result<()> {
     let recipient = context.to_recipient();
     let mut cursor = context.profile.read(load_cursor).await?;
@@ -81,7 +87,7 @@ async fn receive_entries(
             context.outbox_wakeup.notify_one();
             context.review.wakeup.notify_one();
         }
-        context.session.acknowledge(stored);
+        stored_sender.send_replace(stored);
         progress.send_replace(Some(Ok(stored)));
     }
 }

@@ -26,10 +26,11 @@ impl Client {
         Ok(status)
     }
 
-    /// Asks the home for the outcomes that the profile lacks, and stores them. An open client also
-    /// does this in the background.
+    /// Asks the home for the outcomes that the profile lacks, and stores them. Also checks whether
+    /// one of the last 256 recipients has lost messages in a recovery. An open client does both in
+    /// the background.
     pub async fn refresh_outcomes(&self) -> Result<()> {
-        self.context.poll_outcomes().await?;
+        tokio::try_join!(self.context.poll_outcomes(), self.context.check_recent_recipients())?;
         self.enqueue(Vec::new()).await.map(drop)
     }
 

@@ -69,6 +69,7 @@ impl Client {
         progress.wait_for(is_finished).await.map_err(|_| Error::Closed)?.clone().transpose()?;
         // The inbox does not wait for its acknowledgement, which a process that exits would lose.
         if info.acknowledged_position < end.position {
+            self.context.wait_for_saved_replies().await?;
             match session.update_account(AccountRequest::Acknowledge(end)).await {
                 Err(Error::Refused(error)) => {
                     tracing::debug!(%error, "the acknowledgement was refused")

@@ -151,7 +151,8 @@ async fn conversations_resume_after_recovery_from_an_unreachable_home() {
     let export = carol.export_key("passphrase").await.unwrap();
     drop(bob);
     let bob = Client::open(federation.get_profile_path("bob")).await.unwrap();
-    send_text(&alice, bob.account(), "unread").await;
+    // This sender stays offline, so only the archive has its message.
+    send_text(&federation.create_client("dave", 0).await, bob.account(), "unread").await;
     let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
 
     let url = &federation.get_relay(0).url;
@@ -165,7 +166,7 @@ async fn conversations_resume_after_recovery_from_an_unreachable_home() {
     assert_conversation(&carol.unwrap(), &alice, "from a new device").await;
     assert!(matches!(
         read_entries(&bob).await[..],
-        [EntryKind::Message { .. }, EntryKind::Reset, EntryKind::Message { .. }]
+        [EntryKind::Message { .. }, EntryKind::Reset, EntryKind::Message { .. }, ..]
     ));
 
     federation.remove_fault(outage).await.unwrap();

@@ -8,6 +8,7 @@ mod device_clocks;
 mod devices;
 mod erasure;
 mod interruptions;
+mod lost_messages;
 mod messaging;
 mod outbox;
 mod processes;

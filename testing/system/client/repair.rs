@@ -47,7 +47,7 @@ pub(super) async fn wait_for_texts(client: &Client, expected: &[&str]) {
     assert_eq!(texts, expected);
 }
 
-async fn list_unreadable_keys(client: &Client) -> Vec<MessageKey> {
+pub(super) async fn list_unreadable_keys(client: &Client) -> Vec<MessageKey> {
     let get_key = |kind| match kind {
         EntryKind::Unreadable { key, .. } => Some(key),
         _ => None,
@@ -55,7 +55,7 @@ async fn list_unreadable_keys(client: &Client) -> Vec<MessageKey> {
     read_entries(client).await.into_iter().filter_map(get_key).collect()
 }
 
-async fn wait_for_repair_failure(client: &Client) -> (MessageKey, RepairFailure) {
+pub(super) async fn wait_for_repair_failure(client: &Client) -> (MessageKey, RepairFailure) {
     let mut failure = None;
     wait_until(async || {
         failure = read_entries(client).await.into_iter().find_map(|kind| match kind {
@@ -69,7 +69,11 @@ async fn wait_for_repair_failure(client: &Client) -> (MessageKey, RepairFailure)
 }
 
 /// Sends `lost` to Bob and returns his restored backup, which has not fetched it and cannot read it.
-async fn send_unreadable_text(federation: &TestFederation, alice: &Client, bob: Client) -> Client {
+pub(super) async fn send_unreadable_text(
+    federation: &TestFederation,
+    alice: &Client,
+    bob: Client,
+) -> Client {
     federation.back_up_profile("bob", "bob backup");
     assert_conversation(alice, &bob, "between").await;
     let account = bob.account();

@@ -21,6 +21,7 @@ use crate::profile::sent::{SentRecord, store_copied_record};
 use crate::profile::sql::{Encoded, Statements};
 use crate::repair::Repairs;
 use crate::repair::review::SuspectPrekeys;
+use crate::repair::scan::load_scanned_cursor;
 use crate::{EntryKind, Error, Result};
 
 /// The receiving device.
@@ -49,6 +50,10 @@ pub(crate) struct Opener<'a> {
     /// The position at which copies of sent messages are stored.
     cursor: Cursor,
     is_checking_order: bool,
+    /// The last entry that a scan for requests has passed.
+    scanned: Cursor,
+    /// Whether that scan has passed the current entry.
+    is_scanned: bool,
 }
 
 pub(crate) enum OpenError {
@@ -79,6 +84,8 @@ impl<'a> Opener<'a> {
             diverged_peers: HashSet::new(),
             cursor: load_cursor(database)?,
             is_checking_order: true,
+            scanned: load_scanned_cursor(database)?,
+            is_scanned: false,
         })
     }
 
@@ -90,6 +97,7 @@ impl<'a> Opener<'a> {
     /// Advances to the entry at `cursor`, which is handled at `now` on the home's clock.
     pub fn advance_to(&mut self, cursor: Cursor, now: Timestamp) {
         self.cursor = self.cursor.max(cursor);
+        self.is_scanned = cursor.incarnation == self.scanned.incarnation && cursor <= self.scanned;
         self.ratchets.now = self.ratchets.now.max(now);
     }
 
@@ -137,6 +145,24 @@ impl<'a> Opener<'a> {
                 }
             }
         }
+    }
+
+    /// Handles `message` ahead of the history if it is a notice that needs an answer, and returns
+    /// whether it is. [`Self::open_message`] later creates its entry.
+    pub fn scan_message(&mut self, message: &Message) -> Result<bool, OpenError> {
+        let payload: Payload = decode(&message.ciphertext).map_err(create_unreadable_error)?;
+        if payload.purpose != Purpose::Notice {
+            return Ok(false);
+        }
+        let notice: Notice = decode(&payload.ciphertext).map_err(create_unreadable_error)?;
+        if !notice.is_handled_by_scan(self.recipient.device) {
+            return Ok(false);
+        }
+        self.authenticate_sender(message)?;
+        let peer = Peer { account: message.flow.sender, device: message.flow.device };
+        self.headers.extend(payload.decode_header().map(|header| (peer, (header, message.key))));
+        self.answer_notice(peer, &notice)?;
+        Ok(true)
     }
 
     /// Decrypts a message out of timeline order.
@@ -200,23 +226,45 @@ impl<'a> Opener<'a> {
         payload: &Payload,
         header: Header,
     ) -> Result<bool> {
-        if header.original_key.is_none() {
-            return self.to_repairs().start_repair(peer, Original { id: header.id, key });
+        let repairs = self.to_repairs();
+        let original = Original { id: header.id, key: header.original_key.unwrap_or(key) };
+        let is_addressee =
+            payload.wrapped_keys.iter().any(|wrapped| wrapped.device == self.recipient.device);
+        if is_addressee || header.token.is_some() {
+            return Ok(repairs.start_repair(peer, original, header.token)? && original.key == key);
         }
-        if payload.wrapped_keys.iter().any(|wrapped| wrapped.device == self.recipient.device) {
-            self.to_repairs().retry_repair(peer.account, header.id)?;
-        }
-        Ok(false)
+        repairs.report_missed_resend(peer.account, header.id).map(|()| false)
     }
 
     fn open_notice(&mut self, peer: Peer, payload: &Payload) -> Result<EntryKind, OpenError> {
         let notice = decode(&payload.ciphertext).map_err(create_unreadable_error)?;
-        if let Notice::RepairRequest { device, .. } | Notice::CopyRequest { device, .. } = notice
-            && device == self.recipient.device
-        {
-            self.requesting_peers.insert(peer);
+        if !self.is_scanned {
+            self.answer_notice(peer, &notice)?;
         }
         Ok(self.to_repairs().handle_notice(peer, notice)?)
+    }
+
+    /// Does the work of a notice for which [`Notice::is_handled_by_scan`] holds.
+    fn answer_notice(&mut self, peer: Peer, notice: &Notice) -> Result<()> {
+        let is_request = notice.is_request_to(self.recipient.device);
+        if is_request {
+            self.requesting_peers.insert(peer);
+        }
+        let repairs = self.to_repairs();
+        match *notice {
+            Notice::RepairRequest { original, token, .. } if is_request => {
+                repairs.answer_request(peer, original, token)
+            }
+            Notice::CopyRequest { key, .. }
+                if is_request && peer.account == self.recipient.account =>
+            {
+                repairs.repeat_copies(peer.device, key)
+            }
+            Notice::OfferAnswer { ref shown, ref missing } => {
+                repairs.handle_offer_answer(peer.account, shown, missing)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn open_copies(

@@ -4,7 +4,8 @@ use chacha20poly1305::aead::{Aead, KeyInit, Payload as AeadPayload};
 use chacha20poly1305::{ChaCha20Poly1305, Nonce};
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
-    AccountId, Blob, DeviceId, DeviceList, EncryptionKey, MessageKey, Signed, decode, encode,
+    AccountId, Blob, DeviceId, DeviceList, Digest, EncryptionKey, MessageKey, Signed, decode,
+    encode,
 };
 
 use crate::{RepairFailure, SentStatus};
@@ -54,6 +55,8 @@ pub(crate) struct Header {
     pub original_key: Option<MessageKey>,
     /// Lets the recipient start a session with the sending device without that device's home.
     pub fallback_key: EncryptionKey,
+    /// Absent if an earlier envelope may have carried the message.
+    pub token: Option<RepairToken>,
 }
 
 impl Header {
@@ -66,8 +69,6 @@ impl Header {
 const HEADER_DEVICE: DeviceId = DeviceId([0; 32]);
 
 /// Identifies a message from its entry into the outbox, under whichever keys it is then sent.
-///
-/// It cannot be guessed, so a request that names it proves access to the envelope.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MessageId(pub [u8; 16]);
 
@@ -83,6 +84,17 @@ impl MessageId {
     }
 }
 
+/// Proves that a requester has had a message's first envelope. Resends and offers reveal only the id.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RepairToken([u8; 16]);
+
+impl RepairToken {
+    pub fn derive(device_seed: &[u8; 32], id: MessageId) -> Self {
+        let digest = Digest::compute(&[b"vireo/repair-token/1", device_seed, &id.0]);
+        Self(std::array::from_fn(|index| digest.0[index]))
+    }
+}
+
 /// The message that a repair concerns.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Original {
@@ -94,7 +106,7 @@ pub(crate) struct Original {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Notice {
     /// Asks `device` to send a message again.
-    RepairRequest { device: DeviceId, original: Original },
+    RepairRequest { device: DeviceId, original: Original, token: Option<RepairToken> },
     /// Tells the requesting `device` that no resend follows.
     RepairRefused { device: DeviceId, id: MessageId, reason: RepairFailure },
     /// From the requester to itself: ends the repair, unless the content has arrived by then.
@@ -113,6 +125,30 @@ pub(crate) enum Notice {
     },
     /// From a device to its own account: the timeline entry for a change of the device list.
     DevicesChanged { added: Vec<DeviceId>, removed: Vec<DeviceId> },
+    /// Names delivered messages that may be lost. Each of `devices` requests those that it lacks.
+    Offer { devices: Vec<DeviceId>, originals: Vec<Original> },
+    /// The messages that a device has shown, and those that it lacks and may not request.
+    OfferAnswer { shown: Vec<MessageId>, missing: Vec<MessageId> },
+}
+
+impl Notice {
+    /// Returns whether only this notice tells a sender that a timeline entry was not read.
+    pub fn is_reply(&self) -> bool {
+        matches!(
+            self,
+            Self::RepairRequest { .. } | Self::RepairAbandoned { .. } | Self::OfferAnswer { .. }
+        )
+    }
+
+    /// Returns whether the notice asks `own_device` to encrypt something again.
+    pub fn is_request_to(&self, own_device: DeviceId) -> bool {
+        matches!(self, Self::RepairRequest { device, .. } | Self::CopyRequest { device, .. } if *device == own_device)
+    }
+
+    /// Returns whether `own_device` handles the notice even if it does not read its timeline.
+    pub fn is_handled_by_scan(&self, own_device: DeviceId) -> bool {
+        self.is_request_to(own_device) || matches!(self, Self::OfferAnswer { .. })
+    }
 }
 
 /// The content key as an Olm message to one device.

@@ -7,7 +7,7 @@ use vireo_protocol::{
 };
 
 use super::fallback::{StoredKey, clear_session_request, load_stored_key, replace_stored_key};
-use super::payload::{Header, MessageId, Payload, Purpose, encrypt_once};
+use super::payload::{Header, MessageId, Payload, Purpose, RepairToken, encrypt_once};
 use super::prekeys::load_published_prekeys;
 use super::ratchets::{Peer, Ratchets, RunId};
 use crate::Result;
@@ -151,7 +151,9 @@ impl<'a> Sealer<'a> {
             }
         }
         let fallback_key = self.fallback_key;
-        let header = Header { id: message_id, original_key, fallback_key };
+        let token = (purpose == Purpose::Message && original_key.is_none())
+            .then(|| RepairToken::derive(&self.sender.device_key.to_seed(), message_id));
+        let header = Header { id: message_id, original_key, fallback_key, token };
         wrapped_keys.push(header.to_wrapped_key());
         let ciphertext = match purpose {
             Purpose::Notice => content.to_vec().into(),

@@ -123,7 +123,9 @@ impl TestDevice {
         let (original, reason) = (Original { id, key }, RepairFailure::NotStored);
         let status = SentStatus::Unreadable(reason);
         let notices = [
-            Notice::RepairRequest { device: device.id, original },
+            Notice::RepairRequest { device: device.id, original, token: None },
+            Notice::Offer { devices: vec![device.id], originals: vec![original] },
+            Notice::OfferAnswer { shown: Vec::new(), missing: vec![id] },
             Notice::RepairRefused { device: device.id, id, reason },
             Notice::RepairEnded { sender: account, original, reason },
             Notice::RepairAbandoned { original, reason },

@@ -306,7 +306,7 @@ fn new_run_continues_a_session_after_a_reply_and_starts_one_without_the_peers_ho
 
 #[test]
 fn intact_and_truncated_control_messages_leave_the_profile_usable() {
-    for (index, length) in (0..7).flat_map(|index| [(index, 1), (index, usize::MAX)]) {
+    for (index, length) in (0..9).flat_map(|index| [(index, 1), (index, usize::MAX)]) {
         let bob = TestDevice::generate();
         bob.receive_control_message(index, |bytes| bytes.into_iter().take(length).collect());
         assert_exchange(&TestDevice::generate(), &bob);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
-use vireo_protocol::{DeviceId, DeviceList, ErrorCode, KeyQuery, Prekey, Signed};
+use vireo_protocol::{AccountId, DeviceId, DeviceList, ErrorCode, KeyQuery, Prekey, Signed};
 
 use crate::client::Context;
 use crate::profile::outbox::RowId;
@@ -54,6 +54,14 @@ pub(crate) async fn fetch_keys(
         delay.await;
         failure_count += 1;
     }
+}
+
+/// Makes one attempt, which claims no prekey.
+pub(crate) async fn fetch_device_list(
+    context: &Context,
+    account: AccountId,
+) -> Result<FetchedKeys> {
+    request_keys(context, &KeyQuery { account, claim_devices: Vec::new() }).await
 }
 
 async fn request_keys(context: &Context, query: &KeyQuery) -> Result<FetchedKeys> {

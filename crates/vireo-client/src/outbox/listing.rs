@@ -48,6 +48,7 @@ fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>> {
          UNION ALL
          SELECT outbox.id, NULL, envelope, idempotency_key, length(content), substr(content, 1, ?1)
          FROM outbox_sealed CROSS JOIN outbox USING (id) LEFT JOIN sent ON sent.key = outbox_sealed.key
+         LEFT JOIN sent_contents ON sent_contents.id = sent.id
          WHERE job IS NULL ORDER BY 1",
     )?;
     let rows = statement.query_map([EXCERPT_BYTES], |row| {

@@ -13,12 +13,14 @@ use super::transaction::Output;
 use crate::crypto::payload::Purpose;
 use crate::crypto::ratchets::Peer;
 use crate::crypto::sealer::{Label, Sealer, Sender};
+use crate::profile::addressees::record_addressees;
 use crate::profile::device_lists::{
     has_recent_refresh_failure, load_active_devices, record_refresh_failure, store_device_list,
 };
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::{self as table, Job, QueuedRow};
 use crate::profile::sent::{SentRecord, store_own_record};
+use crate::repair::recipients::record_recipient;
 use crate::repair::responder::queue_failure_report;
 use crate::{RepairFailure, Result, SentStatus};
 
@@ -56,6 +58,9 @@ pub(super) fn seal_queued_rows(
         let share = free_bytes.div_ceil(recipients.len() - index);
         let allowance = budget.get_allowance(recipient).min(share);
         let (cost, fetch) = batch.seal_for_recipient(recipient, allowance)?;
+        if cost > 0 {
+            record_recipient(database, recipient, sender.now)?;
+        }
         output.fetches.extend(fetch);
         output.is_budget_exhausted |= cost >= allowance;
         free_bytes = free_bytes.saturating_sub(cost);
@@ -73,7 +78,7 @@ struct Batch<'a> {
 }
 
 /// A recipient's active devices.
-struct Addressees {
+struct ActiveDevices {
     devices: Vec<Device>,
     /// Those without a session or a prekey. They read with inherited keys, or ask for a resend.
     unreachable: Vec<Device>,
@@ -94,23 +99,23 @@ impl Batch<'_> {
         {
             let mut devices = Vec::new();
             if !matches!(row.job, Some(Job::Notice(_))) {
-                let addressees: &Addressees = match &mut resolved {
-                    Some(addressees) => addressees,
-                    None => match self.resolve_addressees(account)? {
-                        Ok(addressees) => resolved.insert(addressees),
+                let active: &ActiveDevices = match &mut resolved {
+                    Some(active) => active,
+                    None => match self.resolve_devices(account)? {
+                        Ok(active) => resolved.insert(active),
                         Err(stored) => {
                             return Ok((cost, Some(self.create_refresh(account, stored, &row)?)));
                         }
                     },
                 };
-                devices = select_devices(&addressees.devices, &row);
-                devices.retain(|device| !addressees.unreachable.contains(device));
+                devices = select_devices(&active.devices, &row);
+                devices.retain(|device| !active.unreachable.contains(device));
                 let mut missing = self.sealer.select_sessions(account, &devices)?;
                 if !missing.is_empty() {
                     let is_optional = self.filter_by_fallback_key(account, &missing)? == missing;
                     // An unused session is not stored, so two partial claims would alternate forever.
-                    missing.retain(|device| !addressees.claimed.contains(device));
-                    missing.extend(select_devices(&addressees.claimed, &row));
+                    missing.retain(|device| !active.claimed.contains(device));
+                    missing.extend(select_devices(&active.claimed, &row));
                     return Ok((cost, Some(self.create_fetch(account, &missing, is_optional)?)));
                 }
             }
@@ -156,10 +161,10 @@ impl Batch<'_> {
 
     /// Applies the fetched keys of `account`. If its list needs a refresh, the inner error holds the
     /// stored devices.
-    fn resolve_addressees(
+    fn resolve_devices(
         &mut self,
         account: AccountId,
-    ) -> Result<Result<Addressees, Option<Vec<Device>>>> {
+    ) -> Result<Result<ActiveDevices, Option<Vec<Device>>>> {
         let (database, now) = (self.database, self.sender.now);
         let fetched = self.keys.fetched.remove(&account);
         match &fetched {
@@ -181,6 +186,7 @@ impl Batch<'_> {
             Some(devices) if has_failed || self.keys.refreshed_at.contains_key(&account) => devices,
             stored => return Ok(Err(stored)),
         };
+        record_addressees(database, account, &devices)?;
         // While the home does not answer, a session starts from the stored fallback key at once.
         let is_home_silent = has_failed && !self.keys.refreshed_at.contains_key(&account);
         let claimed = self.sealer.select_sessions(account, &devices)?;
@@ -191,7 +197,7 @@ impl Batch<'_> {
         }
         let mut unreachable = self.sealer.select_sessions(account, &devices)?;
         unreachable.retain(|device| fetched.claimed_devices.contains(&device.id));
-        Ok(Ok(Addressees { devices, unreachable, claimed }))
+        Ok(Ok(ActiveDevices { devices, unreachable, claimed }))
     }
 
     /// The refresh of a stored list also claims the prekeys that `row` is expected to need.

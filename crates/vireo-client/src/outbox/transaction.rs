@@ -15,6 +15,7 @@ use crate::outcomes::Outcome;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::{self as table, RowId, SubmitResult};
 use crate::profile::sql::Encoded;
+use crate::repair::Repairs;
 use crate::{Draft, Result, Saved};
 
 pub(super) struct Input {
@@ -55,6 +56,7 @@ pub(super) fn run_transaction(
     input.own_devices.iter().try_for_each(|list| store_device_list(database, list))?;
     if let Some(now) = input.now {
         output.finished = store_results(database, &mut input, now)?;
+        Repairs { database, own: input.own, now }.review_changed_recipients()?;
     }
     let first_id = MessageId::generate();
     for draft in &input.drafts {

@@ -51,6 +51,8 @@ pub(crate) fn store_device_list(database: &Connection, devices: &Signed<DeviceLi
              ON CONFLICT DO UPDATE SET devices = ?2, refresh_failed_at = 0",
             (Encoded(devices.account), Encoded(devices)),
         )?;
+        let sql = "UPDATE recipients SET has_changed = 1 WHERE account = ?";
+        database.execute_cached(sql, [devices.account.0])?;
     }
     if revocations.len() > known_count {
         let newest = &revocations[revocations.len().saturating_sub(MAX_STORED_REVOCATIONS)..];

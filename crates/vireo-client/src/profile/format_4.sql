@@ -2,9 +2,15 @@
 
 -- `job` is set for a row that the library itself has queued, and `key` once that row is sealed.
 ALTER TABLE outbox ADD COLUMN job BLOB;
+-- The recipient of a notice that is repeated after a recovery of either account.
+ALTER TABLE outbox ADD COLUMN repeat_for BLOB;
+CREATE INDEX outbox_repeated ON outbox (repeat_for) WHERE repeat_for IS NOT NULL;
 ALTER TABLE outbox ADD COLUMN key BLOB;
 CREATE INDEX outbox_key ON outbox (key) WHERE key IS NOT NULL;
 ALTER TABLE outbox_queued ADD COLUMN message_id BLOB;
+
+-- The outbox rows that the home must save before the timeline is acknowledged.
+CREATE TABLE outbox_replies (id INTEGER PRIMARY KEY);
 
 -- The messages of this account, from their sealing or the arrival of their copy.
 CREATE TABLE sent (
@@ -18,18 +24,58 @@ CREATE TABLE sent (
     status BLOB NOT NULL,
     -- Whether the history has an entry for the failure.
     is_reported INTEGER NOT NULL DEFAULT 0,
-    -- A deleted message keeps its content until it is saved, and its row until it has an outcome.
+    -- A deleted message keeps its content until it is saved, and its row while it can fail.
     is_deleted INTEGER NOT NULL DEFAULT 0,
-    resend_count INTEGER NOT NULL DEFAULT 0,
+    -- The device of each resend.
+    resent_to BLOB NOT NULL DEFAULT x'00',
+    -- Whether a device of the recipient has answered an offer with "shown".
+    is_confirmed INTEGER NOT NULL DEFAULT 0,
     -- The history's cursor at the insertion.
     incarnation INTEGER NOT NULL,
     position INTEGER NOT NULL,
-    content BLOB
+    is_erased INTEGER NOT NULL DEFAULT 0
 );
+-- Separate, so that a change of status does not rewrite the content, and erasing frees its pages.
+CREATE TABLE sent_contents (id INTEGER PRIMARY KEY, content BLOB NOT NULL);
 CREATE INDEX sent_key ON sent (key);
 CREATE INDEX sent_recipient ON sent (recipient, key);
 CREATE INDEX sent_pending ON sent (recipient, key) WHERE status = x'00' AND device IS NULL;
-CREATE INDEX sent_erasable ON sent (id) WHERE is_deleted AND (content IS NOT NULL OR status = x'01' OR is_reported);
+CREATE INDEX sent_erasable ON sent (id) WHERE is_deleted AND NOT is_erased;
+
+-- The accounts whose recovery could lose an envelope of this device.
+CREATE TABLE recipients (
+    account BLOB PRIMARY KEY,
+    -- The messages to earlier incarnations have been offered.
+    incarnation INTEGER NOT NULL,
+    -- Whether the device list has changed since the last review.
+    has_changed INTEGER NOT NULL DEFAULT 0,
+    sent_at INTEGER NOT NULL,
+    -- When `incarnation` was last taken to be current.
+    checked_at INTEGER NOT NULL,
+    next_check_at INTEGER NOT NULL
+) WITHOUT ROWID;
+CREATE INDEX recipients_changed ON recipients (account) WHERE has_changed;
+
+-- A device was listed for each message to its account with a key above `after_key`.
+CREATE TABLE addressees (
+    account BLOB NOT NULL,
+    device BLOB NOT NULL,
+    after_key BLOB NOT NULL,
+    PRIMARY KEY (account, device)
+) WITHOUT ROWID;
+
+-- The offered messages that no device has confirmed or requested yet.
+CREATE TABLE offers (
+    recipient BLOB NOT NULL,
+    message_id BLOB NOT NULL,
+    offered_at INTEGER NOT NULL,
+    -- Whether a device has answered that it lacks the message and may not request it.
+    is_missing INTEGER NOT NULL DEFAULT 0,
+    PRIMARY KEY (recipient, message_id)
+) WITHOUT ROWID;
+
+-- Format 3 has shown each flow up to `last_key` without recording ids.
+CREATE TABLE migrated_flows AS SELECT peer, last_key FROM incoming_flows;
 
 -- The ids of the messages that this device has shown.
 CREATE TABLE received (

@@ -3,6 +3,7 @@
 //! No process caches a ratchet between transactions. A ratchet step commits together with the
 //! envelope or the history entry that it produced.
 
+pub(crate) mod addressees;
 pub(crate) mod contacts;
 pub(crate) mod device_lists;
 mod erasure;

@@ -97,9 +97,37 @@ pub(crate) fn queue_job(
     job: &Job,
     content: &[u8],
 ) -> Result<()> {
-    database.execute_cached("INSERT INTO outbox (job) VALUES (?)", [Encoded(job)])?;
+    // No answer would reveal the loss of this notice.
+    let repeat_for =
+        matches!(job, Job::Notice(Notice::RepairAbandoned { .. })).then_some(recipient.0);
+    let sql = "INSERT INTO outbox (job, repeat_for) VALUES (?, ?)";
+    database.execute_cached(sql, (Encoded(job), repeat_for))?;
     let id = database.last_insert_rowid();
+    if matches!(job, Job::Notice(notice) if notice.is_reply()) {
+        database.execute_cached("INSERT INTO outbox_replies VALUES (?)", [id])?;
+    }
     insert_queued_row(database, id, recipient, MessageId::generate(), content)
+}
+
+/// Queues again the notices that a recovery may have lost: those to `recipient`, or all.
+pub(crate) fn repeat_notices(database: &Connection, recipient: Option<AccountId>) -> Result<()> {
+    let rows = database.query_rows::<(RowId, _, Encoded<Job>)>(
+        "SELECT id, repeat_for, job FROM outbox
+         WHERE repeat_for IS NOT NULL AND repeat_for = coalesce(?, repeat_for)",
+        [recipient.map(|account| account.0)],
+    )?;
+    for (id, Encoded(recipient), Encoded(job)) in rows {
+        database.execute_cached("UPDATE outbox SET repeat_for = NULL WHERE id = ?", [id])?;
+        queue_job(database, recipient, &job, &[])?;
+    }
+    Ok(())
+}
+
+/// Returns whether the home has not answered a notice for which [`Notice::is_reply`] holds.
+pub(crate) fn has_unsaved_replies(database: &Connection) -> Result<bool> {
+    let sql = "SELECT 1 FROM outbox_replies CROSS JOIN outbox USING (id)
+               WHERE finished_at IS NULL ORDER BY outbox_replies.id DESC";
+    Ok(database.prepare_cached(sql)?.exists([])?)
 }
 
 pub(crate) fn insert_queued_row(
@@ -212,6 +240,11 @@ pub(crate) fn load_result(database: &Connection, id: RowId) -> Result<Option<Res
 
 /// Rows with an idempotency key stay, so that a late retry is never sent again.
 pub(crate) fn delete_finished_rows(database: &Connection, now: Timestamp) -> Result<()> {
+    database.execute_cached(
+        "DELETE FROM outbox_replies WHERE NOT EXISTS
+         (SELECT 1 FROM outbox WHERE id = outbox_replies.id AND finished_at IS NULL)",
+        [],
+    )?;
     // A cancellation works offline, where the time is not known.
     database.execute_cached("UPDATE outbox SET finished_at = ? WHERE finished_at = 0", [now.0])?;
     database.execute_cached(

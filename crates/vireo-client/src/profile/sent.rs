@@ -1,7 +1,5 @@
 //! The messages that this account has sent, with their outcomes.
 
-use std::time::Duration;
-
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, Blob, Cursor, DeviceId, MessageKey, Timestamp};
@@ -9,6 +7,7 @@ use vireo_protocol::{AccountId, Blob, Cursor, DeviceId, MessageKey, Timestamp};
 use super::history::convert_to_parameters;
 use super::sql::{Encoded, Statements};
 use crate::crypto::payload::MessageId;
+use crate::repair::MAX_RESEND_AGE;
 use crate::{Result, SentStatus};
 
 /// A sent message. Its encoding is part of the format of copies.
@@ -28,20 +27,10 @@ pub(crate) fn store_own_record(
     record: &SentRecord,
     cursor: Cursor,
 ) -> Result<()> {
-    let SentRecord { id, key, recipient, status, content } = record;
-    database.execute_cached(
-        "INSERT INTO sent (message_id, key, recipient, status, incarnation, position, content)
-         VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE SET key = ?2",
-        (
-            id.0,
-            key.0,
-            recipient.0,
-            Encoded(status),
-            cursor.incarnation,
-            cursor.position,
-            content.as_ref().map(|content| &content[..]),
-        ),
-    )?;
+    if !insert_record(database, record, None, cursor)? {
+        let sql = "UPDATE sent SET key = ? WHERE message_id = ?";
+        database.execute_cached(sql, (record.key.0, record.id.0))?;
+    }
     Ok(())
 }
 
@@ -52,20 +41,33 @@ pub(crate) fn store_copied_record(
     device: DeviceId,
     cursor: Cursor,
 ) -> Result<()> {
-    let SentRecord { id, key, recipient, status, content } = record;
-    if let Some(content) = content {
-        database.execute_cached(
-            "INSERT OR IGNORE INTO sent
-             (message_id, key, recipient, device, status, incarnation, position, content)
-             VALUES (?, ?, ?, ?, x'00', ?, ?, ?)",
-            (id.0, key.0, recipient.0, device.0, cursor.incarnation, cursor.position, &content[..]),
-        )?;
-    }
+    insert_record(database, record, Some(device), cursor)?;
     // A restored profile may have sent the message again under another key.
-    if let Some(key) = find_key(database, *recipient, *id)? {
-        raise_status(database, key, *status)?;
+    if let Some(key) = find_key(database, record.recipient, record.id)? {
+        raise_status(database, key, record.status)?;
     }
     Ok(())
+}
+
+/// Returns `false` if `record` has no content or its message is already stored.
+fn insert_record(
+    database: &Connection,
+    record: &SentRecord,
+    device: Option<DeviceId>,
+    cursor: Cursor,
+) -> Result<bool> {
+    let SentRecord { id, key, recipient, status, content: Some(content) } = record else {
+        return Ok(false);
+    };
+    let device = device.map(|device| device.0);
+    let row_count = database.execute_cached(
+        "INSERT OR IGNORE INTO sent (message_id, key, recipient, device, status, incarnation, position)
+         VALUES (?, ?, ?, ?, ?, ?, ?)",
+        (id.0, key.0, recipient.0, device, Encoded(status), cursor.incarnation, cursor.position),
+    )?;
+    let sql = "INSERT INTO sent_contents VALUES (?, ?)";
+    Ok(row_count > 0
+        && database.execute_cached(sql, (database.last_insert_rowid(), &content[..]))? > 0)
 }
 
 pub(crate) fn find_key(
@@ -82,7 +84,8 @@ pub(crate) fn load_record(
     key: MessageKey,
     has_content: bool,
 ) -> Result<Option<SentRecord>> {
-    let sql = "SELECT message_id, recipient, status, iif(?, content, NULL) FROM sent WHERE key = ?";
+    let sql = "SELECT message_id, recipient, status, iif(?, content, NULL)
+               FROM sent LEFT JOIN sent_contents USING (id) WHERE key = ?";
     let row = database.query_rows::<(_, _, _, Option<Vec<u8>>)>(sql, (has_content, key.0))?.pop();
     Ok(row.map(|(Encoded(id), Encoded(recipient), Encoded(status), content)| SentRecord {
         id,
@@ -154,29 +157,28 @@ pub(crate) fn delete_records(database: &Connection, through: Cursor) -> Result<(
     erase_deleted_records(database)
 }
 
-/// Removes what a deleted message no longer needs to be sent or reported.
+/// Removes the content of the deleted messages that are saved. A failure can still be reported.
 pub(crate) fn erase_deleted_records(database: &Connection) -> Result<()> {
-    database.execute_cached(
-        "DELETE FROM sent INDEXED BY sent_erasable
-         WHERE is_deleted AND (content IS NOT NULL OR status = x'01' OR is_reported)
-         AND (device IS NOT NULL OR status = x'01' OR is_reported)
-         AND key NOT IN (SELECT key FROM outbox_sealed)",
-        [],
-    )?;
-    database.execute_cached(
-        "UPDATE sent INDEXED BY sent_erasable SET content = NULL
-         WHERE is_deleted AND (content IS NOT NULL OR status = x'01' OR is_reported)
-         AND key NOT IN (SELECT key FROM outbox_sealed)",
-        [],
-    )?;
+    let sql = "SELECT id, device IS NULL FROM sent INDEXED BY sent_erasable
+               WHERE is_deleted AND NOT is_erased AND key NOT IN (SELECT key FROM outbox_sealed)";
+    for (id, is_own) in database.query_rows::<(i64, bool)>(sql, [])? {
+        database.execute_cached("DELETE FROM sent_contents WHERE id = ?", [id])?;
+        let sql = if is_own {
+            "UPDATE sent SET is_erased = 1 WHERE id = ?"
+        } else {
+            "DELETE FROM sent WHERE id = ?"
+        };
+        database.execute_cached(sql, [id])?;
+    }
     Ok(())
 }
 
-/// Removes the deleted messages whose failure has stayed without an entry.
+/// Removes the deleted messages that are too old to be offered again.
 pub(crate) fn delete_obsolete_records(database: &Connection, now: Timestamp) -> Result<()> {
-    let oldest_key = MessageKey::new(now - DELETED_RECORD_RETENTION, [0; 10]);
-    let sql = "DELETE FROM sent WHERE key < ? AND is_deleted AND status != x'00'
-               AND id < coalesce((SELECT min(id) FROM sent WHERE NOT is_deleted), 1 << 62)";
+    let oldest_key = MessageKey::new(now - MAX_RESEND_AGE, [0; 10]);
+    let sql = "DELETE FROM sent WHERE key < ? AND is_erased AND status != x'00'
+               AND id < coalesce((SELECT min(id) FROM sent WHERE NOT is_deleted), 1 << 62)
+               AND (recipient, message_id) NOT IN (SELECT recipient, message_id FROM offers)";
     database.execute_cached(sql, [oldest_key.0])?;
     Ok(())
 }
@@ -191,4 +193,3 @@ fn get_precedence(status: SentStatus) -> u8 {
 }
 
 const MAX_PAGE_ROWS: usize = 64;
-const DELETED_RECORD_RETENTION: Duration = Duration::from_hours(90 * 24);

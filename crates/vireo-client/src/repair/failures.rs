@@ -8,8 +8,10 @@ use crate::crypto::payload::{Notice, Original};
 use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
 use crate::outbox::copies::update_status;
-use crate::profile::outbox::{Job, find_job, queue_notice};
-use crate::profile::sent::{find_key, list_unreported_failures, mark_reported, raise_status};
+use crate::profile::outbox::{Job, find_job, queue_notice, repeat_notices};
+use crate::profile::sent::{
+    find_key, list_unreported_failures, load_record, mark_reported, raise_status,
+};
 use crate::{EntryKind, RepairFailure, Result, SentStatus};
 
 impl Repairs<'_> {
@@ -17,8 +19,11 @@ impl Repairs<'_> {
     pub fn handle_notice(self, sender: Peer, notice: Notice) -> Result<EntryKind> {
         let is_own_account = sender.account == self.own.account;
         match notice {
-            Notice::RepairRequest { device, original } if device == self.own.device => {
-                self.answer_request(sender, original)
+            Notice::RepairRequest { device, original, .. } if device == self.own.device => {
+                self.report_refusal(sender.account, original)
+            }
+            Notice::Offer { devices, originals } => {
+                self.answer_offer(sender, &devices, &originals).map(|()| EntryKind::Control)
             }
             Notice::RepairRefused { device, id, reason } if device == self.own.device => {
                 self.fail_repair(sender.account, id, reason)
@@ -94,11 +99,27 @@ impl Repairs<'_> {
         for sender in list_senders(self.database)? {
             self.review_sender(sender, false, Timestamp(u64::MAX))?;
         }
-        Ok(())
+        repeat_notices(self.database, None)?;
+        self.repeat_offers()
+    }
+
+    /// Returns the entry for a request that has been answered.
+    fn report_refusal(self, requester: AccountId, original: Original) -> Result<EntryKind> {
+        let reason = match find_key(self.database, requester, original.id)? {
+            Some(key) => {
+                match load_record(self.database, key, false)?.map(|record| record.status) {
+                    Some(SentStatus::Unreadable(reason)) => reason,
+                    _ => return Ok(EntryKind::Control),
+                }
+            }
+            None if self.is_queued(requester, original.id)? => return Ok(EntryKind::Control),
+            None => RepairFailure::NotStored,
+        };
+        self.report_unreadable(requester, original, reason)
     }
 
     /// Returns the sender's entry for a message that a device of `recipient` will never read.
-    pub(super) fn report_unreadable(
+    fn report_unreadable(
         self,
         recipient: AccountId,
         original: Original,

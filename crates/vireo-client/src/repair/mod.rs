@@ -3,11 +3,17 @@
 //! Requests and answers are messages, so they share the relays' durability and order. Each is
 //! handled in the transaction that stores its history entry. `docs/encryption.md` has the rules.
 
+mod acknowledgement;
 pub(crate) mod failures;
+mod offers;
 mod quota;
+pub(crate) mod recipients;
 pub(crate) mod requester;
 pub(crate) mod responder;
 pub(crate) mod review;
+pub(crate) mod scan;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

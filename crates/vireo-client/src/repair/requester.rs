@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
 use super::{MAX_ATTEMPTS, Repairs};
-use crate::crypto::payload::{MessageId, Notice, Original};
+use crate::crypto::payload::{MessageId, Notice, Original, RepairToken};
 use crate::crypto::ratchets::Peer;
 use crate::profile::device_lists::{load_active_devices, load_device_list};
 use crate::profile::outbox::queue_notice;
@@ -16,6 +16,7 @@ use crate::{EntryKind, RepairFailure, Result};
 struct PendingRepair {
     sender: Peer,
     original: Original,
+    token: Option<RepairToken>,
     attempt_count: u32,
     requested_at: Timestamp,
     /// The version of the sender's device list at the last request. A recovery, which may lose the
@@ -41,9 +42,13 @@ impl Repairs<'_> {
     }
 
     /// Asks for an unreadable message. Returns `false` if the history already has an entry for it.
-    pub fn start_repair(self, sender: Peer, original: Original) -> Result<bool> {
-        let sql = "SELECT 1 FROM received WHERE sender = ? AND message_id = ?";
-        if self.database.prepare_cached(sql)?.exists((sender.account.0, original.id.0))?
+    pub fn start_repair(
+        self,
+        sender: Peer,
+        original: Original,
+        token: Option<RepairToken>,
+    ) -> Result<bool> {
+        if self.is_shown(sender.account, original.id)?
             || self.retry_repair(sender.account, original.id)?
         {
             return Ok(false);
@@ -51,12 +56,27 @@ impl Repairs<'_> {
         self.send_request(PendingRepair {
             sender,
             original,
+            token,
             attempt_count: 0,
             requested_at: self.now,
             list_version: 0,
             is_ending: false,
         })?;
         Ok(true)
+    }
+
+    pub(super) fn is_shown(self, sender: AccountId, id: MessageId) -> Result<bool> {
+        let sql = "SELECT 1 FROM received WHERE sender = ? AND message_id = ?";
+        Ok(self.database.prepare_cached(sql)?.exists((sender.0, id.0))?)
+    }
+
+    /// Handles a resend for another device, which may be lost. If this device lacks the message,
+    /// the sender finds out whether any has shown it.
+    pub fn report_missed_resend(self, sender: AccountId, id: MessageId) -> Result<()> {
+        if self.is_shown(sender, id)? || self.load_repair(sender, id)?.is_some() {
+            return Ok(());
+        }
+        self.queue_offer_answer(sender, Vec::new(), vec![id])
     }
 
     /// Asks again after an attempt has failed. Returns whether the repair was pending.
@@ -133,7 +153,8 @@ impl Repairs<'_> {
         // A request over the quota counts as unanswered.
         if self.has_quota(account)? {
             self.charge_quota(account, 0)?;
-            let request = Notice::RepairRequest { device, original: repair.original };
+            let request =
+                Notice::RepairRequest { device, original: repair.original, token: repair.token };
             queue_notice(self.database, account, request)?;
         }
         self.store_repair(PendingRepair { is_ending: false, ..repair })

@@ -4,36 +4,47 @@ use rusqlite::Connection;
 use vireo_protocol::{AccountId, DeviceId, MessageKey};
 
 use super::{MAX_ATTEMPTS, MAX_RESEND_AGE, Repairs};
-use crate::crypto::payload::{Notice, Original};
+use crate::crypto::payload::{MessageId, Notice, Original, RepairToken};
 use crate::crypto::ratchets::Peer;
-use crate::outbox::copies::queue_copies;
-use crate::profile::device_lists::load_active_devices;
+use crate::outbox::copies::{queue_copies, update_status};
+use crate::profile::addressees::Addressees;
 use crate::profile::outbox::{Copies, Job, find_job, queue_job, queue_notice};
-use crate::profile::sent::find_key;
+use crate::profile::properties::{Identity, Property};
+use crate::profile::sent::{find_key, raise_status};
 use crate::profile::sql::{Encoded, Statements};
-use crate::{EntryKind, RepairFailure, Result, SentStatus};
+use crate::{RepairFailure, Result, SentStatus};
 
 impl Repairs<'_> {
-    /// Queues the resend or the refusal, and returns the entry for the request.
+    /// Queues the resend or the refusal. A refusal becomes the message's status.
     ///
     /// A request over the quota gets no answer, and the requester repeats it later.
-    pub fn answer_request(self, requester: Peer, original: Original) -> Result<EntryKind> {
-        // A restored outbox that still holds the message is about to send it.
-        let sql = "SELECT 1 FROM outbox_queued WHERE recipient = ? AND message_id = ?";
-        let is_queued = find_key(self.database, requester.account, original.id)?.is_none()
-            && self.database.prepare_cached(sql)?.exists((requester.account.0, original.id.0))?;
+    pub fn answer_request(
+        self,
+        requester: Peer,
+        original: Original,
+        token: Option<RepairToken>,
+    ) -> Result<()> {
+        let key = find_key(self.database, requester.account, original.id)?;
+        let is_queued = key.is_none() && self.is_queued(requester.account, original.id)?;
         if is_queued || !self.has_quota(requester.account)? {
-            return Ok(EntryKind::Control);
+            return Ok(());
         }
-        match self.queue_answer(requester, original)? {
-            Ok(()) => Ok(EntryKind::Control),
-            Err(reason) => self.report_unreadable(requester.account, original, reason),
+        self.delete_offer(requester.account, original.id)?;
+        if let (Err(reason), Some(key)) = (self.queue_answer(requester, original, token)?, key) {
+            update_status(self.database, self.own, key, SentStatus::Unreadable(reason))?;
         }
+        Ok(())
+    }
+
+    /// Returns whether a restored outbox still holds the message, and is about to send it.
+    pub(super) fn is_queued(self, recipient: AccountId, id: MessageId) -> Result<bool> {
+        let sql = "SELECT 1 FROM outbox_queued WHERE recipient = ? AND message_id = ?";
+        Ok(self.database.prepare_cached(sql)?.exists((recipient.0, id.0))?)
     }
 
     /// Answers a request again because the resend was lost.
     pub fn repeat_resend(self, requester: Peer, original: Original) -> Result<()> {
-        if let Err(reason) = self.queue_answer(requester, original)? {
+        if let Err(reason) = self.queue_answer(requester, original, None)? {
             queue_failure_report(
                 self.database,
                 self.own.account,
@@ -64,14 +75,13 @@ impl Repairs<'_> {
         self,
         requester: Peer,
         original: Original,
+        token: Option<RepairToken>,
     ) -> Result<Result<(), RepairFailure>> {
         let Peer { account, device } = requester;
-        let content = self.load_resendable_content(requester, original)?;
+        let content = self.authorize_resend(requester, original.id, token)?;
         self.charge_quota(account, content.as_ref().map_or(0, Vec::len))?;
         match &content {
             Ok(content) => {
-                let sql = "UPDATE sent SET resend_count = resend_count + 1 WHERE message_id = ?";
-                self.database.execute_cached(sql, [original.id.0])?;
                 queue_job(self.database, account, &Job::Resend { original, device }, content)?;
             }
             &Err(reason) => {
@@ -82,32 +92,36 @@ impl Repairs<'_> {
         Ok(content.map(drop))
     }
 
-    /// Applies the resend rules.
-    ///
-    /// A new device cannot name the id of a message that was read before it was added, because its
-    /// home does not give it that envelope.
-    fn load_resendable_content(
+    /// Applies the resend rules. If they permit the resend, records it and returns the content.
+    fn authorize_resend(
         self,
         Peer { account, device }: Peer,
-        original: Original,
+        id: MessageId,
+        token: Option<RepairToken>,
     ) -> Result<Result<Vec<u8>, RepairFailure>> {
         let database = self.database;
-        let mut rows = database.query_rows::<(Encoded<MessageKey>, u32, _)>(
-            "SELECT key, resend_count, content FROM sent
-             WHERE message_id = ? AND recipient = ? AND device IS NULL AND content IS NOT NULL",
-            (original.id.0, account.0),
+        let mut rows = database.query_rows::<(Encoded<MessageKey>, Encoded<Vec<DeviceId>>, _)>(
+            "SELECT key, resent_to, content FROM sent CROSS JOIN sent_contents USING (id)
+             WHERE message_id = ? AND recipient = ? AND device IS NULL",
+            (id.0, account.0),
         )?;
-        let Some((Encoded(key), resend_count, content)) = rows.pop() else {
+        let Some((Encoded(key), Encoded(mut resent_to), content)) = rows.pop() else {
             return Ok(Err(RepairFailure::NotStored));
         };
-        let devices = load_active_devices(database, account)?.unwrap_or_default();
-        Ok(if resend_count >= MAX_RESENDS || !devices.iter().any(|listed| listed.id == device) {
-            Err(RepairFailure::NotPermitted)
+        let has_token = Identity::load(database)?
+            .is_some_and(|identity| token == Some(RepairToken::derive(&identity.device_seed, id)));
+        let addressees = Addressees::load(database, account)?;
+        let is_permitted = has_token && addressees.is_active(device)
+            || addressees.list_devices(key, &resent_to).contains(&device);
+        if !is_permitted || resent_to.len() >= MAX_RESENDS {
+            return Ok(Err(RepairFailure::NotPermitted));
         } else if self.now > key.timestamp() + MAX_RESEND_AGE {
-            Err(RepairFailure::TooOld)
-        } else {
-            Ok(content)
-        })
+            return Ok(Err(RepairFailure::TooOld));
+        }
+        resent_to.push(device);
+        let sql = "UPDATE sent SET resent_to = ? WHERE message_id = ?";
+        database.execute_cached(sql, (Encoded(resent_to), id.0))?;
+        Ok(Ok(content))
     }
 }
 
@@ -121,8 +135,10 @@ pub(crate) fn queue_failure_report(
 ) -> Result<()> {
     let Some(key) = find_key(database, recipient, original.id)? else { return Ok(()) };
     let status = SentStatus::Unreadable(reason);
+    // With the status, the report is repeated if a recovery loses it.
+    raise_status(database, key, status)?;
     queue_notice(database, sender, Notice::Undelivered { recipient, key, outbox_id: None, status })
 }
 
 /// For one message, to all devices together.
-const MAX_RESENDS: u32 = 32;
+const MAX_RESENDS: usize = 32;

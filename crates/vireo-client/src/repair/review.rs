@@ -2,6 +2,7 @@
 //! prekeys, and repeats or ends the repairs that get no answer.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -28,6 +29,10 @@ use crate::profile::properties::Property;
 pub(crate) struct Review {
     /// Notified when the history gets an unreadable entry.
     pub wakeup: Notify,
+    /// Whether the inbox answers requests, so that no scan is needed.
+    pub is_inbox_started: AtomicBool,
+    /// Held during a review of sent messages, so that a closing client waits for it.
+    pub(super) sent_review: Mutex<()>,
     /// Whether this client has replaced the prekeys. A profile is not restored while it is open, so
     /// once is enough, however many unreadable messages arrive.
     has_replaced_prekeys: Mutex<bool>,

@@ -1,0 +1,195 @@
+//! Offers of delivered messages that the recipient may have lost, with its home or with a device.
+//!
+//! An offered message is confirmed as shown, requested, or reported as unconfirmed.
+
+use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
+
+use super::Repairs;
+use super::responder::queue_failure_report;
+use crate::crypto::payload::{MessageId, Notice, Original};
+use crate::crypto::ratchets::Peer;
+use crate::profile::addressees::Addressees;
+use crate::profile::outbox::queue_notice;
+use crate::profile::sql::{Encoded, Statements};
+use crate::{RepairFailure, Result};
+
+/// A message of this device that has not failed and that no device has confirmed.
+struct Unconfirmed {
+    original: Original,
+    /// The active devices that may request it.
+    devices: Vec<DeviceId>,
+}
+
+/// The sender's side.
+impl Repairs<'_> {
+    /// Offers the messages to `recipient` from `start` on.
+    pub(super) fn offer_messages_since(self, recipient: AccountId, start: Timestamp) -> Result<()> {
+        let sql = "SELECT message_id FROM sent WHERE recipient = ? AND key >= ?";
+        let ids = self.query_ids(sql, (recipient.0, MessageKey::new(start, [0; 10]).0))?;
+        self.offer_messages(recipient, &ids)
+    }
+
+    /// Repeats the open offers, whose answers may be lost.
+    pub(super) fn repeat_offers(self) -> Result<()> {
+        let sql = "SELECT message_id FROM offers WHERE recipient = ?";
+        self.list_offer_recipients()?.into_iter().try_for_each(|recipient| {
+            self.offer_messages(recipient, &self.query_ids(sql, [recipient.0])?)
+        })
+    }
+
+    pub fn handle_offer_answer(
+        self,
+        recipient: AccountId,
+        shown: &[MessageId],
+        missing: &[MessageId],
+    ) -> Result<()> {
+        for &id in shown {
+            let sql = "UPDATE sent SET is_confirmed = 1 WHERE message_id = ? AND recipient = ?";
+            self.database.execute_cached(sql, (id.0, recipient.0))?;
+            self.delete_offer(recipient, id)?;
+        }
+        let mut unoffered = Vec::new();
+        for &id in missing {
+            let sql = "UPDATE offers SET is_missing = 1 WHERE recipient = ? AND message_id = ?";
+            if self.database.execute_cached(sql, (recipient.0, id.0))? == 0 {
+                unoffered.push(id);
+            }
+        }
+        if !unoffered.is_empty() && self.has_quota(recipient)? {
+            self.offer_messages(recipient, &unoffered)?;
+        }
+        self.fail_missing_offers(recipient)
+    }
+
+    /// Reports the messages that a device lacks and that no active device may request.
+    pub(super) fn fail_missing_offers(self, recipient: AccountId) -> Result<()> {
+        let sql = "SELECT message_id FROM offers WHERE recipient = ? AND is_missing";
+        for message in self.load_unconfirmed(recipient, &self.query_ids(sql, [recipient.0])?)? {
+            if message.devices.is_empty() {
+                self.fail_offer(recipient, message.original)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reports the messages that were offered before `stale_before`.
+    pub(super) fn fail_stale_offers(self, stale_before: Timestamp) -> Result<()> {
+        for recipient in self.list_offer_recipients()? {
+            let sql = "SELECT message_id FROM offers WHERE recipient = ? AND offered_at < ?";
+            let ids = self.query_ids(sql, (recipient.0, stale_before.0))?;
+            for message in self.load_unconfirmed(recipient, &ids)? {
+                self.fail_offer(recipient, message.original)?;
+            }
+            ids.into_iter().try_for_each(|id| self.delete_offer(recipient, id))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn delete_offer(self, recipient: AccountId, id: MessageId) -> Result<()> {
+        let sql = "DELETE FROM offers WHERE recipient = ? AND message_id = ?";
+        self.database.execute_cached(sql, (recipient.0, id.0)).map(drop)
+    }
+
+    fn offer_messages(self, recipient: AccountId, ids: &[MessageId]) -> Result<()> {
+        let messages = self.load_unconfirmed(recipient, ids)?;
+        let groups = messages.chunk_by(|first, second| first.devices == second.devices);
+        for group in groups.flat_map(|group| group.chunks(MAX_OFFER_MESSAGES)) {
+            let originals: Vec<_> = group.iter().map(|message| message.original).collect();
+            for original in &originals {
+                let sql =
+                    "REPLACE INTO offers (recipient, message_id, offered_at) VALUES (?, ?, ?)";
+                self.database.execute_cached(sql, (recipient.0, original.id.0, self.now.0))?;
+            }
+            self.charge_quota(recipient, size_of_val(&originals[..]))?;
+            let offer = Notice::Offer { devices: group[0].devices.clone(), originals };
+            queue_notice(self.database, recipient, offer)?;
+        }
+        Ok(())
+    }
+
+    fn fail_offer(self, recipient: AccountId, original: Original) -> Result<()> {
+        self.delete_offer(recipient, original.id)?;
+        let reason = RepairFailure::Unconfirmed;
+        queue_failure_report(self.database, self.own.account, recipient, original, reason)
+    }
+
+    /// Returns the unconfirmed messages among `ids`, in key order.
+    fn load_unconfirmed(self, recipient: AccountId, ids: &[MessageId]) -> Result<Vec<Unconfirmed>> {
+        let addressees = Addressees::load(self.database, recipient)?;
+        let mut messages = Vec::new();
+        for &id in ids {
+            // The statuses are pending, delivered and unknown, which includes an outcome fetched too late.
+            let rows = self.database.query_rows::<(_, Encoded<Vec<DeviceId>>)>(
+                "SELECT key, resent_to FROM sent WHERE message_id = ? AND recipient = ?
+                 AND device IS NULL AND NOT is_confirmed AND NOT is_reported AND status IN (x'00', x'01', x'03')",
+                (id.0, recipient.0),
+            )?;
+            messages.extend(rows.into_iter().map(|(Encoded(key), Encoded(resent_to))| {
+                Unconfirmed {
+                    original: Original { id, key },
+                    devices: addressees.list_devices(key, &resent_to),
+                }
+            }));
+        }
+        messages.sort_by_key(|message| message.original.key);
+        Ok(messages)
+    }
+
+    fn list_offer_recipients(self) -> Result<Vec<AccountId>> {
+        let rows = self.database.query_rows("SELECT DISTINCT recipient FROM offers", [])?;
+        Ok(rows.into_iter().map(|(account,)| AccountId(account)).collect())
+    }
+
+    fn query_ids(self, sql: &str, parameters: impl rusqlite::Params) -> Result<Vec<MessageId>> {
+        Ok(self
+            .database
+            .query_rows(sql, parameters)?
+            .into_iter()
+            .map(|(id,)| MessageId(id))
+            .collect())
+    }
+}
+
+/// The recipient's side.
+impl Repairs<'_> {
+    pub(super) fn answer_offer(
+        self,
+        sender: Peer,
+        devices: &[DeviceId],
+        originals: &[Original],
+    ) -> Result<()> {
+        let sql = "SELECT last_key FROM migrated_flows WHERE peer = ?";
+        let migrated_key: Option<MessageKey> = self.database.query_value(sql, [Encoded(sender)])?;
+        let (mut shown, mut missing) = (Vec::new(), Vec::new());
+        for &original in originals {
+            if Some(original.key) <= migrated_key || self.is_shown(sender.account, original.id)? {
+                shown.push(original.id);
+            } else if self.retry_repair(sender.account, original.id)? {
+                continue;
+            } else if !devices.contains(&self.own.device) {
+                missing.push(original.id);
+            } else if self.has_quota(sender.account)? {
+                // The quota bounds the repairs that a short notice starts. The sender reports the rest.
+                self.start_repair(sender, original, None)?;
+            }
+        }
+        self.queue_offer_answer(sender.account, shown, missing)
+    }
+
+    pub(super) fn queue_offer_answer(
+        self,
+        sender: AccountId,
+        shown: Vec<MessageId>,
+        missing: Vec<MessageId>,
+    ) -> Result<()> {
+        let id_count = shown.len() + missing.len();
+        if id_count > 0 && self.has_quota(sender)? {
+            self.charge_quota(sender, id_count * size_of::<MessageId>())?;
+            queue_notice(self.database, sender, Notice::OfferAnswer { shown, missing })?;
+        }
+        Ok(())
+    }
+}
+
+/// 32 KiB in one notice.
+const MAX_OFFER_MESSAGES: usize = 1024;

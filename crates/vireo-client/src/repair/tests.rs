@@ -1,0 +1,237 @@
+//! The bounds of repairs, on an in-memory profile with a simulated clock.
+
+use vireo_protocol::{Device, DeviceList, EncryptionKey, FederationId, MessageKey, SecretKey};
+
+use super::*;
+use crate::crypto::payload::{MessageId, Notice, Original, RepairToken};
+use crate::crypto::prekeys::create_identity;
+use crate::crypto::ratchets::Peer;
+use crate::entry::START_CURSOR;
+use crate::profile::MIGRATIONS;
+use crate::profile::addressees::record_addressees;
+use crate::profile::device_lists::store_device_list;
+use crate::profile::outbox::Job;
+use crate::profile::properties::Identity;
+use crate::profile::sent::{SentRecord, store_own_record};
+use crate::profile::sql::Encoded;
+use crate::{EntryKind, MAX_CONTENT_BYTES, RepairFailure, SentStatus};
+
+const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// A device with one contact.
+struct Fixture {
+    database: Connection,
+    identity: Identity,
+    /// The contact's device for which messages are sent.
+    addressee: Peer,
+    /// The contact's device that was added later.
+    new_device: Peer,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let database = Connection::open_in_memory().unwrap();
+        database.execute_batch(&MIGRATIONS.concat()).unwrap();
+        let store_devices = |account_key: &SecretKey, devices| {
+            let list = DeviceList { account: account_key.to_id(), version: 1, devices };
+            store_device_list(&database, &account_key.sign(FederationId([1; 32]), list)).unwrap();
+        };
+        let own_key = SecretKey::generate();
+        let identity = create_identity(&database, own_key.to_id(), None).unwrap();
+        store_devices(&own_key, vec![identity.to_device()]);
+        let account_key = SecretKey::generate();
+        let account = account_key.to_id();
+        let devices = [(); 2].map(|()| Device {
+            id: SecretKey::generate().to_id(),
+            encryption_key: EncryptionKey([9; 32]),
+            revoked: false,
+        });
+        store_devices(&account_key, devices.to_vec());
+        record_addressees(&database, account, &devices[..1]).unwrap();
+        let [addressee, new_device] = devices.map(|device| Peer { account, device: device.id });
+        Self { database, identity, addressee, new_device }
+    }
+
+    fn to_repairs(&self, elapsed: Duration) -> Repairs<'_> {
+        let (account, device) = (self.identity.account, self.identity.to_device().id);
+        let own = Recipient { federation: FederationId([1; 32]), account, device };
+        Repairs { database: &self.database, own, now: START_TIME + elapsed }
+    }
+
+    fn store_message(&self, length: usize) -> Original {
+        let (id, key) = (MessageId::generate(), MessageKey::new(START_TIME, rand::random()));
+        let (recipient, content) = (self.addressee.account, Some(vec![0; length].into()));
+        let record = SentRecord { id, key, recipient, status: SentStatus::Delivered, content };
+        store_own_record(&self.database, &record, START_CURSOR).unwrap();
+        Original { id, key }
+    }
+
+    fn take_jobs(&self) -> Vec<Job> {
+        let sql = "SELECT job FROM outbox_queued CROSS JOIN outbox USING (id) ORDER BY id";
+        let rows = self.database.query_rows(sql, []).unwrap();
+        self.database.execute_cached("DELETE FROM outbox_queued", []).unwrap();
+        rows.into_iter().map(|(Encoded(job),)| job).collect()
+    }
+
+    /// Returns `None` if the request gets no answer.
+    fn send_request(
+        &self,
+        elapsed: Duration,
+        requester: Peer,
+        original: Original,
+        token: Option<RepairToken>,
+    ) -> Option<Result<(), RepairFailure>> {
+        self.to_repairs(elapsed).answer_request(requester, original, token).unwrap();
+        match self.take_jobs()[..] {
+            [] => None,
+            [Job::Resend { device, .. }] if device == requester.device => Some(Ok(())),
+            [Job::Notice(Notice::RepairRefused { reason, .. })] => Some(Err(reason)),
+            _ => panic!("expected at most one resend or refusal"),
+        }
+    }
+
+    /// Returns the sender's entry for an answered request.
+    fn read_request(&self, original: Original) -> EntryKind {
+        let repairs = self.to_repairs(Duration::ZERO);
+        let request = Notice::RepairRequest { device: repairs.own.device, original, token: None };
+        repairs.handle_notice(self.addressee, request).unwrap()
+    }
+}
+
+fn get_failure(entry: EntryKind) -> Option<RepairFailure> {
+    let EntryKind::RepairFailed { reason, .. } = entry else { return None };
+    Some(reason)
+}
+
+#[test]
+fn message_is_resent_for_30_days_and_the_refusal_is_one_entry() {
+    let (fixture, age) = (Fixture::new(), Duration::from_hours(30 * 24));
+    let original = fixture.store_message(1);
+    let send_request = |elapsed| fixture.send_request(elapsed, fixture.addressee, original, None);
+    assert_eq!(send_request(age), Some(Ok(())));
+    assert_eq!(fixture.read_request(original), EntryKind::Control);
+    assert_eq!(send_request(age + MILLISECOND), Some(Err(RepairFailure::TooOld)));
+    assert_eq!(get_failure(fixture.read_request(original)), Some(RepairFailure::TooOld));
+    assert_eq!(fixture.read_request(original), EntryKind::Control);
+}
+
+#[test]
+fn message_is_resent_32_times() {
+    let fixture = Fixture::new();
+    let original = fixture.store_message(1);
+    let send_request = || fixture.send_request(Duration::ZERO, fixture.addressee, original, None);
+    (0..32).for_each(|_| assert_eq!(send_request(), Some(Ok(()))));
+    assert_eq!(send_request(), Some(Err(RepairFailure::NotPermitted)));
+    assert_eq!(get_failure(fixture.read_request(original)), Some(RepairFailure::NotPermitted));
+}
+
+#[test]
+fn new_device_needs_the_token_of_the_first_envelope() {
+    let fixture = Fixture::new();
+    let original = fixture.store_message(1);
+    let refusal = Err(RepairFailure::NotPermitted);
+    for (id, expected) in
+        [(None, refusal), (Some(MessageId::generate()), refusal), (Some(original.id), Ok(()))]
+    {
+        let token = id.map(|id| RepairToken::derive(&fixture.identity.device_seed, id));
+        assert_eq!(
+            fixture.send_request(Duration::ZERO, fixture.new_device, original, token),
+            Some(expected)
+        );
+    }
+}
+
+#[test]
+fn one_account_gets_64_mib_an_hour() {
+    let (fixture, period) = (Fixture::new(), Duration::from_hours(1));
+    let originals = [(); 10].map(|()| fixture.store_message(MAX_CONTENT_BYTES));
+    let send_request = |elapsed, index: usize| {
+        fixture.send_request(elapsed, fixture.addressee, originals[index % 10], None)
+    };
+    for index in 0..(64_usize << 20).div_ceil(MAX_CONTENT_BYTES + 1024) {
+        assert_eq!(send_request(Duration::ZERO, index), Some(Ok(())));
+    }
+    assert_eq!(send_request(period - MILLISECOND, 0), None);
+    assert_eq!(send_request(period, 0), Some(Ok(())));
+}
+
+#[test]
+fn all_accounts_get_100_000_envelopes_a_week() {
+    let (fixture, period) = (Fixture::new(), Duration::from_hours(7 * 24));
+    let (original, repairs) = (fixture.store_message(1), fixture.to_repairs(Duration::ZERO));
+    (1..100_000).for_each(|_| repairs.charge_quota(fixture.identity.account, 0).unwrap());
+    let send_request = |elapsed| fixture.send_request(elapsed, fixture.addressee, original, None);
+    assert_eq!(send_request(Duration::ZERO), Some(Ok(())));
+    assert_eq!(send_request(period - MILLISECOND), None);
+    assert_eq!(send_request(period), Some(Ok(())));
+}
+
+#[test]
+fn requester_gives_up_after_8_requests_and_tells_the_sender_again_after_a_recovery() {
+    let fixture = Fixture::new();
+    let sender = fixture.addressee;
+    let original = Original { id: MessageId::generate(), key: MessageKey::MIN };
+    let repairs = fixture.to_repairs(Duration::ZERO);
+    assert!(repairs.start_repair(sender, original, None).unwrap());
+    for _ in 0..8 {
+        repairs.review_sender(sender.account, false, START_TIME).unwrap();
+        assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::RepairRequest { .. })]));
+        repairs.review_sender(sender.account, false, START_TIME + MILLISECOND).unwrap();
+    }
+    let Some(Job::Notice(notice)) = fixture.take_jobs().pop() else { panic!("expected a notice") };
+    let own = Peer { account: repairs.own.account, device: repairs.own.device };
+    let entry = repairs.handle_notice(own, notice).unwrap();
+    assert_eq!(get_failure(entry), Some(RepairFailure::Unanswered));
+    let assert_sender_is_told = || {
+        let jobs = fixture.take_jobs();
+        assert!(matches!(jobs[..], [Job::Notice(Notice::RepairAbandoned { .. })]));
+    };
+    assert_sender_is_told();
+
+    repairs.handle_timeline_gap().unwrap();
+    assert_sender_is_told();
+
+    recipients::record_recipient(&fixture.database, sender.account, START_TIME).unwrap();
+    fixture
+        .database
+        .execute_batch("UPDATE recipients SET incarnation = 0, has_changed = 1")
+        .unwrap();
+    repairs.review_changed_recipients().unwrap();
+    assert_sender_is_told();
+}
+
+#[test]
+fn stale_offer_fails_unless_the_message_is_confirmed_or_requested() {
+    let fixture = Fixture::new();
+    let (recipient, repairs) = (fixture.addressee.account, fixture.to_repairs(Duration::ZERO));
+    let [confirmed, requested, missing] = [(); 3].map(|()| fixture.store_message(1));
+    repairs.offer_messages_since(recipient, START_TIME).unwrap();
+    repairs.handle_offer_answer(recipient, &[confirmed.id], &[missing.id]).unwrap();
+    repairs.fail_stale_offers(START_TIME).unwrap();
+    assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::Offer { .. })]));
+    assert_eq!(
+        fixture.send_request(Duration::ZERO, fixture.addressee, requested, None),
+        Some(Ok(()))
+    );
+
+    repairs.fail_stale_offers(START_TIME + MILLISECOND).unwrap();
+    let [Job::Notice(Notice::Undelivered { key, status, .. })] = fixture.take_jobs()[..] else {
+        panic!("expected one failure report")
+    };
+    assert_eq!((key, status), (missing.key, SentStatus::Unreadable(RepairFailure::Unconfirmed)));
+}
+
+#[test]
+fn message_that_format_3_has_shown_is_not_requested() {
+    let fixture = Fixture::new();
+    let (sender, original) = (fixture.addressee, fixture.store_message(1));
+    let sql = "INSERT INTO migrated_flows VALUES (?, ?)";
+    fixture.database.execute_cached(sql, (Encoded(sender), original.key.0)).unwrap();
+    let repairs = fixture.to_repairs(Duration::ZERO);
+    repairs.answer_offer(sender, &[repairs.own.device], &[original]).unwrap();
+    let jobs = fixture.take_jobs();
+    assert!(
+        matches!(&jobs[..], [Job::Notice(Notice::OfferAnswer { shown, .. })] if *shown == [original.id])
+    );
+}

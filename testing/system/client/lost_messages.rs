@@ -1,0 +1,142 @@
+//! A delivered message that is lost with the recipient's home or device is sent again or reported.
+
+use vireo_client::{Client, Draft, EntryKind, MessageKey, MessageStatus, RepairFailure};
+
+use super::repair::{
+    list_unreadable_keys, send_unreadable_text, start_conversation, wait_for_repair_failure,
+    wait_for_texts,
+};
+use super::{read_entries, read_texts, send_text};
+use crate::support::{TestFederation, apply_timeout, wait_until};
+
+async fn deliver_text(sender: &Client, recipient: &Client, text: &'static str) -> MessageKey {
+    let key = apply_timeout(sender.send(Draft::new(recipient.account(), text))).await.unwrap().key;
+    assert_eq!(apply_timeout(sender.wait_for_outcome(key)).await, Ok(MessageStatus::Delivered));
+    key
+}
+
+/// Runs the check that `sender` otherwise makes after 10 minutes, until `recipient` has its offer.
+async fn wait_for_offer(sender: &Client, recipient: &Client) {
+    let count_offers = async || {
+        let entries = read_entries(recipient).await.into_iter().rev();
+        let current = entries.take_while(|kind| *kind != EntryKind::Reset);
+        current.filter(|kind| *kind == EntryKind::Control).count()
+    };
+    wait_until(async || {
+        sender.refresh_outcomes().await.unwrap();
+        count_offers().await > 0
+    })
+    .await;
+}
+
+async fn assert_no_failure(client: &Client) {
+    let entries = read_entries(client).await;
+    assert!(
+        !entries.iter().any(|kind| matches!(kind, EntryKind::RepairFailed { .. })),
+        "{entries:?}"
+    );
+}
+
+#[tokio::test]
+async fn sender_that_never_reads_repeats_what_each_recovery_has_lost() {
+    let federation = TestFederation::start(2).await;
+    let (alice, mut bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
+    // Bob has never heard of Alice at the first recovery, and has read one message at the second.
+    let texts = ["first", "second"];
+    for (index, text) in texts.into_iter().enumerate() {
+        deliver_text(&alice, &bob, text).await;
+        apply_timeout(bob.recover_at(&federation.get_relay(index).url, None, &drop)).await.unwrap();
+        wait_for_offer(&alice, &bob).await;
+        wait_for_texts(&bob, &texts[..=index]).await;
+        bob.close().await.unwrap();
+        bob = federation.open_client("bob").await;
+    }
+    assert_no_failure(&alice).await;
+}
+
+#[tokio::test]
+async fn lost_message_that_the_sender_has_deleted_is_reported_to_both() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
+    let key = deliver_text(&alice, &bob, "lost").await;
+    alice.refresh_outcomes().await.unwrap();
+    alice.delete_history(alice.synchronize().await.unwrap()).await.unwrap();
+    apply_timeout(bob.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+    // The message carries the new device list.
+    send_text(&bob, alice.account(), "recovered").await;
+    for client in [&bob, &alice] {
+        assert_eq!(wait_for_repair_failure(client).await, (key, RepairFailure::NotStored));
+    }
+}
+
+#[tokio::test]
+async fn recovery_that_replaces_all_devices_is_reported_and_gets_no_history() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
+    let key = deliver_text(&alice, &bob, "lost").await;
+    let (path, export) =
+        (federation.get_profile_path("laptop"), bob.export_key("secret").await.unwrap());
+    let url = &federation.get_relay(0).url;
+    let laptop = apply_timeout(Client::recover_from_key(path, &export, "secret", url, None, &drop))
+        .await
+        .unwrap();
+    let _timeline = laptop.stream_timeline(None);
+    let database =
+        rusqlite::Connection::open(federation.get_profile_path("alice").join("profile.sqlite"));
+    database
+        .unwrap()
+        .execute("UPDATE recipients SET next_check_at = next_check_at - 600000", [])
+        .unwrap();
+
+    assert_eq!(wait_for_repair_failure(&alice).await, (key, RepairFailure::Unconfirmed));
+    assert_eq!(read_texts(&laptop).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn message_whose_only_requester_is_lost_is_reported() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let export = bob.export_key("secret").await.unwrap();
+    let bob = send_unreadable_text(&federation, &alice, bob).await;
+    alice.close().await.unwrap();
+    let (key, device) = (list_unreadable_keys(&bob).await[0], bob.device());
+    drop(bob);
+
+    let import = Client::import_key(federation.get_profile_path("laptop"), &export, "secret");
+    let laptop = apply_timeout(import).await.unwrap();
+    let alice = federation.open_client("alice").await;
+    assert_no_failure(&alice).await;
+    // This message follows the resend for the lost device.
+    deliver_text(&alice, &laptop, "after").await;
+    wait_for_texts(&laptop, &["after"]).await;
+    laptop.revoke_device(device).await.unwrap();
+    send_text(&laptop, alice.account(), "revoked").await;
+    assert_eq!(wait_for_repair_failure(&alice).await, (key, RepairFailure::Unconfirmed));
+}
+
+#[tokio::test]
+async fn send_command_answers_a_request_once_and_leaves_the_timeline_unread() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let carol = federation.create_client("carol", 0).await.account().to_string();
+    let bob = send_unreadable_text(&federation, &alice, bob).await;
+    let cursor = alice.synchronize().await.unwrap();
+    alice.close().await.unwrap();
+    assert_eq!(list_unreadable_keys(&bob).await.len(), 1);
+
+    wait_until(async || {
+        federation.run_user_command("alice", &["send", &carol, "text"]).await.expect_success();
+        matches!(read_entries(&bob).await.last(), Some(EntryKind::Message { .. }))
+    })
+    .await;
+    let alice = federation.open_client("alice").await;
+    assert_eq!(alice.get_history_cursor().await, Ok(cursor));
+    assert_eq!(alice.get_account().await.unwrap().acknowledged_position, cursor.position);
+    assert_no_failure(&alice).await;
+    deliver_text(&alice, &bob, "after").await;
+    wait_for_texts(&bob, &["before", "between", "lost", "after"]).await;
+    assert!(!read_entries(&bob).await.contains(&EntryKind::Control));
+}
