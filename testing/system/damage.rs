@@ -79,7 +79,7 @@ async fn claim_of_an_unreadable_account_holds_in_a_later_term() {
     node.wait_until_ready(TIMEOUT).await.unwrap();
 
     let (client, route) = (&federation.client, bob.route().recover_at(federation.get_relay(1).id));
-    let claim = client.sign_initial_placement(&bob.account_key, route, info.devices.record, &[]);
+    let claim = client.sign_initial_placement(&bob.account_key, route, info.devices.record);
     apply_timeout(client.place_account(claim, None, drop)).await.unwrap();
     // No lease renewal repeats the claim.
     let _outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();

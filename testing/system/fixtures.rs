@@ -86,9 +86,14 @@ async fn replicated_stores_of_every_release_open_whole() {
         })
         .await;
 
-        // A move decodes every row of an account.
+        // A move decodes every row of an account, and a drain uses its stored standby route.
+        run_admin(&federation, SINGLE, &["drain"]).await;
+        accounts[REPLICATED].move_to(stopped_relay).await.unwrap();
         for account in &accounts[SINGLE..=REPLICATED] {
-            account.move_to(stopped_relay).await.unwrap();
+            wait_until(async || {
+                account.session.get_account().await.unwrap().route.home == stopped_relay
+            })
+            .await;
             assert_eq!(account.read_texts().await, [LONG_TEXT, "logged", "new"]);
         }
     }

@@ -123,7 +123,7 @@ async fn account_with_the_maximum_of_archives_can_renew_its_route_but_must_recov
     let devices = alice.session.get_account().await.unwrap().devices.record;
     let (client, key, home) = (&federation.client, &alice.account_key, alice.route().home);
     let place_account = |placement| apply_timeout(client.place_account(placement, None, |_| {}));
-    let sign_recovery = |route| client.sign_initial_placement(key, route, devices.clone(), &[]);
+    let sign_recovery = |route| client.sign_initial_placement(key, route, devices.clone());
     // An empty archive does not count toward the size limit.
     let mut route = place_account(sign_recovery(alice.route().recover_at(home))).await.unwrap();
     for _ in 0..8 {

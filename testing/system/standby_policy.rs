@@ -2,10 +2,11 @@
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
+use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::Fault;
-use vireo_protocol::Request;
+use vireo_protocol::{PeerMessage, Request};
 
-use crate::support::{RawSocket, TestAccount, TestFederation, wait_until};
+use crate::support::{RawPeer, RawSocket, TestAccount, TestFederation, wait_until};
 
 #[tokio::test]
 async fn offline_accounts_survive_three_drains_although_a_preferred_home_has_closed() {
@@ -82,6 +83,7 @@ async fn move_that_a_hop_has_overtaken_completes_without_its_device() {
     account.set_standby_homes(&[federation.get_relay(1).id]).await;
     contact.deliver_text(account.id, "before").await;
     let (source, destination) = (federation.get_relay(0).id.to_string(), federation.get_relay(2));
+    federation.wait_for_descriptors().await;
     federation.get_node(2).run_admin_command(&["pause", &source]).await.unwrap();
     let request = Request::Place { placement: account.sign_move(destination.id), invite: None };
     RawSocket::connect(destination).await.send_request(request).await.unwrap();
@@ -110,6 +112,34 @@ async fn standby_routes_are_used_until_the_account_signs_a_policy() {
         let route = account.session.get_account().await.unwrap().route;
         assert_eq!((route.home, route.version, route.rank().hop_count), expected);
     }
+}
+
+#[tokio::test]
+async fn invite_only_relay_accepts_offers_only_from_a_closing_home() {
+    let federation = TestFederation::start_with(3, |spec| {
+        spec.cluster.disable_mirrors();
+        spec.cluster.relays[2].config_overrides.extend(toml::toml! { admission.moves = "invite" });
+    })
+    .await;
+    let accounts = [federation.create_account(0).await, federation.create_account(1).await];
+    let [first_offer, second_offer] = accounts.each_ref().map(|account| {
+        let hop = account.route().hop_to(federation.get_relay(2).id, true).unwrap();
+        PeerMessage::OfferMove {
+            route: account.account_key.sign(federation.client.id(), hop),
+            current: Box::new(account.route()),
+        }
+    });
+    let mut open_home = RawPeer::replace_relay(&federation, 0, 2).await;
+    open_home.send_message(first_offer.clone()).await;
+
+    let mut closing_home = RawPeer::replace_relay(&federation, 1, 2).await;
+    let options = ClientOptions { key: federation.get_relay(1).key.clone(), ..Default::default() };
+    DirectoryClient::new(federation.client.info().clone(), options).close_relay().await.unwrap();
+    closing_home.send_message(first_offer).await;
+    closing_home.send_message(second_offer).await;
+    assert!(matches!(closing_home.read_message().await, PeerMessage::Pull(_)));
+    let moves = federation.get_node(2).run_admin_command(&["moves"]).await.unwrap();
+    assert_eq!(Vec::from_iter(moves.iter().map(|line| &line["account"])), [&json!(accounts[1].id)]);
 }
 
 async fn drain_relay(federation: &TestFederation, relay_index: usize) {

@@ -65,7 +65,6 @@ impl Client {
             &account_key,
             Route::new(account, home),
             devices.clone(),
-            &[],
         );
         let route = match federation.place_account(placement, invite, on_progress).await {
             // An interrupted call registered the account at another relay.

@@ -138,7 +138,7 @@ impl Claim<'_> {
             DeviceList { account, version: compute_first_version(route.incarnation), devices };
         let settings = InitialSettings { account, incarnation: route.incarnation, settings };
         let request = call::recover_account(
-            self.federation.sign_initial_placement(self.account_key, route, devices, &[]),
+            self.federation.sign_initial_placement(self.account_key, route, devices),
             invite,
             self.account_key.sign(self.federation.id(), settings),
         );

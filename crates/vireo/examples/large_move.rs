@@ -115,8 +115,7 @@ async fn create_account(
         revoked: false,
     };
     let devices = DeviceList { account, version: 1, devices: vec![device] };
-    let placement =
-        federation.sign_initial_placement(&key, Route::new(account, home), devices, &[]);
+    let placement = federation.sign_initial_placement(&key, Route::new(account, home), devices);
     federation.place_account(placement, None, |_| {}).await?;
     Ok((
         key,

@@ -81,12 +81,7 @@ async fn create_account(
     let devices = DeviceList { account, version: 1, devices: vec![device] };
     federation
         .place_account(
-            federation.sign_initial_placement(
-                &account_key,
-                Route::new(account, home),
-                devices,
-                &[],
-            ),
+            federation.sign_initial_placement(&account_key, Route::new(account, home), devices),
             None,
             drop,
         )

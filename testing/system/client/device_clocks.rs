@@ -65,7 +65,7 @@ async fn list_with_a_wall_time_as_its_version_is_signed_again_above_every_wall_t
     for time in [future_time, Timestamp::now()] {
         let devices = DeviceList { version: time.0, ..info.devices.record.clone() };
         let claim = route.recover_at(route.home);
-        let placement = federation.client.sign_initial_placement(&account_key, claim, devices, &[]);
+        let placement = federation.client.sign_initial_placement(&account_key, claim, devices);
         route =
             apply_timeout(federation.client.place_account(placement, None, drop)).await.unwrap();
     }

@@ -47,12 +47,13 @@ impl TestAccount {
         let account = account_key.to_id();
         let devices =
             DeviceList { account, version: 1, devices: vec![describe_device(&device_key)] };
-        let placement = federation.sign_initial_placement(
-            &account_key,
-            Route::new(account, home),
-            devices,
-            standby_homes,
-        );
+        let route = Route::new(account, home);
+        let mut placement = federation.sign_initial_placement(&account_key, route, devices);
+        let sign_route = |&home| {
+            account_key.sign(federation.id(), Route { standby: true, ..route.move_to(home) })
+        };
+        placement.initial_state.as_mut().unwrap().standby_routes =
+            standby_homes.iter().map(sign_route).collect();
         let route = apply_timeout(federation.place_account(placement, None, |_| {})).await.unwrap();
         Self::log_in(federation, account_key, device_key, route).await
     }
@@ -102,7 +103,7 @@ impl TestAccount {
     pub async fn sign_claim(&self, destination: RelayId) -> Placement {
         let devices = self.session.get_account().await.unwrap().devices.record;
         let route = self.route().recover_at(destination);
-        self.federation.sign_initial_placement(&self.account_key, route, devices, &[])
+        self.federation.sign_initial_placement(&self.account_key, route, devices)
     }
 
     /// Moves the account from [`Self::route`] to `destination`.

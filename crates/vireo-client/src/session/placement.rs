@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use vireo_protocol::limits::MAX_STANDBY_ROUTES;
 use vireo_protocol::{
     CommittedRoute, DeviceList, InitialState, Placement, PlacementStatus, RelayId, Route,
-    SecretKey, Signed, call,
+    SecretKey, call,
 };
 
 use super::Federation;
@@ -19,11 +18,10 @@ impl Federation {
         account_key: &SecretKey,
         route: Route,
         devices: DeviceList,
-        standby_homes: &[RelayId],
     ) -> Placement {
         let initial_state = InitialState {
             devices: account_key.sign(self.id(), devices),
-            standby_routes: self.sign_standby_routes(account_key, route, standby_homes),
+            standby_routes: Vec::new(),
         };
         Placement { route: account_key.sign(self.id(), route), initial_state: Some(initial_state) }
     }
@@ -37,21 +35,6 @@ impl Federation {
     ) -> Placement {
         let route = account_key.sign(self.id(), current.move_to(destination));
         Placement { route, initial_state: None }
-    }
-
-    /// Signs standby routes for the version after `current`, to the first three of `homes`.
-    pub fn sign_standby_routes(
-        &self,
-        account_key: &SecretKey,
-        current: Route,
-        homes: &[RelayId],
-    ) -> Vec<Signed<Route>> {
-        let homes = homes.iter().filter(|&&home| home != current.home).take(MAX_STANDBY_ROUTES);
-        homes
-            .map(|&home| {
-                account_key.sign(self.id(), Route { standby: true, ..current.move_to(home) })
-            })
-            .collect()
     }
 
     /// Asks `source`, in one attempt, for a random sample of the other relays.

@@ -30,7 +30,7 @@ impl Account {
             revoked: false,
         };
         let devices = DeviceList { account: route.account, version: 1, devices: vec![device] };
-        let placement = federation.sign_initial_placement(&account_key, route, devices, &[]);
+        let placement = federation.sign_initial_placement(&account_key, route, devices);
         (Self { route, account_key, device_key }, placement)
     }
 

@@ -97,7 +97,7 @@ pub(crate) enum AdminCommand {
     Mirror(mirror::Command),
     /// Check keys, disk, mirrors, directory, clock, reachability and TLS, and say how to fix each finding
     Doctor,
-    /// Move every account to other relays
+    /// Close the relay to new accounts for good, and move every account to other relays
     Drain(drain::Options),
     /// Print the link to the dashboard
     Dashboard,

@@ -110,7 +110,7 @@ async fn register_account(driver: &Driver, account: AccountIndex, relay: usize) 
         .map(|device| identities.derive_device(device, 0))
         .collect();
     let devices = DeviceList { account: route.account, version: 1, devices };
-    let placement = federation.sign_initial_placement(&account_key, route, devices, &[]);
+    let placement = federation.sign_initial_placement(&account_key, route, devices);
     federation.place_account(placement, None, drop).await?;
     if schedule.has_standby_policy(account) {
         let relays = schedule.choose_standby_relays(account).into_iter();
