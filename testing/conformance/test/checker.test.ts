@@ -144,6 +144,15 @@ const VIOLATIONS: Record<keyof typeof CHECKS, Record<string, typeof CORRECT_HIST
   "P3 a reset starts each later incarnation": { "a reset without a recovery": { aliceRead: createAliceRead("reset") } },
   "P4 one route for a version": { "two successful concurrent moves": { extra: createPlacement(40, "bob", 2, "C") } },
   "P4 only the newest home serves": {
+    "a hop without a policy": {
+      extra: createExchange(300, {
+        account: "bob",
+        relay: "C",
+        response: {
+          route: { route: { ...createRoute("bob", 2, "C"), standby: true, hop: { count: 1, any_relay: true } } },
+        },
+      }),
+    },
     "a former home that serves": { redirect: formerHomeRead },
     "a future home that serves": { extra: createExchange(35, { account: "bob", relay: "B" }) },
     "two homes during a move": {

@@ -1,6 +1,7 @@
 /** P4 (one home at a time). */
 
 import { isDeepStrictEqual } from "node:util";
+import { computeRank, isAllowedHop } from "../client/routes.js";
 import type { Exchange } from "../client/transport.js";
 import type { Route } from "../client/types.js";
 import { type AccountHistory, type Check, describeExchange, getCommittedRoute, getErrorCode } from "./observations.js";
@@ -14,10 +15,10 @@ function isServed(exchange: Exchange): boolean {
   );
 }
 
-/** Returns one committed route for each version, in ascending order. */
+/** Returns one committed route for each rank, in ascending order. */
 export function listRoutes(account: AccountHistory): Route[] {
-  const routes = new Map(account.committedRoutes.map(({ route }) => [route.version, route]));
-  return [...routes.values()].sort((left, right) => left.version - right.version);
+  const routes = new Map(account.committedRoutes.map(({ route }) => [computeRank(route), route]));
+  return [...routes.values()].sort((left, right) => computeRank(left) - computeRank(right));
 }
 
 export const HOME_CHECKS = {
@@ -25,51 +26,54 @@ export const HOME_CHECKS = {
     for (const { id, committedRoutes } of accounts.values()) {
       const routes = new Map<number, Route>();
       for (const { route } of committedRoutes) {
-        if (!isDeepStrictEqual(route, routes.get(route.version) ?? route))
-          yield `${id} has two routes of version ${route.version}`;
-        routes.set(route.version, route);
+        if (!isDeepStrictEqual(route, routes.get(computeRank(route)) ?? route))
+          yield `${id} has two routes of rank ${computeRank(route)}`;
+        routes.set(computeRank(route), route);
       }
     }
   },
 
-  // Each served request is assigned the lowest version that names its relay and is not below any
-  // version known when the request started. If this greedy assignment fails, no linearization exists.
+  // Each served request is assigned the lowest rank that names its relay and is not below any
+  // rank known when the request started. If this greedy assignment fails, no linearization exists.
   *"P4 only the newest home serves"({ accounts }) {
     for (const account of accounts.values()) {
       const routes = listRoutes(account).map((route) => ({
-        ...route,
+        home: route.home,
+        rank: computeRank(route),
         proposedAt: Math.min(
           ...account.proposedRoutes
-            .filter((proposal) => proposal.route.version === route.version && isDeepStrictEqual(proposal.route, route))
+            .filter((proposal) => isDeepStrictEqual(proposal.route, route))
             .map(({ time }) => time),
+          ...account.policies.filter(({ policy }) => isAllowedHop(policy, route)).map(({ time }) => time),
         ),
       }));
-      const knownVersion = new RunningMaximum();
+      const knownRank = new RunningMaximum();
       for (const exchange of account.exchanges) {
-        knownVersion.addValue(exchange.end, getCommittedRoute(exchange)?.version ?? 0);
+        const committed = getCommittedRoute(exchange);
+        knownRank.addValue(exchange.end, committed ? computeRank(committed) : 0);
         if (!isServed(exchange)) continue;
-        const minimum = knownVersion.getValueBefore(exchange.start);
-        const route = routes.find(({ version, home }) => version >= minimum && home === exchange.relay);
-        if (route && route.proposedAt < exchange.end) knownVersion.addValue(exchange.end, route.version);
-        else yield `${account.id} was at version ${minimum} on another relay, yet ${describeExchange(exchange)}`;
+        const minimum = knownRank.getValueBefore(exchange.start);
+        const route = routes.find(({ rank, home }) => rank >= minimum && home === exchange.relay);
+        if (route && route.proposedAt < exchange.end) knownRank.addValue(exchange.end, route.rank);
+        else yield `${account.id} was at rank ${minimum} on another relay, yet ${describeExchange(exchange)}`;
       }
     }
   },
 
   *"P4 a former home points to a newer route"({ accounts }) {
     for (const account of accounts.values()) {
-      const hostedVersions = new Map<string, RunningMaximum>();
+      const hostedRanks = new Map<string, RunningMaximum>();
       for (const exchange of account.exchanges) {
-        const hostedVersion = hostedVersions.get(exchange.relay) ?? new RunningMaximum();
-        hostedVersions.set(exchange.relay, hostedVersion);
+        const hostedRank = hostedRanks.get(exchange.relay) ?? new RunningMaximum();
+        hostedRanks.set(exchange.relay, hostedRank);
         const route = getCommittedRoute(exchange);
         const code = getErrorCode(exchange);
-        const hosted = hostedVersion.getValueBefore(exchange.start);
-        if (route?.home === exchange.relay && !code) hostedVersion.addValue(exchange.end, route.version);
+        const hosted = hostedRank.getValueBefore(exchange.start);
+        if (route?.home === exchange.relay && !code) hostedRank.addValue(exchange.end, computeRank(route));
         const isValidRedirect =
-          route?.account === account.id && route.version > hosted && route.home !== exchange.relay;
+          route?.account === account.id && computeRank(route) > hosted && route.home !== exchange.relay;
         if (code === "account_not_found" || (code === "moved" && !isValidRedirect)) {
-          yield `${describeExchange(exchange)} with ${JSON.stringify(route)}, from ${exchange.relay}, which hosted version ${hosted}`;
+          yield `${describeExchange(exchange)} with ${JSON.stringify(route)}, from ${exchange.relay}, which hosted rank ${hosted}`;
         }
       }
     }

@@ -10,6 +10,7 @@ import type {
   Route,
   SavedMessage,
   Signed,
+  StandbyPolicy,
   Submit,
   TimelineEntry,
   TimelinePage,
@@ -22,6 +23,8 @@ export interface AccountHistory {
   exchanges: Exchange[];
   /** Routes that a device sent, with the start of the request. */
   proposedRoutes: { route: Route; time: number }[];
+  /** Standby policies that a device sent, with the start of the request. */
+  policies: { policy: StandbyPolicy; time: number }[];
   /** Routes that a relay reported as committed, with the end of the request. */
   committedRoutes: { route: Route; time: number }[];
   reads: (Exchange & { after: number; page: TimelinePage })[];
@@ -83,6 +86,8 @@ function indexRoutes(account: AccountHistory, exchange: Exchange): void {
   for (const { record } of body?.placement ? [body.placement.route] : (body?.routes ?? [])) {
     account.proposedRoutes.push({ route: record, time: exchange.start });
   }
+  if (exchange.method === "PUT" && exchange.path === "/v1/account/standby-policy")
+    account.policies.push({ policy: (exchange.body as Signed<StandbyPolicy>).record, time: exchange.start });
   const route = getCommittedRoute(exchange);
   if (route) account.committedRoutes.push({ route, time: exchange.end });
 }
@@ -154,6 +159,7 @@ export function indexHistory(records: HistoryRecord[]): Observations {
       id,
       exchanges: [],
       proposedRoutes: [],
+      policies: [],
       committedRoutes: [],
       reads: [],
       entries: new Map(),

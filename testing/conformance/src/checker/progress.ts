@@ -32,6 +32,7 @@ export function listMoveIntervals({ accounts }: Observations): Interval[] {
   return [...accounts.values()].flatMap((account) =>
     listRoutes(account)
       .slice(1)
+      .filter(({ hop }) => !hop)
       .flatMap(({ version }) => {
         const [proposed, committed] = [account.proposedRoutes, account.committedRoutes].map((routes) =>
           routes.find(({ route }) => route.version === version),

@@ -2,6 +2,7 @@
 
 import { generateKeyPairSync } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { computeRank } from "./routes.js";
 import {
   createMessageKey,
   DEVICE_LIST,
@@ -9,6 +10,7 @@ import {
   LOGIN,
   ROUTE,
   Signer,
+  STANDBY_POLICY,
   verifyDescriptor,
   verifyRoute,
 } from "./signing.js";
@@ -128,12 +130,31 @@ export class Device {
   }
 
   signNextRoute(changes: Partial<Route>): Signed<Route> {
+    const { account, version, incarnation, home } = this.route;
     return this.account.signRecord(ROUTE, {
-      ...this.route,
-      version: this.route.version + 1,
+      account,
+      version: version + 1,
+      incarnation,
+      home,
       standby: false,
       ...changes,
     });
+  }
+
+  /** Lets a closing home move the account to one of `preferredHomes`, or else to any relay. */
+  async setStandbyPolicy(preferredHomes: string[]): Promise<void> {
+    const { account, version, incarnation, home } = this.route;
+    const signHops = (destination: string, any_relay: boolean) =>
+      this.account.signRecord(ROUTE, { ...this.route, home: destination, standby: true, hop: { count: 1, any_relay } })
+        .signature;
+    const body = this.account.signRecord(STANDBY_POLICY, {
+      account,
+      version,
+      incarnation,
+      preferred_homes: preferredHomes.map((id) => ({ home: id, signature: signHops(id, false) })),
+      any_relay: signHops(home, true),
+    });
+    await this.requestHome({ method: "PUT", path: "/v1/account/standby-policy", body });
   }
 
   moveAccount(destination: Relay): Promise<void> {
@@ -159,7 +180,7 @@ export class Device {
     const route = verifyRoute(this.account.federation, committed);
     if (route.account !== this.account.id)
       throw new Error(`expected a route of ${this.account.id}, got one of ${route.account}`);
-    if (route.version > this.route.version) this.route = route;
+    if (computeRank(route) > computeRank(this.route)) this.route = route;
   }
 
   private async resolveHome(): Promise<Relay> {

@@ -10,7 +10,17 @@ import {
   verify,
 } from "node:crypto";
 import { bech32m } from "@scure/base";
-import type { CommittedRoute, DeviceList, Envelope, Login, Message, RelayDescriptor, Route, Signed } from "./types.js";
+import type {
+  CommittedRoute,
+  DeviceList,
+  Envelope,
+  Login,
+  Message,
+  RelayDescriptor,
+  Route,
+  Signed,
+  StandbyPolicy,
+} from "./types.js";
 
 const PUBLIC_KEY_BYTES = 32;
 
@@ -42,14 +52,41 @@ interface RecordFormat<T> {
   encodeFields(record: T): Buffer[];
 }
 
-export const ROUTE: RecordFormat<Route> = {
-  domain: "vireo/route/1",
+const COMMITTED_ROUTE: RecordFormat<Route> = {
+  domain: "vireo/committed-route/1",
   encodeFields: (route) => [
     decodeId(route.account),
     encodeInteger(route.version),
     encodeInteger(route.incarnation),
     decodeId(route.home),
-    Buffer.of(Number(route.standby)),
+    encodeInteger(route.hop ? 2 * route.hop.count + Number(route.hop.any_relay) : Number(route.standby)),
+  ],
+};
+
+const ANY_RELAY = bech32m.encode("relay", bech32m.toWords(Buffer.alloc(PUBLIC_KEY_BYTES)));
+
+/** One signature of the account covers all hops of a version to one home, or to any relay. */
+export const ROUTE: RecordFormat<Route> = {
+  domain: "vireo/route/1",
+  encodeFields: (route) =>
+    COMMITTED_ROUTE.encodeFields(
+      route.hop
+        ? { ...route, home: route.hop.any_relay ? ANY_RELAY : route.home, hop: { ...route.hop, count: 1 } }
+        : route,
+    ),
+};
+
+export const STANDBY_POLICY: RecordFormat<StandbyPolicy> = {
+  domain: "vireo/standby-policy/1",
+  encodeFields: (policy) => [
+    decodeId(policy.account),
+    encodeInteger(policy.version),
+    encodeInteger(policy.incarnation),
+    encodeList(policy.preferred_homes, ({ home, signature }) =>
+      Buffer.concat([decodeId(home), Buffer.from(signature, "base64")]),
+    ),
+    Buffer.of(Number(policy.any_relay !== null)),
+    Buffer.from(policy.any_relay ?? "", "base64"),
   ],
 };
 
@@ -77,8 +114,6 @@ export const LOGIN: RecordFormat<Login> = {
     decodeId(login.device),
   ],
 };
-
-const COMMITTED_ROUTE: RecordFormat<Route> = { ...ROUTE, domain: "vireo/committed-route/1" };
 
 const ENVELOPE_ROOT: RecordFormat<Buffer> = { domain: "vireo/envelope/1", encodeFields: (root) => [root] };
 

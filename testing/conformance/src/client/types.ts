@@ -11,6 +11,15 @@ export interface Route {
   incarnation: number;
   home: string;
   standby: boolean;
+  hop?: { count: number; any_relay: boolean };
+}
+
+export interface StandbyPolicy {
+  account: string;
+  version: number;
+  incarnation: number;
+  preferred_homes: { home: string; signature: string }[];
+  any_relay: string | null;
 }
 
 export interface CommittedRoute {

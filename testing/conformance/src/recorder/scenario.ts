@@ -43,10 +43,16 @@ async function recoverAccount(device: Device, home: Relay, destination: Relay): 
   );
 }
 
+/** Of every three accounts, one allows any relay, one prefers a relay, and one has only standby routes. */
 async function drainRelay(relay: RelayGroup, destinations: Relay[], owners: Device[]): Promise<void> {
-  for (const owner of owners.filter((device) => device.route.home === relay.id)) {
-    const routes = destinations.map(({ id }) => owner.signNextRoute({ home: id, standby: true }));
-    await owner.requestHome({ method: "PUT", path: "/v1/account/standby-routes", body: { routes } });
+  const homes = destinations.map(({ id }) => id);
+  for (const [index, owner] of owners.filter((device) => device.route.home === relay.id).entries()) {
+    if (index % 3 < 2) {
+      await owner.setStandbyPolicy(homes.slice(0, index % 3));
+    } else {
+      const routes = homes.map((home) => owner.signNextRoute({ home, standby: true }));
+      await owner.requestHome({ method: "PUT", path: "/v1/account/standby-routes", body: { routes } });
+    }
   }
   // Only the leader accepts the command.
   await Promise.any(relay.nodes.map((node) => node.runAdminCommand("drain", "--wait")));
