@@ -34,10 +34,13 @@ varied from 30 to 190 on 32 cores, so small differences mean nothing.
 
 Larger batches were a wrong guess. Tokio's budget allowed 64 accepts in a round, so a longer round probably let connections
 age in the kernel's queue. With the current driver and before the last change, the figure was 16.8 s, and 7.9 s for `reconnect_storm.toml`.
+One optimized run after it gave 20.7 s, so the gain of that change is not established.
 
 ## What does not pass
 
 - `reconnect_storm.toml` with the driver of 9da5c7d, tried once with the first variant. That workload is built so that the driver's own process
   needs more than one timeout for its handshakes.
-- `mass_reconnect.toml`, which needs 15,000 logins in 8 s on a core that also carries 4,000 messages a second. The unoptimized relay
-  completed about 900 a second and refused submits as `overloaded` meanwhile. No message was lost.
+- `mass_reconnect.toml`, which needs 15,000 logins in 8 s on a core that also carries 4,000 messages a second. An optimized relay
+  took 16 s, and the p99 delays were 10.6 s and 3.2 s against a limit of 0.2 s. No message was lost. It refused many submits as `overloaded`
+  meanwhile. A completion is counted at the end of TLS, so logins and subscriptions can probably still outrun the partition; admission
+  that also follows the partition's queue is not tried yet.
