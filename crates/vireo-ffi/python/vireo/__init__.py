@@ -3,6 +3,10 @@
 Start with `Client.open_or_create`. Calls retry without limit: bound them with `asyncio.wait_for`.
 """
 
+import atexit
+import sys
+import time
+import traceback
 from collections import deque
 from collections.abc import AsyncIterator
 
@@ -75,3 +79,17 @@ class _TimelineIterator(AsyncIterator[Entry]):
             self._entries.extend(await timeline.next_entries())
             self._after = self._entries[-1].cursor
         return self._entries.popleft()
+
+
+@atexit.register
+def _wait_for_callbacks() -> None:
+    """Wait until no Rust thread is in the callback that ends a call.
+
+    The interpreter's shutdown would terminate that thread, which aborts the process.
+    """
+    while any(
+        frame.f_code.co_name == "_uniffi_continuation_callback"
+        for top_frame in sys._current_frames().values()
+        for frame, _ in traceback.walk_stack(top_frame)
+    ):
+        time.sleep(0.001)
