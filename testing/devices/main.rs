@@ -13,17 +13,18 @@ mod worker;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::task::JoinSet;
-use vireo_cluster::{Cluster, ClusterSpec};
+use tokio_util::task::AbortOnDropHandle;
+use vireo_cluster::{Cluster, ClusterSpec, Signal};
 
 use crate::checker::tests::assert_corruptions_are_detected;
 use crate::checker::{ACCEPTED, SHOWN, Summary};
 use crate::scenario::{Outcome, run_scenario};
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "not every seed passes yet"]
 async fn every_accepted_message_is_shown_once_or_reported_as_failed() {
     let read_variable = |name, default: &str| std::env::var(name).unwrap_or(default.to_owned());
     let seeds = read_variable("VIREO_SEEDS", "0..12");
@@ -37,6 +38,7 @@ async fn every_accepted_message_is_shown_once_or_reported_as_failed() {
     let cluster = Arc::new(Cluster::create(&spec).unwrap());
     cluster.start().await.unwrap();
 
+    let _pauses = AbortOnDropHandle::new(tokio::spawn(pause_relay_periodically(cluster.clone())));
     let (mut seeds, mut scenarios) = (first_seed..end_seed, JoinSet::new());
     let (mut summary, mut failed_seeds) = (Summary::default(), Vec::new());
     loop {
@@ -63,6 +65,14 @@ async fn every_accepted_message_is_shown_once_or_reported_as_failed() {
         shown_count * 100 >= accepted_count * MIN_SHOWN_PERCENT,
         "only {shown_count} of {accepted_count} messages were shown"
     );
+}
+
+/// Keeps messages and key queries waiting at the other relays, so that recoveries overtake them.
+async fn pause_relay_periodically(cluster: Arc<Cluster>) {
+    for (delay_s, signal) in [(7, Signal::STOP), (3, Signal::CONT)].into_iter().cycle() {
+        tokio::time::sleep(Duration::from_secs(delay_s)).await;
+        cluster.relays()[RELAY_COUNT - 1].nodes[0].send_signal(signal).unwrap();
+    }
 }
 
 /// Prints the violations, and writes the log with indexes in place of ids.

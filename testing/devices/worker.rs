@@ -192,10 +192,11 @@ async fn run_command(client: &Client, command: Command) -> Result<()> {
         Command::Recover(url) => return client.recover_at(&url, None, &drop).await.map(drop),
         Command::FetchArchive(url) => return client.fetch_archive(&url).await.map(drop),
         Command::Export => Event::Exported(client.export_key(PASSPHRASE).await?),
-        Command::Synchronize => Event::Synchronized {
-            outbox_count: client.list_outbox().await?.len(),
-            cursor: client.synchronize().await?,
-        },
+        Command::Synchronize => {
+            client.refresh_outcomes().await?;
+            let outbox_count = client.list_outbox().await?.len();
+            Event::Synchronized { outbox_count, cursor: client.synchronize().await? }
+        }
         Command::Inspect(contacts) => inspect_profile(client, contacts).await?,
     };
     print_event(&event);

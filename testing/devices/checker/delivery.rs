@@ -18,7 +18,7 @@ impl<'a> Checker<'a> {
             }
             self.check_readers(index, !failures.is_empty(), report);
             if message.phase != Phase::Faults {
-                self.check_message_after_faults(index, report);
+                self.check_message_after_faults(index, !failures.is_empty(), report);
             }
             if message.accepted_at.is_none() {
                 continue;
@@ -36,7 +36,10 @@ impl<'a> Checker<'a> {
             } else if message.is_refused && self.has_been_removed(message.device_index) {
                 report.summary.add_count("messages refused with an error on a removed device", 1);
             } else if let Some(cause) = self.find_discard_cause(index) {
-                report.summary.add_count(format!("messages discarded: {cause}"), 1);
+                report.summary.add_count(
+                    format!("messages discarded: sender restored or removed, {cause}"),
+                    1,
+                );
             } else {
                 report.add_violation("shown or reported", format!("message {index} is lost"));
             }
@@ -73,12 +76,13 @@ impl<'a> Checker<'a> {
                 EntryKind::RepairFailed { reason: RepairFailure::SenderGone, .. } => {
                     self.has_been_removed(message.device_index)
                 }
-                EntryKind::RepairFailed { reason: RepairFailure::NotPermitted, .. } => {
-                    (0..history.devices.len()).any(|index| {
-                        history.devices[index].account_index == message.recipient_index
-                            && self.has_been_removed(index)
-                    })
-                }
+                EntryKind::RepairFailed {
+                    reason: RepairFailure::NotPermitted | RepairFailure::Unconfirmed,
+                    ..
+                } => (0..history.devices.len()).any(|index| {
+                    history.devices[index].account_index == message.recipient_index
+                        && self.has_been_removed(index)
+                }),
                 _ => false,
             }
     }
@@ -102,34 +106,32 @@ impl<'a> Checker<'a> {
         })
     }
 
-    /// Returns the act of a user that destroyed the message's only copy, if there is one.
+    /// Returns the acts of users that destroyed both the sender's copy and the envelope, if any did.
     fn find_discard_cause(&self, index: usize) -> Option<&'static str> {
         let (history, message) = (self.history, &self.history.messages[index]);
         let (sender, recipient) =
             (&history.devices[message.device_index], &history.accounts[message.recipient_index]);
+        if !self.is_lost_by_restore(message) && sender.final_state.is_some() {
+            return None;
+        }
         let envelopes = self.list_envelopes(index);
         let Some(last) = envelopes.last() else {
-            let has_home_lost_it =
-                !message.is_saved || history.accounts[sender.account_index].incarnation > 1;
-            if has_home_lost_it
-                && (self.is_lost_by_restore(message) || sender.final_state.is_none())
-            {
-                return Some("undelivered when the sending device was restored or removed");
+            if !message.is_saved || history.accounts[sender.account_index].incarnation > 1 {
+                return Some("before its delivery");
             }
             return recipient.has_unreadable_archive.then_some(UNREAD_AT_RECOVERY);
         };
-        let is_envelope =
-            |entry: &Entry| envelopes.iter().any(|envelope| envelope.cursor == entry.cursor);
         let is_first_envelope = |entry: &Entry| is_entry_of(entry, envelopes[0]);
         if self
             .iter_active_devices(message.recipient_index)
             .any(|(_, state)| state.entries.iter().any(is_first_envelope))
         {
             None
-        } else if self.iter_observations(message.recipient_index).any(|observation| {
-            is_envelope(observation.entry) && self.is_unreadable_entry(observation.entry, index)
-        }) {
-            Some("under repair when the receiving device was restored or removed")
+        } else if self
+            .iter_observations(message.recipient_index)
+            .any(|observation| self.is_unreadable_entry(observation.entry, index))
+        {
+            Some("and the device that requested it was too")
         } else {
             (last.cursor.incarnation < recipient.incarnation).then_some(UNREAD_AT_RECOVERY)
         }
@@ -138,7 +140,6 @@ impl<'a> Checker<'a> {
     /// Each active device that has passed the message's position shows it, or both sides know why not.
     fn check_readers(&self, index: usize, is_reported: bool, report: &mut Report) {
         let Some(&first) = self.list_envelopes(index).first() else { return };
-        let sender = &self.history.devices[self.history.messages[index].device_index];
         for (device_index, state) in
             self.iter_active_devices(self.history.messages[index].recipient_index)
         {
@@ -151,12 +152,6 @@ impl<'a> Checker<'a> {
             let rule = match failure {
                 None => "every device",
                 Some(failure) if !self.has_cause(index, failure) => "failure has a cause",
-                // The recovery that replaced the sending device can discard the report.
-                Some(EntryKind::RepairFailed { reason: RepairFailure::SenderGone, .. })
-                    if self.history.accounts[sender.account_index].incarnation > 1 =>
-                {
-                    continue;
-                }
                 Some(_) if !is_reported => "both sides",
                 Some(_) => continue,
             };
@@ -164,7 +159,7 @@ impl<'a> Checker<'a> {
         }
     }
 
-    fn check_message_after_faults(&self, index: usize, report: &mut Report) {
+    fn check_message_after_faults(&self, index: usize, is_reported: bool, report: &mut Report) {
         let message = &self.history.messages[index];
         let iter_devices = |account_index| {
             self.iter_active_devices(account_index).filter(|(index, _)| !self.is_reinstated(*index))
@@ -191,7 +186,7 @@ impl<'a> Checker<'a> {
             let copies: Vec<_> =
                 state.sent.iter().filter(|(sent_index, _)| *sent_index == index).collect();
             if (message.phase == Phase::Steady || device_index == message.device_index)
-                && copies != [&(index, SentStatus::Delivered)]
+                && !matches!(copies[..], [(_, status)] if *status == SentStatus::Delivered || is_reported)
             {
                 report.add_violation(
                     "whole conversation",
@@ -206,4 +201,4 @@ fn is_entry_of(entry: &Entry, envelope: &StoredEnvelope) -> bool {
     entry.cursor == envelope.cursor && !matches!(entry.kind, EntryKind::Dropped { .. })
 }
 
-const UNREAD_AT_RECOVERY: &str = "unread when the recipient recovered its account";
+const UNREAD_AT_RECOVERY: &str = "and unread at a recovery of the recipient";

@@ -75,6 +75,7 @@ impl Scenario<'_> {
         for account_index in 0..accounts.len() {
             self.restart_needed_devices(account_index, &active)?;
         }
+        self.revoke_unfinished_devices(&accounts, &active).await?;
         let mut summary = self.wait_for_correct_history(sessions, &accounts, &active).await?;
         for phase in [Phase::Repair, Phase::Steady] {
             for &device_index in &active {
@@ -86,6 +87,25 @@ impl Scenario<'_> {
             summary = self.wait_for_correct_history(sessions, &accounts, &active).await?;
         }
         Ok(summary)
+    }
+
+    /// Until the delivery window ends, a sender waits for a listed device to read what others lack.
+    async fn revoke_unfinished_devices(
+        &mut self,
+        accounts: &[AccountInfo],
+        active: &[usize],
+    ) -> Result<(), RoundError> {
+        for &index in active {
+            let devices = &self.history.devices;
+            let mut listed = accounts[devices[index].account_index].devices.iter_active();
+            let unfinished =
+                listed.find(|listed| devices.iter().all(|device| device.id != Some(listed.id)));
+            if let Some(device) = unfinished.filter(|_| self.device_keys[&index].1) {
+                self.run_on_devices(&[index], Command::Revoke(device.id)).await?;
+                return Err(RoundError::AccountChanged);
+            }
+        }
+        Ok(())
     }
 
     /// Starts the stopped devices that are active or, if none is, those whose recovery has failed.

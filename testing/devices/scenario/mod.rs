@@ -307,4 +307,4 @@ fn describe_event(event: &Event) -> Option<String> {
 /// What revoked devices and concurrent changes of one account cause.
 const EXPECTED_ERROR_CODES: [&str; 3] = ["unauthorized", "route_conflict", "invalid_argument"];
 /// It only ends a failing seed, so it allows for a busy machine.
-const TIMEOUT: Duration = Duration::from_secs(25);
+const TIMEOUT: Duration = Duration::from_secs(90);
