@@ -49,13 +49,13 @@ impl Checker<'_> {
             let is_first_of_incarnation =
                 last.is_none_or(|last| last.incarnation < cursor.incarnation);
             let is_consecutive = match (&entry.kind, last) {
-                (EntryKind::Dropped { .. }, _) => false,
                 _ if is_first_of_incarnation
                     && is_added
                     && cursor.incarnation <= first_incarnation =>
                 {
                     true
                 }
+                (EntryKind::Dropped { .. }, _) => false,
                 (_, Some(last)) if !is_first_of_incarnation => {
                     cursor == Cursor { position: last.position + 1, ..last }
                 }
