@@ -128,10 +128,10 @@ impl FaultRunner<'_> {
                 vec![node.map_or(Target::Directory, Target::DirectoryNode)]
             }
             (FaultTarget::DirectoryLeader, _) => vec![Target::DirectoryLeader],
-            (target @ (FaultTarget::Mirror | FaultTarget::RelayAndMirror), mirror_index) => {
+            (target @ (FaultTarget::Mirror | FaultTarget::RelayAndMirror), _) => {
                 let mut targets = Vec::new();
                 for relay in relays {
-                    let mirrors = self.mirrors.find_mirrors(relay, mirror_index).await?;
+                    let mirrors = self.mirrors.find_mirrors(relay, fault.entry).await?;
                     targets.extend(mirrors.into_iter().map(Target::Node));
                     if target == FaultTarget::RelayAndMirror {
                         targets.push(Target::Relay(relay));

@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::sleep;
 use vireo_cluster::{Cluster, Node};
+use vireo_protocol::mirror::MirrorKind;
 
-use crate::workload::Workload;
+use crate::workload::{Fault, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -25,7 +26,7 @@ pub struct MirrorTracker<'a> {
     roles: Mutex<Vec<LossRoles>>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct LossRoles {
     /// How many faults have deleted the node's data.
     deletion_count: isize,
@@ -49,6 +50,7 @@ struct SourceStatus {
 
 #[derive(Deserialize)]
 struct MirrorStatus {
+    kind: MirrorKind,
     address: String,
 }
 
@@ -64,20 +66,21 @@ impl<'a> MirrorTracker<'a> {
         Self { source_indices: source_indices.collect(), roles, nodes }
     }
 
-    /// Waits until `relay` reports its mirrors, and returns the node of each or of `mirror_index`.
-    pub async fn find_mirrors(
-        &self,
-        relay: usize,
-        mirror_index: Option<usize>,
-    ) -> Result<Vec<usize>> {
+    /// Waits until `relay` reports its mirrors, and returns the nodes of those that `fault` targets.
+    pub async fn find_mirrors(&self, relay: usize, fault: &Fault) -> Result<Vec<usize>> {
         let source_index =
             self.source_indices[relay].with_context(|| format!("relay {relay} uses no mirror"))?;
+        // Relays use the directory only briefly, and deleting those copies could cost it its majority.
+        let is_target = |mirror: &MirrorStatus| {
+            mirror.kind != MirrorKind::Directory || !fault.kind.deletes_data()
+        };
         loop {
             if let Some(status) = self.fetch_status(source_index).await
                 && !status.mirrors.is_empty()
+                && status.mirrors.iter().all(is_target)
             {
                 let nodes = self.list_mirror_nodes(&status);
-                let Some(index) = mirror_index else { return Ok(nodes) };
+                let Some(index) = fault.node_index else { return Ok(nodes) };
                 ensure!(
                     index < nodes.len(),
                     "node_index is {index}, but relay {relay} has {} mirrors",
@@ -120,7 +123,7 @@ impl<'a> MirrorTracker<'a> {
     fn can_lose_data(&self, node_indices: &[usize], mirror_indices: &[usize]) -> bool {
         let roles = self.roles.lock();
         // A relay may not have noticed yet that its mirror has lost the copy.
-        node_indices.iter().all(|&index| roles[index].last_copy_count == 0)
+        node_indices.iter().all(|&index| roles[index] == LossRoles::default())
             && mirror_indices.iter().all(|&index| roles[index].deletion_count == 0)
     }
 
