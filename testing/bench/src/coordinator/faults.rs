@@ -103,7 +103,10 @@ impl FaultRunner<'_> {
             .run_until_cancelled(wait_for_start)
             .await
             .context("the drain ended before all data of the target had another copy")?;
-        let delay = if loss.is_some() { clock.now() - fault.start } else { 0 };
+        let has_mirror_target =
+            matches!(fault.entry.target, FaultTarget::Mirror | FaultTarget::RelayAndMirror);
+        // These faults may have waited. They are not outage time, so their scheduled end may move.
+        let delay = if loss.is_some() || has_mirror_target { clock.now() - fault.start } else { 0 };
         let active = testbed.inject_fault(convert_fault(fault, snapshot_id), &targets).await?;
         report.applied_at_s = Some(to_seconds(clock.now()));
         drain_ended.run_until_cancelled(clock.sleep_until(fault.end + delay)).await;
