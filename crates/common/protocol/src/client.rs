@@ -45,6 +45,8 @@ pub enum AccountRequest {
     SetStandbyPolicy(Signed<StandbyPolicy>),
     /// Answered with `StandbyPolicy`.
     GetStandbyPolicy,
+    /// Asks for this device's flow to the account. Answered with `LastKey`.
+    GetLastKey(AccountId),
 }
 
 impl Verify for AccountRequest {
@@ -66,6 +68,7 @@ impl Verify for AccountRequest {
             | Self::SetPushSubscription(_)
             | Self::GetSettings(_)
             | Self::GetStandbyPolicy
+            | Self::GetLastKey(_)
             | Self::CloseAccount => {}
         }
     }
@@ -175,6 +178,8 @@ pub enum AccountResponse {
     Settings(SettingsPage),
     /// The last stored standby policy, which may be for another route version.
     StandbyPolicy(Option<Signed<StandbyPolicy>>),
+    /// The highest saved key of a flow; all zeros if the home has no record of one.
+    LastKey(MessageKey),
 }
 
 /// An account as one of its devices sees it.

@@ -233,6 +233,10 @@ impl<'a> Opener<'a> {
         if is_addressee || header.token.is_some() {
             return Ok(repairs.start_repair(peer, original, header.token)? && original.key == key);
         }
+        // A restored sender ignores requests for a message until it has left the outbox.
+        if header.original_key.is_none() {
+            repairs.retry_repair(peer.account, header.id)?;
+        }
         repairs.report_missed_resend(peer.account, header.id).map(|()| false)
     }
 

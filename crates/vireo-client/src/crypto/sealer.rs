@@ -14,6 +14,7 @@ use crate::Result;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{RowId, store_envelope};
 use crate::profile::properties::Property;
+use crate::profile::sql::Statements;
 
 /// The sending device while it is logged in.
 pub(crate) struct Sender {
@@ -33,11 +34,18 @@ pub(crate) struct Label {
     pub id: MessageId,
     /// Set in a resend.
     pub original_key: Option<MessageKey>,
+    /// Whether any device that gets the envelope may request the content.
+    pub has_token: bool,
 }
 
 impl From<Purpose> for Label {
     fn from(purpose: Purpose) -> Self {
-        Self { purpose, id: MessageId::generate(), original_key: None }
+        Self {
+            purpose,
+            id: MessageId::generate(),
+            original_key: None,
+            has_token: purpose == Purpose::Message,
+        }
     }
 }
 
@@ -134,7 +142,7 @@ impl<'a> Sealer<'a> {
         label: impl Into<Label>,
         content: &[u8],
     ) -> Result<MessageKey> {
-        let Label { purpose, id: message_id, original_key } = label.into();
+        let Label { purpose, id: message_id, original_key, has_token } = label.into();
         self.last_key = MessageKey::generate_after(self.last_key, self.sender.now);
         let key = self.last_key;
         let flow = FlowId {
@@ -151,8 +159,8 @@ impl<'a> Sealer<'a> {
             }
         }
         let fallback_key = self.fallback_key;
-        let token = (purpose == Purpose::Message && original_key.is_none())
-            .then(|| RepairToken::derive(&self.sender.device_key.to_seed(), message_id));
+        let token =
+            has_token.then(|| RepairToken::derive(&self.sender.device_key.to_seed(), message_id));
         let header = Header { id: message_id, original_key, fallback_key, token };
         wrapped_keys.push(header.to_wrapped_key());
         let ciphertext = match purpose {
@@ -172,6 +180,11 @@ impl<'a> Sealer<'a> {
         let envelopes = Envelope::sign_batch(&self.messages, *federation, device_key);
         for (id, envelope) in self.row_ids.into_iter().zip(&envelopes) {
             store_envelope(self.database, id, envelope, *incarnation)?;
+        }
+        let flows = self.messages.chunk_by(|first, second| first.flow == second.flow);
+        for Message { flow, key, .. } in flows.filter_map(<[_]>::last) {
+            let sql = "REPLACE INTO outgoing_flows VALUES (?, ?)";
+            self.database.execute_cached(sql, (flow.recipient.0, key.0))?;
         }
         if !envelopes.is_empty() {
             self.last_key.store(self.database)?;

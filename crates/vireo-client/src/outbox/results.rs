@@ -11,6 +11,7 @@ use crate::crypto::payload::Notice;
 use crate::crypto::ratchets::Peer;
 use crate::profile::outbox::{self as table, Job, RowId, SubmitResult};
 use crate::profile::sent::{SentRecord, erase_deleted_records, load_record, raise_status};
+use crate::profile::sql::Statements;
 use crate::repair::{MAX_RESEND_AGE, Repairs};
 use crate::{Error, Result, Saved, SentStatus};
 
@@ -86,7 +87,11 @@ impl<'a> Results<'a> {
             && let Some(SentRecord { id: message_id, content: Some(content), .. }) =
                 load_record(database, key, true)?
         {
-            return table::insert_queued_row(database, id, recipient, message_id, &content);
+            table::insert_queued_row(database, id, recipient, message_id, &content)?;
+            let saved_key = (error.code == ErrorCode::StaleIncarnation).then_some(key.0);
+            let sql = "UPDATE outbox_queued SET addressee_key =
+                       (SELECT coalesce(addressee_key, ?) FROM sent WHERE key = ?) WHERE id = ?";
+            return database.execute_cached(sql, (saved_key, key.0, id)).map(drop);
         }
         tracing::warn!(%key, %error, "the home refused a message");
         let (status, result) = match error.code {

@@ -13,13 +13,14 @@ use super::transaction::Output;
 use crate::crypto::payload::Purpose;
 use crate::crypto::ratchets::Peer;
 use crate::crypto::sealer::{Label, Sealer, Sender};
-use crate::profile::addressees::record_addressees;
+use crate::profile::addressees::{Addressees, record_addressees};
 use crate::profile::device_lists::{
     has_recent_refresh_failure, load_active_devices, record_refresh_failure, store_device_list,
 };
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::{self as table, Job, QueuedRow};
 use crate::profile::sent::{SentRecord, store_own_record};
+use crate::profile::sql::Statements;
 use crate::repair::recipients::record_recipient;
 use crate::repair::responder::queue_failure_report;
 use crate::{RepairFailure, Result, SentStatus};
@@ -110,6 +111,11 @@ impl Batch<'_> {
                 };
                 devices = select_devices(&active.devices, &row);
                 devices.retain(|device| !active.unreachable.contains(device));
+                if let Some(key) = row.addressee_key {
+                    let addressees =
+                        Addressees::load(self.database, account)?.list_devices(key, &[]);
+                    devices.retain(|device| addressees.contains(&device.id));
+                }
                 let mut missing = self.sealer.select_sessions(account, &devices)?;
                 if !missing.is_empty() {
                     let is_optional = self.filter_by_fallback_key(account, &missing)? == missing;
@@ -130,14 +136,20 @@ impl Batch<'_> {
         &mut self,
         recipient: AccountId,
         devices: &[Device],
-        QueuedRow { id: row_id, message_id: id, job, mut content }: QueuedRow,
+        QueuedRow { id: row_id, message_id: id, job, addressee_key, mut content }: QueuedRow,
     ) -> Result<()> {
         let label = match &job {
-            None => Label { purpose: Purpose::Message, id, original_key: None },
+            None => Label {
+                purpose: Purpose::Message,
+                id,
+                original_key: None,
+                has_token: addressee_key.is_none(),
+            },
             Some(Job::Resend { original, .. }) => Label {
                 purpose: Purpose::Message,
                 id: original.id,
                 original_key: Some(original.key),
+                has_token: false,
             },
             Some(Job::Copies(_)) => Purpose::Copies.into(),
             Some(Job::Notice(notice)) => {
@@ -156,7 +168,12 @@ impl Batch<'_> {
         }
         let (status, content) = (SentStatus::Pending, Some(content.into()));
         let record = SentRecord { id, key, recipient, status, content };
-        store_own_record(self.database, &record, self.cursor)
+        store_own_record(self.database, &record, self.cursor)?;
+        if let Some(addressee_key) = addressee_key {
+            let sql = "UPDATE sent SET addressee_key = ? WHERE message_id = ?";
+            self.database.execute_cached(sql, (addressee_key.0, id.0))?;
+        }
+        Ok(())
     }
 
     /// Applies the fetched keys of `account`. If its list needs a refresh, the inner error holds the

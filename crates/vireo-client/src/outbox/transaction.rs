@@ -29,7 +29,7 @@ pub(super) struct Input {
     pub drafts: Vec<Draft>,
     /// Rows that another process may have finished.
     pub polled_rows: Vec<RowId>,
-    /// `None` while disconnected.
+    /// `None` while disconnected or checking for a restore.
     pub sender: Option<Sender>,
     /// This process has submitted every sealed row up to this key.
     pub submitted_through: MessageKey,

@@ -8,6 +8,12 @@ CREATE INDEX outbox_repeated ON outbox (repeat_for) WHERE repeat_for IS NOT NULL
 ALTER TABLE outbox ADD COLUMN key BLOB;
 CREATE INDEX outbox_key ON outbox (key) WHERE key IS NOT NULL;
 ALTER TABLE outbox_queued ADD COLUMN message_id BLOB;
+-- Set if the message may have been sent before. It is then only for the addressees of this key.
+ALTER TABLE outbox_queued ADD COLUMN addressee_key BLOB;
+
+-- The last key sealed for each recipient. The empty `recipient` has the last key of format 3.
+CREATE TABLE outgoing_flows (recipient BLOB PRIMARY KEY, last_key BLOB NOT NULL) WITHOUT ROWID;
+INSERT INTO outgoing_flows SELECT x'', value FROM properties WHERE name = 'last_key';
 
 -- The outbox rows that the home must save before the timeline is acknowledged.
 CREATE TABLE outbox_replies (id INTEGER PRIMARY KEY);
@@ -26,6 +32,8 @@ CREATE TABLE sent (
     is_reported INTEGER NOT NULL DEFAULT 0,
     -- A deleted message keeps its content until it is saved, and its row while it can fail.
     is_deleted INTEGER NOT NULL DEFAULT 0,
+    -- As in `outbox_queued`.
+    addressee_key BLOB,
     -- The device of each resend.
     resent_to BLOB NOT NULL DEFAULT x'00',
     -- Whether a device of the recipient has answered an offer with "shown".

@@ -43,6 +43,8 @@ pub(crate) struct QueuedRow {
     pub id: RowId,
     pub message_id: MessageId,
     pub job: Option<Job>,
+    /// Set if the message may have been sent before. It is then only for the addressees of this key.
+    pub addressee_key: Option<MessageKey>,
     pub content: Vec<u8>,
 }
 
@@ -137,7 +139,7 @@ pub(crate) fn insert_queued_row(
     message_id: MessageId,
     content: &[u8],
 ) -> Result<()> {
-    let sql = "INSERT INTO outbox_queued VALUES (?, ?, ?, ?)";
+    let sql = "INSERT INTO outbox_queued VALUES (?, ?, ?, ?, NULL)";
     database.execute_cached(sql, (id, recipient.0, content, message_id.0))?;
     Ok(())
 }
@@ -166,17 +168,26 @@ pub(crate) fn load_queued_row(
     recipient: AccountId,
     after: RowId,
 ) -> Result<Option<QueuedRow>> {
-    let sql = "SELECT id, message_id, job, content FROM outbox_queued CROSS JOIN outbox USING (id)
+    let sql = "SELECT id, message_id, job, addressee_key, content
+               FROM outbox_queued CROSS JOIN outbox USING (id)
                WHERE recipient = ? AND id > ? ORDER BY id LIMIT 1";
-    let mut rows = database
-        .query_rows::<(RowId, Option<_>, Option<Encoded<Job>>, _)>(sql, (recipient.0, after))?;
-    let Some((id, message_id, job, content)) = rows.pop() else { return Ok(None) };
+    let mut rows = database.query_rows::<(RowId, Option<_>, Option<Encoded<Job>>, Option<_>, _)>(
+        sql,
+        (recipient.0, after),
+    )?;
+    let Some((id, message_id, job, addressee_key, content)) = rows.pop() else { return Ok(None) };
     let message_id = match message_id {
         Some(bytes) => MessageId(bytes),
         // Queued by format 3. Every restored copy of the profile derives the same id.
         None => derive_message_id(database, &id.to_be_bytes())?,
     };
-    Ok(Some(QueuedRow { id, message_id, job: job.map(|job| job.0), content }))
+    Ok(Some(QueuedRow {
+        id,
+        message_id,
+        job: job.map(|job| job.0),
+        addressee_key: addressee_key.map(MessageKey),
+        content,
+    }))
 }
 
 pub(crate) fn store_envelope(

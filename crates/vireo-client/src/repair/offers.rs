@@ -119,17 +119,18 @@ impl Repairs<'_> {
         let mut messages = Vec::new();
         for &id in ids {
             // The statuses are pending, delivered and unknown, which includes an outcome fetched too late.
-            let rows = self.database.query_rows::<(_, Encoded<Vec<DeviceId>>)>(
-                "SELECT key, resent_to FROM sent WHERE message_id = ? AND recipient = ?
+            let rows = self.database.query_rows::<(_, _, Encoded<Vec<DeviceId>>)>(
+                "SELECT key, coalesce(addressee_key, key), resent_to FROM sent
+                 WHERE message_id = ? AND recipient = ?
                  AND device IS NULL AND NOT is_confirmed AND NOT is_reported AND status IN (x'00', x'01', x'03')",
                 (id.0, recipient.0),
             )?;
-            messages.extend(rows.into_iter().map(|(Encoded(key), Encoded(resent_to))| {
-                Unconfirmed {
+            messages.extend(rows.into_iter().map(
+                |(Encoded(key), Encoded(addressee_key), Encoded(resent_to))| Unconfirmed {
                     original: Original { id, key },
-                    devices: addressees.list_devices(key, &resent_to),
-                }
-            }));
+                    devices: addressees.list_devices(addressee_key, &resent_to),
+                },
+            ));
         }
         messages.sort_by_key(|message| message.original.key);
         Ok(messages)

@@ -100,19 +100,22 @@ impl Repairs<'_> {
         token: Option<RepairToken>,
     ) -> Result<Result<Vec<u8>, RepairFailure>> {
         let database = self.database;
-        let mut rows = database.query_rows::<(Encoded<MessageKey>, Encoded<Vec<DeviceId>>, _)>(
-            "SELECT key, resent_to, content FROM sent CROSS JOIN sent_contents USING (id)
+        let mut rows = database.query_rows::<(Encoded<MessageKey>, _, Encoded<Vec<DeviceId>>, _)>(
+            "SELECT key, coalesce(addressee_key, key), resent_to, content
+             FROM sent CROSS JOIN sent_contents USING (id)
              WHERE message_id = ? AND recipient = ? AND device IS NULL",
             (id.0, account.0),
         )?;
-        let Some((Encoded(key), Encoded(mut resent_to), content)) = rows.pop() else {
+        let Some((Encoded(key), Encoded(addressee_key), Encoded(mut resent_to), content)) =
+            rows.pop()
+        else {
             return Ok(Err(RepairFailure::NotStored));
         };
         let has_token = Identity::load(database)?
             .is_some_and(|identity| token == Some(RepairToken::derive(&identity.device_seed, id)));
         let addressees = Addressees::load(database, account)?;
         let is_permitted = has_token && addressees.is_active(device)
-            || addressees.list_devices(key, &resent_to).contains(&device);
+            || addressees.list_devices(addressee_key, &resent_to).contains(&device);
         if !is_permitted || resent_to.len() >= MAX_RESENDS {
             return Ok(Err(RepairFailure::NotPermitted));
         } else if self.now > key.timestamp() + MAX_RESEND_AGE {

@@ -63,6 +63,9 @@ pub(crate) fn handle_request(
             AccountRequest::GetStatus(key) => {
                 account.get_message_status(key).map(AccountResponse::Status)
             }
+            AccountRequest::GetLastKey(recipient) => {
+                Ok(AccountResponse::LastKey(account.read_last_key(device, recipient)?))
+            }
             AccountRequest::ReadTimeline(read) => account.read_timeline(device, read),
             AccountRequest::Acknowledge(cursor) => account.acknowledge_entries(device, cursor),
             AccountRequest::GetAccount => account.describe_account(device, devices),
