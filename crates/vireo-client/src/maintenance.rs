@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::time::{interval, timeout};
 use vireo_protocol::{AccountInfo, AccountRequest, Cursor};
 
@@ -59,14 +60,25 @@ impl Context {
         *is_maintained = false;
         let info = self.fetch_account().await?;
         self.store_location().await?;
-        let (keys, settings, policy) = tokio::join!(
+        let (history, keys, settings, policy) = tokio::join!(
+            self.hide_history(info.route.incarnation),
             self.maintain_keys(&info),
             self.synchronize_settings(),
             self.maintain_standby_policy(*info.route)
         );
-        settings.and(keys).and(policy)?;
+        settings.and(keys).and(policy).and(history)?;
         *is_maintained = true;
         Ok(())
+    }
+
+    /// Has the home hide the read entries from later devices, once in each incarnation.
+    async fn hide_history(&self, incarnation: u64) -> Result<()> {
+        let hidden = self.profile.read(HiddenIncarnation::load).await?;
+        if hidden.is_some_and(|hidden| hidden.0 == incarnation) {
+            return Ok(());
+        }
+        self.session.update_account(AccountRequest::HideHistory).await?;
+        self.profile.write(move |database| HiddenIncarnation(incarnation).store(database)).await
     }
 
     async fn maintain_keys(&self, info: &AccountInfo) -> Result<()> {
@@ -138,6 +150,13 @@ impl Context {
         let now = self.session.wait_for_relay_time().await?;
         self.profile.write(move |database| record_publication(database, &upload, now)).await
     }
+}
+
+#[derive(Serialize, Deserialize)]
+struct HiddenIncarnation(u64);
+
+impl Property for HiddenIncarnation {
+    const NAME: &'static str = "hidden_incarnation";
 }
 
 const TARGET_PREKEY_COUNT: usize = 100;

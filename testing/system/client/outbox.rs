@@ -28,8 +28,12 @@ async fn leave_sealed_text(
 
 #[tokio::test]
 async fn recovery_sends_the_unsaved_messages_and_reports_the_saved_one() {
-    let federation =
-        TestFederation::start_with(2, |spec| spec.cluster.lease_period = SHORT_PERIOD).await;
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.lease_period = SHORT_PERIOD;
+        // Relay 1 restarts after the loss of relay 0, which may be its mirror.
+        spec.cluster.disable_mirrors();
+    })
+    .await;
     let (alice, bob) = start_conversation(&federation).await;
     let recipient = bob.account();
     let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;

@@ -206,8 +206,18 @@ async fn imported_device_gets_the_unread_messages_and_no_history() {
     }
     let laptop =
         apply_timeout(Client::import_key(&path, &export.unwrap(), "secret")).await.unwrap();
+    federation.back_up_profile("laptop", "rewound");
     wait_for_texts(&laptop, &texts).await;
     assert_eq!(list_unreadable_keys(&laptop).await.len(), texts.len());
+
+    // The same device reads from the start, at another home.
+    federation.move_client(&laptop, 0).await;
+    drop(laptop);
+    let path = federation.get_profile_path("rewound").join("profile.sqlite");
+    rusqlite::Connection::open(path).unwrap().execute("DELETE FROM cursors", []).unwrap();
+    let laptop = federation.open_client("rewound").await;
+    wait_for_texts(&laptop, &texts).await;
+    assert_eq!(read_entries(&laptop).await[0], EntryKind::Dropped { first_position: 1 });
 }
 
 #[tokio::test]

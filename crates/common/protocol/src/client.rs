@@ -47,6 +47,9 @@ pub enum AccountRequest {
     GetStandbyPolicy,
     /// Asks for this device's flow to the account. Answered with `LastKey`.
     GetLastKey(AccountId),
+    /// Until the next recovery, a device that is added cannot read the entries that any device has
+    /// acknowledged by then. Answered with `Done`.
+    HideHistory,
 }
 
 impl Verify for AccountRequest {
@@ -69,6 +72,7 @@ impl Verify for AccountRequest {
             | Self::GetSettings(_)
             | Self::GetStandbyPolicy
             | Self::GetLastKey(_)
+            | Self::HideHistory
             | Self::CloseAccount => {}
         }
     }

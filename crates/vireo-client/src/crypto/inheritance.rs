@@ -64,7 +64,7 @@ impl InheritedState {
             )?;
         }
         for row in self.incoming_flows {
-            database.execute_cached("REPLACE INTO incoming_flows VALUES (?, ?)", row)?;
+            database.execute_cached("REPLACE INTO incoming_flows VALUES (?, ?, 1)", row)?;
         }
         for (name, account) in self.contacts {
             store_contact(database, &name, account)?;

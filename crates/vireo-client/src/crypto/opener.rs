@@ -13,6 +13,7 @@ use super::fallback::{replace_stored_key, update_stored_key};
 use super::payload::{Header, Notice, Original, Payload, Purpose, decrypt_once};
 use super::ratchets::{Peer, Ratchets, retire_sessions};
 use crate::device_changes::apply_changes;
+use crate::devices::compute_incarnation;
 use crate::profile::device_lists::{load_device_list, store_device_list};
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::queue_notice;
@@ -40,7 +41,8 @@ pub(crate) struct Opener<'a> {
     owners: Vec<DeviceId>,
     ratchets: Ratchets<'a>,
     verified_lists: HashMap<AccountId, Signed<DeviceList>>,
-    last_keys: HashMap<Peer, MessageKey>,
+    /// Each flow's last key, and the highest incarnation of its sender.
+    last_keys: HashMap<Peer, (MessageKey, u64)>,
     /// Each peer's last header, and the key of its message.
     headers: HashMap<Peer, (Header, MessageKey)>,
     /// The peers that could not read a message of this device.
@@ -109,12 +111,13 @@ impl<'a> Opener<'a> {
     pub fn open_message(&mut self, message: &Message) -> Result<EntryKind, OpenError> {
         let peer = Peer { account: message.flow.sender, device: message.flow.device };
         let (payload, identity_key) = self.authenticate_sender(message)?;
-        let order = self.advance_flow(peer, message.key);
+        let incarnation = compute_incarnation(payload.sender_devices.version);
+        let order = self.advance_flow(peer, message.key, incarnation);
         let header = payload.decode_header();
         if let (Ok(()), Some(header)) = (&order, header) {
             self.headers.insert(peer, (header, message.key));
         }
-        // A restored profile has a lower key at a new home whose clock is behind the former one's.
+        // The sender can repeat a message that a relay has reordered.
         if let (Err(_), Purpose::Message, Some(header)) = (&order, payload.purpose, header) {
             self.request_repair(peer, message.key, &payload, header)?;
         }
@@ -174,9 +177,9 @@ impl<'a> Opener<'a> {
     pub fn store_changes(self) -> Result<()> {
         let database = self.database;
         self.ratchets.store_changes()?;
-        for (peer, key) in self.last_keys {
-            let sql = "INSERT INTO incoming_flows VALUES (?1, ?2) ON CONFLICT DO UPDATE SET last_key = ?2";
-            database.execute_cached(sql, (Encoded(peer), key.0))?;
+        for (peer, (key, incarnation)) in self.last_keys {
+            let sql = "REPLACE INTO incoming_flows VALUES (?, ?, ?)";
+            database.execute_cached(sql, (Encoded(peer), key.0, incarnation))?;
         }
         for (peer, (header, key)) in self.headers {
             if self.requesting_peers.contains(&peer) {
@@ -328,21 +331,32 @@ impl<'a> Opener<'a> {
         Ok((payload, listed.encryption_key))
     }
 
-    fn advance_flow(&mut self, peer: Peer, key: MessageKey) -> Result<(), OpenError> {
+    /// Keys may decrease after the sender's recovery: a restored profile and the new home both lack
+    /// the last one.
+    fn advance_flow(
+        &mut self,
+        peer: Peer,
+        key: MessageKey,
+        incarnation: u64,
+    ) -> Result<(), OpenError> {
         if !self.is_checking_order {
             return Ok(());
         }
-        let sql = "SELECT last_key FROM incoming_flows WHERE peer = ?";
-        let last_key = match self.last_keys.get(&peer) {
-            Some(last_key) => *last_key,
-            None => self.database.query_value(sql, [Encoded(peer)])?.unwrap_or_default(),
+        let sql = "SELECT last_key, incarnation FROM incoming_flows WHERE peer = ?";
+        let (last_key, last_incarnation) = match self.last_keys.get(&peer) {
+            Some(last) => *last,
+            None => self
+                .database
+                .query_rows(sql, [Encoded(peer)])?
+                .pop()
+                .map_or((MessageKey::MIN, 1), |(Encoded(key), incarnation)| (key, incarnation)),
         };
-        if key <= last_key {
+        if key <= last_key && incarnation <= last_incarnation {
             return Err(create_unreadable_error(format!(
                 "the message is repeated or out of order: its flow has reached key {last_key}"
             )));
         }
-        self.last_keys.insert(peer, key);
+        self.last_keys.insert(peer, (key, incarnation.max(last_incarnation)));
         Ok(())
     }
 

@@ -312,3 +312,15 @@ fn intact_and_truncated_control_messages_leave_the_profile_usable() {
         assert_exchange(&TestDevice::generate(), &bob);
     }
 }
+
+#[test]
+fn key_may_decrease_once_after_a_recovery_of_the_sender() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    assert_exchange(&alice, &bob);
+    alice.set_devices(crate::devices::compute_first_version(2), vec![alice.identity.to_device()]);
+    for is_readable in [true, false] {
+        let sql = "UPDATE incoming_flows SET last_key = ?";
+        bob.database.execute(sql, [[0xff_u8; 16]]).unwrap();
+        assert_eq!(bob.open_message(&alice.seal_message(&bob, "text")).is_ok(), is_readable);
+    }
+}

@@ -123,3 +123,6 @@ CREATE TABLE history_senders (
 ) WITHOUT ROWID;
 CREATE INDEX history_senders_key ON history_senders (sender, key);
 ALTER TABLE cursors ADD COLUMN indexed_position INTEGER NOT NULL DEFAULT 0;
+
+-- The highest incarnation of the sender's device list in the flow.
+ALTER TABLE incoming_flows ADD COLUMN incarnation INTEGER NOT NULL DEFAULT 1;

@@ -48,13 +48,16 @@ impl AccountTransaction<'_> {
             );
             return Err(ApiError::new(ErrorCode::DeviceListConflict, detail).into());
         }
+        self.write_read_floors(current, devices)?;
         self.transaction.write_devices(self.storage, Some(current), devices);
         for device in
             current.iter_active().map(|device| device.id).filter(|id| !devices.is_active(*id))
         {
             self.delete_cursor(device)?;
             self.transaction.delete_row(&self.storage.prekeys_key(device));
-            self.transaction.delete_row(&self.storage.read_floor_key(device));
+            if device != self.to_key_id() {
+                self.transaction.delete_row(&self.storage.read_floor_key(device));
+            }
             self.set_push_subscription(device, None)?;
             let error = create_unauthorized_error(self.id(), device);
             self.transaction.outputs.push(Output::CloseSessions {
@@ -65,6 +68,28 @@ impl AccountTransaction<'_> {
         }
         self.schedule_trim(self.transaction.config.timeline_retention)?;
         Ok(AccountResponse::Done)
+    }
+
+    /// The setting is stored as a read floor of the account key.
+    pub(super) fn hide_history(&mut self) -> RequestResult {
+        let key = self.storage.read_floor_key(self.to_key_id());
+        if self.transaction.read_row(&key)?.is_none() {
+            self.transaction.write_row(&key, &0);
+        }
+        Ok(AccountResponse::Done)
+    }
+
+    /// After `HideHistory`, hides from each added device the entries that any device has
+    /// acknowledged. With their envelopes, it could ask the senders to encrypt them for it.
+    fn write_read_floors(&mut self, current: &DeviceList, devices: &DeviceList) -> Result {
+        if self.transaction.read_row(&self.storage.read_floor_key(self.to_key_id()))?.is_none() {
+            return Ok(());
+        }
+        let (read_by_any, _) = self.read_acknowledged_positions()?;
+        for device in devices.iter_active().filter(|device| !current.is_active(device.id)) {
+            self.transaction.write_row(&self.storage.read_floor_key(device.id), &read_by_any);
+        }
+        Ok(())
     }
 }
 

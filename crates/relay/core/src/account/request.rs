@@ -63,6 +63,7 @@ pub(crate) fn handle_request(
             AccountRequest::GetStatus(key) => {
                 account.get_message_status(key).map(AccountResponse::Status)
             }
+            AccountRequest::HideHistory => account.hide_history(),
             AccountRequest::GetLastKey(recipient) => {
                 Ok(AccountResponse::LastKey(account.read_last_key(device, recipient)?))
             }
