@@ -16,7 +16,6 @@ use super::reader::Layers;
 use crate::batch::append_put;
 use crate::engine::Engine;
 use crate::files::rename_durably;
-use crate::memtable::Memtable;
 use crate::rows::RowResult;
 use crate::{Database, FORMAT_VERSION, Position, StoreConfig, StoreError};
 
@@ -184,7 +183,10 @@ impl Database {
         let previous_manifest = shared.progress.lock().manifest.clone();
         previous_manifest.remove_other_generations(&shared.directory)?;
         let manifest = Manifest { generation: previous_manifest.generation + 1, ..manifest };
-        let engine = self.build_engine(&manifest, batches)?;
+        let engine = self.build_engine(&manifest, batches).or_else(|error| {
+            // The incomplete files may have filled the disk.
+            previous_manifest.remove_other_generations(&shared.directory).and(Err(error))
+        })?;
 
         let _engine_guard = shared.engine_lock.write();
         manifest.write_to(&shared.directory).map_err(|error| shared.fail(error))?;
@@ -222,26 +224,11 @@ impl Database {
     fn build_engine(
         &self,
         manifest: &Manifest,
-        mut batches: impl Iterator<Item = Result<Bytes, StoreError>>,
+        batches: impl Iterator<Item = Result<Bytes, StoreError>>,
     ) -> Result<Engine, StoreError> {
         let budget = self.shared.budget;
         let engine = Engine::open(&manifest.get_engine_path(&self.shared.directory), budget)?;
-        let mut next_batch = batches.next().transpose()?;
-        while next_batch.is_some() {
-            let memtable = Memtable::new();
-            let mut byte_count = 0;
-            while byte_count < budget.write_buffer_bytes
-                && let Some(batch) = &next_batch
-            {
-                byte_count += memtable.apply_batch(batch, false).map_err(create_stream_error)?;
-                next_batch = batches.next().transpose()?;
-            }
-            for keyspace in Keyspace::ALL {
-                let changes = memtable.iterate_keyspace(keyspace);
-                engine.get_tree(keyspace).write_changes(manifest.checkpoint.index, changes)?;
-                while engine.get_tree(keyspace).compact_tables()? {}
-            }
-        }
+        engine.load_batches(manifest.checkpoint.index, budget, batches)?;
         Ok(engine)
     }
 }

@@ -3,6 +3,7 @@
 //! Sorted changes are written straight to table files, so the trees need no journal or memtable.
 
 mod blobs;
+mod bulk_load;
 mod quarantine;
 mod relocation;
 mod tree;

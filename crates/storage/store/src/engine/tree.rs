@@ -10,7 +10,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use itertools::izip;
-use lsm_tree::{AbstractTree, AnyTree, Config, Guard, InternalValue, SeqNo, ValueType};
+use lsm_tree::{
+    AbstractTree, AnyTree, BlobFile, Config, Guard, InternalValue, SeqNo, Table, ValueType,
+};
 use parking_lot::{Mutex, RwLock};
 use vireo_state::{Keyspace, ScanLimit};
 use xxhash_rust::xxh3::xxh3_128;
@@ -27,6 +29,8 @@ use crate::rows::{Change, RowResult};
 
 /// Tombstones trigger a full compaction only in trees up to this size, since it rewrites them.
 const MAX_FULL_COMPACTION_BYTES: u64 = 1024 * MIB;
+
+pub(super) type UnlistedTables = (Vec<Table>, Option<Vec<BlobFile>>);
 
 /// Every read takes the latest list of tables, and an iterator keeps its files alive.
 pub(crate) struct Tree {
@@ -137,19 +141,27 @@ impl Tree {
         self.update_tables(|tree| {
             // An interrupted checkpoint may have used a higher index.
             let sequence = tree.get_highest_persisted_seqno().map_or(0, |n| n + 1).max(index);
-            let items = changes.map(|(key, value)| {
-                let kind = if value.is_some() { ValueType::Value } else { ValueType::Tombstone };
-                let value = value.as_deref().unwrap_or_default();
-                Ok(InternalValue::from_components(&key[..], value, sequence, kind))
-            });
-            let Some((tables, blob_files)) = tree.flush_to_tables(items)? else { return Ok(()) };
-            tree.register_tables(&tables, blob_files.as_deref(), None, &[], SeqNo::MAX)?;
-            // A quarantine needs a table in the last level.
-            if tree.table_count() == tables.len() {
-                quarantine::move_to_last_level(tree, 0)?;
-            }
-            Ok(())
+            write_tables(tree, sequence, changes)?
+                .map_or(Ok(()), |tables| list_tables(tree, tables))
         })
+    }
+
+    /// Writes the sorted `changes` to files that are not part of the tree until [`Self::list_tables`].
+    /// Tables must be listed in the order of their `sequence`.
+    pub(super) fn write_tables<'a>(
+        &self,
+        sequence: u64,
+        changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> Result<Option<UnlistedTables>, StoreError> {
+        let mut changes = changes.peekable();
+        if changes.peek().is_none() {
+            return Ok(None);
+        }
+        write_tables(&self.inner, sequence, changes).map_err(convert_error(self.path()))
+    }
+
+    pub(super) fn list_tables(&self, tables: UnlistedTables) -> Result<(), StoreError> {
+        self.update_tables(|tree| list_tables(tree, tables))
     }
 
     /// Runs one compaction if one is due, and returns whether another may be due.
@@ -267,6 +279,27 @@ impl Tree {
     fn path(&self) -> &Path {
         &self.inner.tree_config().path
     }
+}
+
+fn write_tables<T: AsRef<[u8]>>(
+    tree: &AnyTree,
+    sequence: u64,
+    changes: impl Iterator<Item = (T, Option<T>)>,
+) -> lsm_tree::Result<Option<UnlistedTables>> {
+    tree.flush_to_tables(changes.map(|(key, value)| {
+        let kind = if value.is_some() { ValueType::Value } else { ValueType::Tombstone };
+        let value = value.as_ref().map(T::as_ref).unwrap_or_default();
+        Ok(InternalValue::from_components(key.as_ref(), value, sequence, kind))
+    }))
+}
+
+fn list_tables(tree: &AnyTree, (tables, blob_files): UnlistedTables) -> lsm_tree::Result<()> {
+    tree.register_tables(&tables, blob_files.as_deref(), None, &[], SeqNo::MAX)?;
+    // A quarantine needs a table in the last level.
+    if tree.table_count() == tables.len() {
+        quarantine::move_to_last_level(tree, 0)?;
+    }
+    Ok(())
 }
 
 fn read_row(guard: impl Guard) -> lsm_tree::Result<(Bytes, Bytes)> {

@@ -1,0 +1,42 @@
+//! Measures how fast a restore or a Raft snapshot is installed, and how fast it is read.
+//!
+//! Usage: `install_rate ROW_COUNT VALUE_BYTES`. The store is created in `TMPDIR`.
+
+use std::time::Instant;
+
+use anyhow::Context;
+use vireo_state::Keyspace;
+use vireo_storage::{Database, StoreConfig, append_put};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> anyhow::Result<()> {
+    let parse_argument = |index| std::env::args().nth(index)?.parse::<usize>().ok();
+    let (row_count, value_bytes) =
+        parse_argument(1).zip(parse_argument(2)).context("expected ROW_COUNT VALUE_BYTES")?;
+    let keyspace = if value_bytes < 200 { Keyspace::MessageKeys } else { Keyspace::Timelines };
+    let (value, mut rows, mut stream_bytes) = (vec![7; value_bytes], 0..row_count as u64, 0);
+    let batches = std::iter::from_fn(|| {
+        let mut batch = Vec::with_capacity(1 << 20);
+        for row in rows.by_ref().take(1 + (1 << 20) / (value_bytes + 32)) {
+            let key = [row / 1000, row * 999, row.wrapping_mul(u64::MAX / 7)].map(u64::to_be_bytes);
+            append_put(&mut batch, keyspace, key.as_flattened(), &value);
+        }
+        stream_bytes += batch.len();
+        (!batch.is_empty()).then(|| Ok(batch.into()))
+    });
+    let directory = tempfile::tempdir()?;
+    let database = Database::open(directory.path(), &StoreConfig::default())?;
+    let start_time = Instant::now();
+    database.install_batches(1, batches)?;
+    let compute_rate = |time: Instant| stream_bytes as f64 / 1e6 / time.elapsed().as_secs_f64();
+    let peak_kib = procfs::process::Process::myself()?.status()?.vmhwm.unwrap_or(0);
+    println!("install: {:.0} MB/s, peak memory {} MiB", compute_rate(start_time), peak_kib >> 10);
+    let start_time = Instant::now();
+    database.read_checkpoint(&[]).try_for_each(|batch| batch.map(drop))?;
+    println!("read: {:.0} MB/s", compute_rate(start_time));
+    let disk_bytes = database.collect_statistics().disk_bytes;
+    println!("stream: {} MB, tables: {} MB", stream_bytes / 1_000_000, disk_bytes / 1_000_000);
+    Ok(())
+}

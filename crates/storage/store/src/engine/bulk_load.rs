@@ -1,0 +1,105 @@
+//! Fills an empty engine from a stream of write batches.
+//!
+//! Consecutive batches form a run. Threads sort the runs and write their tables, and the caller
+//! lists those in the order of the stream.
+
+use std::collections::VecDeque;
+use std::num::NonZeroUsize;
+use std::thread::{self, ScopedJoinHandle};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use vireo_state::Keyspace;
+
+use super::Engine;
+use super::tree::UnlistedTables;
+use crate::StoreError;
+use crate::batch::{Operation, OperationKind, take_operation};
+use crate::config::{MIB, MemoryBudget};
+
+type RunResult = Result<Vec<(Keyspace, UnlistedTables)>, StoreError>;
+
+impl Engine {
+    /// Applies `batches`, whose result is the state of commit `index`.
+    pub fn load_batches(
+        &self,
+        index: u64,
+        budget: MemoryBudget,
+        batches: impl Iterator<Item = Result<Bytes, StoreError>>,
+    ) -> Result<(), StoreError> {
+        let mut batches = batches.fuse();
+        let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let run_bytes = budget.write_buffer_bytes.min(MAX_RUN_BYTES) as usize;
+        thread::scope(|scope| {
+            let mut writers = VecDeque::new();
+            for sequence in index.. {
+                let Some(run) = collect_run(&mut batches, run_bytes)? else { break };
+                let is_busy = writers.len() >= core_count.min(MAX_THREAD_COUNT);
+                let oldest = writers.pop_front_if(|_| is_busy).map(join_writer).transpose()?;
+                writers.push_back(scope.spawn(move || self.write_run(sequence, &run)));
+                self.list_run(oldest.unwrap_or_default())?;
+            }
+            writers.into_iter().try_for_each(|writer| self.list_run(join_writer(writer)?))
+        })
+    }
+
+    fn write_run(&self, sequence: u64, run: &[u8]) -> RunResult {
+        let mut offsets = Keyspace::ALL.map(|_| Vec::new());
+        let mut remainder = run;
+        while !remainder.is_empty() {
+            let offset = (run.len() - remainder.len()) as u32;
+            let operation = take_operation(&mut remainder)
+                .map_err(|error| StoreError::InvalidSnapshot(error.to_string()))?;
+            offsets[operation.keyspace as usize].push(offset);
+        }
+        // An offset takes a tenth of the memory of a decoded operation.
+        let decode_at = |offset: u32| {
+            take_operation(&mut &run[offset as usize..]).expect("the operation was decoded above")
+        };
+        let mut tables = Vec::new();
+        for (keyspace, mut offsets) in Keyspace::ALL.into_iter().zip(offsets) {
+            // The sort is stable, so the last write of a key stays first. Sorted rows take one pass.
+            offsets.reverse();
+            offsets.sort_by_key(|&offset| decode_at(offset).key);
+            let operations = offsets.into_iter().map(decode_at);
+            let changes = operations.dedup_by(|first, second| first.key == second.key).map(
+                |Operation { kind, key, value, .. }| {
+                    (key, (kind != OperationKind::Delete).then_some(value))
+                },
+            );
+            let written = self.get_tree(keyspace).write_tables(sequence, changes)?;
+            tables.extend(written.map(|written| (keyspace, written)));
+        }
+        Ok(tables)
+    }
+
+    fn list_run(&self, run: Vec<(Keyspace, UnlistedTables)>) -> Result<(), StoreError> {
+        for (keyspace, tables) in run {
+            self.get_tree(keyspace).list_tables(tables)?;
+            while self.get_tree(keyspace).compact_tables()? {}
+        }
+        Ok(())
+    }
+}
+
+/// Concatenates batches until they reach `run_bytes`. Returns `None` after the last batch.
+fn collect_run(
+    batches: &mut impl Iterator<Item = Result<Bytes, StoreError>>,
+    run_bytes: usize,
+) -> Result<Option<Vec<u8>>, StoreError> {
+    let mut run = Vec::with_capacity(run_bytes + run_bytes / 8);
+    while run.len() < run_bytes
+        && let Some(batch) = batches.next()
+    {
+        run.extend_from_slice(&batch?);
+    }
+    Ok((!run.is_empty()).then_some(run))
+}
+
+fn join_writer(writer: ScopedJoinHandle<RunResult>) -> RunResult {
+    writer.join().unwrap_or_else(|_| Err(StoreError::Panicked("bulk-load".to_owned())))
+}
+
+/// Memory holds one run for each thread, and one more.
+const MAX_RUN_BYTES: u64 = 16 * MIB;
+const MAX_THREAD_COUNT: usize = 3;
