@@ -1,6 +1,7 @@
 //! `vireo dev`: a local federation for development.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     path::{Path, PathBuf},
     sync::Arc,
@@ -22,6 +23,15 @@ pub(crate) struct Arguments {
     /// Directory for configs, keys, logs and data; an earlier federation in it is resumed
     #[arg(long = "data-dir", value_name = "DIR")]
     data_directory: PathBuf,
+    /// Time after which the accounts of a killed relay are moved off its mirror
+    #[arg(long, value_name = "DURATION", default_value = "6h", value_parser = |text: &str| parse_duration("takeover_delay", text))]
+    takeover_delay: Duration,
+    /// Time for which a relay serves without the directory
+    #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = |text: &str| parse_duration("lease_duration", text))]
+    lease_duration: Duration,
+    /// Apply the default rate limits of a relay
+    #[arg(long)]
+    rate_limits: bool,
     #[command(flatten)]
     settings: Settings,
 }
@@ -36,12 +46,13 @@ struct Settings {
     #[arg(long = "replicas", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=5))]
     replica_count: u16,
     /// Time after which an undelivered message expires
-    #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_delivery_window)]
+    #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = |text: &str| parse_duration("delivery_window", text))]
     delivery_window: Duration,
 }
 
 pub(crate) async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
-    let Arguments { data_directory, settings } = arguments;
+    let Arguments { data_directory, takeover_delay, lease_duration, rate_limits, settings } =
+        arguments;
     let shutdown = create_shutdown_token()?;
     let _lock = lock_directory(&data_directory)?;
     let description_path = data_directory.join("cluster.json");
@@ -51,8 +62,17 @@ pub(crate) async fn run_command(arguments: Arguments, output: Output) -> Result<
         ClusterSpec::new(std::env::current_exe()?, &data_directory, settings.relay_count.into());
     spec.key_seed = load_key_seed(&data_directory, &settings)?;
     spec.has_stable_ports = true;
+    spec.lease_period = lease_duration;
+    let takeover_delay = humantime::format_duration(takeover_delay).to_string();
+    spec.directory_config_overrides.insert("takeover_delay".into(), takeover_delay.into());
+
     spec.delivery_window = settings.delivery_window;
-    spec.relays.iter_mut().for_each(|relay| relay.replica_count = settings.replica_count.into());
+    for relay in &mut spec.relays {
+        relay.replica_count = settings.replica_count.into();
+        relay
+            .config_overrides
+            .insert("rate_limits".into(), BTreeMap::from([("enabled", rate_limits)]).into());
+    }
     let cluster = Cluster::create(&spec)?;
     let result =
         shutdown.run_until_cancelled(supervise_cluster(&cluster, &description_path, output)).await;
@@ -160,8 +180,8 @@ fn load_key_seed(directory: &Path, settings: &Settings) -> Result<[u8; 32]> {
     Ok(vireo_config::read_key_file(&key_path)?.to_seed())
 }
 
-fn parse_delivery_window(text: &str) -> Result<Duration> {
-    let window = humantime::parse_duration(text)?;
-    vireo_directory::validate_duration("delivery_window", window).map_err(anyhow::Error::msg)?;
-    Ok(window)
+fn parse_duration(key: &str, text: &str) -> Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    vireo_directory::validate_duration(key, duration).map_err(anyhow::Error::msg)?;
+    Ok(duration)
 }

@@ -239,7 +239,7 @@ impl ScriptedRelay {
     fn answer_output(&mut self, output: Output) -> Option<Input> {
         match output {
             Output::Directory(RegisterOperation::Create(route)) => {
-                let register = Register { route: commit_route(route), fence_epoch: 0, claim: None };
+                let register = Register::new(commit_route(route));
                 Some(Input::Register { account: route.account, register: Some(register) })
             }
             Output::LookUp { lookup_id, account } => {

@@ -17,6 +17,7 @@ mod modified_export;
 mod node;
 mod relay_pair;
 mod simulation;
+mod takeover;
 
 pub use campaign::{Report, find_violation, run_campaign};
 pub use checker::{Property, Violation};
@@ -25,3 +26,4 @@ pub use mirror::{Condition, MirrorBounds, check_mirror_model, run_mirror_seed};
 pub use model::{Bounds, ModelResult, check_model};
 pub use modified_export::import_modified_export;
 pub use simulation::{Options, Outcome, run_seed};
+pub use takeover::{TakeoverCondition, run_takeover_seed};

@@ -7,8 +7,8 @@ use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 use vireo_core::Mutant;
 use vireo_sim::{
-    Bounds, Condition, MirrorBounds, Options, check_mirror_model, check_model, run_campaign,
-    run_mirror_seed,
+    Bounds, Condition, MirrorBounds, Options, TakeoverCondition, check_mirror_model, check_model,
+    run_campaign, run_mirror_seed, run_takeover_seed,
 };
 
 /// Simulates a federation under faults, once for each seed, and checks the five promises.
@@ -49,6 +49,12 @@ enum Command {
     },
     /// Searches every behavior of one relay and its mirrors within small bounds.
     ExhaustiveMirrors(MirrorBounds),
+    /// Simulates the exports and returns of a relay instead, once for each seed.
+    Takeovers {
+        /// Removes one condition from the rules.
+        #[arg(long)]
+        without: Option<TakeoverCondition>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -61,11 +67,10 @@ fn main() -> ExitCode {
     let has_passed = match arguments.command {
         Some(Command::Exhaustive(bounds)) => report_model(bounds, arguments.mutant),
         Some(Command::Mirrors { without }) => {
-            let seeds = arguments.get_seeds().into_par_iter();
-            let run_seed = |seed| {
-                run_mirror_seed(seed, without).map_err(|trace| format!("seed {seed}: {trace}"))
-            };
-            seeds.try_for_each(run_seed).inspect_err(|trace| println!("{trace}")).is_ok()
+            report_walks(&arguments, |seed| run_mirror_seed(seed, without))
+        }
+        Some(Command::Takeovers { without }) => {
+            report_walks(&arguments, |seed| run_takeover_seed(seed, without))
         }
         Some(Command::ExhaustiveMirrors(bounds)) => check_mirror_model(bounds)
             .inspect(|state_count| println!("{state_count} states"))
@@ -75,6 +80,19 @@ fn main() -> ExitCode {
     };
     println!("{} after {:.1?}", if has_passed { "pass" } else { "FAIL" }, started_at.elapsed());
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn report_walks(
+    arguments: &Arguments,
+    run_seed: impl Fn(u64) -> Result<(), String> + Sync,
+) -> bool {
+    let run_seed = |seed| run_seed(seed).map_err(|trace| format!("seed {seed}: {trace}"));
+    arguments
+        .get_seeds()
+        .into_par_iter()
+        .try_for_each(run_seed)
+        .inspect_err(|trace| println!("{trace}"))
+        .is_ok()
 }
 
 fn report_campaign(arguments: &Arguments) -> bool {

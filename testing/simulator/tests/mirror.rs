@@ -29,6 +29,7 @@ fn exhaustive_search_finds_a_violation_only_without_a_condition() {
         segment_count: 1,
         mirror_restart_count: 1,
         snapshot_count: 0,
+        takeover_count: 0,
         without: None,
     };
     check_mirror_model(bounds).unwrap_or_else(|trace| panic!("{trace}"));

@@ -4,6 +4,7 @@ mod damage;
 mod placement;
 mod restore;
 mod switching;
+mod takeover;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -27,6 +27,7 @@ mod session;
 mod settings;
 mod signing;
 mod standby;
+pub mod takeover;
 mod time;
 mod timeline;
 mod verification;

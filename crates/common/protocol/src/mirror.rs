@@ -7,6 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::takeover::TakeoverPhase;
 use crate::{Blob, Receipt, RelayId, Signed};
 
 /// The ALPN identifier of the mirror protocol.
@@ -117,6 +118,8 @@ pub enum MirrorOperation {
         segment: Segment,
         /// Also drops all earlier segments, because the mirrors hold a checkpoint of the base.
         is_self_contained: bool,
+        /// The segment's key, for an exporter. Absent if a directory node is one of the mirrors.
+        key: Option<Blob>,
     },
     /// Drops the segments before `first_retained`, if the register's epoch is `epoch`.
     DropBefore {
@@ -141,6 +144,8 @@ pub struct MirrorOperationResult {
     pub receipt: Option<Signed<Receipt>>,
     /// Whether another connection is renewing the relay's lease.
     pub has_running_copy: bool,
+    /// The phase of the relay's takeover. An `Append` or a `Clear` ends a takeover.
+    pub takeover_phase: TakeoverPhase,
 }
 
 /// An encrypted piece of a record.
@@ -236,6 +241,9 @@ pub enum MirrorRequest {
     Read(SegmentId, ReadRange),
     /// Records that a block of the segment failed authentication. Answered with `Done`.
     ReportDamage(SegmentId),
+    /// From that relay's exporter: makes the relay the connection's source, for seals and reads
+    /// only. Answered with `Done`.
+    Export(RelayId),
 }
 
 /// The records that a [`MirrorRequest::Read`] returns.

@@ -257,7 +257,7 @@ pub struct Release {
     pub rank: RouteRank,
     /// The register's fence epoch when the account was fenced.
     pub fence_epoch: u64,
-    /// The current home, which signs the release.
+    /// The current home or its exporter, which signs the release.
     pub source: RelayId,
     /// The next home.
     pub destination: RelayId,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, CommittedRoute, Release, Route, RouteRank, SignatureChecks, Signed, Verify,
+    AccountId, CommittedRoute, RelayId, Release, Route, RouteRank, SignatureChecks, Signed, Verify,
 };
 
 /// The linearizable value that decides an account's home.
@@ -11,10 +11,25 @@ use crate::{
 pub struct Register {
     /// The current route.
     pub route: CommittedRoute,
-    /// 0 for a new route; each aborted move adds 1.
+    /// Never falls while the route stays. An aborted move raises it, and so does each change of
+    /// `exporter`.
     pub fence_epoch: u64,
     /// A recovery that waits for the home's acknowledgement or the end of its lease.
     pub claim: Option<Signed<Route>>,
+    /// The relay that acts in place of the home, while that is taken over.
+    pub exporter: Option<RelayId>,
+}
+
+impl Register {
+    /// Returns the register of a new `route` whose home has never been taken over.
+    pub fn new(route: CommittedRoute) -> Self {
+        Self { route, fence_epoch: 0, claim: None, exporter: None }
+    }
+
+    /// Returns the only relay that can release the account.
+    pub fn get_source(&self) -> RelayId {
+        self.exporter.unwrap_or(self.route.home)
+    }
 }
 
 impl Verify for Register {

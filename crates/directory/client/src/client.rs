@@ -317,7 +317,8 @@ impl DirectoryClient {
         Ok(record)
     }
 
-    pub(crate) async fn execute_request<R: TypedRequest>(
+    /// Sends `request` to a node that can answer it. The caller verifies any signatures.
+    pub async fn execute_request<R: TypedRequest>(
         &self,
         request: R,
     ) -> Result<R::Output, DirectoryError> {

@@ -18,14 +18,21 @@ pub struct DescriptorCache {
     descriptors: Arc<RwLock<HashMap<RelayId, Signed<RelayDescriptor>>>>,
     /// For each former member of the federation, when the leader last reported it as such.
     removal_times: Arc<Mutex<HashMap<RelayId, Instant>>>,
-    /// Whether each relay is closing, and the start of the linearizable read that reported it.
-    closing_states: Arc<RwLock<HashMap<RelayId, (Instant, bool)>>>,
-    /// The end of the last read of [`Self::confirm_closing`] for each relay; locked during one.
+    /// The state of each relay, and the start of the linearizable read that reported it.
+    relay_states: Arc<RwLock<HashMap<RelayId, (Instant, RelayState)>>>,
+    /// The end of the last read of [`Self::confirm_offer_source`] for each source; locked during one.
     confirmation_times: Arc<tokio::sync::Mutex<HashMap<RelayId, Instant>>>,
     /// When [`Self::load_all`] first succeeded.
     first_load_time: Arc<OnceLock<Instant>>,
     /// The start of the last load of [`Self::complete_if_new`]; locked during it.
     reload_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct RelayState {
+    is_closing: bool,
+    is_decommissioned: bool,
+    exporter: Option<RelayId>,
 }
 
 impl DescriptorCache {
@@ -35,7 +42,7 @@ impl DescriptorCache {
             client,
             descriptors: Arc::default(),
             removal_times: Arc::default(),
-            closing_states: Arc::default(),
+            relay_states: Arc::default(),
             confirmation_times: Arc::default(),
             first_load_time: Arc::default(),
             reload_time: Arc::default(),
@@ -54,26 +61,44 @@ impl DescriptorCache {
 
     /// Returns whether the last record of `relay` shows that it is closing.
     pub fn is_closing(&self, relay: RelayId) -> bool {
-        self.closing_states.read().get(&relay).is_some_and(|&(_, is_closing)| is_closing)
+        self.get_state(relay).is_closing
     }
 
-    /// Like [`Self::is_closing`], but first asks the leader if the answer would be false, at most
-    /// once a second for each relay.
-    pub async fn confirm_closing(&self, relay: RelayId) -> bool {
-        if !self.is_closing(relay) {
+    /// Returns whether the last record of `relay` shows that it will never serve again.
+    pub fn is_decommissioned(&self, relay: RelayId) -> bool {
+        self.get_state(relay).is_decommissioned
+    }
+
+    /// Returns whether `source` may offer the accounts of `home`: as that relay while it is closing,
+    /// or as its exporter. Asks the leader before it refuses, at most once a second for each source.
+    pub async fn confirm_offer_source(&self, source: RelayId, home: RelayId) -> bool {
+        let is_confirmed = || {
+            let state = self.get_state(home);
+            state.exporter.map_or(state.is_closing && source == home, |exporter| exporter == source)
+        };
+        if !is_confirmed() {
             let mut times = self.confirmation_times.lock().await;
-            if times.get(&relay).is_none_or(|time| time.elapsed() >= CONFIRMATION_INTERVAL) {
+            if times.get(&source).is_none_or(|time| time.elapsed() >= CONFIRMATION_INTERVAL) {
                 // After an error the answer stays false.
-                let _ = self.refresh(relay).await;
-                times.insert(relay, Instant::now());
+                let _ = self.refresh(home).await;
+                times.insert(source, Instant::now());
             }
         }
-        self.is_closing(relay)
+        is_confirmed()
     }
 
-    /// Returns the relays that have a descriptor and are not closing.
+    fn get_state(&self, relay: RelayId) -> RelayState {
+        self.relay_states.read().get(&relay).map(|&(_, state)| state).unwrap_or_default()
+    }
+
+    /// Returns the relays that have a descriptor and are neither closing nor taken over.
     pub fn list_open_relays(&self) -> Vec<RelayId> {
-        self.descriptors.read().keys().copied().filter(|&relay| !self.is_closing(relay)).collect()
+        self.descriptors
+            .read()
+            .keys()
+            .copied()
+            .filter(|&relay| self.get_state(relay) == RelayState::default())
+            .collect()
     }
 
     /// Returns the descriptor of `relay`, from the directory if it is not cached.
@@ -164,9 +189,14 @@ impl DescriptorCache {
     /// `request_time` is the start of a linearizable read, and `None` for a stale one. A removed
     /// relay is cached again only from a record that is known to be newer than its removal.
     fn apply_record(&self, record: RelayRecord, request_time: Option<Instant>) {
-        let RelayRecord { relay, admission, descriptor, is_closing } = record;
-        if let Some(state) = request_time.map(|time| (time, is_closing)) {
-            let mut states = self.closing_states.write();
+        let RelayRecord { relay, admission, descriptor, is_closing, exporter } = record;
+        let state = RelayState {
+            is_closing,
+            is_decommissioned: admission == Admission::Decommissioned,
+            exporter,
+        };
+        if let Some(state) = request_time.map(|time| (time, state)) {
+            let mut states = self.relay_states.write();
             states.entry(relay).and_modify(|known| *known = state.max(*known)).or_insert(state);
         }
         let mut descriptors = self.descriptors.write();

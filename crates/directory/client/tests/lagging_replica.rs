@@ -30,6 +30,7 @@ async fn revoked_relay_is_not_cached_until_the_leader_admits_it_again() {
         admission: Admission::Admitted,
         descriptor: descriptor.clone(),
         is_closing: false,
+        exporter: None,
     };
     let current_record = Arc::new(Mutex::new(admitted.clone()));
     let (stale_record, leader_record) = (admitted.clone(), current_record.clone());
@@ -41,8 +42,13 @@ async fn revoked_relay_is_not_cached_until_the_leader_admits_it_again() {
     }));
     assert_eq!(cache.get(relay).await.unwrap(), descriptor);
 
-    *current_record.lock() =
-        RelayRecord { relay, admission: Admission::Revoked, descriptor: None, is_closing: false };
+    *current_record.lock() = RelayRecord {
+        relay,
+        admission: Admission::Revoked,
+        descriptor: None,
+        is_closing: false,
+        exporter: None,
+    };
     let result = cache.refresh_from_nearest_node(relay).await;
     assert_eq!(result.unwrap(), descriptor, "the leader was asked");
     assert_eq!(cache.refresh(relay).await.unwrap(), None);

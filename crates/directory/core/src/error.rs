@@ -23,6 +23,28 @@ pub enum RequestError {
     SmallOrderId(RelayId),
     #[error("a process of {0} is running and renews its lease; stop it first")]
     RelayRunning(RelayId),
+    #[error("{0} is taken over, and must start again from its mirrors")]
+    TakenOver(RelayId),
+    #[error("{0} is not taken over; run `vireo directory take-over` first")]
+    NotTakenOver(RelayId),
+    #[error("the caller is not the exporter of {0}")]
+    NotExporter(RelayId),
+    #[error(
+        "{0} may have renewed its lease in the last 3 seconds; if it is running, stop it or run \
+         `vireo directory revoke` first"
+    )]
+    NotSilent(RelayId),
+    #[error(
+        "{0} has no mirror outside the directory, so its accounts cannot be exported; if it will \
+         never return, run `vireo directory declare-lost --with-mirrors`"
+    )]
+    NotExportable(RelayId),
+    #[error("no running relay is a mirror of {0}; name a relay with `--exporter`")]
+    NoExporter(RelayId),
+    #[error("the exporter {0} is not an admitted relay that renews its lease")]
+    ExporterNotRunning(RelayId),
+    #[error("{relay} has no mirror at {address:?}")]
+    UnknownMirror { relay: RelayId, address: String },
     #[error("the descriptor names {named}, but the caller is {caller}")]
     ForeignDescriptor { named: RelayId, caller: RelayId },
     #[error(transparent)]
@@ -49,6 +71,14 @@ impl From<RequestError> for ApiError {
             RequestError::UnknownRelay(_) => ErrorCode::NotFound,
             RequestError::InvalidSegment(_)
             | RequestError::RelayRunning(_)
+            | RequestError::TakenOver(_)
+            | RequestError::NotTakenOver(_)
+            | RequestError::NotExporter(_)
+            | RequestError::NotSilent(_)
+            | RequestError::NotExportable(_)
+            | RequestError::NoExporter(_)
+            | RequestError::ExporterNotRunning(_)
+            | RequestError::UnknownMirror { .. }
             | RequestError::SmallOrderId(_)
             | RequestError::ForeignDescriptor { .. } => ErrorCode::InvalidRequest,
             // The client repeats the request at another node.

@@ -17,13 +17,20 @@ pub struct Leader {
     pub(crate) leases: Leases,
     /// At most one entry for each admitted relay.
     pub(crate) processes: HashMap<RelayId, RelayProcess>,
+    /// The last renewal of each admitted relay, on the term's clock.
+    pub(crate) renewal_times: HashMap<RelayId, Duration>,
 }
 
 impl Leader {
     /// Starts a term on `state`, which includes every write of earlier terms. `clock_id` is random,
     /// and distinguishes this term's [`Host::read_term_clock`] from those of all others.
     pub fn new(config: Config, clock_id: u64, state: &mut dyn State) -> Result<Self, ReadError> {
-        Ok(Self { config, leases: Leases::new(clock_id, state)?, processes: HashMap::new() })
+        Ok(Self {
+            config,
+            leases: Leases::new(clock_id, state)?,
+            processes: HashMap::new(),
+            renewal_times: HashMap::new(),
+        })
     }
 
     /// Starts the handling of one request.

@@ -40,13 +40,14 @@ impl Transaction<'_> {
         update: Option<ReceiptUpdate>,
     ) -> Result<Renewal, RequestError> {
         let RelayRow { relay, descriptor, .. } = self.read_admitted_relay(caller.relay)?;
+        let takeovers = self.record_renewal(relay)?;
         let has_running_copy = match update {
             Some(update) => !self.update_receipt(caller, update)?,
             None => false,
         };
         let limit = ScanLimit::from_row_count(MAX_CLAIM_COUNT);
         let notices = CLAIM_NOTICES.join(&relay.0).scan(self.state, &[], limit)?;
-        let is_granted = !has_running_copy && notices.cursor.is_none();
+        let is_granted = !has_running_copy && notices.cursor.is_none() && takeovers.own.is_none();
         Ok(Renewal {
             lease_ms: is_granted.then(|| self.grant_lease(relay)).transpose()?,
             claims: notices.decode_rows()?.into_iter().map(|(_, notice)| notice.claim).collect(),
@@ -56,6 +57,7 @@ impl Transaction<'_> {
                 .read(self.state)?
                 .unwrap_or_default(),
             has_running_copy,
+            takeovers,
             descriptor_version: descriptor.map(|descriptor| descriptor.version),
             delivery_window_ms: self.leader.config.delivery_window.as_millis() as u64,
             time: self.host.read_wall_clock(),
@@ -102,6 +104,7 @@ impl Transaction<'_> {
             _ => self.leader.leases.inherited_end_ms,
         };
         Ok(self.read_term_clock_ms() > lease_end_ms
+            || self.read_takeover(home)?.phase.is_sealed()
             || self.get_admission(home)? == Some(Admission::Decommissioned))
     }
 

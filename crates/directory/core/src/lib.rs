@@ -1,10 +1,11 @@
-//! The directory's rules: admission, account registers, leases, claims and receipts. No I/O.
+//! The directory's rules: admission, account registers, leases, claims, receipts and takeovers. No I/O.
 //!
 //! A node answers [`queries`] from its applied state. The leader runs each write as a
 //! [`Transaction`] of its [`Leader`]. The node and the simulator supply the state and the [`Host`].
 
 mod closing;
 mod error;
+mod exports;
 mod leader;
 mod leases;
 mod mirror_registers;
@@ -14,6 +15,9 @@ mod register;
 mod register_operations;
 mod relays;
 mod rows;
+#[cfg(test)]
+mod takeover_tests;
+mod takeovers;
 #[cfg(test)]
 mod tests;
 

@@ -23,7 +23,7 @@ pub fn apply_register_operation(
     conditions: RegisterConditions,
     commit: impl FnOnce(Signed<Route>) -> CommittedRoute,
 ) -> Option<Register> {
-    let create_register = |route| Register { route: commit(route), fence_epoch: 0, claim: None };
+    let create_register = |route| Register::new(commit(route));
     let Some(current) = current else {
         let RegisterOperation::Create(route) = *operation else { return None };
         return (*route == Route::new(route.account, caller)).then(|| create_register(route));
@@ -35,7 +35,7 @@ pub fn apply_register_operation(
         RegisterOperation::CommitMove { route, release } => {
             let is_released = release.account == route.account
                 && (release.rank, release.fence_epoch) == value
-                && (release.source, release.destination) == (current.route.home, caller);
+                && (release.source, release.destination) == (current.get_source(), caller);
             let is_valid =
                 is_released && route.home == caller && route.is_move_from(&current.route);
             // Otherwise colluding homes could pass the account around, and each commit would

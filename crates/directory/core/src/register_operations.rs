@@ -2,11 +2,12 @@
 
 use vireo_protocol::directory::{Change, OperationResult};
 use vireo_protocol::{
-    CommittedRoute, InvalidSignature, RegisterOperation, RelayId, SecretKey, Verified, verify_batch,
+    AccountId, CommittedRoute, InvalidSignature, Register, RegisterOperation, RelayId, SecretKey,
+    Verified, verify_batch,
 };
 use vireo_state::ReadError;
 
-use crate::rows::REGISTERS;
+use crate::rows::{REGISTERS, RegisterRow};
 use crate::{RegisterConditions, RequestError, Transaction, apply_register_operation};
 
 /// An operation whose cryptography is done.
@@ -49,6 +50,9 @@ impl Transaction<'_> {
         operations: Vec<Result<PreparedOperation, InvalidSignature>>,
     ) -> Result<Vec<OperationResult>, RequestError> {
         self.authorize_relay(caller)?;
+        if self.read_takeover(caller)?.exporter.is_some() {
+            return Err(RequestError::TakenOver(caller));
+        }
         let mut results = Vec::with_capacity(operations.len());
         for operation in operations {
             results.push(match operation {
@@ -59,26 +63,29 @@ impl Transaction<'_> {
         Ok(results)
     }
 
-    fn apply_operation(
+    pub(crate) fn apply_operation(
         &mut self,
         caller: RelayId,
         prepared: PreparedOperation,
     ) -> Result<OperationResult, ReadError> {
         let PreparedOperation { operation, committed_route } = prepared;
         let account = operation.account();
-        let current = REGISTERS.join(&account.0).read(self.state)?;
+        let current = self.read_register(account)?;
         let mut conditions = RegisterConditions::default();
         match (*operation, current) {
             (RegisterOperation::Claim(_), Some(register)) if register.claim.is_some() => {
                 conditions.is_lease_over = self.is_lease_over(register.route.home, account)?;
             }
             (RegisterOperation::CommitMove { route, .. }, Some(register)) if route.standby => {
-                conditions.is_home_closing = self.is_closing(register.route.home)?;
+                conditions.is_home_closing =
+                    register.exporter.is_some() || self.is_closing(register.route.home)?;
                 conditions.is_caller_closing = self.is_closing(caller)?;
             }
             _ => {}
         }
-        if let RegisterOperation::AcknowledgeClaim { version, .. } = *operation {
+        if let RegisterOperation::AcknowledgeClaim { version, .. } = *operation
+            && self.read_takeover(caller)?.exporter.is_none()
+        {
             self.delete_claim_notice(caller, account, version)?;
         }
         let sign_route = |route| committed_route.unwrap_or_else(|| self.host.sign_route(route));
@@ -98,7 +105,7 @@ impl Transaction<'_> {
         if is_arrival && !self.admit_arrival(caller)? {
             return Ok(Err(RequestError::Closing(caller).into()));
         }
-        REGISTERS.join(&account.0).write(self.state, &register);
+        REGISTERS.join(&account.0).write(self.state, &register.into());
         match (current, register.claim) {
             (Some(current), _) if current.route.rank() < register.route.rank() => {
                 self.append_change(Change::Route { account, rank: register.route.rank() })?;
@@ -108,6 +115,19 @@ impl Transaction<'_> {
             }
             _ => {}
         }
-        Ok(Ok(Some(register)))
+        Ok(Ok(Some(self.complete_register(register.into())?)))
+    }
+
+    fn read_register(&mut self, account: AccountId) -> Result<Option<Register>, ReadError> {
+        REGISTERS
+            .join(&account.0)
+            .read(self.state)?
+            .map(|row| self.complete_register(row))
+            .transpose()
+    }
+
+    fn complete_register(&mut self, row: RegisterRow) -> Result<Register, ReadError> {
+        let takeover = self.read_takeover(row.route.home)?;
+        Ok(row.into_register(&takeover))
     }
 }

@@ -1,10 +1,11 @@
 //! Admission and descriptors of relays.
 
 use vireo_protocol::directory::{Admission, Change, MAX_RELAY_COUNT};
+use vireo_protocol::takeover::TakeoverPhase;
 use vireo_protocol::{RelayDescriptor, RelayId, Signed, Verify, encode, has_small_order};
 use vireo_state::ReadError;
 
-use crate::rows::{RELAY_COUNT, RELAYS, RelayRow};
+use crate::rows::{DEPOSITS, RELAY_COUNT, RELAYS, RelayRow};
 use crate::{Caller, RequestError, Transaction};
 
 impl Transaction<'_> {
@@ -96,6 +97,10 @@ impl Transaction<'_> {
             let relay_count = RELAY_COUNT.read(self.state)?.unwrap_or(0) + 1;
             RequestError::check_limit("relay count", relay_count, MAX_RELAY_COUNT)?;
             RELAY_COUNT.write(self.state, &relay_count);
+        }
+        if row.admission == Admission::Decommissioned {
+            self.end_takeover(row.relay, TakeoverPhase::Inactive)?;
+            DEPOSITS.join(&row.relay.0).delete(self.state);
         }
         RELAYS.join(&row.relay.0).write(self.state, &row);
         Ok(self.append_change(Change::Relay(row.relay))?)

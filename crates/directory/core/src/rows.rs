@@ -3,17 +3,23 @@
 use serde::{Deserialize, Serialize};
 use vireo_protocol::directory::{Admission, Change, RelayRecord};
 use vireo_protocol::mirror::MirrorRegister;
-use vireo_protocol::{AccountId, Receipt, Register, RelayDescriptor, RelayId, Route, Signed};
+use vireo_protocol::takeover::{Deposit, Takeover, TakeoverId};
+use vireo_protocol::{
+    AccountId, CommittedRoute, Receipt, Register, RelayDescriptor, RelayId, Route, Signed,
+};
 use vireo_state::prefixes::directory as prefixes;
 use vireo_state::{Key, ReadError, RowSource};
 
-pub(crate) const REGISTERS: Key<Register> = Key::new(prefixes::REGISTERS);
+pub(crate) const REGISTERS: Key<RegisterRow> = Key::new(prefixes::REGISTERS);
 pub(crate) const RELAYS: Key<RelayRow> = Key::new(prefixes::RELAYS);
 pub(crate) const CLOSING_RELAYS: Key<u32> = Key::new(prefixes::CLOSING_RELAYS);
 pub(crate) const RELAY_COUNT: Key<usize> = Key::new(prefixes::RELAY_COUNT);
 pub(crate) const RECEIPTS: Key<Signed<Receipt>> = Key::new(prefixes::RECEIPTS);
 pub(crate) const WITHDRAWN_BOOTS: Key<Vec<u64>> = Key::new(prefixes::WITHDRAWN_BOOTS);
 pub(crate) const MIRROR_REGISTERS: Key<MirrorRegister> = Key::new(prefixes::MIRROR_REGISTERS);
+pub(crate) const TAKEOVERS: Key<Takeover> = Key::new(prefixes::TAKEOVERS);
+pub(crate) const DEPOSITS: Key<Deposit> = Key::new(prefixes::DEPOSITS);
+pub(crate) const EXPORTS: Key<Vec<TakeoverId>> = Key::new(prefixes::EXPORTS);
 pub(crate) const CLAIM_NOTICES: Key<ClaimNotice> = Key::new(prefixes::CLAIM_NOTICES);
 pub(crate) const LONGEST_LEASE: Key<u64> = Key::new(prefixes::LONGEST_LEASE);
 pub(crate) const CHANGES: Key<Change> = Key::new(prefixes::CHANGES);
@@ -38,7 +44,32 @@ impl RelayRow {
     pub fn into_record(self, source: &mut impl RowSource) -> Result<RelayRecord, ReadError> {
         let Self { relay, admission, descriptor } = self;
         let is_closing = CLOSING_RELAYS.join(&relay.0).read(source)?.is_some();
-        Ok(RelayRecord { relay, admission, descriptor, is_closing })
+        let exporter =
+            TAKEOVERS.join(&relay.0).read(source)?.and_then(|takeover| takeover.exporter);
+        Ok(RelayRecord { relay, admission, descriptor, is_closing, exporter })
+    }
+}
+
+/// The part of a [`Register`] that is stored for each account.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RegisterRow {
+    pub route: CommittedRoute,
+    fence_epoch: u64,
+    claim: Option<Signed<Route>>,
+}
+
+impl RegisterRow {
+    /// Each epoch of the home's `takeover` acts as an `AbortMove` of all its accounts.
+    pub fn into_register(self, takeover: &Takeover) -> Register {
+        let Self { route, fence_epoch, claim } = self;
+        let fence_epoch = fence_epoch.max(u64::from(takeover.epoch) << 32);
+        Register { route, fence_epoch, claim, exporter: takeover.exporter }
+    }
+}
+
+impl From<Register> for RegisterRow {
+    fn from(Register { route, fence_epoch, claim, .. }: Register) -> Self {
+        Self { route, fence_epoch, claim }
     }
 }
 

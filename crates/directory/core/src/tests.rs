@@ -70,7 +70,7 @@ fn accounts_of_one_home_are_counted_across_pages() {
         let mut register = register;
         register.route.route.account.0[..8].copy_from_slice(&index.to_be_bytes());
         register.route.route.home.0[0] ^= u8::from(index == 1);
-        rows::REGISTERS.join(&register.route.account.0).write(&mut state, &register);
+        rows::REGISTERS.join(&register.route.account.0).write(&mut state, &register.into());
     }
     let first = queries::count_accounts(&mut state, home, None).unwrap();
     let second = queries::count_accounts(&mut state, home, first.cursor).unwrap();
@@ -162,15 +162,15 @@ fn stored_bytes_are_unchanged() {
     assert_row(&directory.state, queues, &[b"c", &6_u64.to_be_bytes()], &[&[0], &account, &[2]]);
 }
 
-struct TestDirectory {
-    leader: Leader,
-    state: MemoryState,
-    host: TestHost,
+pub(crate) struct TestDirectory {
+    pub leader: Leader,
+    pub state: MemoryState,
+    pub host: TestHost,
 }
 
 impl TestDirectory {
     /// At time 0, the home renews a lease of 10 s with its margin, and its account is claimed.
-    fn with_claim() -> Self {
+    pub fn with_claim() -> Self {
         let config = Config {
             federation: create_key(FEDERATION).to_id(),
             delivery_window: Duration::from_secs(60),
@@ -187,11 +187,11 @@ impl TestDirectory {
         directory
     }
 
-    fn begin_transaction(&mut self) -> Transaction<'_> {
+    pub fn begin_transaction(&mut self) -> Transaction<'_> {
         self.leader.begin_transaction(&mut self.state, &self.host)
     }
 
-    fn renew_lease(&mut self, connection: u64, update: Option<ReceiptUpdate>) -> Renewal {
+    pub fn renew_lease(&mut self, connection: u64, update: Option<ReceiptUpdate>) -> Renewal {
         let caller =
             Caller { relay: create_key(HOME).to_id(), connection: ConnectionId(connection) };
         self.begin_transaction().renew_lease(caller, update).unwrap()
@@ -215,8 +215,8 @@ impl TestDirectory {
     }
 }
 
-struct TestHost {
-    term_clock: Duration,
+pub(crate) struct TestHost {
+    pub term_clock: Duration,
 }
 
 impl Host for TestHost {
@@ -246,11 +246,11 @@ fn sign_receipt(boot_id: u64, durable_index: u64) -> Signed<Receipt> {
     key.sign(create_key(FEDERATION).to_id(), Receipt { relay: key.to_id(), boot_id, durable_index })
 }
 
-fn create_key(seed: u8) -> SecretKey {
+pub(crate) fn create_key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
 }
 
 const FEDERATION: u8 = 1;
-const HOME: u8 = 2;
-const DESTINATION: u8 = 3;
+pub(crate) const HOME: u8 = 2;
+pub(crate) const DESTINATION: u8 = 3;
 const ACCOUNT: u8 = 4;

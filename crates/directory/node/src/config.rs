@@ -34,6 +34,9 @@ pub struct DirectoryConfig {
     /// recover from a relay that has vanished.
     #[serde(default = "get_default_lease_duration", with = "humantime_serde")]
     pub lease_duration: Duration,
+    /// How long a mirrored relay can be silent before its accounts are moved off its mirror.
+    #[serde(default = "get_default_takeover_delay", with = "humantime_serde")]
+    pub takeover_delay: Duration,
     /// Admits every relay that connects, which saves `vireo directory admit`. Off by default,
     /// because an admitted relay can register any number of accounts; turn it on in a private
     /// network. See `journal/directory.md`.
@@ -69,6 +72,7 @@ impl DirectoryConfig {
     fn validate_values(&self) -> Result<(), String> {
         validate_duration("delivery_window", self.delivery_window)?;
         validate_duration("lease_duration", self.lease_duration)?;
+        validate_duration("takeover_delay", self.takeover_delay)?;
         vireo_config::validate_address("address", &self.address)
     }
 
@@ -78,7 +82,7 @@ impl DirectoryConfig {
     }
 }
 
-/// Returns an error that names `key` unless `duration` is a valid delivery window or lease.
+/// Returns an error that names `key` unless `duration` is a valid delivery window, lease or delay.
 pub fn validate_duration(key: &str, duration: Duration) -> Result<(), String> {
     if !DURATION_RANGE.contains(&duration) {
         return Err(format!("key `{key}` is {duration:?}, expected 2 seconds to 10 years"));
@@ -88,6 +92,10 @@ pub fn validate_duration(key: &str, duration: Duration) -> Result<(), String> {
 
 fn get_default_delivery_window() -> Duration {
     DEFAULT_DELIVERY_WINDOW
+}
+
+fn get_default_takeover_delay() -> Duration {
+    Duration::from_hours(6)
 }
 
 fn get_default_lease_duration() -> Duration {

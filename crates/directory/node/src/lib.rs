@@ -12,6 +12,7 @@ mod node;
 mod reachability;
 mod server;
 mod service;
+mod takeover;
 
 pub use config::{DirectoryConfig, validate_duration};
 pub use node::{NodeError, run};

@@ -57,6 +57,7 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
         () = shutdown.cancelled() => Ok(()),
         error = service.replica.wait_for_failure() => Err(error.into()),
         error = service.follow_terms() => Err(error.into()),
+        never = service.monitor_silence() => match never {},
         result = serve_metrics => result.map_err(NodeError::from),
         never = serve_clients(listener, service.clone(), &mirror) => match never {},
     };

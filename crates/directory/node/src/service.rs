@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use vireo_directory_core::{Caller, RequestError, Transaction, prepare_operations, queries};
 use vireo_protocol::directory::*;
-use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
+use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::{
     ApiError, CommittedRoute, ErrorCode, RelayDescriptor, RelayId, SecretKey, Timestamp,
 };
@@ -26,8 +26,8 @@ pub(crate) struct Service {
     pub replica: Replica,
     pub metrics: Metrics,
     pub connections: OpenConnections,
-    config: DirectoryConfig,
-    key: SecretKey,
+    pub config: DirectoryConfig,
+    pub key: SecretKey,
     leader: Mutex<Option<LeaderHandle>>,
     query_permits: Semaphore,
     /// One for each core, held during signature work.
@@ -119,6 +119,14 @@ impl Service {
             RemoveMember => remove_member,
             ReadMirrorRegister => read_mirror_register,
             MirrorOperation => apply_mirror_operation,
+            ReadTakeover => read_takeover,
+            StartTakeover => start_takeover,
+            DeclareLoss => declare_loss,
+            ReadExport => read_export,
+            ReportExport => report_export,
+            ApplyExportOperations => apply_export_operations,
+            FinishReturn => finish_return,
+            RecordTail => record_tail,
         }
     }
 
@@ -262,17 +270,6 @@ impl Service {
         queries::read_mirror_register(&mut reader, request.relay).map_err(convert_request_error)
     }
 
-    async fn apply_mirror_operation(
-        &self,
-        caller: Caller,
-        operation: MirrorOperation,
-    ) -> Result<MirrorOperationResult, ApiError> {
-        self.run_on_leader(Urgency::Immediate, move |transaction| {
-            transaction.apply_mirror_operation(caller, operation)
-        })
-        .await
-    }
-
     async fn report_rollback(
         &self,
         caller: Caller,
@@ -363,7 +360,7 @@ impl Service {
         Ok(())
     }
 
-    fn authorize_administrator(&self, caller: Caller) -> Result<(), ApiError> {
+    pub fn authorize_administrator(&self, caller: Caller) -> Result<(), ApiError> {
         if caller.relay != self.key.to_id() {
             return Err(ApiError::new(
                 ErrorCode::Unauthorized,
@@ -396,7 +393,7 @@ impl Service {
         self.run_on_leader(Urgency::Immediate, |_| Ok(())).await
     }
 
-    async fn run_on_leader<T: Send + 'static>(
+    pub async fn run_on_leader<T: Send + 'static>(
         &self,
         urgency: Urgency,
         handle_request: impl FnOnce(&mut Transaction) -> Result<T, RequestError> + Send + 'static,

@@ -22,6 +22,8 @@ pub(crate) struct Connection<'a> {
     pub source: RelayId,
     pub frames: Framed<ServerStream, FrameCodec<MirrorRequest, MirrorResponse>>,
     pub upload: Option<Upload<'a>>,
+    /// If the client is the exporter of `source`: the epoch to which its takeover raised the register.
+    pub export_epoch: Option<u64>,
 }
 
 pub(crate) async fn serve_connection(
@@ -35,7 +37,7 @@ pub(crate) async fn serve_connection(
     *socket = MonitoredStream::new(TcpStream::from_std(descriptor.into())?);
     let monitor = socket.monitor().clone();
     let frames = Framed::new(stream, FrameCodec::new(MAX_MIRROR_FRAME_BYTES));
-    let mut connection = Connection { service, source, frames, upload: None };
+    let mut connection = Connection { service, source, frames, upload: None, export_epoch: None };
     let mut reporter = ProgressReporter::default();
     loop {
         match monitor.wait_for_arrival(connection.frames.next()).await {
@@ -55,6 +57,7 @@ impl Connection<'_> {
         let (mut next_request, mut sequence, mut byte_count) = (Some(request), None, 0);
         let (mut result, mut append_count) = (Ok(()), 0);
         while result.is_ok()
+            && self.export_epoch.is_none()
             && let Some(MirrorRequest::Append { handle, sequence: next_sequence, blocks }) =
                 next_request.take_if(|request| matches!(request, MirrorRequest::Append { .. }))
         {
@@ -88,6 +91,7 @@ impl Connection<'_> {
     }
 
     async fn handle_request(&mut self, request: MirrorRequest) -> anyhow::Result<MirrorResponse> {
+        self.authorize_request(&request)?;
         let (service, source) = (self.service, self.source);
         let list_segments = || {
             MirrorResponse::Segments(service.disk.borrow().rules.catalog().list_segments(source))
@@ -97,6 +101,7 @@ impl Connection<'_> {
             MirrorRequest::GetOffer => {
                 return Ok(MirrorResponse::Offer(service.create_offer(source)));
             }
+            MirrorRequest::Export(relay) => self.start_export(relay).await?,
             MirrorRequest::ListSegments => return Ok(list_segments()),
             MirrorRequest::Seal { epoch } => {
                 service.disk.borrow_mut().rules.seal_segments(source, epoch);

@@ -11,6 +11,7 @@ mod disk;
 mod maintenance;
 mod service;
 pub mod standalone;
+mod takeover;
 mod transfer;
 
 use std::io;

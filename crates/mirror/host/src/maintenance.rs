@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use vireo_protocol::directory::Consistency;
 
 use crate::service::Service;
+use crate::takeover::record_silent_tails;
 
 /// The catalog is saved once the journal has grown by this much.
 pub(crate) const MAX_JOURNAL_BYTES: u64 = 8 << 20;
@@ -19,6 +20,7 @@ pub(crate) async fn run_maintenance(service: &Service) -> anyhow::Result<Infalli
         result = maintain_files(service) => result,
         never = delete_unlisted_segments(service) => Ok(never),
         never = check_files(service) => Ok(never),
+        never = record_silent_tails(service) => Ok(never),
     }
 }
 

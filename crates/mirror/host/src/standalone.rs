@@ -72,8 +72,11 @@ pub async fn run(config: StandaloneConfig, shutdown: CancellationToken) -> anyho
     let metrics_listener =
         config.metrics.listen.map(bind_tcp_listener).transpose().context("metrics.listen")?;
     tracing::info!(id = %key.to_id::<RelayId>(), listen = %config.listen, "mirror started");
-    let options =
-        ClientOptions { source_address: config.source_address, ..ClientOptions::default() };
+    let options = ClientOptions {
+        key: key.clone(),
+        source_address: config.source_address,
+        ..ClientOptions::default()
+    };
     let host = Arc::new(MirrorHost::start(HostOptions {
         data_directory: config.data_directory,
         key,

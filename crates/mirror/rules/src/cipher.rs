@@ -28,6 +28,8 @@ pub struct Record {
 pub struct Cipher {
     chain_key: ChainKey,
     segment_key: [u8; 32],
+    /// False for an exporter, which lacks the chain key of the source.
+    is_source: bool,
 }
 
 /// Bytes from a mirror are not those that the source wrote.
@@ -53,14 +55,17 @@ impl ChainKey {
         let create_header = |number| {
             let is_last = number + 1 == block_count;
             let mut header = BlockHeader { index, number, is_last, previous_hash, hash: 0 };
-            let mut hasher = blake3::Hasher::new_keyed(&self.0);
-            hasher.update(&encode_position(&header)).update(get_block(&payload, number));
-            let hash = hasher.finalize();
-            header.hash = u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
+            header.hash = self.compute_hash(&header, get_block(&payload, number));
             previous_hash = header.hash;
             header
         };
         Record { headers: (0..block_count).map(create_header).collect(), payload }
+    }
+
+    fn compute_hash(&self, header: &BlockHeader, plaintext: &[u8]) -> u128 {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        hasher.update(&encode_position(header)).update(plaintext);
+        u128::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
     }
 }
 
@@ -87,7 +92,19 @@ impl Cipher {
     pub fn derive(key: &SecretKey, segment: SegmentId) -> Self {
         let material = [&key.to_seed()[..], &segment.0.to_le_bytes()].concat();
         let segment_key = blake3::derive_key("vireo mirror segment key 1", &material);
-        Self { chain_key: ChainKey::derive(key), segment_key }
+        Self { chain_key: ChainKey::derive(key), segment_key, is_source: true }
+    }
+
+    /// Returns the key with which an exporter reads the segment. It does not let the exporter
+    /// forge a block for the source.
+    pub fn to_deposited_key(&self) -> Blob {
+        self.segment_key.to_vec().into()
+    }
+
+    /// Creates an exporter's cipher, unless `deposited_key` has the wrong length.
+    pub fn from_deposited_key(deposited_key: &[u8], exporter_key: &SecretKey) -> Option<Self> {
+        let segment_key = deposited_key.try_into().ok()?;
+        Some(Self { chain_key: ChainKey::derive(exporter_key), segment_key, is_source: false })
     }
 
     /// Returns the blocks of `record`.
@@ -156,6 +173,12 @@ impl RecordDecoder {
         let (key, nonce, associated_data) = self.cipher.derive_block_key(&header);
         let plaintext = key.open_in_place(nonce, associated_data, &mut buffer);
         let plaintext = plaintext.map_err(|_| IntegrityError::Changed(self.next_index))?;
+        // An exporter can encrypt under the segment's key, but cannot compute this hash.
+        if self.cipher.is_source
+            && self.cipher.chain_key.compute_hash(&header, plaintext) != header.hash
+        {
+            return Err(IntegrityError::Changed(self.next_index));
+        }
         if (header.index, header.number as usize) != (self.next_index, self.headers.len())
             || self.previous_hash.is_some_and(|hash| hash != header.previous_hash)
         {
@@ -234,6 +257,21 @@ mod tests {
         assert_eq!(decode_edited(|blocks| blocks[3].header.hash ^= 1), changed);
         assert_eq!(decode_edited(|blocks| drop(blocks.remove(2))), missing);
         assert_eq!(decode_edited(|blocks| blocks[1] = create_chain(8).1.remove(1)), missing);
+    }
+
+    #[test]
+    fn exporter_reads_a_segment_but_cannot_forge_it_for_the_source() {
+        let (key, exporter_key) =
+            (create_cipher(1).to_deposited_key(), SecretKey::from_seed([2; 32]));
+        let cipher = Cipher::from_deposited_key(&key, &exporter_key).unwrap();
+        let (mut records, mut blocks) = create_chain(7);
+        assert_eq!(
+            RecordDecoder::new(cipher.clone(), 1).add_block(blocks.remove(0)),
+            Ok(Some(records[0].clone()))
+        );
+        records[0].payload = vec![8; 100].into();
+        let forged_blocks = cipher.encrypt_record(&records[0]).collect();
+        assert_eq!(decode_blocks(1, forged_blocks), Err(IntegrityError::Changed(1)));
     }
 
     #[test]

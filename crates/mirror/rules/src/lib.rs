@@ -6,6 +6,7 @@
 mod catalog;
 mod cipher;
 mod coverage;
+mod export_seal;
 mod mirror;
 mod register;
 mod source;
@@ -14,6 +15,7 @@ mod startup;
 pub use catalog::{Catalog, Change, FileEffect, FileExtent, SegmentKey};
 pub use cipher::{ChainKey, Cipher, IntegrityError, Record, RecordDecoder};
 pub use coverage::{Coverage, LogRange, Part, PartLabel, SegmentCopy, Trim};
+pub use export_seal::ExportSeal;
 pub use mirror::Mirror;
 pub use register::{InvalidSegment, apply_operation};
 pub use source::{RegisterOutcome, Source};

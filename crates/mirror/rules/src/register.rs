@@ -11,7 +11,7 @@ pub fn apply_operation(
     operation: MirrorOperation,
 ) -> Result<bool, InvalidSegment> {
     match operation {
-        MirrorOperation::Append { segment, is_self_contained }
+        MirrorOperation::Append { segment, is_self_contained, .. }
             if segment.epoch.checked_sub(1) == Some(register.epoch) =>
         {
             validate_segment(&segment)?;

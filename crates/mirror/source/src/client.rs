@@ -65,8 +65,8 @@ impl MirrorSource {
     /// Dials `mirror` at its registered address, and at its current one if that has changed.
     pub(crate) async fn connect(&self, mirror: &MirrorAddress) -> Result<Connection, MirrorError> {
         let mut policy = self.options.dial_policy;
-        // Only the addresses of relays are chosen by strangers.
-        policy.allow_private_addresses |= mirror.kind != MirrorKind::Relay;
+        // Only the addresses of relays, and all those of an export, are chosen by strangers.
+        policy.allow_private_addresses |= mirror.kind != MirrorKind::Relay && self.export.is_none();
         let dialer = Dialer::new(self.identity.clone(), policy);
         let new_address = self.find_current_address(mirror).filter(|new| *new != mirror.address);
         let addresses = new_address.iter().chain([&mirror.address]);
@@ -77,13 +77,17 @@ impl MirrorSource {
         let monitor = stream.get_ref().0.monitor().clone();
         let (reader, writer) = tokio::io::split(stream);
         let frames = FramedRead::new(reader, FrameCodec::new(MAX_MIRROR_FRAME_BYTES));
-        Ok(Connection {
+        let mut connection = Connection {
             requests: RequestWriter(FramedWrite::new(
                 writer,
                 FrameCodec::new(MAX_MIRROR_FRAME_BYTES),
             )),
             responses: ResponseReader { frames, monitor },
-        })
+        };
+        if let Some(export) = &self.export {
+            connection.call(MirrorRequest::Export(export.relay)).await?;
+        }
+        Ok(connection)
     }
 
     /// The nodes of a group share their key but not their disks, so only a single node is followed.

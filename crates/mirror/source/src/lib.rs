@@ -7,6 +7,7 @@
 mod backfill;
 mod client;
 mod config;
+mod export;
 mod link;
 mod local;
 mod pipeline;
@@ -22,18 +23,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use vireo_directory_client::{DescriptorCache, DirectoryClient, DirectoryError};
-use vireo_mirror_rules::ChainKey;
-use vireo_protocol::mirror::{MirrorAddress, MirrorOperation, MirrorOperationResult};
+use vireo_mirror_rules::{ChainKey, Cipher};
+use vireo_protocol::mirror::{
+    MirrorAddress, MirrorKind, MirrorOperation, MirrorOperationResult, Segment,
+};
 use vireo_protocol::{ErrorCode, Receipt, RelayId, SecretKey, Signed};
 use vireo_reliability::Backoff;
 use vireo_storage::{CommitQueue, Database, StoreError};
 use vireo_transport::{DialPolicy, Identity};
 
 pub use crate::config::{MirrorConfig, StandaloneMirror};
+use crate::export::ExportAccess;
+pub use crate::export::restore_export;
 use crate::placement::Placement;
 use crate::status::Progress;
 pub use crate::status::{MirrorHealth, SourceState, SourceStatus};
@@ -49,6 +54,10 @@ pub struct MirrorSource {
     link_changed: Notify,
     /// When the mirrors' copies were last read back, or a random earlier time.
     checked_at: Mutex<Instant>,
+    /// The epoch to which the last known takeover has raised the register.
+    takeover_epoch: watch::Sender<u64>,
+    /// Present if the data is another relay's.
+    export: Option<ExportAccess>,
 }
 
 /// What a [`MirrorSource`] needs from its relay.
@@ -78,6 +87,8 @@ pub trait SourceNode: Sync {
     fn prepare_start(&self) -> anyhow::Result<()>;
     /// Returns whether the store contains every commit that `receipt` covers.
     fn contains_receipt(&self, receipt: Signed<Receipt>) -> anyhow::Result<bool>;
+    /// Keeps the relay from serving until it has committed the departures of a takeover.
+    fn suspend_service(&self);
     /// Lets the relay commit through `queue`, which the future may already do.
     fn start_term(&self, queue: &CommitQueue) -> impl Future<Output = anyhow::Result<()>> + Send;
     /// Announces that the queue is about to close.
@@ -92,6 +103,8 @@ pub enum SourceError {
     Rollback(Receipt),
     #[error("another process with this relay's key renews its lease or has replaced its mirrors")]
     RunningCopy,
+    #[error("the relay is taken over")]
+    TakenOver,
     #[error("the relay is decommissioned")]
     Decommissioned,
     #[error(
@@ -117,6 +130,8 @@ impl MirrorSource {
             placement: Mutex::new(Placement::new(&options.own_address, &options.config)),
             progress: Mutex::default(),
             link_changed: Notify::new(),
+            takeover_epoch: watch::Sender::new(0),
+            export: None,
             checked_at: Mutex::new(
                 Instant::now().checked_sub(elapsed).unwrap_or_else(Instant::now),
             ),
@@ -134,8 +149,13 @@ impl MirrorSource {
             let mut restart_count = 0;
             while let Some(writer) = stop.run_until_cancelled(self.start_writer(node)).await {
                 let repair_at = Instant::now() + REPAIR_BACKOFF.compute_delay(restart_count);
-                self.serve(writer?, node, stop, repair_at).await?;
-                restart_count += 1;
+                match self.serve(writer?, node, stop, repair_at).await {
+                    Ok(()) => restart_count += 1,
+                    Err(SourceError::TakenOver) => tracing::warn!(
+                        "the relay is taken over; it starts again to keep the remaining accounts"
+                    ),
+                    Err(error) => return Err(error),
+                }
             }
             self.update_status(|status| status.state = SourceState::Stopped);
             Ok(())
@@ -146,12 +166,26 @@ impl MirrorSource {
         }
     }
 
+    /// Ends the writer, if it started before a takeover raised the register to `register_epoch`.
+    pub fn handle_takeover(&self, register_epoch: u64) {
+        self.takeover_epoch.send_modify(|epoch| *epoch = register_epoch.max(*epoch));
+    }
+
     /// Stops waiting for the mirrors without which a start cannot continue, and returns them.
     pub fn declare_silent_mirrors_lost(&self) -> Vec<MirrorAddress> {
         let mut progress = self.progress.lock();
         let silent_mirrors = std::mem::take(&mut progress.silent_mirrors);
         progress.lost_mirrors.extend(silent_mirrors.clone());
         silent_mirrors
+    }
+
+    /// A directory node must not hold both a segment and its key.
+    fn create_append(&self, segment: Segment, is_self_contained: bool) -> MirrorOperation {
+        let is_deposited =
+            segment.mirrors.iter().all(|mirror| mirror.address.kind != MirrorKind::Directory);
+        let key =
+            is_deposited.then(|| Cipher::derive(&self.options.key, segment.id).to_deposited_key());
+        MirrorOperation::Append { segment, is_self_contained, key }
     }
 
     /// Repeats `operation` until the directory answers.

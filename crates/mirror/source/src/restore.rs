@@ -17,7 +17,7 @@ use crate::client::{Connection, MirrorError};
 use crate::local::{LocalStore, add_head};
 use crate::start::{Start, StartError};
 use crate::transfer::{PlannedRead, plan_full_reads, plan_log_reads};
-use crate::{MirrorSource, SourceError, SourceNode, SourceState};
+use crate::{MirrorSource, SourceError, SourceState};
 
 /// The copies that a start has found to be damaged, each with the error.
 pub(crate) type RefusedCopies = Vec<(MirrorAddress, SegmentId, MirrorError)>;
@@ -28,7 +28,7 @@ struct Plan {
     prefix: Option<LogPosition>,
 }
 
-impl<N: SourceNode> Start<'_, N> {
+impl<N> Start<'_, N> {
     /// Makes the store end at the base of `adoption`. If the log up to `prefix` is a prefix of that,
     /// and the mirrors still have the rest, only the rest is read. Otherwise the store is replaced,
     /// and only once all data is authenticated.

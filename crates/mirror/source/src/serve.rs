@@ -60,11 +60,15 @@ impl MirrorSource {
             switch_times: VecDeque::new(),
             repair_at,
         };
+        let (start_epoch, mut takeover_epochs) = (register.epoch, self.takeover_epoch.subscribe());
+        let wait_for_takeover =
+            async { takeover_epochs.wait_for(|&epoch| epoch > start_epoch).await.is_ok() };
         supervisor.start_segment(register, mirrors);
         let result = tokio::select! {
             () = stop.cancelled() => Ok(()),
             Err(error) = node.start_term(&queue) => Err(error.into()),
             result = supervisor.replace_mirrors() => result,
+            true = wait_for_takeover => Err(SourceError::TakenOver),
         };
         node.end_term();
         if result.is_ok() {
@@ -206,7 +210,7 @@ impl Supervisor<'_> {
             Ok(result.map_err(|reason| self.source.set_wait_reason(reason)).ok())
         });
         let read_register = async {
-            let register = self.source.call_directory(MirrorOperation::Read).await?.register;
+            let register = self.apply_operation(MirrorOperation::Read).await?;
             match self.pipeline.update_rules(|rules| rules.handle_register(&register)) {
                 RegisterOutcome::Unchanged => Ok(()),
                 _ => Err(SourceError::RunningCopy),
@@ -225,8 +229,8 @@ impl Supervisor<'_> {
             is_needed.then(|| rules.propose_segment(id, segment_mirrors, quorum))?
         });
         let Some(segment) = segment else { return Ok(()) };
-        let operation = MirrorOperation::Append { segment, is_self_contained: false };
-        let register = self.source.call_directory(operation).await?.register;
+        let operation = self.source.create_append(segment, false);
+        let register = self.apply_operation(operation).await?;
         if self.pipeline.update_rules(|rules| rules.handle_register(&register))
             != RegisterOutcome::Activated
         {
@@ -234,6 +238,18 @@ impl Supervisor<'_> {
         }
         self.start_segment(register, mirrors);
         Ok(())
+    }
+
+    async fn apply_operation(
+        &self,
+        operation: MirrorOperation,
+    ) -> Result<MirrorRegister, SourceError> {
+        let result = self.source.call_directory(operation).await?;
+        if result.takeover_phase.is_taken_over() {
+            Err(SourceError::TakenOver)
+        } else {
+            Ok(result.register)
+        }
     }
 
     fn start_segment(&mut self, register: MirrorRegister, mirrors: Vec<OpenMirror>) {

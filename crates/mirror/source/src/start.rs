@@ -11,6 +11,7 @@ use vireo_protocol::mirror::{
     LogPosition, MAX_SEGMENT_COUNT, MirrorAddress, MirrorKind, MirrorOperation,
     MirrorOperationResult, MirrorRegister, MirrorRequest, Segment, SegmentId, SegmentSummary,
 };
+use vireo_protocol::takeover::TakeoverPhase;
 use vireo_protocol::{Receipt, Signed};
 use vireo_storage::CommitLog;
 
@@ -57,16 +58,7 @@ pub(crate) struct Start<'a, N> {
 
 impl MirrorSource {
     pub(crate) async fn start_writer(&self, node: &impl SourceNode) -> Result<Writer, SourceError> {
-        let database = self.options.database.clone();
-        let store = Some(run_blocking(|| LocalStore::open(database)).await?);
-        let mut start = Start {
-            source: self,
-            node,
-            store,
-            refused_copies: RefusedCopies::default(),
-            has_tried_repair: false,
-            conflict_start: None,
-        };
+        let mut start = Start::open(self, node).await?;
         node.prepare_start()
             .or_else(|error| if start.needs_repair() { Ok(()) } else { Err(error) })?;
         let mut failure_count = 0;
@@ -85,6 +77,59 @@ impl MirrorSource {
         let LocalStore { log, database, .. } = start.store.expect(STORE_INVARIANT);
         run_blocking(move || database.remove_damaged_files()).await?;
         Ok(Writer { log: log?, rules, register, mirrors })
+    }
+}
+
+impl<'a, N> Start<'a, N> {
+    /// Replays the local log.
+    pub async fn open(source: &'a MirrorSource, node: &'a N) -> Result<Self, SourceError> {
+        let database = source.options.database.clone();
+        let store = Some(run_blocking(|| LocalStore::open(database)).await?);
+        Ok(Start {
+            source,
+            node,
+            store,
+            refused_copies: RefusedCopies::default(),
+            has_tried_repair: false,
+            conflict_start: None,
+        })
+    }
+
+    /// Sends a `Seal` or a `ListSegments`. Returns `None` if the mirror is declared lost.
+    pub async fn fetch_segments(
+        &self,
+        mirror: &MirrorAddress,
+        request: MirrorRequest,
+    ) -> Result<Option<(Connection, Vec<SegmentSummary>)>, MirrorError> {
+        if self.source.progress.lock().lost_mirrors.contains(mirror) {
+            return Ok(None);
+        }
+        let mut connection = self.source.connect(mirror).await?;
+        let summaries = connection.fetch_segments(request).await?;
+        Ok(Some((connection, summaries)))
+    }
+
+    pub fn wait_for_mirrors(&self, failures: Vec<(MirrorAddress, MirrorError)>) -> StartError {
+        let mut causes: Vec<_> =
+            failures.iter().map(|(mirror, error)| format!("{mirror} ({error})")).collect();
+        causes.sort();
+        self.source.progress.lock().silent_mirrors =
+            failures.into_iter().map(|(mirror, _)| mirror).collect();
+        StartError::Wait(format!(
+            "the relay is waiting for {}, which may hold saved messages that the data directory \
+             lacks. If it will never return, run `vireo admin mirror declare-lost --yes`",
+            causes.join(" and ")
+        ))
+    }
+
+    pub async fn run_on_store<T: Send + 'static>(
+        &mut self,
+        operation: impl FnOnce(&mut LocalStore) -> T + Send + 'static,
+    ) -> T {
+        let mut store = self.store.take().expect(STORE_INVARIANT);
+        let (result, store) = run_blocking(move || (operation(&mut store), store)).await;
+        self.store = Some(store);
+        result
     }
 }
 
@@ -122,8 +167,12 @@ impl<N: SourceNode> Start<'_, N> {
     async fn read_register(
         &mut self,
     ) -> Result<(MirrorRegister, Option<Signed<Receipt>>), StartError> {
-        let MirrorOperationResult { register, receipt, has_running_copy } =
+        let MirrorOperationResult { register, receipt, has_running_copy, takeover_phase } =
             self.source.call_directory(MirrorOperation::Read).await?;
+        // A later takeover makes this attempt's proposal fail.
+        if takeover_phase != TakeoverPhase::Inactive {
+            self.node.suspend_service();
+        }
         if has_running_copy {
             if self.conflict_start.get_or_insert_with(Instant::now).elapsed() > CONFLICT_TIMEOUT {
                 return Err(SourceError::RunningCopy.into());
@@ -229,7 +278,7 @@ impl<N: SourceNode> Start<'_, N> {
         let segment_mirrors = mirrors.iter().map(OpenMirror::to_segment_mirror).collect();
         let segment = rules.propose_segment(id, segment_mirrors, source.options.config.quorum);
         let segment = segment.expect("the base is copied, and nothing else is proposed");
-        let operation = MirrorOperation::Append { segment, is_self_contained: records.is_none() };
+        let operation = source.create_append(segment, records.is_none());
         let register = source.call_directory(operation).await?.register;
         match rules.handle_register(&register) {
             RegisterOutcome::Activated => Ok((rules, register, mirrors)),
@@ -284,43 +333,6 @@ impl<N: SourceNode> Start<'_, N> {
             }
         }
         Ok(())
-    }
-
-    /// Sends a `Seal` or a `ListSegments`. Returns `None` if the mirror is declared lost.
-    pub async fn fetch_segments(
-        &self,
-        mirror: &MirrorAddress,
-        request: MirrorRequest,
-    ) -> Result<Option<(Connection, Vec<SegmentSummary>)>, MirrorError> {
-        if self.source.progress.lock().lost_mirrors.contains(mirror) {
-            return Ok(None);
-        }
-        let mut connection = self.source.connect(mirror).await?;
-        let summaries = connection.fetch_segments(request).await?;
-        Ok(Some((connection, summaries)))
-    }
-
-    pub fn wait_for_mirrors(&self, failures: Vec<(MirrorAddress, MirrorError)>) -> StartError {
-        let mut causes: Vec<_> =
-            failures.iter().map(|(mirror, error)| format!("{mirror} ({error})")).collect();
-        causes.sort();
-        self.source.progress.lock().silent_mirrors =
-            failures.into_iter().map(|(mirror, _)| mirror).collect();
-        StartError::Wait(format!(
-            "the relay is waiting for {}, which may hold saved messages that the data directory \
-             lacks. If it will never return, run `vireo admin mirror declare-lost --yes`",
-            causes.join(" and ")
-        ))
-    }
-
-    pub async fn run_on_store<T: Send + 'static>(
-        &mut self,
-        operation: impl FnOnce(&mut LocalStore) -> T + Send + 'static,
-    ) -> T {
-        let mut store = self.store.take().expect(STORE_INVARIANT);
-        let (result, store) = run_blocking(move || (operation(&mut store), store)).await;
-        self.store = Some(store);
-        result
     }
 
     fn check_receipt(&self, receipt: Option<Signed<Receipt>>) -> Result<(), SourceError> {

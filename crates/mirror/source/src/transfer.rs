@@ -85,7 +85,7 @@ impl MirrorSource {
         summaries: &[SegmentSummary],
     ) -> Vec<SegmentCopy> {
         SegmentCopy::from_summaries(register, mirror_index, summaries, |segment, part| {
-            Cipher::derive(&self.options.key, segment).decrypt_value(&part.label)
+            self.get_read_cipher(segment).decrypt_value(&part.label)
         })
     }
 
@@ -138,8 +138,7 @@ impl MirrorSource {
             ReadRange::Part(_) => (1, read.part_tail.map_or(0, |tail| tail.index)),
         };
         connection.requests.send(MirrorRequest::Read(read.segment, read.range)).await?;
-        let decoder =
-            RecordDecoder::new(Cipher::derive(&self.options.key, read.segment), first_index);
+        let decoder = RecordDecoder::new(self.get_read_cipher(read.segment), first_index);
         Ok(RecordReader { connection, read, decoder, last_index, last_position: None })
     }
 }

@@ -10,6 +10,8 @@ use vireo_protocol::limits::PAGE_BYTES;
 pub struct Config {
     /// This relay.
     pub relay: RelayId,
+    /// Present if the store is the sealed copy of `relay`, from which this exporter serves only moves.
+    pub exporter: Option<RelayId>,
     /// The federation's delivery window.
     pub delivery_window: Duration,
     /// How long a timeline keeps an entry that every device has acknowledged, unless it is full.
@@ -29,6 +31,7 @@ impl Config {
     pub fn new(relay: RelayId, delivery_window: Duration) -> Self {
         Self {
             relay,
+            exporter: None,
             delivery_window,
             timeline_retention: Duration::from_secs(24 * 3600),
             max_timeline_bytes: 2 << 30,

@@ -83,6 +83,11 @@ impl StateMachines {
                     Ok(())
                 })
             }
+            Input::Departure(route) => {
+                self.transfers.with_placement(transaction, route.account, |handler, entry| {
+                    handler.handle_departure(entry, route)
+                })
+            }
             Input::LinkChanged(peer) => {
                 self.scheduler.restart_peer(peer);
                 Ok(())

@@ -19,6 +19,11 @@ pub trait Host {
     /// Returns whether `relay` is this relay, or one whose admission this relay has seen.
     fn is_known_relay(&mut self, relay: RelayId) -> bool;
 
+    /// Returns whether `relay` is known to be decommissioned, so that it never answers again.
+    fn is_decommissioned(&mut self, _relay: RelayId) -> bool {
+        false
+    }
+
     /// Returns the state of the link to `peer`, which may be this relay.
     fn get_link_state(&mut self, peer: RelayId) -> LinkState;
 
@@ -116,4 +121,20 @@ pub struct RuntimeStatus {
     /// True if verdicts or live deliveries wait for a later batch. Little backlog is sent then,
     /// because its verdicts would lengthen that queue.
     pub has_waiting_inputs: bool,
+}
+
+impl RuntimeStatus {
+    /// Returns the status of an exporter's partitions. Without a lease they answer no device, transmit
+    /// nothing, and let nothing expire.
+    pub fn for_export(now: Timestamp, uptime: Duration) -> Self {
+        Self {
+            now,
+            uptime,
+            is_clock_trusted: false,
+            has_lease: false,
+            has_disk_space: true,
+            is_draining: true,
+            has_waiting_inputs: false,
+        }
+    }
 }

@@ -72,6 +72,8 @@ pub enum Input {
     },
     /// The directory reports a claim on an account whose home is, or was, this relay.
     Claim(Signed<Route>),
+    /// The directory has a route that may have been committed while this relay was taken over.
+    Departure(CommittedRoute),
     /// For every partition: messages to or from the peer may have been lost, or its link has become
     /// unreachable. Also serves as "retry now".
     LinkChanged(RelayId),
@@ -118,6 +120,7 @@ impl Input {
             Self::GetKeys { query, .. } => Some(query.account),
             Self::Peer { message, .. } => Some(message.get_target_account()),
             Self::Claim(route) => Some(route.account),
+            Self::Departure(route) => Some(route.account),
             Self::Admin { query, .. } => query.account(),
             Self::LinkChanged(_) | Self::CreditAvailable(_) => None,
         }
@@ -164,6 +167,7 @@ impl Verify for Input {
             Self::LookedUp { result: LookupResult::Found(route), .. } => route.add_checks(checks),
             Self::Register { register, .. } => register.add_checks(checks),
             Self::Claim(route) => route.add_checks(checks),
+            Self::Departure(route) => route.add_checks(checks),
             Self::GetKeys { .. }
             | Self::LookedUp { .. }
             | Self::LinkChanged(_)

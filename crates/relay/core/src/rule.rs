@@ -104,7 +104,7 @@ pub enum Rule {
     Imported,
     /// A complete import was discarded.
     ImportDiscarded,
-    /// An import started again because a hop had changed its source.
+    /// An import started again because a hop or a takeover had changed its source.
     ImportOvertaken,
     /// An imported account became active.
     MovedIn,

@@ -132,6 +132,7 @@ const fn sign_record<T>(record: T) -> Signed<T> {
 const NOW: Timestamp = Timestamp(1_800_000_000_000);
 const RECEIPT: Receipt = Receipt { relay: RelayId([1; 32]), boot_id: 5, durable_index: 1 };
 const RENEWAL: Renewal = Renewal {
+    takeovers: vireo_protocol::takeover::TakeoverNotice { own: None, exports: Vec::new() },
     lease_ms: Some(1000),
     claims: Vec::new(),
     receipt: Some(sign_record(RECEIPT)),

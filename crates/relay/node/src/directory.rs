@@ -73,7 +73,7 @@ impl Leader {
 }
 
 /// Processes whatever has accumulated while earlier batches were in progress.
-async fn process_batches<T, F: Future<Output = ()>>(
+pub(crate) async fn process_batches<T, F: Future<Output = ()>>(
     mut receiver: Receiver<T>,
     max_batch_length: usize,
     process: impl FnMut(Vec<T>) -> F,

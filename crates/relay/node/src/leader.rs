@@ -19,6 +19,7 @@ use crate::drain::run_drain;
 use crate::link::Links;
 use crate::partition::{Completion, InputQueue, release_batches, run_partition};
 use crate::relay::create_not_leader_error;
+use crate::takeover::Exports;
 
 /// The partitions and links of a node while it leads.
 pub struct Leader {
@@ -26,6 +27,7 @@ pub struct Leader {
     pub(crate) links: Links,
     pub(crate) commit_queue: CommitQueue,
     pub(crate) invites: Arc<Invites>,
+    pub(crate) exports: Exports,
     pub(crate) input_queues: Vec<InputQueue>,
     lookups: mpsc::Sender<(u64, AccountId)>,
     operations: mpsc::Sender<RegisterOperation>,
@@ -47,6 +49,7 @@ impl Leader {
                 id == own_id || descriptors.get_cached(id).is_some()
             }),
             commit_queue: commit_queue.clone(),
+            exports: Exports::default(),
             invites: Arc::new(Invites::new(commit_queue.create_writer())),
             input_queues: (0..relay.partition_count).map(|_| InputQueue::default()).collect(),
             relay,
@@ -76,6 +79,8 @@ impl Leader {
         tasks.spawn(leader.bind_task(leader.clone().sample_statistics()));
         tasks.spawn(leader.bind_task(leader.relay.clone().maintain_descriptor()));
         tasks.spawn(leader.bind_task(run_drain(leader.clone(), commit_queue.create_writer())));
+        tasks.spawn(leader.bind_task(leader.clone().supervise_exports()));
+        tasks.spawn(leader.bind_task(leader.clone().supervise_return()));
         (leader, tasks)
     }
 
@@ -99,6 +104,7 @@ impl Leader {
 
     /// Queues an input that concerns one partition.
     pub(crate) fn send_input(&self, input: Input, completion: Completion) {
+        self.exports.copy_input(&input);
         let index = input
             .get_partition_index(self.input_queues.len())
             .expect("the input concerns one partition");
@@ -147,17 +153,7 @@ impl Leader {
     pub async fn collect_statistics(&self) -> Result<Statistics, ApiError> {
         let queries = (0..self.input_queues.len())
             .map(|index| self.query_partition(index, AdminQuery::GetStatistics));
-        let mut total = Statistics::default();
-        for response in try_join_all(queries).await? {
-            let AdminResponse::Statistics(statistics) = response else {
-                unreachable!("the query asks for statistics")
-            };
-            total.account_count += statistics.account_count;
-            total.pending_message_count += statistics.pending_message_count;
-            total.loaded_flow_count += statistics.loaded_flow_count;
-            total.unreadable_slot_count += statistics.unreadable_slot_count;
-        }
-        Ok(total)
+        sum_statistics(queries.collect()).await
     }
 
     /// Returns true once `claims` are durable.
@@ -178,6 +174,22 @@ impl Leader {
         let task = self.ending.child_token().run_until_cancelled_owned(Box::pin(task));
         self.tracker.track_future(async { task.await.unwrap_or_default() })
     }
+}
+
+pub(crate) async fn sum_statistics(
+    queries: Vec<impl Future<Output = Result<AdminResponse, ApiError>>>,
+) -> Result<Statistics, ApiError> {
+    let mut total = Statistics::default();
+    for response in try_join_all(queries).await? {
+        let AdminResponse::Statistics(statistics) = response else {
+            unreachable!("the query asks for statistics")
+        };
+        total.account_count += statistics.account_count;
+        total.pending_message_count += statistics.pending_message_count;
+        total.loaded_flow_count += statistics.loaded_flow_count;
+        total.unreadable_slot_count += statistics.unreadable_slot_count;
+    }
+    Ok(total)
 }
 
 const MAX_QUEUED_DIRECTORY_REQUESTS: usize = 65_536;

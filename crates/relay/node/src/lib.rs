@@ -22,6 +22,7 @@ mod redirects;
 mod relay;
 mod replication;
 mod routes;
+mod takeover;
 
 pub use config::{LimitsConfig, PeersConfig, RelayConfig};
 use leader::Leader;

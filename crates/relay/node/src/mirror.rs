@@ -114,6 +114,8 @@ impl Relay {
                 let _ = std::fs::write(self.config.get_refusal_marker_path(), error.to_string());
             }
             result.map_err(|error| self.convert_source_error(error))?;
+            // No seal can stop a group, so it needs a lease that was granted outside a takeover.
+            self.lease.end_lease();
         }
         if self.replica.wait_for_term().await.is_ok() {
             // The lease proves that this store is not older than the mirrors' copy.
@@ -163,6 +165,10 @@ impl SourceNode for MirroredRelay<'_> {
 
     fn contains_receipt(&self, receipt: Signed<Receipt>) -> anyhow::Result<bool> {
         Ok(vireo_lease::contains_receipt(&mut self.relay.replica.database().reader(), &receipt)?)
+    }
+
+    fn suspend_service(&self) {
+        self.relay.lease.start_suspension();
     }
 
     async fn start_term(&self, queue: &CommitQueue) -> anyhow::Result<()> {

@@ -184,6 +184,12 @@ fn check_readiness(relay: &Relay) -> Result<(), String> {
 
 impl Relay {
     fn describe_missing_lease(&self) -> String {
+        if let Some(takeover) = &self.lease.subscribe_takeovers().borrow().own {
+            return match takeover.phase.is_taken_over() {
+true => "the relay is taken over; it returns once it runs as a single node with `mirror.enabled = true`",
+false => "the relay was taken over, and is looking for the accounts that have left",
+}.into();
+        }
         self.lease
             .get_last_error()
             .map_or(create_no_lease_error().detail, |error| error.to_string())

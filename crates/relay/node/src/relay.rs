@@ -68,7 +68,7 @@ impl Relay {
             source_address,
             service_addresses: vec![config.api.url.clone(), config.peers.address.clone()],
         };
-        let (replica, log) = open_replica(&config, options, &[], &directory).await?;
+        let (replica, log) = open_replica(&config, options, MIGRATIONS, &directory).await?;
         let descriptors = DescriptorCache::new(directory.clone());
         let partition_count =
             tokio::runtime::Handle::current().metrics().num_workers().min(SLOT_COUNT);
@@ -129,3 +129,6 @@ pub(crate) fn create_no_lease_error() -> ApiError {
 pub(crate) fn create_not_leader_error() -> ApiError {
     ApiError::new(ErrorCode::Unavailable, "this node is not the relay's leader")
 }
+
+/// The migrations of a relay's store, its own or an exported one.
+pub(crate) const MIGRATIONS: &[vireo_state::Migration] = &[];

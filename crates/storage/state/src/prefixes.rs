@@ -89,6 +89,12 @@ pub mod directory {
         RELAY_COUNT = Queues, *b"R";
         /// By relay id: how many more accounts the closing relay may gain.
         CLOSING_RELAYS = Queues, *b"x";
+        /// By relay id.
+        TAKEOVERS = Queues, *b"t";
+        /// By relay id: its segments' keys and tails.
+        DEPOSITS = Queues, *b"k";
+        /// By the id of an exporter: the relays that it exports.
+        EXPORTS = Queues, *b"e";
         /// By relay id: the boots of its stale copies.
         WITHDRAWN_BOOTS = Queues, *b"w";
     }

@@ -14,8 +14,8 @@ use crate::error::CodedError;
 use crate::output::Output;
 
 pub(super) struct Administrator {
-    client: DirectoryClient,
-    output: Output,
+    pub client: DirectoryClient,
+    pub output: Output,
 }
 
 impl Administrator {

@@ -2,6 +2,7 @@
 
 mod administration;
 mod setup;
+mod takeover;
 
 use std::path::PathBuf;
 
@@ -32,6 +33,26 @@ pub(crate) enum Command {
     Admit(RelayOption),
     /// Withdraw a relay's admission, so that it gets no further lease
     Revoke(RelayOption),
+    /// Move the accounts of a silent relay off its mirror now, without waiting for takeover_delay
+    TakeOver {
+        #[command(flatten)]
+        target: RelayOption,
+        /// The relay that gets the keys and moves the accounts; by default one of the mirrors
+        #[arg(long, value_name = "RELAY")]
+        exporter: Option<RelayId>,
+    },
+    /// List the silent relays and the takeovers, with their progress
+    Takeovers(NodeOption),
+    /// Declare that a silent relay's disk, one of its mirrors, or all of them will never return
+    DeclareLost {
+        #[command(flatten)]
+        target: RelayOption,
+        #[command(flatten)]
+        loss: takeover::LossOptions,
+        /// Confirm that saved messages are lost if the declaration is false
+        #[arg(long, required = true)]
+        yes: bool,
+    },
     /// Write a federation file with the addresses of the current nodes
     Export {
         /// The file to create
@@ -78,6 +99,13 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         }
         Command::Revoke(RelayOption { relay, node }) => {
             connect(node)?.set_admission(relay, false).await
+        }
+        Command::TakeOver { target, exporter } => {
+            connect(target.node)?.start_takeover(target.relay, exporter).await
+        }
+        Command::Takeovers(node) => connect(node)?.print_takeovers().await,
+        Command::DeclareLost { target, loss, yes: _ } => {
+            connect(target.node)?.declare_loss(target.relay, loss).await
         }
         Command::Export { file, node } => connect(node)?.export_federation(&file).await,
         Command::ForceBootstrap { node, yes: _ } => setup::force_bootstrap(&node.config, output),

@@ -34,6 +34,9 @@ pub(crate) struct InitOptions {
     /// How long a relay serves without the directory, and a recovery from a vanished relay takes
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = parse_duration)]
     lease_duration: Duration,
+    /// How long a relay can be silent before its accounts are moved off its mirror
+    #[arg(long, value_name = "DURATION", default_value = "6h", value_parser = parse_duration)]
+    takeover_delay: Duration,
 }
 
 #[derive(clap::Args)]
@@ -53,7 +56,8 @@ pub(crate) struct AddNodeOptions {
 }
 
 pub(super) fn create_federation(options: InitOptions, output: Output) -> Result<()> {
-    let InitOptions { nodes, output_directory, delivery_window, lease_duration } = options;
+    let InitOptions { nodes, output_directory, delivery_window, lease_duration, takeover_delay } =
+        options;
     validate_duration("delivery_window", delivery_window)
         .and(validate_duration("lease_duration", lease_duration))
         .map_err(|detail| CodedError::new("usage", detail))?;
@@ -71,6 +75,7 @@ pub(super) fn create_federation(options: InitOptions, output: Output) -> Result<
         key: SecretKey::generate(),
         delivery_window,
         lease_duration,
+        takeover_delay,
         open_admission: false,
         election_timeout: None,
         peers: nodes.iter().map(|node| node.format_address(REPLICATION_PORT_OFFSET)).collect(),
@@ -118,6 +123,7 @@ pub(super) fn add_node(options: AddNodeOptions, output: Output) -> Result<()> {
         key: read_key_file(&config.key_file)?,
         delivery_window: config.delivery_window,
         lease_duration: config.lease_duration,
+        takeover_delay: config.takeover_delay,
         open_admission: config.open_admission,
         election_timeout: config.replication.election_timeout,
         peers: config.replication.read_peers()?,
@@ -147,6 +153,7 @@ struct SharedSettings {
     key: SecretKey,
     delivery_window: Duration,
     lease_duration: Duration,
+    takeover_delay: Duration,
     open_admission: bool,
     election_timeout: Option<Duration>,
     peers: BTreeSet<String>,
@@ -165,6 +172,7 @@ impl SharedSettings {
             address = node.format_address(0),
             delivery_window = format_duration(self.delivery_window),
             lease_duration = format_duration(self.lease_duration),
+            takeover_delay = format_duration(self.takeover_delay),
             open_admission = self.open_admission,
             replication_listen = node.get_listen_address(REPLICATION_PORT_OFFSET),
             replication_address = node.format_address(REPLICATION_PORT_OFFSET),

@@ -75,6 +75,13 @@ pub(super) enum Action {
     RestartMirror {
         mirror: usize,
     },
+    TakeOver,
+    SealForExport {
+        slot: usize,
+    },
+    RecordTail {
+        slot: usize,
+    },
     TakeSnapshot(Disk),
     RollBack {
         disk: Disk,
@@ -105,6 +112,9 @@ impl Action {
             Self::TakeSnapshot(_) => (16, 3),
             Self::RollBack { disk: Disk::Relay, .. } => (17, 4),
             Self::RollBack { .. } => (18, 1),
+            Self::TakeOver => (19, 2),
+            Self::SealForExport { .. } => (20, 16),
+            Self::RecordTail { .. } => (21, 1),
         }
     }
 }
@@ -134,6 +144,7 @@ impl World {
                 }
             }
         }
+        self.add_export_actions(&mut actions);
         let mut disks = vec![Disk::Relay];
         for mirror in 0..self.mirrors.len() {
             actions
@@ -195,7 +206,8 @@ impl World {
         self.try_action(action);
         // A simulated mirror syncs within the step.
         self.mirrors.iter_mut().for_each(|mirror| drop(mirror.rules.take_changes()));
-        self.violation = self.violation.or_else(|| self.check_durability().err());
+        self.violation =
+            self.violation.or_else(|| self.check_durability().and(self.check_export()).err());
         if self.faulty_disk.is_some() && self.is_repaired() {
             self.faulty_disk = None;
         }
@@ -238,10 +250,11 @@ impl World {
                 let Transmission { segment, is_self_contained, .. } =
                     self.transmissions[segment].clone();
                 let previous = self.register.clone();
-                let operation = MirrorOperation::Append { segment, is_self_contained };
+                let operation = MirrorOperation::Append { segment, is_self_contained, key: None };
                 apply_operation(&mut self.register, operation)
                     .ok()?
                     .then(|| self.stale_register = previous)?;
+                (self.export_seal, self.recorded_tails) = (None, Vec::new());
             }
             Action::ReadRegister { machine, is_stale } => {
                 self.handle_register(machine, self.read_register(is_stale))?
@@ -264,6 +277,9 @@ impl World {
             Action::RestartMirror { mirror } => {
                 self.restart_mirror(mirror, self.mirrors[mirror].rules.catalog().clone());
             }
+            Action::TakeOver => self.start_takeover(),
+            Action::SealForExport { slot } => self.seal_for_export(slot)?,
+            Action::RecordTail { slot } => self.record_tail(slot),
             Action::TakeSnapshot(disk) => {
                 self.bounds.snapshot_count -= 1;
                 match disk {

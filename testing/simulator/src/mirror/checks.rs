@@ -93,6 +93,8 @@ impl World {
                     Action::Start { machine } => machine == owner,
                     Action::RestartMirror { .. }
                     | Action::TakeSnapshot(_)
+                    | Action::TakeOver
+                    | Action::RecordTail { .. }
                     | Action::RollBack { .. } => false,
                     _ => true,
                 };

@@ -6,6 +6,7 @@
 
 mod actions;
 mod checks;
+mod export;
 mod world;
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
@@ -39,6 +40,9 @@ pub struct MirrorBounds {
     /// Copies of a disk, to which it can be rolled back. Any disk can also be erased.
     #[arg(long, default_value_t = 0)]
     pub snapshot_count: u8,
+    /// Takeovers, before which mirrors can record their tails.
+    #[arg(long, default_value_t = 0)]
+    pub takeover_count: u8,
     /// Removes one condition from the rules.
     #[arg(long)]
     pub without: Option<Condition>,
@@ -76,6 +80,12 @@ pub enum Condition {
     BackfillBeforeDrop,
     /// A mirror deletes a segment only once the register has reached its epoch.
     DeleteAfterDecision,
+    /// An exporter trusts the tail of one mirror only if that has not restarted.
+    TakeoverWitness,
+    /// A mirror seals a segment before it records the tail.
+    SealBeforeRecord,
+    /// A mirror that has restarted records no tail.
+    RecordBeforeRestart,
 }
 
 /// Runs the walk of `seed` under faults, then ends the faults and checks that service returns.
@@ -91,6 +101,7 @@ pub fn run_mirror_seed(seed: u64, without: Option<Condition>) -> Result<(), Stri
         segment_count: 20,
         mirror_restart_count: 10,
         snapshot_count: 20,
+        takeover_count: if seed % 4 == 3 { 3 } else { 0 },
         without,
     });
     // Each seed favors other kinds of actions, so that some seeds delay one kind for long.

@@ -1,6 +1,8 @@
 //! The state of the simulated directory, mirrors and relay machines.
 
-use vireo_mirror_rules::{Adoption, Catalog, LocalLog, Mirror, SegmentCopy, Source, Startup};
+use vireo_mirror_rules::{
+    Adoption, Catalog, ExportSeal, LocalLog, Mirror, SegmentCopy, Source, Startup,
+};
 use vireo_protocol::mirror::{
     BlockHeader, LogPosition, MirrorAddress, MirrorKind, MirrorRegister, Segment, SegmentHandle,
     SegmentId, SegmentMirror,
@@ -23,6 +25,9 @@ pub(super) struct World {
     pub relay_snapshot: LocalLog,
     /// Indexed by segment id.
     pub transmissions: Vec<Transmission>,
+    /// Present from a takeover until the next segment.
+    pub export_seal: Option<ExportSeal>,
+    pub recorded_tails: Vec<(usize, Option<LogPosition>)>,
     pub record_count: u32,
     /// The longest log that any process has confirmed.
     pub confirmed: LogPosition,
@@ -103,6 +108,8 @@ impl World {
             machines: Default::default(),
             relay_snapshot: LocalLog::default(),
             transmissions: Vec::new(),
+            export_seal: None,
+            recorded_tails: Vec::new(),
             record_count: 0,
             confirmed: LogPosition::default(),
             faulty_disk: None,

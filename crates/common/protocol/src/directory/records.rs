@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::takeover::TakeoverNotice;
 use crate::{
     AccountId, ApiError, Receipt, Register, RelayDescriptor, RelayId, Route, RouteRank, Signed,
     Timestamp,
@@ -79,6 +80,8 @@ pub struct RelayRecord {
     pub descriptor: Option<Signed<RelayDescriptor>>,
     /// Whether the relay has registered as closing.
     pub is_closing: bool,
+    /// The relay that exports its accounts, while it is taken over.
+    pub exporter: Option<RelayId>,
 }
 
 /// A relay's membership in the federation.
@@ -142,6 +145,8 @@ pub struct Renewal {
     pub withdrawn_boot_ids: Vec<u64>,
     /// Whether the update was ignored because a process with another boot id is renewing the lease.
     pub has_running_copy: bool,
+    /// The takeovers in which the relay has a part. There is no lease during its own.
+    pub takeovers: TakeoverNotice,
     /// The version of the stored descriptor, so that the relay notices when it must publish again.
     pub descriptor_version: Option<u64>,
     /// The federation's delivery window.

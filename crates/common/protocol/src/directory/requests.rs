@@ -7,6 +7,7 @@ use super::{
     ReceiptUpdate, RelayRecord, Renewal,
 };
 use crate::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
+use crate::takeover::*;
 use crate::{
     AccountId, CommittedRoute, Receipt, RegisterOperation, RelayDescriptor, RelayId, Signed,
 };
@@ -75,6 +76,14 @@ define_requests! {
     MirrorOperation -> MirrorOperationResult,
     ProbePeerPort -> Option<String>,
     CloseRelay -> (),
+    ReadTakeover -> Takeover,
+    StartTakeover -> Takeover,
+    DeclareLoss -> (),
+    ReadExport -> Box<ExportAssignment>,
+    ReportExport -> Takeover,
+    ApplyExportOperations -> Vec<OperationResult>,
+    FinishReturn -> (),
+    RecordTail -> (),
 }
 
 impl Request {

@@ -138,6 +138,17 @@ pub struct AccountSummary {
 }
 
 impl AccountSummary {
+    /// Returns whether the relay holds a copy that it may consider current.
+    pub fn may_be_hosted(&self) -> bool {
+        !matches!(self.state, AccountState::Arriving | AccountState::Departed)
+    }
+
+    /// Returns whether `home` needs an [`Input::Departure`](crate::Input::Departure) with `route`.
+    pub fn is_superseded_by(&self, home: RelayId, route: &Route) -> bool {
+        self.may_be_hosted()
+            && self.route.map_or(route.home != home, |stored| route.rank() > stored.rank())
+    }
+
     /// Returns the relays that the standby policy and the standby routes allow, if there are any.
     pub fn merge_standby_destinations(&self) -> Option<StandbyPreferences> {
         let empty = StandbyPreferences { preferred_homes: Vec::new(), any_relay: false };

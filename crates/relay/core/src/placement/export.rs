@@ -101,7 +101,7 @@ impl PlacementHandler<'_> {
             |hosting: &Hosting| pull.route.is_move_from(&hosting.route) && pull.route.home == peer;
         let Some(hosting) = entry.hosting.filter(is_authorized) else { return Ok(()) };
         if entry.is_claimed()
-            || !self.transaction.runtime.has_lease
+            || !(self.transaction.runtime.has_lease || self.transaction.config.exporter.is_some())
             || peer == self.transaction.config.relay
         {
             return Ok(());
@@ -214,7 +214,7 @@ impl PlacementHandler<'_> {
         let destination = export.pull.route.home;
         let release = hosting.fence_epoch.filter(|_| is_complete).map(|fence_epoch| {
             let (account, rank) = (hosting.route.account, hosting.route.rank());
-            let source = self.transaction.config.relay;
+            let source = self.transaction.config.exporter.unwrap_or(self.transaction.config.relay);
             self.transaction.host.sign_release(Release {
                 account,
                 rank,

@@ -17,7 +17,7 @@ use crate::{Host, LinkState, Result, Rule};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Import {
-    source: RelayId,
+    pub source: RelayId,
     /// The rank of the route that names `source`.
     pub source_rank: RouteRank,
     /// The outstanding request.

@@ -39,6 +39,13 @@ impl PlacementHandler<'_> {
             }
             _ => {}
         }
+        // No operation of an exporter commits a route, but another relay can commit a stored claim.
+        if self.transaction.config.exporter.is_some()
+            && entry.pending.as_ref().map(|pending| pending.route)
+                != register.and_then(|register| register.claim)
+        {
+            self.fail_placement(&mut entry, &create_draining_error());
+        }
         if entry != original {
             self.save_entry(&mut entry);
             self.answer_waiters(&entry, false);
@@ -59,10 +66,26 @@ impl PlacementHandler<'_> {
         if entry.hosting.is_some_and(|hosting| {
             hosting.fence_epoch.is_some() && route.rank() > hosting.route.rank()
         }) {
-            self.reconcile_hosting(&mut entry, &Register { route, fence_epoch: 0, claim: None })?;
+            self.reconcile_hosting(&mut entry, &Register::new(route))?;
             self.save_entry(&mut entry);
             self.answer_waiters(&entry, false);
         }
+        Ok(())
+    }
+
+    /// Within one incarnation, only the exporter can have released the account, with all its data.
+    pub fn handle_departure(&mut self, mut entry: AccountEntry, route: CommittedRoute) -> Result {
+        let Some(hosting) = entry.hosting.filter(|hosting| route.rank() > hosting.route.rank())
+        else {
+            return Ok(());
+        };
+        self.transaction.host.update_route(route.route);
+        if route.home == self.transaction.config.relay {
+            self.reconcile_hosting(&mut entry, &Register::new(route))?;
+        } else {
+            self.release_copy(&mut entry, route, route.incarnation == hosting.route.incarnation)?;
+        }
+        self.save_entry(&mut entry);
         Ok(())
     }
 
@@ -271,6 +294,12 @@ impl PlacementHandler<'_> {
     /// Continues a route whose predecessor is still the register's route.
     fn advance_pending_route(&mut self, pending: &mut PendingRoute, register: &Register) {
         let (home, rank) = (register.route.home, register.route.rank());
+        // A takeover of the home has started or ended.
+        if self.import.as_ref().is_some_and(|import| {
+            import.source_rank == rank && import.source != register.get_source()
+        }) {
+            self.reset_import(pending, Rule::ImportOvertaken);
+        }
         let source_rank = match pending.stage {
             Stage::Imported(release) => Some(release.rank),
             _ => self.import.as_ref().map(|import| import.source_rank),
@@ -294,7 +323,7 @@ impl PlacementHandler<'_> {
             _ => {}
         }
         if pending.stage == Stage::Copy {
-            self.start_import(pending, home, rank);
+            self.start_import(pending, register.get_source(), rank);
         }
     }
 

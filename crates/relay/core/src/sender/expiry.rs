@@ -188,6 +188,15 @@ impl Outbox<'_, '_> {
         self.account.transaction.deferred.timers.push(timer);
     }
 
+    /// Resolves the overdue messages that were transmitted to a home that never answers again.
+    pub(super) fn resolve_unanswerable(&mut self) -> Result<usize> {
+        if !self.account.transaction.runtime.is_clock_trusted {
+            return Ok(0);
+        }
+        let through = self.flow.transmitted_through.min(self.get_highest_overdue_key());
+        self.resolve_range(MessageKey::MIN, through, |_| MessageStatus::Unknown)
+    }
+
     fn expire_untransmitted(&mut self) -> Result<usize> {
         let (after, through) = (self.get_transmitted_through(), self.get_highest_overdue_key());
         let expired_count = self.resolve_range(after, through, |_| EXPIRED)?;

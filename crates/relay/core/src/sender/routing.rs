@@ -112,6 +112,13 @@ impl Scheduler {
         let id = outbox.id;
         match result {
             LookupResult::Found(route) if self.redirect_flow(outbox, route.route)? => {}
+            LookupResult::Found(route)
+                if route.home == outbox.flow.peer()
+                    && outbox.account.transaction.host.is_decommissioned(route.home)
+                    && outbox.resolve_unanswerable()? > 0 =>
+            {
+                self.restart_flow(id, None)
+            }
             // A later message may have been sent after the recipient registered.
             LookupResult::NotFound if outbox.flow.destination.is_none() => {
                 let status = MessageStatus::Expired(ExpiryReason::AccountNotFound);

@@ -11,12 +11,12 @@ use vireo_storage::Writer;
 use crate::Leader;
 
 pub(crate) async fn run_drain(leader: Arc<Leader>, writer: Writer) {
-    leader.relay.drain.run_term(&Host(&leader), writer).await
+    leader.relay.drain.run_term(&LeaderDrainHost(&leader), writer).await
 }
 
-struct Host<'a>(&'a Arc<Leader>);
+pub(crate) struct LeaderDrainHost<'a>(pub &'a Arc<Leader>);
 
-impl DrainHost for Host<'_> {
+impl DrainHost for LeaderDrainHost<'_> {
     fn partition_count(&self) -> usize {
         self.0.partition_count()
     }

@@ -28,7 +28,7 @@ use vireo_state::{Key, prefixes};
 use vireo_storage::{Urgency, Writer};
 
 use crate::drain::driver::Driver;
-pub(crate) use crate::drain::host::run_drain;
+pub(crate) use crate::drain::host::{LeaderDrainHost, run_drain};
 
 /// Empties a relay of 200,000 accounts in 100 s.
 pub const DEFAULT_ACCOUNTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(2000).unwrap();
@@ -159,6 +159,28 @@ impl Drain {
     }
 }
 
+/// Drains the partitions of `host` until they are empty, and reports how many accounts remain.
+pub(crate) async fn drain_all_accounts(
+    host: &impl DrainHost,
+    report_count: impl Fn(u64),
+) -> Result<(), ApiError> {
+    let settings = Settings { accounts_per_second: DEFAULT_ACCOUNTS_PER_SECOND, initial_count: 0 };
+    let mut driver = Driver::new(settings, host.partition_count());
+    let mut ticks = interval(STEP_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        for _ in 0..STEPS_PER_REPORT {
+            ticks.tick().await;
+            driver.run_step(host).await;
+        }
+        let progress = driver.get_progress(&host.collect_statistics().await?);
+        if progress.state == DrainState::Complete {
+            return Ok(());
+        }
+        report_count(progress.remaining_count);
+    }
+}
+
 /// Keeps the relay registered as closing. Never returns.
 async fn register_closing(host: &impl DrainHost) {
     let mut is_registered = false;
@@ -230,5 +252,6 @@ async fn commit_writes(writer: &mut Writer) -> Result<(), ApiError> {
 const SETTINGS: Key<Settings> = Key::new(prefixes::relay::DRAIN_SETTINGS);
 /// Lets other drains finish their moves to this relay, which the directory would then refuse.
 const CLOSING_DELAY: Duration = Duration::from_secs(1);
+const STEPS_PER_REPORT: usize = 25;
 /// About the duration of one small move in a data center.
 const STEP_INTERVAL: Duration = Duration::from_millis(40);

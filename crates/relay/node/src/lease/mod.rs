@@ -6,6 +6,8 @@ mod host;
 mod renewal;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -14,6 +16,7 @@ use tokio::time::timeout;
 use vireo_directory_client::{DirectoryClient, DirectoryError};
 use vireo_lease::{LeaseClock, LeaseError, LeaseHolder};
 use vireo_protocol::directory::ReceiptUpdate;
+use vireo_protocol::takeover::TakeoverNotice;
 use vireo_protocol::{Receipt, Route, SecretKey, Signed};
 use vireo_replication::{Replica, Term};
 
@@ -39,6 +42,9 @@ struct Shared {
     /// The version of the descriptor in the directory, sent with each renewal.
     descriptor_version: watch::Sender<Option<u64>>,
     last_error: Mutex<Option<DirectoryError>>,
+    takeovers: watch::Sender<TakeoverNotice>,
+    /// A random id while the store may hold accounts that have left in a takeover, and otherwise 0.
+    suspension: AtomicU64,
 }
 
 impl Lease {
@@ -57,6 +63,8 @@ impl Lease {
             commands: Mutex::new(None),
             descriptor_version: watch::Sender::new(None),
             last_error: Mutex::new(None),
+            takeovers: watch::Sender::default(),
+            suspension: AtomicU64::new(0),
         }))
     }
 
@@ -88,7 +96,33 @@ impl Lease {
 
     /// Returns whether the relay may serve its accounts.
     pub fn is_valid(&self) -> bool {
-        self.0.clock.has_lease(&self.0.host)
+        self.0.clock.has_lease(&self.0.host) && self.get_suspension().is_none()
+    }
+
+    /// Makes the lease invalid until the next renewal.
+    pub fn end_lease(&self) {
+        self.0.clock.end_lease();
+    }
+
+    /// Makes the lease invalid until [`Self::end_suspension`], whatever a delayed renewal grants.
+    pub fn start_suspension(&self) {
+        self.0.suspension.store(rand::random_range(1..=u64::MAX), SeqCst);
+    }
+
+    /// Returns the id of the current suspension.
+    pub fn get_suspension(&self) -> Option<u64> {
+        Some(self.0.suspension.load(SeqCst)).filter(|&id| id != 0)
+    }
+
+    /// Ends the suspension `id`, unless another has replaced it.
+    pub fn end_suspension(&self, id: u64) {
+        let _ = self.0.suspension.compare_exchange(id, 0, SeqCst, SeqCst);
+        self.0.extended.notify_waiters();
+    }
+
+    /// Returns a receiver of what each later renewal says about takeovers.
+    pub fn subscribe_takeovers(&self) -> watch::Receiver<TakeoverNotice> {
+        self.0.takeovers.subscribe()
     }
 
     /// Returns for how long the relay can serve without reaching the directory.

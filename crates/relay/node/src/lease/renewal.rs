@@ -74,6 +74,7 @@ impl Lease {
         match result {
             Ok(renewal) => {
                 self.0.descriptor_version.send_replace(renewal.descriptor_version);
+                self.0.takeovers.send_replace(renewal.takeovers.clone());
                 let mut reader = replica.database().reader();
                 holder.write().handle_renewal(request, renewal, &mut reader, clock, host)
             }

@@ -23,6 +23,10 @@ impl Host for LeaderHost {
         relay == self.0.relay.id || self.0.relay.descriptors.contains_relay(relay)
     }
 
+    fn is_decommissioned(&mut self, relay: RelayId) -> bool {
+        self.0.relay.descriptors.is_decommissioned(relay)
+    }
+
     fn get_link_state(&mut self, peer: RelayId) -> LinkState {
         self.0.links.get_peer(peer).get_link_state()
     }

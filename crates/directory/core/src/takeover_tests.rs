@@ -1,0 +1,130 @@
+//! When a takeover starts, and who may act in it.
+
+use std::time::Duration;
+
+use vireo_protocol::RelayId;
+use vireo_protocol::directory::Admission;
+use vireo_protocol::mirror::{
+    LogPosition, MirrorAddress, MirrorKind, MirrorOperation, Segment, SegmentId, SegmentMirror,
+};
+use vireo_protocol::takeover::{RecordTail, TakeoverPhase};
+
+use crate::tests::{DESTINATION, HOME, TestDirectory, create_key};
+use crate::{Caller, ConnectionId, Leader, RequestError};
+
+#[test]
+fn silence_counts_only_while_another_relay_renews_and_outlasts_an_election() {
+    let mut directory = TestDirectory::with_mirror();
+    assert_eq!(directory.run_for(100, &[]), TakeoverPhase::Inactive);
+    assert_eq!(directory.run_for(9, &[DESTINATION]), TakeoverPhase::Inactive);
+    directory.run_for(1, &[HOME]);
+    assert_eq!(directory.run_for(11, &[DESTINATION]), TakeoverPhase::Inactive);
+    directory.leader = Leader::new(directory.leader.config, 8, &mut directory.state).unwrap();
+    directory.host.term_clock = Duration::ZERO;
+    assert_eq!(directory.run_for(2, &[DESTINATION]), TakeoverPhase::Inactive);
+    assert_eq!(directory.run_for(1, &[DESTINATION]), TakeoverPhase::Sealing);
+}
+
+#[test]
+fn graceful_stop_extends_the_delay_to_most_of_the_lease() {
+    let mut directory = TestDirectory::with_mirror();
+    directory.leader.config.lease_duration = Duration::from_secs(100);
+    directory.append_segment(2, 0).unwrap();
+    assert_eq!(directory.run_for(75, &[DESTINATION]), TakeoverPhase::Inactive);
+    assert_eq!(directory.run_for(2, &[DESTINATION]), TakeoverPhase::Sealing);
+}
+
+#[test]
+fn only_the_current_exporter_gets_the_keys() {
+    let mut directory = TestDirectory::with_mirror();
+    directory.run_for(12, &[DESTINATION]);
+    let id = directory.begin_transaction().read_takeover(get_id(HOME)).unwrap().to_id();
+    let count_keys = |directory: &mut TestDirectory, seed| {
+        let result = directory.begin_transaction().read_export(get_id(seed), id);
+        result.map(|assignment| assignment.deposit.keys.len())
+    };
+    assert_eq!(count_keys(&mut directory, DESTINATION), Ok(1));
+    assert_eq!(count_keys(&mut directory, 9), Err(RequestError::NotExporter(id.relay)));
+    assert_eq!(directory.append_segment(2, 1), Ok(TakeoverPhase::Sealing));
+    assert_eq!(directory.append_segment(3, 1), Ok(TakeoverPhase::Returning));
+    assert_eq!(count_keys(&mut directory, DESTINATION), Err(RequestError::NotExporter(id.relay)));
+    for (epoch, has_lease) in [(id.epoch, false), (id.epoch + 1, true)] {
+        directory.begin_transaction().finish_return(id.relay, epoch).unwrap();
+        assert_eq!(directory.renew_lease(1, None).lease_ms.is_some(), has_lease);
+    }
+}
+
+#[test]
+fn running_relay_is_taken_over_only_once_revoked_and_cannot_return() {
+    let (mut directory, home) = (TestDirectory::with_mirror(), get_id(HOME));
+    directory.run_for(5, &[HOME, DESTINATION]);
+    let mut transaction = directory.begin_transaction();
+    assert_eq!(transaction.start_takeover(home, None), Err(RequestError::NotSilent(home)));
+    transaction.set_admission(home, Admission::Revoked).unwrap();
+    assert_eq!(transaction.start_takeover(home, None).unwrap().exporter, Some(get_id(DESTINATION)));
+    assert_eq!(directory.append_segment(3, 1), Err(RequestError::NotAdmitted(home)));
+}
+
+#[test]
+fn only_the_named_process_of_a_mirror_records_a_tail() {
+    for (seed, segment, boot_id, expected_count) in
+        [(DESTINATION, 1, 7, 1), (9, 1, 7, 0), (DESTINATION, 2, 7, 0), (DESTINATION, 1, 8, 0)]
+    {
+        let (mut directory, relay) = (TestDirectory::with_mirror(), get_id(HOME));
+        directory.run_for(12, &[DESTINATION]);
+        let mut transaction = directory.begin_transaction();
+        let request = RecordTail { relay, segment: SegmentId(segment), boot_id, tail: None };
+        transaction.record_tail(get_id(seed), &request).unwrap();
+        let id = transaction.read_takeover(relay).unwrap().to_id();
+        let tails = transaction.read_export(get_id(DESTINATION), id).unwrap().deposit.tails;
+        assert_eq!(tails.len(), expected_count, "{request:?}");
+    }
+}
+
+impl TestDirectory {
+    fn with_mirror() -> Self {
+        let mut directory = Self::with_claim();
+        directory.append_segment(1, 1).unwrap();
+        directory
+    }
+
+    fn append_segment(&mut self, epoch: u64, quorum: usize) -> Result<TakeoverPhase, RequestError> {
+        let address = MirrorAddress {
+            kind: MirrorKind::Relay,
+            key: get_id(DESTINATION),
+            address: String::new(),
+        };
+        let mirrors = vec![SegmentMirror { address, boot_id: 7 }; quorum];
+        let (id, base) = (SegmentId(epoch.into()), LogPosition::default());
+        let segment = Segment { id, epoch, writer_id: 1, base, mirrors, quorum };
+        let operation = MirrorOperation::Append {
+            segment,
+            is_self_contained: false,
+            key: Some(vec![1].into()),
+        };
+        let result =
+            self.begin_transaction().apply_mirror_operation(create_caller(HOME), operation);
+        result.map(|result| result.takeover_phase)
+    }
+
+    /// The relays of `seeds` renew each second, and `takeover_delay` is 10 s.
+    fn run_for(&mut self, seconds: usize, seeds: &[u8]) -> TakeoverPhase {
+        let second = Duration::from_secs(1);
+        for _ in 0..seconds {
+            self.host.term_clock += second;
+            for &seed in seeds {
+                self.begin_transaction().renew_lease(create_caller(seed), None).unwrap();
+            }
+            self.begin_transaction().check_silence(10 * second, second).unwrap();
+        }
+        self.begin_transaction().read_takeover(get_id(HOME)).unwrap().phase
+    }
+}
+
+fn create_caller(seed: u8) -> Caller {
+    Caller { relay: get_id(seed), connection: ConnectionId(1) }
+}
+
+fn get_id(seed: u8) -> RelayId {
+    create_key(seed).to_id()
+}

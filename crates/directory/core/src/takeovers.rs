@@ -1,0 +1,250 @@
+//! The start and the end of a takeover, and declarations of loss.
+
+use std::time::Duration;
+
+use vireo_protocol::RelayId;
+use vireo_protocol::directory::{Admission, Change, MAX_RELAY_COUNT};
+use vireo_protocol::mirror::{MirrorKind, MirrorRegister};
+use vireo_protocol::takeover::{Loss, Takeover, TakeoverNotice, TakeoverPhase};
+use vireo_state::{ReadError, ScanLimit};
+
+use crate::rows::{DEPOSITS, EXPORTS, MIRROR_REGISTERS, RELAYS, TAKEOVERS};
+use crate::{RequestError, Transaction};
+
+impl Transaction<'_> {
+    /// Adds `elapsed`, during which this leader has been committing, to the silence of each mirrored
+    /// relay that does not renew its lease. Returns the takeovers that this starts.
+    pub fn check_silence(
+        &mut self,
+        takeover_delay: Duration,
+        elapsed: Duration,
+    ) -> Result<Vec<Takeover>, RequestError> {
+        let mut started = Vec::new();
+        // If no relay renews, it is the directory that is cut off.
+        if !self.leader.renewal_times.keys().any(|&relay| self.is_renewing(relay)) {
+            return Ok(started);
+        }
+        for (_, row) in RELAYS.scan(self.state, &[], RELAY_LIMIT)?.decode_rows()? {
+            let relay = row.relay;
+            if row.admission == Admission::Decommissioned || self.is_renewing(relay) {
+                continue;
+            }
+            let (mut takeover, register) = (self.read_takeover(relay)?, self.read_mirrors(relay)?);
+            let Some(segment) = register.segments.last().filter(|_| takeover.exporter.is_none())
+            else {
+                continue;
+            };
+            takeover.silence_ms += elapsed.as_millis() as u64;
+            self.write_takeover(&takeover);
+            // After a graceful stop the operator is likely to return.
+            let delay = match segment.mirrors.is_empty() {
+                true => takeover_delay.max(self.leader.config.lease_duration * 3 / 4),
+                false => takeover_delay,
+            };
+            if Duration::from_millis(takeover.silence_ms) >= delay
+                && self.has_deposited_key(relay, &register)?
+                && let Some(exporter) = self.choose_exporter(&register)?
+            {
+                started.push(self.assign_exporter(takeover, register, exporter)?);
+            }
+        }
+        Ok(started)
+    }
+
+    /// Takes a silent `relay` over at once, or gives its takeover to another `exporter`.
+    pub fn start_takeover(
+        &mut self,
+        relay: RelayId,
+        exporter: Option<RelayId>,
+    ) -> Result<Takeover, RequestError> {
+        let (takeover, register) = (self.read_takeover(relay)?, self.read_mirrors(relay)?);
+        let exporter = exporter.or(takeover.exporter.filter(|&current| self.is_renewing(current)));
+        if exporter.is_some() && exporter == takeover.exporter {
+            return Ok(takeover);
+        }
+        self.check_silent(relay)?;
+        if !self.has_deposited_key(relay, &register)? {
+            return Err(RequestError::NotExportable(relay));
+        }
+        let exporter = match exporter {
+            Some(exporter) if self.can_export(exporter)? => exporter,
+            Some(exporter) => return Err(RequestError::ExporterNotRunning(exporter)),
+            None => self.choose_exporter(&register)?.ok_or(RequestError::NoExporter(relay))?,
+        };
+        Ok(self.assign_exporter(takeover, register, exporter)?)
+    }
+
+    /// Records the statement of the federation's operator that a part of `relay` will never return.
+    pub fn declare_loss(&mut self, relay: RelayId, loss: Loss) -> Result<(), RequestError> {
+        let mut takeover = self.read_takeover(relay)?;
+        match loss {
+            Loss::RelayAndMirrors => {
+                if self.get_admission(relay)? != Some(Admission::Decommissioned) {
+                    self.check_silent(relay)?;
+                }
+                return self.set_admission(relay, Admission::Decommissioned);
+            }
+            _ if takeover.exporter.is_none() => return Err(RequestError::NotTakenOver(relay)),
+            Loss::Disk => takeover.is_disk_lost = true,
+            Loss::Mirror(address) => {
+                let segments = self.read_mirrors(relay)?.segments.into_iter();
+                let mirrors = segments.flat_map(|segment| segment.mirrors);
+                let mut mirrors: Vec<_> = mirrors.map(|mirror| mirror.address).collect();
+                mirrors.retain(|mirror| mirror.address == address);
+                if mirrors.is_empty() {
+                    return Err(RequestError::UnknownMirror { relay, address });
+                }
+                takeover.lost_mirrors.extend(mirrors);
+                takeover.lost_mirrors.sort();
+                takeover.lost_mirrors.dedup();
+            }
+        }
+        self.write_takeover(&takeover);
+        Ok(())
+    }
+
+    /// Lets the caller get a lease again, if it is still returning from the takeover before `epoch`.
+    pub fn finish_return(&mut self, caller: RelayId, epoch: u32) -> Result<(), RequestError> {
+        self.authorize_relay(caller)?;
+        let takeover = self.read_takeover(caller)?;
+        if (takeover.phase, takeover.epoch) == (TakeoverPhase::Returning, epoch) {
+            self.write_takeover(&Takeover { phase: TakeoverPhase::Inactive, ..takeover });
+        }
+        Ok(())
+    }
+
+    /// Ends the silence of `relay`.
+    pub(crate) fn record_renewal(&mut self, relay: RelayId) -> Result<TakeoverNotice, ReadError> {
+        self.leader.renewal_times.insert(relay, self.host.read_term_clock());
+        let mut own = self.read_takeover(relay)?;
+        if std::mem::take(&mut own.silence_ms) > 0 {
+            self.write_takeover(&own);
+        }
+        Ok(TakeoverNotice {
+            own: (own.phase != TakeoverPhase::Inactive).then(|| Box::new(own)),
+            exports: EXPORTS.join(&relay.0).read(self.state)?.unwrap_or_default(),
+        })
+    }
+
+    /// Withdraws the authority of the exporter of `relay`, if it has one.
+    pub(crate) fn end_takeover(
+        &mut self,
+        relay: RelayId,
+        phase: TakeoverPhase,
+    ) -> Result<(), ReadError> {
+        let previous = self.read_takeover(relay)?;
+        if previous.exporter.is_some() {
+            let takeover = self.start_epoch(&previous)?;
+            self.write_takeover(&Takeover { phase, ..takeover });
+        }
+        Ok(())
+    }
+
+    /// Returns the takeover of `relay`, which may be inactive.
+    pub fn read_takeover(&mut self, relay: RelayId) -> Result<Takeover, ReadError> {
+        Ok(TAKEOVERS.join(&relay.0).read(self.state)?.unwrap_or_else(|| Takeover::new(relay)))
+    }
+
+    pub(crate) fn write_takeover(&mut self, takeover: &Takeover) {
+        TAKEOVERS.join(&takeover.relay.0).write(self.state, takeover);
+    }
+
+    pub(crate) fn read_mirrors(&mut self, relay: RelayId) -> Result<MirrorRegister, ReadError> {
+        Ok(MIRROR_REGISTERS.join(&relay.0).read(self.state)?.unwrap_or_default())
+    }
+
+    /// Sets whether the renewals of the exporter list `takeover`.
+    pub(crate) fn set_export_listed(
+        &mut self,
+        takeover: &Takeover,
+        is_listed: bool,
+    ) -> Result<(), ReadError> {
+        if let Some(exporter) = takeover.exporter {
+            let key = EXPORTS.join(&exporter.0);
+            let mut ids = key.read(self.state)?.unwrap_or_default();
+            ids.retain(|id| id.relay != takeover.relay);
+            ids.extend(is_listed.then(|| takeover.to_id()));
+            key.write(self.state, &ids);
+        }
+        Ok(())
+    }
+
+    /// The raised epoch of `register` keeps the relay from continuing on other mirrors.
+    fn assign_exporter(
+        &mut self,
+        previous: Takeover,
+        mut register: MirrorRegister,
+        exporter: RelayId,
+    ) -> Result<Takeover, ReadError> {
+        register.epoch += 1;
+        MIRROR_REGISTERS.join(&previous.relay.0).write(self.state, &register);
+        let next = self.start_epoch(&previous)?;
+        let takeover = Takeover {
+            phase: TakeoverPhase::Sealing,
+            exporter: Some(exporter),
+            register_epoch: register.epoch,
+            base: previous.base,
+            is_disk_lost: previous.is_disk_lost,
+            lost_mirrors: previous.lost_mirrors,
+            ..next
+        };
+        self.set_export_listed(&takeover, true)?;
+        self.write_takeover(&takeover);
+        Ok(takeover)
+    }
+
+    /// Returns an empty record with the epoch after that of `previous`.
+    fn start_epoch(&mut self, previous: &Takeover) -> Result<Takeover, ReadError> {
+        self.set_export_listed(previous, false)?;
+        self.append_change(Change::Relay(previous.relay))?;
+        Ok(Takeover { epoch: previous.epoch + 1, ..Takeover::new(previous.relay) })
+    }
+
+    /// Only a relay that the source has chosen as its mirror gets its keys without a command.
+    fn choose_exporter(&mut self, register: &MirrorRegister) -> Result<Option<RelayId>, ReadError> {
+        for mirror in register.segments.iter().rev().flat_map(|segment| &segment.mirrors) {
+            if mirror.address.kind == MirrorKind::Relay && self.can_export(mirror.address.key)? {
+                return Ok(Some(mirror.address.key));
+            }
+        }
+        Ok(None)
+    }
+
+    fn can_export(&mut self, relay: RelayId) -> Result<bool, ReadError> {
+        Ok(self.leader.renewal_times.contains_key(&relay)
+            && self.is_renewing(relay)
+            && self.get_admission(relay)? == Some(Admission::Admitted)
+            && self.read_takeover(relay)?.exporter.is_none())
+    }
+
+    fn has_deposited_key(
+        &mut self,
+        relay: RelayId,
+        register: &MirrorRegister,
+    ) -> Result<bool, ReadError> {
+        let keys = DEPOSITS.join(&relay.0).read(self.state)?.unwrap_or_default().keys;
+        let segment = register.segments.iter().rfind(|segment| !segment.mirrors.is_empty());
+        Ok(segment.is_some_and(|segment| keys.iter().any(|(id, _)| *id == segment.id)))
+    }
+
+    fn check_silent(&mut self, relay: RelayId) -> Result<(), RequestError> {
+        match self.get_admission(relay)? {
+            None => Err(RequestError::UnknownRelay(relay)),
+            Some(Admission::Decommissioned) => Err(RequestError::Decommissioned(relay)),
+            Some(Admission::Admitted) if self.is_renewing(relay) => {
+                Err(RequestError::NotSilent(relay))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// At the start of a term, every relay counts as renewing.
+    fn is_renewing(&self, relay: RelayId) -> bool {
+        let renewal_time = self.leader.renewal_times.get(&relay).copied().unwrap_or_default();
+        self.host.read_term_clock() < renewal_time + RENEWAL_TIMEOUT
+    }
+}
+
+/// A relay is silent once it has missed two renewals.
+const RENEWAL_TIMEOUT: Duration = Duration::from_millis(2500);
+const RELAY_LIMIT: ScanLimit = ScanLimit::from_row_count(MAX_RELAY_COUNT);

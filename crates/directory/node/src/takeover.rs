@@ -1,0 +1,143 @@
+//! The requests of takeovers, the timer that starts them, and the encryption of deposited keys.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use vireo_directory_core::{Caller, Transaction};
+use vireo_mirror_rules::Cipher;
+use vireo_protocol::directory::{MAX_OPERATION_COUNT, OperationResult};
+use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, SegmentId};
+use vireo_protocol::takeover::*;
+use vireo_protocol::{ApiError, Blob};
+use vireo_storage::Urgency::{Immediate, Lazy};
+
+use crate::service::Service;
+
+impl Service {
+    /// Counts the silence of relays while this node leads and commits.
+    pub async fn monitor_silence(&self) -> Infallible {
+        let delay = self.config.takeover_delay;
+        let interval = (delay / 64).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
+        let mut elapsed = Duration::ZERO;
+        loop {
+            sleep(interval).await;
+            let check =
+                move |transaction: &mut Transaction| transaction.check_silence(delay, elapsed);
+            let result = self.run_on_leader(Lazy, check).await;
+            // An outage, or a pause of this process, counts as one interval at most.
+            elapsed = if result.is_ok() { interval } else { Duration::ZERO };
+            for takeover in result.unwrap_or_default() {
+                tracing::warn!(relay = %takeover.relay, "takeover_delay has passed; the relay is taken over");
+            }
+        }
+    }
+
+    pub async fn apply_mirror_operation(
+        &self,
+        caller: Caller,
+        mut operation: MirrorOperation,
+    ) -> Result<MirrorOperationResult, ApiError> {
+        if let MirrorOperation::Append { key: Some(key), .. } = &mut operation {
+            ApiError::check_limit("key length", key.len(), 32)?;
+            *key = self.derive_deposit_cipher().encrypt_value(key);
+        }
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.apply_mirror_operation(caller, operation)
+        })
+        .await
+    }
+
+    pub async fn read_export(
+        &self,
+        caller: Caller,
+        ReadExport(id): ReadExport,
+    ) -> Result<Box<ExportAssignment>, ApiError> {
+        let read = move |transaction: &mut Transaction| transaction.read_export(caller.relay, id);
+        let mut assignment = self.run_on_leader(Immediate, read).await?;
+        let cipher = self.derive_deposit_cipher();
+        assignment.deposit.keys.retain_mut(|(_, key)| {
+            cipher.decrypt_value::<Blob>(key).map(|plaintext| *key = plaintext).is_some()
+        });
+        Ok(Box::new(assignment))
+    }
+
+    pub async fn read_takeover(
+        &self,
+        _: Caller,
+        ReadTakeover(relay): ReadTakeover,
+    ) -> Result<Takeover, ApiError> {
+        self.run_on_leader(Immediate, move |transaction| Ok(transaction.read_takeover(relay)?))
+            .await
+    }
+
+    pub async fn start_takeover(
+        &self,
+        caller: Caller,
+        StartTakeover { relay, exporter }: StartTakeover,
+    ) -> Result<Takeover, ApiError> {
+        self.authorize_administrator(caller)?;
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.start_takeover(relay, exporter)
+        })
+        .await
+    }
+
+    pub async fn declare_loss(
+        &self,
+        caller: Caller,
+        DeclareLoss { relay, loss }: DeclareLoss,
+    ) -> Result<(), ApiError> {
+        self.authorize_administrator(caller)?;
+        self.run_on_leader(Immediate, move |transaction| transaction.declare_loss(relay, loss))
+            .await
+    }
+
+    pub async fn report_export(
+        &self,
+        caller: Caller,
+        ReportExport(id, progress): ReportExport,
+    ) -> Result<Takeover, ApiError> {
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.report_export(caller.relay, id, progress)
+        })
+        .await
+    }
+
+    pub async fn apply_export_operations(
+        &self,
+        caller: Caller,
+        ApplyExportOperations(id, operations): ApplyExportOperations,
+    ) -> Result<Vec<OperationResult>, ApiError> {
+        ApiError::check_limit("operation count", operations.len(), MAX_OPERATION_COUNT)?;
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.apply_export_operations(caller.relay, id, operations)
+        })
+        .await
+    }
+
+    pub async fn finish_return(
+        &self,
+        caller: Caller,
+        request: FinishReturn,
+    ) -> Result<(), ApiError> {
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.finish_return(caller.relay, request.epoch)
+        })
+        .await
+    }
+
+    pub async fn record_tail(&self, caller: Caller, request: RecordTail) -> Result<(), ApiError> {
+        self.run_on_leader(Lazy, move |transaction| transaction.record_tail(caller.relay, &request))
+            .await
+    }
+
+    /// Decides who can read deposited keys: the holders of the federation's key. That excludes
+    /// backups of the store, but not read replicas, because all nodes have that key.
+    fn derive_deposit_cipher(&self) -> Cipher {
+        Cipher::derive(&self.key, SegmentId(u128::from_le_bytes(*b"deposited keys 1")))
+    }
+}
+
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(60);

@@ -1,0 +1,99 @@
+//! A mirror's part in a takeover: it admits the exporter, and records the tails of silent sources.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use vireo_protocol::RelayId;
+use vireo_protocol::directory::{Consistency, TypedRequest};
+use vireo_protocol::mirror::{MirrorRefusal, MirrorRequest};
+use vireo_protocol::takeover::{ReadTakeover, RecordTail};
+
+use crate::connection::Connection;
+use crate::service::Service;
+
+impl Connection<'_> {
+    /// Makes the connection act on the data of `relay`, if its client is that relay's exporter.
+    pub async fn start_export(&mut self, relay: RelayId) -> Result<(), MirrorRefusal> {
+        let takeover = self.service.call_directory(ReadTakeover(relay)).await;
+        let takeover = takeover.filter(|takeover| takeover.exporter == Some(self.source));
+        let detail =
+            format!("the directory does not confirm the client as the exporter of {relay}");
+        self.export_epoch = Some(takeover.ok_or(MirrorRefusal::Invalid(detail))?.register_epoch);
+        self.source = relay;
+        Ok(())
+    }
+
+    /// An exporter only reads, and cannot seal the segments of a relay that has returned.
+    pub fn authorize_request(&self, request: &MirrorRequest) -> Result<(), MirrorRefusal> {
+        match (self.export_epoch, request) {
+            (None, _)
+            | (
+                _,
+                MirrorRequest::GetOffer | MirrorRequest::ListSegments | MirrorRequest::Read(..),
+            ) => Ok(()),
+            (Some(export_epoch), &MirrorRequest::Seal { epoch }) if epoch < export_epoch => Ok(()),
+            _ => Err(MirrorRefusal::Invalid("an exporter cannot change the relay's data".into())),
+        }
+    }
+}
+
+/// Records the tail of each source that has no connection, once after each of its disconnections.
+pub(crate) async fn record_silent_tails(service: &Service) -> Infallible {
+    let mut handled_times = HashMap::new();
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let sources = service.disk.borrow().rules.catalog().list_sources();
+        handled_times.retain(|source, _| sources.binary_search(source).is_ok());
+        for source in sources {
+            if let Some(time) = service.get_silence_start(source)
+                && handled_times.get(&source) != Some(&time)
+                && service.record_tail(source).await.is_some()
+            {
+                handled_times.insert(source, time);
+            }
+        }
+    }
+}
+
+impl Service {
+    /// Returns `None` if it must be repeated. A source needs the directory to continue after the
+    /// seal, so nothing is sealed during an outage of the directory.
+    async fn record_tail(&self, source: RelayId) -> Option<()> {
+        let (_, register) = self.read_register(source, Consistency::Linearizable).await?;
+        self.get_silence_start(source)?;
+        let boot_id = self.disk.borrow().rules.boot_id();
+        let Some(segment) = register.segments.last() else { return Some(()) };
+        if segment.mirrors.iter().any(|mirror| mirror.boot_id == boot_id) {
+            self.disk.borrow_mut().rules.seal_segments(source, segment.epoch);
+            self.sync_disk().ok()?;
+            let summaries = self.disk.borrow().rules.catalog().list_segments(source);
+            let summary = summaries.iter().find(|summary| summary.id == segment.id);
+            let tail = summary.and_then(|summary| summary.tail);
+            self.call_directory(RecordTail { relay: source, segment: segment.id, boot_id, tail })
+                .await?;
+            tracing::info!(relay = %source, "recorded the end of a silent relay's log");
+        }
+        Some(())
+    }
+
+    fn get_silence_start(&self, source: RelayId) -> Option<Instant> {
+        let time = self.activity_times.borrow().get(&source).copied()?;
+        let is_connected = self.connections.borrow().contains_key(&source);
+        (!is_connected && time.elapsed() >= SILENCE_TIMEOUT).then_some(time)
+    }
+
+    async fn call_directory<R>(&self, request: R) -> Option<R::Output>
+    where
+        R: TypedRequest<Output: Send> + Send + 'static,
+    {
+        let directory = self.shared.options.directory.clone();
+        let call = async move { directory.execute_request(request).await };
+        self.shared.runtime.spawn(call).await.ok()?.ok()
+    }
+}
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A running source replaces a mirror that it cannot reach within about a second.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -1,0 +1,126 @@
+//! An exporter's restore of another relay's store.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::{anyhow, bail};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use vireo_mirror_rules::{Adoption, Cipher, ExportSeal};
+use vireo_protocol::mirror::{
+    LogPosition, MirrorAddress, MirrorRequest, MirrorResponse, Segment, SegmentId,
+};
+use vireo_protocol::takeover::{ExportAssignment, ExportProgress, ReportExport};
+use vireo_protocol::{Blob, RelayId};
+
+use crate::client::MirrorError;
+use crate::start::{Start, StartError};
+use crate::{MirrorSource, SourceError, SourceOptions};
+
+/// What a [`MirrorSource`] needs to read the data of another relay.
+pub(crate) struct ExportAccess {
+    pub relay: RelayId,
+    keys: HashMap<SegmentId, Blob>,
+}
+
+/// Seals the mirrors of the relay that `assignment` names, and restores its store into the empty
+/// database of `options`, whose other fields are the exporter's own. The caller checks the receipt.
+pub async fn restore_export(
+    options: SourceOptions,
+    assignment: &ExportAssignment,
+) -> anyhow::Result<()> {
+    let ExportAssignment { takeover, register, deposit, .. } = assignment;
+    let mut source = Arc::into_inner(MirrorSource::new(options)).expect("the source is not shared");
+    let keys = deposit.keys.iter().cloned().collect();
+    source.export = Some(ExportAccess { relay: takeover.relay, keys });
+    source.progress.lock().lost_mirrors.extend(takeover.lost_mirrors.clone());
+    let base = match takeover.base {
+        Some(base) => base,
+        None => {
+            let base = source.seal_for_export(assignment).await?;
+            let report = ReportExport(takeover.to_id(), ExportProgress::Sealed(base));
+            source.options.directory.execute_request(report).await?.base.unwrap_or(base)
+        }
+    };
+    let adoption = Adoption { base, mirrored: base, writer_id: 0 };
+    match Start::open(&source, &()).await?.restore_store(register, None, adoption).await {
+        Ok(()) => Ok(()),
+        Err(StartError::Wait(_)) if !source.progress.lock().silent_mirrors.is_empty() => {
+            Err(create_silence_error(&source.progress.lock().silent_mirrors))
+        }
+        Err(StartError::Wait(reason) | StartError::Fatal(SourceError::Unrestorable(reason))) => {
+            bail!(reason)
+        }
+        Err(StartError::Fatal(error)) => Err(error.into()),
+    }
+}
+
+impl MirrorSource {
+    /// Returns the cipher with which this source reads `segment`.
+    pub(crate) fn get_read_cipher(&self, segment: SegmentId) -> Cipher {
+        // An exporter's own key authenticates nothing in a segment whose key was not deposited.
+        let key = self.export.as_ref().and_then(|export| export.keys.get(&segment));
+        key.and_then(|key| Cipher::from_deposited_key(key, &self.options.key))
+            .unwrap_or_else(|| Cipher::derive(&self.options.key, segment))
+    }
+
+    async fn seal_for_export(&self, assignment: &ExportAssignment) -> anyhow::Result<LogPosition> {
+        let Some(segment) = assignment.register.segments.last() else {
+            bail!("the relay has no mirror")
+        };
+        let mut seal = ExportSeal::new(segment.clone(), &assignment.deposit.tails);
+        let mut answers = FuturesUnordered::new();
+        for (index, mirror) in segment.mirrors.iter().enumerate() {
+            answers.push(async move { (index, self.seal_mirror(segment, &mirror.address).await) });
+        }
+        let mut silent_mirrors = Vec::new();
+        loop {
+            if let Some(base) = seal.choose_base(assignment.takeover.is_disk_lost) {
+                return Ok(base);
+            }
+            match answers.next().await {
+                Some((index, Ok((boot_id, tail)))) => seal.handle_sealed(index, boot_id, tail),
+                Some((index, Err(_))) => {
+                    silent_mirrors.push(segment.mirrors[index].address.clone())
+                }
+                None if !silent_mirrors.is_empty() => {
+                    return Err(create_silence_error(&silent_mirrors));
+                }
+                None => bail!(
+                    "a mirror has restarted or is lost, so only the relay's disk can prove that the \
+                     copy is complete. If that disk will never return, run `vireo directory \
+                     declare-lost --disk`"
+                ),
+            }
+        }
+    }
+
+    /// Returns the mirror's boot id and tail. A connection does not outlast a boot.
+    async fn seal_mirror(
+        &self,
+        segment: &Segment,
+        mirror: &MirrorAddress,
+    ) -> Result<(Option<u64>, Option<LogPosition>), MirrorError> {
+        if self.progress.lock().lost_mirrors.contains(mirror) {
+            return Ok((None, None));
+        }
+        let mut connection = self.connect(mirror).await?;
+        let MirrorResponse::Offer(offer) = connection.call(MirrorRequest::GetOffer).await? else {
+            return Err(MirrorError::UnexpectedResponse);
+        };
+        let summaries =
+            connection.fetch_segments(MirrorRequest::Seal { epoch: segment.epoch }).await?;
+        let summary = summaries.iter().find(|summary| summary.id == segment.id);
+        Ok((Some(offer.boot_id), summary.and_then(|summary| summary.tail)))
+    }
+}
+
+fn create_silence_error(mirrors: &[MirrorAddress]) -> anyhow::Error {
+    let mut names: Vec<_> = mirrors.iter().map(ToString::to_string).collect();
+    names.sort();
+    anyhow!(
+        "the exporter is waiting for {}. If it will never return, run `vireo directory declare-lost \
+         --mirror ADDRESS`",
+        names.join(" and ")
+    )
+}

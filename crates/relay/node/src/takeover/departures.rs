@@ -1,0 +1,73 @@
+//! Removes the accounts that have left a store without its knowledge.
+
+use anyhow::ensure;
+use futures_util::future::try_join_all;
+use vireo_core::{AdminQuery, AdminResponse, Input, MAX_ADMIN_ROWS};
+use vireo_directory_client::DirectoryClient;
+use vireo_protocol::directory::Consistency;
+use vireo_protocol::{CommittedRoute, RelayId};
+
+use crate::drain::{DrainHost, LeaderDrainHost};
+use crate::partition::Completion;
+
+/// The partitions of a returning relay or of an export.
+pub(super) trait DepartureHost: DrainHost {
+    /// Queues an [`Input::Departure`] ahead of all later queries.
+    fn send_departure(&self, route: CommittedRoute) -> impl Future<Output = ()> + Send;
+}
+
+impl DepartureHost for LeaderDrainHost<'_> {
+    async fn send_departure(&self, route: CommittedRoute) {
+        self.0.send_input(Input::Departure(route), Completion::None);
+    }
+}
+
+/// Compares every account of `home` with the directory. On success, each departure from before the
+/// call is durable. Returns their number.
+pub(super) async fn commit_departures(
+    host: &impl DepartureHost,
+    home: RelayId,
+    directory: &DirectoryClient,
+) -> anyhow::Result<usize> {
+    let mut scans = Vec::new();
+    for index in 0..host.partition_count() {
+        scans.push(scan_partition(host, index, home, directory));
+    }
+    Ok(try_join_all(scans).await?.into_iter().sum())
+}
+
+async fn scan_partition(
+    host: &impl DepartureHost,
+    index: usize,
+    home: RelayId,
+    directory: &DirectoryClient,
+) -> anyhow::Result<usize> {
+    let (mut after, mut departed_count, mut sent_routes) = (None, 0, Vec::new());
+    loop {
+        let query = AdminQuery::ListAccounts { after, limit: MAX_ADMIN_ROWS };
+        let AdminResponse::Accounts(mut page) = host.query_partition(index, query).await? else {
+            unreachable!("the query asks for accounts")
+        };
+        let Some(last_account) = page.last().map(|summary| summary.account) else {
+            return Ok(departed_count);
+        };
+        page.retain(|summary| summary.may_be_hosted());
+        let accounts: Vec<_> = page.iter().map(|summary| summary.account).collect();
+        let routes = directory.read_routes(&accounts, Consistency::Linearizable).await?;
+        let mut departures = Vec::new();
+        for (summary, route) in page.iter().zip(routes) {
+            departures.extend(route.filter(|route| summary.is_superseded_by(home, route)));
+        }
+        // A page is listed again until it is current, because damage makes a departure fail.
+        if departures.is_empty() {
+            after = Some(last_account);
+        } else {
+            ensure!(departures != sent_routes, "the rows of {} are damaged", departures[0].account);
+        }
+        for &route in &departures {
+            host.send_departure(route).await;
+        }
+        departed_count += departures.len();
+        sent_routes = departures;
+    }
+}

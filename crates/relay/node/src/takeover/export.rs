@@ -1,0 +1,187 @@
+//! One export: restores a temporary copy of another relay's store, and drains it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use parking_lot::RwLock;
+use tempfile::TempDir;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep};
+use vireo_core::Input;
+use vireo_mirror_source::{MirrorConfig, SourceOptions, restore_export};
+use vireo_protocol::PeerMessage;
+use vireo_protocol::takeover::{ExportProgress, ReadExport, ReportExport, TakeoverId};
+use vireo_replication::{Replica, ReplicaOptions};
+use vireo_storage::Database;
+
+use super::departures::commit_departures;
+use super::partition::ExportPartitions;
+use crate::Leader;
+use crate::drain::{DrainHost, drain_all_accounts};
+
+/// The exports of one term.
+#[derive(Default)]
+pub(crate) struct Exports {
+    running: RwLock<Vec<std::sync::Weak<ExportPartitions>>>,
+    /// Held during a restore, which bounds their memory and their connections to each mirror.
+    restore_lock: Mutex<()>,
+}
+
+impl Exports {
+    /// Gives each export the messages of a move's destination. Only the one that hosts the account
+    /// acts on them.
+    pub fn copy_input(&self, input: &Input) {
+        if let Input::Peer { message: PeerMessage::Pull(_) | PeerMessage::RouteUpdate(_), .. } =
+            input
+        {
+            for partitions in self.running.read().iter().filter_map(|weak| weak.upgrade()) {
+                partitions.try_send_input(input.clone());
+            }
+        }
+    }
+}
+
+impl Leader {
+    pub(super) fn get_export_directory(&self) -> PathBuf {
+        self.relay.config.data_directory.join("exports")
+    }
+
+    /// Repeats the export until it is complete.
+    pub(super) async fn run_export(self: Arc<Self>, id: TakeoverId) {
+        tracing::info!(relay = %id.relay, "exporting the accounts of a relay that is taken over");
+        let mut last_reason = String::new();
+        loop {
+            let start_time = Instant::now();
+            let Err(error) = self.try_export(id).await else {
+                return tracing::info!(relay = %id.relay, duration = ?start_time.elapsed(), "the export is complete");
+            };
+            let reason = format!("{error:#}");
+            if std::mem::replace(&mut last_reason, reason.clone()) != reason {
+                tracing::warn!(relay = %id.relay, reason, "the export cannot continue yet");
+            }
+            let _ = self.report_progress(id, ExportProgress::Waiting(reason)).await;
+            sleep(start_time.elapsed().clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
+        }
+    }
+
+    async fn try_export(self: &Arc<Self>, id: TakeoverId) -> anyhow::Result<()> {
+        tokio::fs::create_dir_all(self.get_export_directory()).await?;
+        let directory = TempDir::new_in(self.get_export_directory())?;
+        let wait_for_full_disk = async {
+            while self.relay.has_disk_space.load(Relaxed) {
+                sleep(DISK_CHECK_INTERVAL).await;
+            }
+        };
+        let replica = tokio::select! {
+            replica = self.restore_replica(id, directory.path().to_owned()) => replica?,
+            () = wait_for_full_disk => bail!("the exporter's disk has no room for the store"),
+        };
+        let (partitions, mut tasks) = ExportPartitions::start(
+            self.clone(),
+            id,
+            replica.wait_for_term().await?.commit_queue(),
+        );
+        let result = tokio::select! {
+            result = self.drain_export(id, &partitions) => result,
+            error = replica.wait_for_failure() => Err(error.into()),
+            Some(Err(error)) = tasks.join_next() => Err(error.into()),
+        };
+        tasks.shutdown().await;
+        replica.shut_down().await;
+        result
+    }
+
+    async fn restore_replica(&self, id: TakeoverId, directory: PathBuf) -> anyhow::Result<Replica> {
+        let _guard = self.exports.restore_lock.lock().await;
+        let (relay, config) = (&self.relay, &self.relay.config);
+        let assignment = relay.directory.execute_request(ReadExport(id)).await?;
+        let (path, store_config) = (directory.clone(), config.storage.clone());
+        let open_database = move || Database::open(&path, &store_config);
+        let options = SourceOptions {
+            config: MirrorConfig::default(),
+            key: relay.key.clone(),
+            database: tokio::task::spawn_blocking(open_database).await??,
+            directory: relay.directory.clone(),
+            descriptors: relay.descriptors.clone(),
+            dial_policy: config.peers.to_dial_policy(),
+            own_address: config.peers.address.clone(),
+            blocklist: Vec::new(),
+        };
+        restore_export(options, &assignment).await?;
+        let options = ReplicaOptions {
+            data_directory: directory,
+            store: config.storage.clone(),
+            replication: None,
+            seed: relay.key.to_seed(),
+            source_address: None,
+            service_addresses: Vec::new(),
+        };
+        let replica = Replica::open_with_migrations(options, crate::relay::MIGRATIONS).await?;
+        if let Some(receipt) = &assignment.receipt {
+            ensure!(
+                vireo_lease::contains_receipt(&mut replica.database().reader(), receipt)?,
+                "the mirrors' copy is older than the relay's last receipt. If the relay's disk will \
+                 never return, run `vireo directory declare-lost --with-mirrors`"
+            );
+        }
+        Ok(replica)
+    }
+
+    async fn drain_export(
+        &self,
+        id: TakeoverId,
+        partitions: &Arc<ExportPartitions>,
+    ) -> anyhow::Result<()> {
+        let (host, directory) = (&**partitions, &self.relay.directory);
+        let start_time = Instant::now();
+        commit_departures(host, id.relay, directory).await?;
+        let scan_interval = (start_time.elapsed() * SCAN_PAUSE_FACTOR).max(MIN_SCAN_INTERVAL);
+        let account_count = host.collect_statistics().await?.account_count;
+        self.report_progress(id, ExportProgress::Exporting(account_count)).await?;
+        self.exports.running.write().retain(|weak| weak.strong_count() > 0);
+        self.exports.running.write().push(Arc::downgrade(partitions));
+        let (sender, mut counts) = watch::channel(account_count);
+        let report_counts = async {
+            while counts.changed().await.is_ok() {
+                let progress = ExportProgress::Exporting(*counts.borrow_and_update());
+                // The count only informs the federation's operator.
+                let _ = self.report_progress(id, progress).await;
+            }
+        };
+        // A recovery does not involve the exporter, which finds it only by comparing routes.
+        let find_recoveries = async {
+            loop {
+                sleep(scan_interval).await;
+                let _ = commit_departures(host, id.relay, directory).await;
+            }
+        };
+        let set_count = |count| {
+            sender.send_if_modified(|last| std::mem::replace(last, count) != count);
+        };
+        tokio::select! {
+            result = drain_all_accounts(host, set_count) => result?,
+            () = report_counts => unreachable!("the sender outlives the receiver"),
+            () = find_recoveries => {}
+        }
+        self.report_progress(id, ExportProgress::Complete).await
+    }
+
+    async fn report_progress(
+        &self,
+        id: TakeoverId,
+        progress: ExportProgress,
+    ) -> anyhow::Result<()> {
+        self.relay.directory.execute_request(ReportExport(id, progress)).await?;
+        Ok(())
+    }
+}
+
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_mins(5);
+const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The scans for recovered accounts take at most a twentieth of the time.
+const SCAN_PAUSE_FACTOR: u32 = 20;
+const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(5);

@@ -1,0 +1,47 @@
+# Takeover
+
+## Problem
+
+A mirror holds every confirmed commit of a relay, but only the relay could read it. When an operator vanished, the users waited a day
+for the lease, recovered with a new incarnation, and lost their unread messages, while their senders' messages stayed `overdue`.
+
+## Voiding an exporter's releases
+
+A release of the exporter must not commit once the relay has returned and accepted more messages, and a destination must learn that
+its import is void.
+
+| Option | Cost |
+|---|---|
+| An epoch in each release, as in the first model | A new signed format, a migration of stored imports, a second rule for discarding one, and a second value that must be read in one snapshot with the route |
+| Add the takeover's epoch to the register's fence epoch (chosen) | One more row read for each register operation |
+
+The register shows `max(stored, epoch << 32)`. A new epoch is then an `AbortMove` of every account, which the move protocol already
+tolerates at any time. The existing rules refuse the release, discard the import and end the returning relay's fences.
+
+## Finding the departures
+
+| Option | Cost |
+|---|---|
+| The directory keeps a list for each relay | A row for each moved account, kept for ever for a relay that never returns, and a protocol to page and acknowledge it |
+| The relay compares all its accounts with the directory (chosen) | One linearizable read for each page of accounts, after a takeover only |
+
+The exporter uses the same scan after a restart, and to find recoveries.
+
+## The exporter keeps no state
+
+Its disk can be rolled back like any other, so a stored export would need mirrors of its own. Instead each run restores the sealed
+log into a temporary store. Nothing that it sends waits for a sync. The price is a new restore after each restart of the exporter.
+
+It runs the relay's own partitions without a lease. A second implementation of the export was rejected, because it would have had to
+repeat the decision table for moves that were undecided when the relay vanished.
+
+## What the first model lacked
+
+- The sealed log can end with a commit that was never confirmed, and that the relay lacks when it returns, because the two may read
+  different mirrors. An exporter that commits a `Renew` or a `CommitMove` from that tail gives the relay a route that it has no record of.
+  The directory therefore turns those operations into reads, and the exporter drops the pending routes.
+- A relay that was only cut off still has a lease of up to a day when it starts again. Withholding new leases is not enough, so the
+  start also suspends the old one.
+- A sealed relay that is converted to a replication group no longer commits through its mirrors. The conversion ends its lease.
+- The exporter is usually the mirror too, so with a segment's key it could extend the log that the relay restores from. The relay now
+  checks each block's keyed hash, whose key is never deposited.

@@ -1,0 +1,285 @@
+//! The directory, the relays, the export and the network between them.
+
+use std::time::Duration;
+
+use rand_xoshiro::Xoshiro256PlusPlus;
+use vireo_core::{Config, Input, LookupResult, Output};
+use vireo_directory_core::{Caller, ConnectionId, Host, Leader, RequestError, Transaction};
+use vireo_protocol::takeover::{Takeover, TakeoverId};
+use vireo_protocol::{
+    AccountId, AccountRequest, CommittedRoute, FederationId, Message, PeerMessage, Register,
+    RegisterOperation, Route, Signed, Timestamp, Verified,
+};
+use vireo_state::MemoryState;
+
+use super::TakeoverCondition;
+use crate::fixtures::*;
+use crate::node::{Batch, Node};
+
+pub(super) const RELAY_COUNT: usize = 3;
+/// The index of the export among the nodes.
+pub(super) const EXPORT: usize = RELAY_COUNT;
+pub(super) const EXPORTER: usize = 1;
+pub(super) const SUBMIT_REQUEST_ID: u64 = 1;
+/// Only the last account is recovered, so the others must keep every message.
+pub(super) const ACCOUNT_COUNT: usize = 3;
+
+pub(super) struct World {
+    pub random: Xoshiro256PlusPlus,
+    pub time: Duration,
+    /// The relays, and then the export if one is running.
+    pub nodes: Vec<Node>,
+    /// Raised by each start of a node, which then ignores the answers to earlier requests.
+    pub terms: [u32; RELAY_COUNT + 1],
+    pub lease_ends: [Duration; RELAY_COUNT],
+    pub packets: Vec<Packet>,
+    /// Relay 0 does not renew its lease.
+    pub is_silent: bool,
+    pub is_sealed: bool,
+    pub is_suspended: bool,
+    /// The epoch of the mirror register as relay 0 last wrote it.
+    pub mirror_epoch: u64,
+    /// The takeover that the export belongs to, and the store that its mirror holds.
+    pub sealed_copy: Option<(TakeoverId, MemoryState)>,
+    pub departures: Vec<CommittedRoute>,
+    pub saved_messages: Vec<Message>,
+    pub key_count: u16,
+    without: Option<TakeoverCondition>,
+    leader: Leader,
+    directory_state: MemoryState,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Packet {
+    Message { source: usize, target: usize, message: PeerMessage },
+    Operation { node: usize, term: u32, export: Option<TakeoverId>, operation: RegisterOperation },
+    Answer { node: usize, term: u32, input: Input },
+}
+
+impl World {
+    /// Returns a federation whose accounts are all on relay 0.
+    pub fn new(random: Xoshiro256PlusPlus, without: Option<TakeoverCondition>) -> Self {
+        let config = vireo_directory_core::Config {
+            federation: FederationId([0; 32]),
+            delivery_window: Duration::from_hours(24),
+            lease_duration: Duration::from_secs(30),
+            open_admission: true,
+        };
+        let create_node =
+            |index| Node::new(Config::new(create_relay_id(index), config.delivery_window), 1, None);
+        let mut directory_state = MemoryState::default();
+        let mut world = Self {
+            random,
+            time: Duration::ZERO,
+            nodes: (0..RELAY_COUNT).map(create_node).collect(),
+            terms: Default::default(),
+            lease_ends: Default::default(),
+            packets: Vec::new(),
+            is_silent: false,
+            is_sealed: false,
+            is_suspended: false,
+            mirror_epoch: 0,
+            sealed_copy: None,
+            departures: Vec::new(),
+            saved_messages: Vec::new(),
+            key_count: 0,
+            without,
+            leader: Leader::new(config, 0, &mut directory_state).expect("the state is readable"),
+            directory_state,
+        };
+        world.append_segment(0);
+        world.advance_time();
+        for account in (0..ACCOUNT_COUNT).map(create_account_id) {
+            let placement = create_initial_placement(Route::new(account, create_relay_id(0)));
+            world.run_node(0, Some(Input::Place { request_id: 0, placement, settings: None }));
+        }
+        world.deliver_all_packets();
+        world
+    }
+
+    pub fn lacks(&self, condition: TakeoverCondition) -> bool {
+        self.without == Some(condition)
+    }
+
+    pub fn can_serve(&self, index: usize) -> bool {
+        index < RELAY_COUNT
+            && self.time < self.lease_ends[index]
+            && !(index == 0 && (self.is_sealed || self.is_suspended))
+    }
+
+    /// Handles `input`, polls, commits, and sends the outputs. A sealed relay commits nothing.
+    pub fn run_node(&mut self, index: usize, input: Option<Input>) {
+        if index >= self.nodes.len() || (index == 0 && self.is_sealed) {
+            return;
+        }
+        self.nodes[index].runtime.has_lease = self.can_serve(index);
+        let (node, term, mut batch) = (&mut self.nodes[index], self.terms[index], Batch::default());
+        (node.runtime.uptime, node.runtime.now) = (self.time, START_TIME + self.time);
+        input.inspect(|input| node.handle_input(input, &mut batch));
+        node.poll_partitions(&mut batch);
+        node.disk.sync();
+        for effect in batch.effects {
+            match (effect.output, effect.request) {
+                (Output::Send { peer, message }, _) => {
+                    let source = if index == EXPORT { EXPORTER } else { index };
+                    self.packets.push(Packet::Message {
+                        source,
+                        target: get_relay_index(peer),
+                        message,
+                    });
+                }
+                (Output::Directory(operation), _) => {
+                    let export =
+                        self.sealed_copy.as_ref().filter(|_| index == EXPORT).map(|copy| copy.0);
+                    self.packets.push(Packet::Operation { node: index, term, export, operation });
+                }
+                (Output::LookUp { lookup_id, account }, _) => {
+                    let result = LookupResult::Found(self.read_register(account).route);
+                    self.packets.push(Packet::Answer {
+                        node: index,
+                        term,
+                        input: Input::LookedUp { lookup_id, account, result },
+                    });
+                }
+                (
+                    Output::Reply { request_id: SUBMIT_REQUEST_ID, result: Ok(_) },
+                    Some((_, _, AccountRequest::Submit(submit))),
+                ) => self.saved_messages.push(submit.envelope.message),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn deliver_all_packets(&mut self) {
+        while !self.packets.is_empty() {
+            std::mem::take(&mut self.packets)
+                .into_iter()
+                .for_each(|packet| self.deliver_packet(packet));
+        }
+    }
+
+    pub fn deliver_packet(&mut self, packet: Packet) {
+        match packet {
+            Packet::Message { source, target, message } => {
+                let is_for_export =
+                    matches!(message, PeerMessage::Pull(_) | PeerMessage::RouteUpdate(_));
+                let input = Input::Peer { peer: create_relay_id(source), message };
+                if target == EXPORTER && is_for_export {
+                    self.run_node(EXPORT, Some(input.clone()));
+                }
+                let input = match input {
+                    // The relay's link layer passes an exporter's offer on as that of the home.
+                    Input::Peer { message: PeerMessage::OfferMove { route, current }, .. } => {
+                        Input::Peer {
+                            peer: current.home,
+                            message: PeerMessage::OfferMove { route, current },
+                        }
+                    }
+                    input => input,
+                };
+                self.run_node(target, Some(input));
+            }
+            Packet::Operation { node, term, export, operation } => {
+                if let Some(register) = self.apply_operation(node, export, operation) {
+                    let input =
+                        Input::Register { account: operation.account(), register: Some(register) };
+                    self.packets.push(Packet::Answer { node, term, input });
+                }
+            }
+            Packet::Answer { node, term, mut input } if term == self.terms[node] => {
+                if let Input::Register { register: Some(register), .. } = &mut input
+                    && register.route.home == create_relay_id(0)
+                    && (1..RELAY_COUNT).contains(&node)
+                {
+                    if self.lacks(TakeoverCondition::DiscardVoidImport) {
+                        register.fence_epoch &= u64::from(u32::MAX);
+                    } else if self.lacks(TakeoverCondition::RegisterSnapshot) {
+                        register.fence_epoch =
+                            register.fence_epoch.max(u64::from(self.read_takeover().epoch) << 32);
+                    }
+                }
+                self.run_node(node, Some(input));
+            }
+            Packet::Answer { .. } => {}
+        }
+    }
+
+    pub fn read_register(&mut self, account: AccountId) -> Register {
+        self.apply_operation(EXPORTER, None, RegisterOperation::Read(account))
+            .expect("the account is registered")
+    }
+
+    pub fn read_takeover(&mut self) -> Takeover {
+        self.run_transaction(|transaction| Ok(transaction.read_takeover(create_relay_id(0))?))
+            .expect("the state is readable")
+    }
+
+    /// Returns `None` if the directory refuses the request.
+    pub fn run_transaction<T>(
+        &mut self,
+        run: impl FnOnce(&mut Transaction) -> Result<T, RequestError>,
+    ) -> Option<T> {
+        let (state, host) = (&mut self.directory_state, DirectoryHost(self.time));
+        let result = run(&mut self.leader.begin_transaction(state, &host));
+        if result.is_ok() {
+            state.sync()
+        } else {
+            state.drop_unsynced_writes()
+        }
+        result.ok()
+    }
+
+    fn apply_operation(
+        &mut self,
+        node: usize,
+        export: Option<TakeoverId>,
+        mut operation: RegisterOperation,
+    ) -> Option<Register> {
+        if self.lacks(TakeoverCondition::ReleaseEpoch)
+            && let RegisterOperation::CommitMove { release, .. } = &mut operation
+            && let register = self.read_register(release.account)
+            && release.source != register.route.home
+        {
+            (release.record.source, release.record.fence_epoch) =
+                (register.get_source(), register.fence_epoch);
+        }
+        let is_unrestricted = self.lacks(TakeoverCondition::ExporterCommitsNoRoute)
+            && matches!(operation, RegisterOperation::Renew(_));
+        let caller = create_relay_id(node % RELAY_COUNT);
+        let mut results =
+            self.run_transaction(|transaction| match export.filter(|_| !is_unrestricted) {
+                Some(id) => transaction.apply_export_operations(
+                    create_relay_id(EXPORTER),
+                    id,
+                    vec![operation],
+                ),
+                None => transaction
+                    .apply_operations(caller, vec![Ok(Verified::assume(operation).into())]),
+            })?;
+        results.remove(0).ok()?
+    }
+}
+
+pub(super) fn create_caller(index: usize) -> Caller {
+    Caller { relay: create_relay_id(index), connection: ConnectionId(index as u64) }
+}
+
+struct DirectoryHost(Duration);
+
+impl Host for DirectoryHost {
+    fn read_term_clock(&self) -> Duration {
+        self.0
+    }
+
+    fn read_wall_clock(&self) -> Timestamp {
+        START_TIME + self.0
+    }
+
+    fn is_connection_open(&self, _: ConnectionId) -> bool {
+        true
+    }
+
+    fn sign_route(&self, route: Signed<Route>) -> CommittedRoute {
+        commit_route(route)
+    }
+}
