@@ -70,6 +70,11 @@ impl<'a> Checker<'a> {
                 EntryKind::Unknown { .. } => {
                     is_recovered(sender.account_index) || is_recovered(message.recipient_index)
                 }
+                EntryKind::RepairFailed { reason: RepairFailure::Unconfirmed, .. }
+                    if self.may_be_sent_twice(index) =>
+                {
+                    true
+                }
                 EntryKind::RepairFailed { reason: RepairFailure::NotStored, .. } => {
                     self.is_lost_by_restore(message)
                 }
@@ -85,6 +90,14 @@ impl<'a> Checker<'a> {
                 }),
                 _ => false,
             }
+    }
+
+    /// Returns whether a restore or a recovery can have put the message back into the outbox.
+    fn may_be_sent_twice(&self, index: usize) -> bool {
+        let message = &self.history.messages[index];
+        let sender = &self.history.devices[message.device_index];
+        sender.lost_periods.iter().any(|period| message.issued_at < period.start)
+            || self.history.accounts[sender.account_index].incarnation > 1
     }
 
     fn has_been_removed(&self, device_index: usize) -> bool {
@@ -150,6 +163,16 @@ impl<'a> Checker<'a> {
             }
             let failure = state.entries.iter().map(|entry| &entry.kind).find(|kind| matches!(kind, EntryKind::RepairFailed { key, .. } if self.is_key_of(*key, index)));
             let rule = match failure {
+                // An envelope that may repeat an earlier one is only for the devices that the sender knew.
+                None if !self.is_addressee(first, device_index)
+                    && self.may_be_sent_twice(index)
+                    && !state
+                        .entries
+                        .iter()
+                        .any(|entry| self.is_unreadable_entry(entry, index)) =>
+                {
+                    continue;
+                }
                 None => "every device",
                 Some(failure) if !self.has_cause(index, failure) => "failure has a cause",
                 Some(_) if !is_reported => "both sides",

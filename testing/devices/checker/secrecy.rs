@@ -83,7 +83,11 @@ impl Checker<'_> {
                     })
             })
         };
-        if is_resend && has_requested() && is_history() {
+        // A recovered home cannot tell a restored profile what it has already sent.
+        let sender = &self.history.devices[self.history.messages[index].device_index];
+        let is_undetectable = !sender.lost_periods.is_empty()
+            && self.history.accounts[sender.account_index].incarnation > 1;
+        if is_resend && !is_undetectable && has_requested() && is_history() {
             let origin = if device.is_linked { "linked" } else { "imported" };
             report.add_violation(
                 "no history",
