@@ -12,7 +12,8 @@ use vireo_protocol::{Receipt, Request, SecretKey};
 
 use crate::recovery::{assert_conversation_resumes, start_conversation};
 use crate::support::{
-    BINARY, RawSocket, TIMEOUT, TestAccount, TestFederation, run_cli, stop_node, wait_until,
+    BINARY, CliOutput, RawSocket, TIMEOUT, TestAccount, TestFederation, run_cli, stop_node,
+    wait_until,
 };
 
 #[tokio::test]
@@ -118,6 +119,8 @@ async fn mistyped_data_directory_is_named_and_leaves_the_data_usable() {
         detail.contains("mistyped: rollback detected") && !detail.contains("reset"),
         "{detail}"
     );
+    let detail = run_reset(&config_path, &[]).await.expect_error("accounts_remaining");
+    assert!(detail.contains(" 1 account") && detail.contains("mistyped"), "{detail}");
     node.start().unwrap();
     alice.deliver_text(alice.id, "still served").await;
 }
@@ -144,13 +147,11 @@ async fn erased_relay_is_refused_and_returns_to_service_through_reset_and_recove
     .await;
     let (alice, bob) = start_conversation(&federation).await;
     let node = federation.get_node(1);
-    let reset_arguments =
-        ["relay", "reset", "--yes", "--config", node.config_path.to_str().unwrap()];
-    run_cli(&reset_arguments, "").await.expect_error("relay_running");
+    run_reset(&node.config_path, &[]).await.expect_error("relay_running");
 
     let _erasure = federation.inject_relay_fault(Fault::DiskErase, 1).await;
     assert_start_is_refused(node).await;
-    let result = run_cli(&reset_arguments, "").await.expect_success().remove(0);
+    let result = reset_with_accounts(node).await;
     assert_eq!(result["decommissioned"], federation.get_relay(1).id.to_string());
     node.start().unwrap();
     node.wait_until_ready(TIMEOUT).await.unwrap();
@@ -197,8 +198,7 @@ async fn restored_group_serves_nothing_and_returns_to_service_through_reset_and_
     for node in &relay.nodes {
         node.kill().await.unwrap();
     }
-    let arguments = ["relay", "reset", "--yes", "--config", first.config_path.to_str().unwrap()];
-    let result = run_cli(&arguments, "").await.expect_success().remove(0);
+    let result = reset_with_accounts(first).await;
     first.start().unwrap();
     for node in others {
         fs::remove_dir_all(&node.data_directory).unwrap();
@@ -330,4 +330,15 @@ async fn count_renewals(federation: &TestFederation) -> f64 {
         count += node.fetch_metrics().await.unwrap().sum("vireo_directory_lease_renewals_total");
     }
     count
+}
+
+async fn run_reset(config_path: &Path, options: &[&str]) -> CliOutput {
+    let arguments = ["relay", "reset", "--yes", "--config", config_path.to_str().unwrap()];
+    run_cli(&[&arguments, options].concat(), "").await
+}
+
+/// Checks that the reset needs `--discard-accounts`, and returns its result.
+async fn reset_with_accounts(node: &Node) -> serde_json::Value {
+    run_reset(&node.config_path, &[]).await.expect_error("accounts_remaining");
+    run_reset(&node.config_path, &["--discard-accounts"]).await.expect_success().remove(0)
 }

@@ -94,11 +94,6 @@ pub fn check_owner(source: &mut impl RowSource, relay: RelayId) -> Result<(), Le
     }
 }
 
-/// Returns whether a relay has started on this store, and has not refused it as rolled back.
-pub fn has_usable_history(source: &mut impl RowSource) -> Result<bool, ReadError> {
-    Ok(HEAD.read(source)?.is_some() && EVIDENCE.read(source)?.is_none())
-}
-
 /// Returns the boots that this store has started after it was copied from the store that issued
 /// `evidence`. Once they are withdrawn at the directory, that store can serve again.
 pub fn list_forked_boots(

@@ -8,10 +8,9 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use vireo_config::{read_federation_file, read_key_file, write_key_file};
 use vireo_directory_client::{ClientOptions, DirectoryClient, DirectoryError};
-use vireo_protocol::directory::Consistency;
 use vireo_protocol::{ErrorCode, RelayId, SecretKey};
 use vireo_relay::RelayConfig;
-use vireo_replication::{Bootstrap, Replica, ReplicaOptions, request_bootstrap};
+use vireo_replication::{Bootstrap, request_bootstrap};
 
 use crate::error::CodedError;
 use crate::output::Output;
@@ -46,14 +45,10 @@ pub(super) async fn decommission_relay(options: Options, output: Output) -> Resu
 pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> {
     let config = RelayConfig::load(&options.config)?;
     let RelayConfig { key_file, data_directory, .. } = &config;
-    // The accounts of a store that is lost or rolled back have nothing left to lose.
-    if !options.discard_accounts
-        && !config.get_refusal_marker_path().exists()
-        && can_still_serve(&config).await?
-    {
+    let lock = lock_data_directory(data_directory)?;
+    if !options.discard_accounts {
         check_no_accounts(&config).await?;
     }
-    let lock = lock_data_directory(data_directory)?;
     let new_key_file = key_file.with_added_extension("new");
     if !new_key_file.exists() {
         write_key_file(&new_key_file, &SecretKey::generate())?;
@@ -86,7 +81,7 @@ pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> 
     )
 }
 
-/// Asks the directory, whose count does not depend on the state or the spelling of `data_directory`.
+/// Applies after a refused start too: a mistyped or unmounted `data_directory` looks like a lost one.
 async fn check_no_accounts(config: &RelayConfig) -> Result<()> {
     let account_count = match create_directory_client(config)?.count_accounts().await {
         Ok(0) => return Ok(()),
@@ -98,39 +93,12 @@ async fn check_no_accounts(config: &RelayConfig) -> Result<()> {
     };
     let detail = format!(
         "this relay is still the home of {account_count} account(s), which would lose their unread \
-         and unsent messages. Start the relay and run `vireo admin drain --wait`, or repeat this \
-         command with --discard-accounts"
+         and unsent messages. Start the relay and run `vireo admin drain --wait`. If it does not \
+         start, check that data_directory {} is spelled correctly, mounted and the newest copy. Only \
+         if its data is permanently lost or not needed, repeat this command with --discard-accounts",
+        config.data_directory.display()
     );
     Err(CodedError::new("accounts_remaining", detail).into())
-}
-
-async fn can_still_serve(config: &RelayConfig) -> Result<bool> {
-    drop(lock_data_directory(&config.data_directory)?);
-    let (directory, relay) =
-        (create_directory_client(config)?, read_key_file(&config.key_file)?.to_id());
-    let record = directory.read_mirror_register(relay, Consistency::Linearizable).await?;
-    let has_mirror = record.is_some_and(|(_, register)| !register.segments.is_empty());
-    Ok(has_mirror || has_usable_store(config).await?)
-}
-
-/// Returns false for a replicated relay, because one node need not know of its group's rollback.
-async fn has_usable_store(config: &RelayConfig) -> Result<bool> {
-    let has_files = config.data_directory.read_dir().is_ok_and(|mut files| files.next().is_some());
-    if config.replication.is_some() || !has_files {
-        return Ok(false);
-    }
-    let options = ReplicaOptions {
-        data_directory: config.data_directory.clone(),
-        store: config.storage.clone(),
-        replication: None,
-        seed: read_key_file(&config.key_file)?.to_seed(),
-        source_address: None,
-        service_addresses: Vec::new(),
-    };
-    let Ok(replica) = Replica::open(options).await else { return Ok(false) };
-    let result = vireo_lease::has_usable_history(&mut replica.database().reader());
-    replica.shut_down().await;
-    Ok(result.unwrap_or(false))
 }
 
 async fn decommission_key(config: &RelayConfig, successor: Option<RelayId>) -> Result<RelayId> {
