@@ -2,9 +2,13 @@
 
 use std::time::{Duration, Instant};
 
+use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::Fault;
+use vireo_protocol::AccountId;
+use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
+use vireo_transport::ProxyRules;
 
-use crate::support::TestFederation;
+use crate::support::{TestFederation, TunnelProxy, apply_timeout};
 
 async fn start_with_replicated_peer() -> TestFederation {
     TestFederation::start_with(2, |spec| {
@@ -83,4 +87,20 @@ async fn chunk_that_takes_longer_than_the_export_timeout_is_sent_once() {
 #[tokio::test]
 async fn account_moves_over_a_round_trip_of_two_seconds() {
     move_once(100_000, 10.0, Duration::from_secs(2)).await;
+}
+
+#[tokio::test]
+async fn device_lookup_that_takes_longer_than_the_idle_timeout_completes_on_one_connection() {
+    let federation =
+        TestFederation::start_with(1, |spec| spec.cluster.directory_voter_count = 1).await;
+    let proxy = TunnelProxy::start(32_000, Duration::ZERO).await;
+    let directory = DirectoryClient::with_proxy(
+        federation.cluster().federation().clone(),
+        ClientOptions::default(),
+        ProxyRules::new(&proxy.url, ""),
+    );
+    let accounts = [AccountId([1; 32]); MAX_LOOKUP_ACCOUNTS];
+    let routes = apply_timeout(directory.look_up_routes(&accounts, |_| false)).await.unwrap();
+    assert_eq!(routes, vec![None; accounts.len()]);
+    assert_eq!(proxy.list_targets().len(), 1);
 }

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::bytes::BytesMut;
 use tokio_util::codec::{Encoder, FramedRead};
 use vireo_directory_core::Caller;
@@ -30,6 +31,8 @@ struct Limits {
     connection_count: usize,
     /// After this time the node closes a connection. A client that is still active reconnects.
     connection_lifetime: Duration,
+    /// The node closes a connection that has had no request or response in progress for this long.
+    idle_timeout: Option<Duration>,
     /// Requests of all connections whose response is being computed or written.
     total_request_count: usize,
     /// The node stops reading a connection that has this many unanswered requests.
@@ -106,6 +109,7 @@ async fn serve_connection(
     let mut requests = JoinSet::new();
     loop {
         let has_capacity = requests.len() < class.limits.connection_request_count;
+        let idle_timer = OptionFuture::from(class.limits.idle_timeout.map(sleep));
         let (request_id, result, _permit) = tokio::select! {
             arrival = monitor.wait_for_arrival(frames.next()), if has_capacity => {
                 let Arrival::Complete(frame) = arrival else {
@@ -133,6 +137,7 @@ async fn serve_connection(
             }
             Some(response) = requests.join_next() => response?,
             Ok(()) = status.changed() => (UNSOLICITED_REQUEST_ID, get_status(), None),
+            Some(()) = idle_timer, if requests.is_empty() => return Ok(()),
         };
         write_response(&mut writer, request_id, result).await?;
     }
@@ -160,6 +165,7 @@ async fn write_response(
 const RELAY_LIMITS: Limits = Limits {
     connection_count: 12_288,
     connection_lifetime: Duration::MAX,
+    idle_timeout: None,
     total_request_count: 8192,
     connection_request_count: 64,
     request_bytes: MAX_FRAME_BYTES,
@@ -167,7 +173,9 @@ const RELAY_LIMITS: Limits = Limits {
 /// Devices use the directory only when their home is unreachable. The largest lookup fits.
 const DEVICE_LIMITS: Limits = Limits {
     connection_count: 4096,
-    connection_lifetime: Duration::from_secs(15),
+    // The largest lookup and its response take about 3 minutes at 32 kbit/s.
+    connection_lifetime: Duration::from_mins(5),
+    idle_timeout: Some(Duration::from_secs(15)),
     total_request_count: 256,
     connection_request_count: 4,
     request_bytes: 65 * 1024,

@@ -6,3 +6,4 @@ mod fixture;
 mod membership;
 mod migrations;
 mod peers;
+mod slow_paths;
