@@ -116,7 +116,7 @@ function describeMove({ progress, timeline_bytes }) {
   if (progress.claiming) return "waiting for the previous home's acknowledgement or lease";
   if (!progress.copying) return "waiting for the directory";
   const { source_reachable, copied_bytes, estimated_bytes } = progress.copying;
-  if (!source_reachable) return "the previous home is unreachable";
+  if (!source_reachable) return "no link between this relay and the previous home; see the peer's last error";
   return `copied ${formatBytes(copied_bytes)} of ${formatBytes(estimated_bytes)}`;
 }
 
