@@ -23,16 +23,19 @@ pub struct Key<T> {
 impl<T> Key<T> {
     /// Starts a key with a prefix of [`relay`](crate::prefixes::relay) or
     /// [`directory`](crate::prefixes::directory).
+    #[inline]
     pub const fn new(prefix: Prefix) -> Self {
         Self::from_keyspace(prefix.keyspace).join(prefix.bytes)
     }
 
     /// Starts a key with a prefix of [`slot`](crate::prefixes::slot).
+    #[inline]
     pub const fn for_slot(slot: u8, prefix: Prefix) -> Self {
         Self::from_keyspace(prefix.keyspace).join(&[slot]).join(prefix.bytes)
     }
 
     /// Starts a key in `table` of the account copy `storage_id`.
+    #[inline]
     pub const fn for_account(storage_id: [u8; 8], table: AccountTable) -> Self {
         Self::from_keyspace(table.keyspace()).join(&storage_id).join(&[table as u8])
     }

@@ -53,8 +53,10 @@ impl Session {
     pub(crate) fn poll_action(&self) -> Action {
         let mut queue = self.queue.lock();
         if !queue.output.is_empty() {
-            // Taking the output frees capacity and can leave a further action.
-            self.changed.notify_one();
+            // Taking the output can free capacity or leave a further action.
+            if !queue.has_capacity() || queue.is_behind() {
+                self.changed.notify_one();
+            }
             return Action::Write(std::mem::take(&mut queue.output));
         }
         if queue.is_closed {
@@ -82,9 +84,7 @@ impl Session {
 
     /// Waits until the subscription has an entry to read or the session is closed.
     pub(crate) async fn wait_for_entry(&self) {
-        let is_ready = |queue: &SendQueue| {
-            queue.is_closed || queue.subscription.as_ref().is_some_and(Subscription::is_behind)
-        };
+        let is_ready = |queue: &SendQueue| queue.is_closed || queue.is_behind();
         while !is_ready(&self.queue.lock()) {
             self.wait_for_change().await;
         }
@@ -100,8 +100,7 @@ impl Session {
 
     /// Returns whether the connection may take another request.
     pub(crate) fn has_capacity(&self) -> bool {
-        let queue = self.queue.lock();
-        !queue.is_closed && queue.reserved_bytes + queue.output.len() < MAX_IN_FLIGHT_BYTES
+        self.queue.lock().has_capacity()
     }
 
     /// Accounts for a request in flight until [`Self::send_response`] releases it.
@@ -232,6 +231,14 @@ impl Subscription {
 }
 
 impl SendQueue {
+    fn has_capacity(&self) -> bool {
+        !self.is_closed && self.reserved_bytes + self.output.len() < MAX_IN_FLIGHT_BYTES
+    }
+
+    fn is_behind(&self) -> bool {
+        self.subscription.as_ref().is_some_and(Subscription::is_behind)
+    }
+
     fn append_page(&mut self, request: PageRequest, result: Result<TimelinePage, ApiError>) {
         let Some(subscription) = &mut self.subscription else { return };
         subscription.is_reading = false;

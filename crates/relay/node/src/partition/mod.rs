@@ -42,6 +42,7 @@ pub(crate) async fn run_partition(
         host: LeaderHost(leader.clone()),
         writer,
         started_at: Instant::now(),
+        next_closing_check_at: Duration::ZERO,
         replies: PendingRequests::default(),
         admin_replies: PendingRequests::default(),
         held_outputs: HeldOutputs::default(),
@@ -67,6 +68,8 @@ struct Runner {
     host: LeaderHost,
     writer: Writer,
     started_at: Instant,
+    /// The uptime until which an open relay does not read its directory record again.
+    next_closing_check_at: Duration,
     /// The unanswered requests, each with whether its device waits for the answer.
     replies: PendingRequests<(Reply, bool)>,
     admin_replies: PendingRequests<AdminReply>,
@@ -88,13 +91,20 @@ impl Runner {
         let inputs = verify_batch(relay.federation, inputs, &|route| {
             relay.routes.get_route(route.account) == Some(*route)
         });
+        let uptime = self.started_at.elapsed();
+        let mut is_draining = relay.is_draining.load(Relaxed);
+        if is_draining || uptime >= self.next_closing_check_at {
+            is_draining = relay.is_closing();
+            self.next_closing_check_at =
+                if is_draining { uptime } else { uptime + CLOSING_CHECK_INTERVAL };
+        }
         let runtime = RuntimeStatus {
             now: Timestamp::now(),
-            uptime: self.started_at.elapsed(),
+            uptime,
             is_clock_trusted: relay.lease.is_clock_synchronized(),
             has_lease: relay.lease.is_valid(),
             has_disk_space: relay.has_disk_space.load(Relaxed),
-            is_draining: relay.is_closing(),
+            is_draining,
             has_waiting_inputs,
         };
         batch.had_lease = runtime.has_lease;
@@ -197,3 +207,6 @@ impl Runner {
         );
     }
 }
+
+/// The record is behind a lock that all partitions share, and the change feed lags by more.
+const CLOSING_CHECK_INTERVAL: Duration = Duration::from_millis(100);
