@@ -185,6 +185,25 @@ async fn running_relays_deliver_without_the_directory_and_a_starting_relay_waits
 }
 
 #[tokio::test]
+async fn mirrored_relays_deliver_without_the_directory_and_resume_after_a_restart_without_it() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    alice.deliver_text(bob.id, "caches the route").await;
+    federation.cluster().wait_until_mirrored().await.unwrap();
+    let outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    alice.deliver_text(bob.id, "during the outage").await;
+
+    let kill = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    federation.remove_fault(kill).await.unwrap();
+    tokio::join!(alice.deliver_text(bob.id, "queued"), async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert!(!federation.get_node(1).is_ready().await);
+        federation.remove_fault(outage).await.unwrap();
+    });
+    assert_eq!(bob.read_texts().await, ["caches the route", "during the outage", "queued"]);
+}
+
+#[tokio::test]
 async fn device_finds_the_new_home_when_the_former_one_refuses_it_without_a_redirect() {
     // The relay of `other` has the key of relay 0, and knows nothing of the account.
     let start_federation = |relay_count| {
@@ -230,7 +249,13 @@ impl User<'_> {
             self.run_command(&["send", &recipient.id, text, "--wait"]).await["status"],
             "delivered"
         );
-        assert_eq!(recipient.run_command(&["timeline"]).await["text"], text);
+        assert_eq!(recipient.read_timeline().await.last().unwrap()["text"], text);
+    }
+
+    /// Omits control entries, such as the offer of resends that follows a recovery.
+    async fn read_timeline(&self) -> Vec<Value> {
+        let output = self.federation.run_user_command(self.name, &["timeline"]).await;
+        output.expect_success().into_iter().filter(|entry| entry["kind"] != "control").collect()
     }
 
     async fn get_status(&self, message: &Value) -> Value {
@@ -258,8 +283,7 @@ pub(crate) async fn start_conversation(federation: &TestFederation) -> (User<'_>
 pub(crate) async fn assert_conversation_resumes<'a>(sender: &User<'a>, recovered: &User<'a>) {
     sender.deliver_text(recovered, "after the recovery").await;
     recovered.deliver_text(sender, "reply").await;
-    let entries =
-        recovered.federation.run_user_command(recovered.name, &["timeline"]).await.expect_success();
+    let entries = recovered.read_timeline().await;
     let new_entries = entries.iter().filter(|entry| entry["incarnation"] == 2);
     let kinds: Vec<_> = new_entries
         .map(|entry| (entry["position"].as_u64().unwrap(), entry["kind"].as_str().unwrap()))

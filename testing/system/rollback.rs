@@ -215,7 +215,15 @@ async fn restored_group_serves_nothing_and_returns_to_service_through_reset_and_
 
 #[tokio::test]
 async fn second_copy_stops_and_the_first_keeps_serving() {
-    let federation = TestFederation::start_without_mirrors(2).await;
+    assert_second_copy_stops(TestFederation::start_without_mirrors(2).await).await;
+}
+
+#[tokio::test]
+async fn second_copy_of_a_mirrored_relay_stops_and_the_first_keeps_serving() {
+    assert_second_copy_stops(TestFederation::start(2).await).await;
+}
+
+async fn assert_second_copy_stops(federation: TestFederation) {
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
     let (config_path, _ports) = create_exact_copy(&federation, federation.get_node(1)).await;
 
@@ -248,7 +256,15 @@ async fn original_stops_if_its_copy_renews_first_at_a_new_directory_leader() {
 
 #[tokio::test]
 async fn receipt_from_a_device_stops_the_relay_permanently_only_if_the_relay_signed_it() {
-    let federation = TestFederation::start_without_mirrors(1).await;
+    assert_own_receipt_stops_relay(TestFederation::start_without_mirrors(1).await).await;
+}
+
+#[tokio::test]
+async fn receipt_that_no_mirror_contains_stops_a_mirrored_relay_permanently() {
+    assert_own_receipt_stops_relay(TestFederation::start(1).await).await;
+}
+
+async fn assert_own_receipt_stops_relay(federation: TestFederation) {
     let (relay, node) = (federation.get_relay(0), federation.get_node(0));
     let alice = federation.create_account(0).await;
     let present_receipt = async |key: &SecretKey| {

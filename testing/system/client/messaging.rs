@@ -164,10 +164,15 @@ async fn conversations_resume_after_recovery_from_an_unreachable_home() {
     assert_eq!(route.unwrap().incarnation, 2);
     assert_conversation(&alice, &bob, "after").await;
     assert_conversation(&carol.unwrap(), &alice, "from a new device").await;
-    assert!(matches!(
-        read_entries(&bob).await[..],
-        [EntryKind::Message { .. }, EntryKind::Reset, EntryKind::Message { .. }, ..]
-    ));
+    let mut entries = read_entries(&bob).await;
+    entries.retain(|entry| *entry != EntryKind::Control);
+    assert!(
+        matches!(
+            entries[..],
+            [EntryKind::Message { .. }, EntryKind::Reset, EntryKind::Message { .. }]
+        ),
+        "{entries:?}"
+    );
 
     federation.remove_fault(outage).await.unwrap();
     federation.get_node(1).wait_until_ready(TIMEOUT).await.unwrap();
