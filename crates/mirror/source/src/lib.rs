@@ -108,9 +108,9 @@ pub enum SourceError {
     #[error("the relay is decommissioned")]
     Decommissioned,
     #[error(
-        "the data directory is empty, old or damaged, and cannot be restored: {0}. If the newest \
-         data directory exists, run the relay from that one. Otherwise run `vireo relay reset`, \
-         and tell the users to run `vireo account recover` (see docs/recovery.md)"
+        "the data directory is empty, old or damaged, and cannot be restored: {0}. Check that \
+         data_directory is spelled correctly, mounted and the newest copy. Only if the newest data \
+         is permanently lost, follow docs/recovery.md"
     )]
     Unrestorable(String),
     #[error(transparent)]

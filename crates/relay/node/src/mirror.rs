@@ -1,6 +1,5 @@
 //! The relay as the source of its own mirrors, and as a mirror of other relays.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -16,7 +15,7 @@ use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 use vireo_protocol::{ApiError, ErrorCode, Receipt, SecretKey, Signed};
 use vireo_replication::{ExternalLog, Replica, ReplicaOptions, ReplicationError};
 use vireo_state::Migration;
-use vireo_storage::{CommitQueue, Database, StoreError, remove_durably};
+use vireo_storage::{CommitQueue, Database, StoreError};
 
 use crate::api::Problem;
 use crate::{Relay, RelayConfig};
@@ -53,12 +52,6 @@ pub(crate) async fn open_replica(
 }
 
 impl RelayConfig {
-    /// Returns the path of a file that exists while the last start has found that neither the data
-    /// directory nor a mirror has the relay's current data.
-    pub fn get_refusal_marker_path(&self) -> PathBuf {
-        self.data_directory.join("start-refused")
-    }
-
     fn is_mirrored(&self) -> bool {
         self.mirror.enabled && self.replication.is_none()
     }
@@ -108,11 +101,6 @@ impl Relay {
         if let Some((source, log)) = self.mirroring.source.as_ref().zip(log) {
             let result =
                 source.run(&MirroredRelay { relay: &self, log: &log }, log.stop_token()).await;
-            if let Err(error @ (SourceError::Rollback(_) | SourceError::Unrestorable(_))) = &result
-            {
-                // Without the marker, `vireo relay reset` only needs one more option.
-                let _ = std::fs::write(self.config.get_refusal_marker_path(), error.to_string());
-            }
             result.map_err(|error| self.convert_source_error(error))?;
             // No seal can stop a group, so it needs a lease that was granted outside a takeover.
             self.lease.end_lease();
@@ -154,7 +142,6 @@ struct MirroredRelay<'a> {
 
 impl SourceNode for MirroredRelay<'_> {
     fn prepare_start(&self) -> anyhow::Result<()> {
-        remove_durably(&self.relay.config.get_refusal_marker_path())?;
         vireo_lease::check_owner(&mut self.relay.replica.database().reader(), self.relay.id)?;
         match self.relay.lease.load_stored_state() {
             // A restore may replace the store. Otherwise the lease refuses it later.
