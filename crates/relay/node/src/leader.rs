@@ -181,9 +181,7 @@ pub(crate) async fn sum_statistics(
 ) -> Result<Statistics, ApiError> {
     let mut total = Statistics::default();
     for response in try_join_all(queries).await? {
-        let AdminResponse::Statistics(statistics) = response else {
-            unreachable!("the query asks for statistics")
-        };
+        let statistics = response.into_statistics()?;
         total.account_count += statistics.account_count;
         total.pending_message_count += statistics.pending_message_count;
         total.loaded_flow_count += statistics.loaded_flow_count;

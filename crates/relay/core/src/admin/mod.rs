@@ -3,6 +3,7 @@
 mod answer;
 
 use serde::{Deserialize, Serialize};
+use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{
     AccountId, Blob, FlowId, MessageKey, MessageStatus, PlacementStatus, RelayId, Route, Signed,
     StandbyPreferences,
@@ -97,6 +98,32 @@ pub enum AdminResponse {
         /// Its flow, if it is unresolved and among the sender's first [`MAX_ADMIN_ROWS`] such flows.
         flow: Option<QueuedFlow>,
     },
+}
+
+impl AdminResponse {
+    /// Returns the content of `Statistics`.
+    pub fn into_statistics(self) -> Result<Statistics, UnexpectedResponse> {
+        match self {
+            Self::Statistics(statistics) => Ok(statistics),
+            _ => Err(UnexpectedResponse { expected: "Statistics" }),
+        }
+    }
+
+    /// Returns the content of `Accounts`.
+    pub fn into_accounts(self) -> Result<Vec<AccountSummary>, UnexpectedResponse> {
+        match self {
+            Self::Accounts(accounts) => Ok(accounts),
+            _ => Err(UnexpectedResponse { expected: "Accounts" }),
+        }
+    }
+
+    /// Returns the flows and the cursor of `Queue`.
+    pub fn into_queue(self) -> Result<(Vec<QueuedFlow>, Option<Blob>), UnexpectedResponse> {
+        match self {
+            Self::Queue { flows, cursor } => Ok((flows, cursor)),
+            _ => Err(UnexpectedResponse { expected: "Queue" }),
+        }
+    }
 }
 
 /// The totals of a partition.

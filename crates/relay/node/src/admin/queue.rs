@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vireo_core::{AdminQuery, AdminResponse, QueuedFlow};
+use vireo_core::{AdminQuery, QueuedFlow};
 use vireo_protocol::{ApiError, Blob, RelayId, Timestamp};
 
 use crate::admin::{Backend, LinkStatus};
@@ -100,10 +100,7 @@ pub(crate) async fn visit_flows(
         (0..backend.partition_count()).map(|index| (index, Blob::default())).collect();
     while let Some((index, cursor)) = cursors.pop_front() {
         let page_query = AdminQuery::ListQueue { peer: query.peer, cursor };
-        let AdminResponse::Queue { flows, cursor } = backend.run_query(index, page_query).await?
-        else {
-            unreachable!("ListQueue is answered with Queue");
-        };
+        let (flows, cursor) = backend.run_query(index, page_query).await?.into_queue()?;
         for flow in flows {
             if remaining_count == 0 {
                 return Ok(true);

@@ -105,7 +105,11 @@ async fn locate_message(
 
 async fn list_moves(backend: BackendState) -> JsonResult<Vec<AccountSummary>> {
     let responses = backend.query_all_partitions(AdminQuery::ListMoves).await?;
-    Ok(Json(responses.into_iter().flat_map(extract_accounts).collect()))
+    let mut accounts = Vec::new();
+    for response in responses {
+        accounts.extend(response.into_accounts().map_err(ApiError::from)?);
+    }
+    Ok(Json(accounts))
 }
 
 async fn list_accounts(
@@ -115,7 +119,9 @@ async fn list_accounts(
     let mut accounts = Vec::new();
     for index in 0..backend.partition_count() {
         let query = AdminQuery::ListAccounts { after, limit: MAX_ADMIN_ROWS - accounts.len() };
-        accounts.extend(extract_accounts(backend.run_query(index, query).await?));
+        accounts.extend(
+            backend.run_query(index, query).await?.into_accounts().map_err(ApiError::from)?,
+        );
         if accounts.len() >= MAX_ADMIN_ROWS {
             break;
         }
@@ -128,7 +134,7 @@ async fn get_account(
     Path(account): Path<AccountId>,
 ) -> JsonResult<AccountSummary> {
     let response = backend.query_account(account, AdminQuery::GetAccount(account)).await?;
-    extract_accounts(response).pop().map(Json).ok_or_else(|| {
+    response.into_accounts().map_err(ApiError::from)?.pop().map(Json).ok_or_else(|| {
         let detail = format!("this relay has no record of {account}");
         ApiError::new(ErrorCode::AccountNotFound, detail).into()
     })
@@ -149,13 +155,6 @@ async fn discard_entries(
         return Err(ApiError::new(ErrorCode::NotFound, detail).into());
     };
     Ok(Json(entry_count))
-}
-
-fn extract_accounts(response: AdminResponse) -> Vec<AccountSummary> {
-    let AdminResponse::Accounts(accounts) = response else {
-        unreachable!("a query for accounts is answered with Accounts");
-    };
-    accounts
 }
 
 async fn list_invites(backend: BackendState) -> JsonResult<Vec<Invite>> {

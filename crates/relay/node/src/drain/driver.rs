@@ -4,9 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use vireo_core::{
-    AccountState, AccountSummary, AdminQuery, AdminResponse, MAX_ADMIN_ROWS, Statistics,
-};
+use vireo_core::{AccountState, AccountSummary, AdminQuery, MAX_ADMIN_ROWS, Statistics};
 use vireo_protocol::{AccountId, RelayId};
 
 use crate::drain::scheduler::{Assignment, Destinations, PartitionScheduler};
@@ -168,9 +166,12 @@ async fn query_accounts(
     index: usize,
     query: AdminQuery,
 ) -> Vec<AccountSummary> {
-    match host.query_partition(index, query).await {
-        Ok(AdminResponse::Accounts(accounts)) => accounts,
-        Ok(_) => unreachable!("queries of accounts are answered with Accounts"),
+    match host
+        .query_partition(index, query)
+        .await
+        .and_then(|response| Ok(response.into_accounts()?))
+    {
+        Ok(accounts) => accounts,
         Err(error) => {
             tracing::debug!(%error, partition_index = index, "a query of the drain failed");
             Vec::new()

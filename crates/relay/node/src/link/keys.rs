@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use vireo_core::Input;
 use vireo_protocol::{
-    AccountResponse, ApiError, ErrorCode, KeyBundle, KeyQuery, LinkFrame, RelayId, Verify,
+    ApiError, ErrorCode, KeyBundle, KeyQuery, LinkFrame, RelayId, Response, Verify,
 };
 use vireo_reliability::PendingRequests;
 
@@ -70,10 +70,8 @@ impl Leader {
         self.send_request(reply, |request_id| Input::GetKeys { request_id, query });
         let leader = self.clone();
         self.spawn_task(async move {
-            let result = response.await.map(|response| match response {
-                AccountResponse::Keys(bundle) => bundle,
-                _ => unreachable!("a key query is answered with keys"),
-            });
+            let result =
+                response.await.and_then(|response| Ok(Response::Account(response).into_keys()?));
             leader.send_frame(peer, LinkFrame::KeyResponse(link_request_id, result));
             drop(permit);
         });

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use futures_util::future::try_join_all;
-use vireo_core::{AdminQuery, AdminResponse, Input, MAX_ADMIN_ROWS};
+use vireo_core::{AdminQuery, Input, MAX_ADMIN_ROWS};
 use vireo_directory_client::DirectoryClient;
 use vireo_protocol::directory::Consistency;
 use vireo_protocol::{CommittedRoute, RelayId};
@@ -45,9 +45,7 @@ async fn scan_partition(
     let (mut after, mut departed_count, mut sent_routes) = (None, 0, Vec::new());
     loop {
         let query = AdminQuery::ListAccounts { after, limit: MAX_ADMIN_ROWS };
-        let AdminResponse::Accounts(mut page) = host.query_partition(index, query).await? else {
-            unreachable!("the query asks for accounts")
-        };
+        let mut page = host.query_partition(index, query).await?.into_accounts()?;
         let Some(last_account) = page.last().map(|summary| summary.account) else {
             return Ok(departed_count);
         };
