@@ -71,6 +71,7 @@ async fn drain_passes_over_a_destination_whose_peer_port_is_closed() {
     federation.create_account(1).await.deliver_text(alice.id, "opens the link").await;
     federation.get_node(0).run_admin_command(&["drain"]).await.unwrap();
     wait_for_log_text(&federation, 1, "peers.address is unreachable").await;
+    wait_for_log_text(&federation, 0, "the directory cannot reach its peer port").await;
     wait_until(async || federation.look_up_route(bob.id).await.unwrap().home == open).await;
     assert_ne!(federation.look_up_route(alice.id).await.unwrap().home, closed);
 }

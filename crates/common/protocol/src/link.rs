@@ -43,4 +43,20 @@ pub enum LinkFrame {
     },
     /// Refuses a `FailoverHello`, because this node is the one that has the current connection.
     AlreadyConnected,
+    /// Tells the operator of the other side why an `OfferMove` starts no move.
+    OfferRefused(OfferRefusal),
+}
+
+/// Why a relay accepts no offered account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum OfferRefusal {
+    #[error("its [admission] section or peers.blocklist excludes the account's home")]
+    NotAdmitted,
+    #[error("it is draining or closing")]
+    Closing,
+    #[error("its disk is nearly full")]
+    DiskFull,
+    #[error("the directory cannot reach its peer port")]
+    PeerPortUnreachable,
 }

@@ -175,6 +175,7 @@ fn add_link_frames(vectors: &mut Vectors, records: &Records) {
         LinkFrame::Pong,
         LinkFrame::FailoverHello { protocol_versions: vec![PROTOCOL_VERSION] },
         LinkFrame::AlreadyConnected,
+        LinkFrame::OfferRefused(OfferRefusal::PeerPortUnreachable),
     ];
     frames.iter().for_each(|frame| vectors.add_value("LinkFrame", frame));
 }

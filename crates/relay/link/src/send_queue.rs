@@ -65,7 +65,7 @@ pub(crate) fn estimate_frame_bytes(frame: &LinkFrame) -> u64 {
         LinkFrame::Message(message) => {
             MESSAGE_HEADER_BYTES + message.get_credit_bytes() + get_chunk_bytes(message)
         }
-        LinkFrame::KeyRequest(..) | LinkFrame::KeyResponse(..) => {
+        LinkFrame::KeyRequest(..) | LinkFrame::KeyResponse(..) | LinkFrame::OfferRefused(_) => {
             encode(frame).len().max(MESSAGE_HEADER_BYTES)
         }
         _ => 0,

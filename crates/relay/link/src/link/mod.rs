@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use vireo_core::{LinkState, TrafficClass};
 use vireo_protocol::{
-    ApiError, FlowOperation, KeyBundle, KeyQuery, LinkFrame, PeerMessage, Receipt, RelayId, Signed,
+    ApiError, FlowOperation, KeyBundle, KeyQuery, LinkFrame, OfferRefusal, PeerMessage, Receipt,
+    RelayId, Signed,
 };
 
 use self::dial::DialState;
@@ -68,6 +69,8 @@ pub enum Incoming {
     KeyRequest(u64, KeyQuery),
     /// The answer to a `KeyRequest` frame.
     KeyResponse(u64, Result<KeyBundle, ApiError>),
+    /// Why the peer has refused an offered account.
+    OfferRefused(OfferRefusal),
     /// A receipt that the peer got from this relay earlier. It exposes a rollback.
     OwnReceipt(Signed<Receipt>),
 }
@@ -225,6 +228,7 @@ impl Link {
             }
             LinkFrame::KeyRequest(id, query) => return Ok(Some(Incoming::KeyRequest(id, query))),
             LinkFrame::KeyResponse(id, keys) => return Ok(Some(Incoming::KeyResponse(id, keys))),
+            LinkFrame::OfferRefused(cause) => return Ok(Some(Incoming::OfferRefused(cause))),
             LinkFrame::Receipt(_) if self.peer == self.local => {}
             LinkFrame::Receipt(receipt) if receipt.relay == self.peer => {
                 self.peer_receipt = Some(receipt)

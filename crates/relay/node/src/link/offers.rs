@@ -1,9 +1,10 @@
 //! The admission of the accounts that a peer offers.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use vireo_core::Input;
-use vireo_protocol::{PeerMessage, RelayId};
+use vireo_protocol::{LinkFrame, OfferRefusal, PeerMessage, RelayId};
 
 use super::Permit;
 use crate::Leader;
@@ -21,10 +22,19 @@ impl Leader {
     ) {
         let PeerMessage::OfferMove { current, .. } = &message else { return };
         let home = current.home;
+        let report_refusal = |cause| self.send_frame(peer, LinkFrame::OfferRefused(cause));
         if !self.relay.config.admission.admits_drain_from(home)
             || self.relay.config.peers.blocklist.contains(&home)
         {
-            return;
+            return report_refusal(OfferRefusal::NotAdmitted);
+        }
+        // The partition refuses for these causes, unless the move has already started.
+        if self.relay.is_closing() {
+            report_refusal(OfferRefusal::Closing);
+        } else if !self.relay.has_disk_space.load(Relaxed) {
+            report_refusal(OfferRefusal::DiskFull);
+        } else if self.links.reachability.has_failure() {
+            report_refusal(OfferRefusal::PeerPortUnreachable);
         }
         let leader = self.clone();
         self.spawn_task(async move {

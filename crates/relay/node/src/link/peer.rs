@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use vireo_core::{Input, LinkState, TrafficClass};
 use vireo_link::{ConnectionId, Link, LinkEvent, Origin, PeerViolation};
-use vireo_protocol::RelayId;
+use vireo_protocol::{OfferRefusal, RelayId};
 
 use super::channel::Channel;
 use super::connection::{Connection, Signals};
@@ -31,6 +31,7 @@ struct Driver {
     /// Those of the link's current connection.
     signals: Option<Arc<Signals>>,
     last_error: Option<LinkError>,
+    refusal_logged_at: Option<Instant>,
 }
 
 impl Peer {
@@ -41,7 +42,12 @@ impl Peer {
             read_limits: ReadLimits::new(),
             key_requests: KeyRequests::default(),
             created_at: Instant::now(),
-            driver: Mutex::new(Driver { link, signals: None, last_error: None }),
+            driver: Mutex::new(Driver {
+                link,
+                signals: None,
+                last_error: None,
+                refusal_logged_at: None,
+            }),
         }
     }
 
@@ -125,6 +131,14 @@ impl Peer {
         }
     }
 
+    pub(super) fn log_offer_refusal(&self, cause: OfferRefusal) {
+        let logged_at = &mut self.driver.lock().refusal_logged_at;
+        if logged_at.is_none_or(|time| time.elapsed() >= REFUSAL_LOG_INTERVAL) {
+            *logged_at = Some(Instant::now());
+            tracing::warn!(peer = %self.id, "the peer refuses offered accounts: {cause}");
+        }
+    }
+
     pub(super) fn describe_last_error(&self) -> Option<String> {
         self.driver.lock().last_error.as_ref().map(LinkError::to_string)
     }
@@ -172,3 +186,5 @@ impl Driver {
         }
     }
 }
+
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_mins(1);

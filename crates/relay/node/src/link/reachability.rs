@@ -26,6 +26,13 @@ struct State {
     waiting_accounts: HashSet<AccountId>,
 }
 
+impl ReachabilityCache {
+    /// Returns whether the last probe has failed. Starts none.
+    pub(super) fn has_failure(&self) -> bool {
+        matches!(self.0.lock().result, Some((Reachability::Unreachable { .. }, _)))
+    }
+}
+
 impl Leader {
     /// Implements [`vireo_core::Host::check_reachability`].
     pub(crate) fn check_reachability(self: &Arc<Self>, account: AccountId) -> Reachability {
