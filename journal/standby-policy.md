@@ -35,6 +35,12 @@ The directory commits a hop only from a closing relay to an open one, and never 
 - `relay reset` gives a relay a new key without the federation's operator, so the successor inherits the state.
 - A drain that its own operator can undo could move no account with a policy, so there is none. `--cancel` stops the moves, and the federation's operator can reopen the relay.
 
+## A refused hop
+
+At first the directory ignored a hop that failed these conditions, and left it to the source to abort. 4,000 simulator seeds passed, but 4 of 40,000 did not:
+the source was destroyed before it aborted. The destination then kept an import that might still commit, which blocked the account's recovery there for ever.
+A refusal now raises the fence epoch. That also ends the fence at once instead of after 20 s, and replaced a 1 s delay before closing that had only made the case rarer.
+
 ## Offers
 
 The first design let a draining home answer any pull with a valid signature, as it did for standby routes. But the first hop publishes the signature for any

@@ -32,6 +32,19 @@ async fn accounts_spread_over_admitting_destinations_and_outlive_the_source() {
 }
 
 #[tokio::test]
+async fn destination_starts_its_own_drain_while_accounts_arrive() {
+    let federation = TestFederation::start(4).await;
+    let (contact, accounts) = create_accounts(&federation, 60, &[2, 3]).await;
+    run_drain(&federation, &["--rate", "30"]).await.expect_success();
+    federation.wait_for_rule(2, "moved_in").await;
+    for node in [2, 0].map(|relay_index| federation.get_node(relay_index)) {
+        node.run_admin_command(&["drain", "--wait"]).await.unwrap();
+    }
+    assert_eq!(count_accounts(&federation, 3).await, 60);
+    assert_state_has_moved(&contact, &accounts).await;
+}
+
+#[tokio::test]
 async fn decommission_and_reset_refuse_while_accounts_remain() {
     let federation = TestFederation::start(2).await;
     let (contact, accounts) = create_accounts(&federation, 3, &[]).await;

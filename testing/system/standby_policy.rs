@@ -135,9 +135,14 @@ async fn invite_only_relay_accepts_offers_only_from_a_closing_home() {
     let mut closing_home = RawPeer::replace_relay(&federation, 1, 2).await;
     let options = ClientOptions { key: federation.get_relay(1).key.clone(), ..Default::default() };
     DirectoryClient::new(federation.client.info().clone(), options).close_relay().await.unwrap();
-    closing_home.send_message(first_offer).await;
-    closing_home.send_message(second_offer).await;
-    assert!(matches!(closing_home.read_message().await, PeerMessage::Pull(_)));
+    // The second pull repeats the first, after the relay has had time to handle the foreign offer.
+    for offer in [second_offer, first_offer] {
+        closing_home.send_message(offer).await;
+        let PeerMessage::Pull(pull) = closing_home.read_message().await else {
+            panic!("expected a pull")
+        };
+        assert_eq!(pull.route.account, accounts[1].id);
+    }
     let moves = federation.get_node(2).run_admin_command(&["moves"]).await.unwrap();
     assert_eq!(Vec::from_iter(moves.iter().map(|line| &line["account"])), [&json!(accounts[1].id)]);
 }

@@ -30,6 +30,7 @@ pub fn apply_register_operation(
     };
     let is_home = caller == current.route.home;
     let value = (current.route.rank(), current.fence_epoch);
+    let void_release = || Register { fence_epoch: current.fence_epoch + 1, ..*current };
     match *operation {
         RegisterOperation::Read(_) | RegisterOperation::Create(_) => None,
         RegisterOperation::CommitMove { route, release } => {
@@ -43,11 +44,13 @@ pub fn apply_register_operation(
             let is_standby_allowed = conditions.is_home_closing
                 && !conditions.is_caller_closing
                 && current.claim.is_none();
-            (is_valid && (!route.standby || is_standby_allowed)).then(|| create_register(route))
+            // A refusal voids the release, so that the caller need not wait for the home to abort.
+            let is_refused = route.standby && !is_standby_allowed;
+            is_valid.then(|| if is_refused { void_release() } else { create_register(route) })
         }
-        RegisterOperation::AbortMove { rank, fence_epoch, .. } => (is_home
-            && (rank, fence_epoch) == value)
-            .then(|| Register { fence_epoch: fence_epoch + 1, ..*current }),
+        RegisterOperation::AbortMove { rank, fence_epoch, .. } => {
+            (is_home && (rank, fence_epoch) == value).then(void_release)
+        }
         RegisterOperation::Renew(route) => {
             (is_home && *route == current.route.move_to(caller)).then(|| create_register(route))
         }

@@ -96,7 +96,9 @@ impl Transaction<'_> {
         };
         // A claim is counted when it is stored, because a stored claim must be able to commit.
         let is_arrival = match *operation {
-            RegisterOperation::Create(_) | RegisterOperation::CommitMove { .. } => true,
+            RegisterOperation::Create(_) | RegisterOperation::CommitMove { .. } => {
+                register.route.home == caller
+            }
             RegisterOperation::Claim(claim) => {
                 current.is_some_and(|current| current.claim != Some(claim))
             }

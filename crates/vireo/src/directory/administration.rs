@@ -7,6 +7,7 @@ use serde_json::json;
 use vireo_config::{read_key_file, write_federation_file};
 use vireo_directory::DirectoryConfig;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
+use vireo_protocol::directory::Admission;
 use vireo_protocol::{FederationInfo, RelayId};
 use vireo_replication::NotReady;
 
@@ -60,9 +61,17 @@ impl Administrator {
                 .descriptor
                 .map(|descriptor| descriptor.record.client_urls)
                 .unwrap_or_default();
-            let admission = format!("{:?}", record.admission).to_lowercase();
+            let admission = match record.admission {
+                Admission::Admitted if record.is_closing => "closing".to_owned(),
+                admission => format!("{admission:?}").to_lowercase(),
+            };
             self.output.print_result(
-                &json!({ "relay": record.relay, "admission": record.admission, "urls": urls }),
+                &json!({
+                    "relay": record.relay,
+                    "admission": record.admission,
+                    "closing": record.is_closing,
+                    "urls": urls,
+                }),
                 format_args!(
                     "{}  {admission:<14}  {}",
                     record.relay,

@@ -29,7 +29,7 @@ pub(crate) enum Command {
     Status(NodeOption),
     /// List the federation's relays
     Relays(NodeOption),
-    /// Admit a relay to the federation
+    /// Admit a relay to the federation, or reopen one that a drain has closed
     Admit(RelayOption),
     /// Withdraw a relay's admission, so that it gets no further lease
     Revoke(RelayOption),

@@ -225,6 +225,15 @@ impl State {
                     next,
                     &self.registers.closing_relays,
                 )?;
+                if let (RegisterOperation::CommitMove { release, .. }, Some(next)) =
+                    (operation, next)
+                {
+                    ensure!(
+                        (next.route.rank(), next.fence_epoch) > (release.rank, release.fence_epoch),
+                        Liveness,
+                        "only the source can decide {operation:?}"
+                    );
+                }
                 let transition =
                     previous.zip(next).filter(|(previous, next)| previous.route != next.route);
                 self.hop_count +=

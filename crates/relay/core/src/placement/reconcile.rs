@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use vireo_protocol::{
-    ApiError, CommittedRoute, ErrorCode, PeerMessage, Register, RegisterOperation, Route, RouteRank,
+    ApiError, CommittedRoute, ErrorCode, PeerMessage, Register, RegisterOperation, Release, Route,
+    RouteRank,
 };
 
 use super::PlacementHandler;
@@ -256,6 +257,12 @@ impl PlacementHandler<'_> {
         {
             // The directory commits no standby route to a closing relay.
             self.fail_placement(entry, &create_draining_error());
+        } else if requested.standby
+            && matches!(pending.stage, Stage::Imported(release) if is_void(&release, register))
+        {
+            // The directory may refuse every attempt, so only a new offer starts another.
+            self.transaction.record_rule(Rule::ImportDiscarded);
+            self.fail_placement(entry, &create_conflict_error(&requested, current));
         } else if is_predecessor {
             // Both stages can still be aborted, and have not involved the current home.
             let is_starting =
@@ -315,9 +322,7 @@ impl PlacementHandler<'_> {
                 pending.stage = Stage::Claim(Some(home));
                 self.send_operation(RegisterOperation::Claim(pending.route));
             }
-            Stage::Imported(release)
-                if rank == release.rank && register.fence_epoch > release.fence_epoch =>
-            {
+            Stage::Imported(release) if is_void(&release, register) => {
                 self.reset_import(pending, Rule::ImportDiscarded)
             }
             _ => {}
@@ -332,6 +337,10 @@ impl PlacementHandler<'_> {
         self.discard_import(pending.storage.take());
         pending.stage = Stage::Copy;
     }
+}
+
+fn is_void(release: &Release, register: &Register) -> bool {
+    register.route.rank() == release.rank && register.fence_epoch > release.fence_epoch
 }
 
 /// Returns the lowest rank of a route that `route` can follow.

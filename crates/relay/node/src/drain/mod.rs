@@ -185,13 +185,13 @@ pub(crate) async fn drain_all_accounts(
 async fn register_closing(host: &impl DrainHost) {
     let mut is_registered = false;
     loop {
-        sleep(CLOSING_DELAY).await;
         if !is_registered || host.list_destinations().is_none() {
             let result = host.close_relay().await;
             is_registered = result
                 .inspect_err(|error| tracing::warn!(%error, "the drain waits for the directory"))
                 .is_ok();
         }
+        sleep(REGISTRATION_INTERVAL).await;
     }
 }
 
@@ -250,8 +250,7 @@ async fn commit_writes(writer: &mut Writer) -> Result<(), ApiError> {
 }
 
 const SETTINGS: Key<Settings> = Key::new(prefixes::relay::DRAIN_SETTINGS);
-/// Lets other drains finish their moves to this relay, which the directory would then refuse.
-const CLOSING_DELAY: Duration = Duration::from_secs(1);
+const REGISTRATION_INTERVAL: Duration = Duration::from_secs(1);
 const STEPS_PER_REPORT: usize = 25;
 /// About the duration of one small move in a data center.
 const STEP_INTERVAL: Duration = Duration::from_millis(40);
