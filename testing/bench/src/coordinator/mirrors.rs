@@ -106,18 +106,18 @@ impl<'a> MirrorTracker<'a> {
         }
     }
 
-    /// Returns the other nodes that mirror the relays on `node_indices`, if each relay has one.
+    /// Returns the mirrors of the relays on `node_indices`, if all are complete and on other nodes.
     async fn find_other_copies(&self, node_indices: &[usize]) -> Option<Vec<usize>> {
         let sources =
             node_indices.iter().filter(|&&index| self.source_indices.contains(&Some(index)));
         let statuses = join_all(sources.map(|&index| self.fetch_status(index))).await;
         let list_copies = |status: Option<SourceStatus>| {
-            let mut nodes =
-                self.list_mirror_nodes(&status.filter(|status| status.state == "protected")?);
-            nodes.retain(|index| !node_indices.contains(index));
-            Some(nodes).filter(|nodes| !nodes.is_empty())
+            Some(self.list_mirror_nodes(&status.filter(|status| status.state == "protected")?))
         };
-        Some(statuses.into_iter().map(list_copies).collect::<Option<Vec<_>>>()?.concat())
+        let mirror_indices =
+            statuses.into_iter().map(list_copies).collect::<Option<Vec<_>>>()?.concat();
+        // Any one of several mirrors may be the only one that has synced the latest commits.
+        mirror_indices.iter().all(|index| !node_indices.contains(index)).then_some(mirror_indices)
     }
 
     fn can_lose_data(&self, node_indices: &[usize], mirror_indices: &[usize]) -> bool {
