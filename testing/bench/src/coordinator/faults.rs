@@ -88,6 +88,9 @@ impl FaultRunner<'_> {
             FaultKind::Decommission => self.list_targets(fault).await?,
             _ => node_indices.iter().copied().map(Target::Node).collect(),
         };
+        let is_permanent = fault.entry.kind.destroys_relay();
+        let _locks =
+            if is_permanent { Vec::new() } else { mirrors.lock_targets(&node_indices).await };
         if snapshot_age.is_some() {
             let pause = testbed.inject_fault(Fault::DiskSnapshot { snapshot_id }, &targets).await?;
             testbed.remove_fault(pause).await?;
@@ -95,7 +98,7 @@ impl FaultRunner<'_> {
         let wait_for_start = async {
             clock.sleep_until(fault.start).await;
             match fault.entry.kind.deletes_data() {
-                true => Some(mirrors.wait_for_other_copies(&node_indices).await),
+                true => Some(mirrors.wait_for_other_copies(&node_indices, is_permanent).await),
                 false => None,
             }
         };
@@ -112,7 +115,7 @@ impl FaultRunner<'_> {
         drain_ended.run_until_cancelled(clock.sleep_until(fault.end + delay)).await;
         testbed.remove_fault(active).await?;
         report.removed_at_s = Some(to_seconds(clock.now()));
-        if let Some(loss) = loss.filter(|_| !fault.entry.kind.destroys_relay()) {
+        if let Some(loss) = loss.filter(|_| !is_permanent) {
             let restored = drain_ended.run_until_cancelled(loss.wait_until_restored()).await;
             report.restored_at_s = restored.map(|()| to_seconds(clock.now()));
         }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::Deserialize;
+use tokio::sync::{RwLock, RwLockReadGuard};
 use tokio::time::sleep;
 use vireo_cluster::{Cluster, Node};
 use vireo_protocol::mirror::MirrorKind;
@@ -24,6 +25,8 @@ pub struct MirrorTracker<'a> {
     source_indices: Vec<Option<usize>>,
     /// By node, its roles in the existing [`DataLoss`] values.
     roles: Mutex<Vec<LossRoles>>,
+    /// By node, a lock that each fault shares from the choice of that node until its end.
+    target_locks: Vec<RwLock<()>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -63,7 +66,8 @@ impl<'a> MirrorTracker<'a> {
             node_index.filter(|_| workload.get_mirror_count(index) > 0)
         });
         let roles = Mutex::new(vec![LossRoles::default(); nodes.len()]);
-        Self { source_indices: source_indices.collect(), roles, nodes }
+        let target_locks = nodes.iter().map(|_| RwLock::new(())).collect();
+        Self { source_indices: source_indices.collect(), roles, target_locks, nodes }
     }
 
     /// Waits until `relay` reports its mirrors, and returns the nodes of those that `fault` targets.
@@ -92,11 +96,24 @@ impl<'a> MirrorTracker<'a> {
         }
     }
 
-    /// Waits until the mirrored data on `node_indices` has a complete copy on other nodes.
-    pub async fn wait_for_other_copies<'b>(&'b self, node_indices: &'b [usize]) -> DataLoss<'b> {
+    /// Postpones the destruction of `node_indices` until the result is dropped.
+    pub async fn lock_targets(&self, node_indices: &[usize]) -> Vec<RwLockReadGuard<'_, ()>> {
+        join_all(node_indices.iter().map(|&index| self.target_locks[index].read())).await
+    }
+
+    /// Waits until the mirrored data on `node_indices` has a complete copy on other nodes and, if
+    /// the loss `is_permanent`, until no other fault needs those nodes.
+    pub async fn wait_for_other_copies<'b>(
+        &'b self,
+        node_indices: &'b [usize],
+        is_permanent: bool,
+    ) -> DataLoss<'b> {
+        let is_locked =
+            |&index: &usize| is_permanent && self.target_locks[index].try_write().is_err();
         loop {
             if let Some(mirror_indices) = self.find_other_copies(node_indices).await
                 && self.can_lose_data(node_indices, &mirror_indices)
+                && !node_indices.iter().any(is_locked)
             {
                 let loss = DataLoss { tracker: self, node_indices, mirror_indices };
                 loss.change_roles(1);
