@@ -415,3 +415,18 @@ async fn run_command(node: &Node, arguments: &[&str]) -> crate::support::CliOutp
     let prefix = ["admin", "--config", node.config_path.to_str().unwrap(), "replication"];
     run_cli(&[&prefix, arguments].concat(), "").await
 }
+
+#[tokio::test]
+async fn directory_node_that_starts_alone_reports_that_it_has_no_quorum() {
+    let federation = TestFederation::start(0).await;
+    let nodes = federation.cluster().directory_nodes();
+    for node in nodes {
+        node.kill().await.unwrap();
+    }
+    nodes[0].start().unwrap();
+    wait_until(async || nodes[0].fetch_metrics().await.is_ok()).await;
+    let arguments = ["directory", "status", "--config", nodes[0].config_path.to_str().unwrap()];
+    run_cli(&arguments, "").await.expect_error("no_quorum");
+    nodes.iter().for_each(|node| node.start().unwrap());
+    wait_until(async || run_cli(&arguments, "").await.is_success).await;
+}

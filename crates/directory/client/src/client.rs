@@ -114,6 +114,11 @@ impl DirectoryClient {
         self.execute_request(GetStatus).await
     }
 
+    /// Returns the last status that any node has sent, even one that has not caught up.
+    pub fn get_last_status(&self) -> Option<NodeStatus> {
+        self.pool.get_last_status()
+    }
+
     /// Returns the current route of `account`, with verified signatures.
     pub async fn look_up_route(
         &self,

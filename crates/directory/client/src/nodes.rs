@@ -43,6 +43,10 @@ impl NodePool {
         self.topology.lock().last_error.clone()
     }
 
+    pub(crate) fn get_last_status(&self) -> Option<NodeStatus> {
+        self.topology.lock().last_status.clone()
+    }
+
     /// Repeats `request` until a node answers it with anything but `unavailable`.
     pub(crate) async fn execute_request(
         self: &Arc<Self>,

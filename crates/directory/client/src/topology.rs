@@ -15,6 +15,8 @@ pub(crate) struct Topology {
     pub nodes: BTreeMap<String, Node>,
     pub last_probe_time: Option<Instant>,
     pub last_error: Option<String>,
+    /// The newest status of any node, ready or not.
+    pub last_status: Option<NodeStatus>,
     members: Vec<String>,
     /// The term and address of the newest known leader, unless a call to it has failed since.
     leader: Option<(u64, String)>,
@@ -84,6 +86,7 @@ impl Topology {
         status: &NodeStatus,
         round_trip: Option<Duration>,
     ) {
+        self.last_status = Some(status.clone());
         if let Some(node) = self.nodes.get_mut(address) {
             node.change_sequence = status.change_sequence;
             node.is_lagging = status.change_sequence < self.expected_sequence;

@@ -33,7 +33,10 @@ impl Administrator {
     }
 
     pub async fn print_status(&self) -> Result<()> {
-        let status = self.client.get_status().await?;
+        // Without a quorum no node catches up after its start, and the call times out.
+        let status = self.client.get_status().await.or_else(|error| {
+            self.client.get_last_status().filter(|status| status.leader.is_none()).ok_or(error)
+        })?;
         self.output.print_note(format_args!(
             "{}, term {}",
             self.client.get_federation().id,
