@@ -120,6 +120,83 @@ fn queues_of_unreachable_peers_are_polled_at_a_bounded_rate_until_they_return() 
 }
 
 #[test]
+fn moves_back_off_while_their_source_is_gone_and_resume_after_a_restart() {
+    const MOVE_COUNT: usize = 100;
+    let [source, destination] = [0, 1].map(create_relay_id);
+    let mut node = Node::new(Config::new(destination, WEEK), 1, None);
+    let place_account = |node: &mut Node, index: usize| {
+        let route = Route::new(AccountId([index as u8; 32]), source).move_to(destination);
+        let input = Input::Place { request_id: 0, placement: create_move(route), settings: None };
+        let mut batch = Batch::default();
+        node.handle_input(&input, &mut batch);
+        assert!(!batch.effects.iter().any(|effect| matches!(effect.output, Output::Reply { .. })));
+    };
+    // Returns the numbers of directory operations, pulls and replies.
+    let run_for = |node: &mut Node, second_count: usize| {
+        let mut counts = [0; 3];
+        for _ in 0..second_count {
+            node.runtime.uptime += SECOND;
+            node.runtime.now = START_TIME + node.runtime.uptime;
+            let mut batch = Batch::default();
+            while node.poll_partitions(&mut batch).is_zero() {}
+            while let Some(effect) = batch.effects.pop() {
+                match effect.output {
+                    Output::Directory(operation) => {
+                        counts[0] += 1;
+                        let account = operation.account();
+                        let route = commit_route(sign_record(Route::new(account, source)));
+                        let register = Some(Register::new(route));
+                        node.handle_input(&Input::Register { account, register }, &mut batch);
+                    }
+                    Output::Send { .. } => counts[1] += 1,
+                    Output::Reply { .. } => counts[2] += 1,
+                    _ => {}
+                }
+            }
+        }
+        counts
+    };
+    (0..MOVE_COUNT).for_each(|index| place_account(&mut node, index));
+    run_for(&mut node, 120);
+    let [operation_count, pull_count, _] = run_for(&mut node, 600);
+    assert_eq!((operation_count, pull_count), (20 * MOVE_COUNT, 20 * 32));
+
+    place_account(&mut node, 0);
+    assert_eq!(run_for(&mut node, 1)[2], 1, "a device gets its progress after a second");
+    run_for(&mut node, 5);
+    node.disk.sync();
+    node.restart_process(1);
+    let [operation_count, pull_count, _] = run_for(&mut node, 31);
+    assert!(operation_count >= MOVE_COUNT && pull_count >= 32);
+}
+
+#[test]
+fn lookup_that_always_outlasts_its_timeout_still_routes_the_message() {
+    let mut relay = ScriptedRelay::new(WEEK, 1, 1);
+    let (sender, recipient) = (create_account_id(0), create_remote_account(0));
+    let flow = FlowId { sender, device: create_device_id(0), recipient };
+    let envelope = create_envelope(flow, MessageKey::new(START_TIME, [0; 10]), 0);
+    let request = AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1 });
+    let submit = Input::Request { request_id: 0, account: sender, device: flow.device, request };
+    let result = LookupResult::Found(relay.get_remote_route(recipient));
+    let (node, mut batch) = (&mut relay.node, Batch::default());
+    let mut inputs = VecDeque::from([(0, submit)]);
+    for second in 0..45 {
+        node.runtime.uptime += SECOND;
+        while inputs.front().is_some_and(|(due_second, _)| *due_second == second) {
+            node.handle_input(&inputs.pop_front().unwrap().1, &mut batch);
+        }
+        while node.poll_partitions(&mut batch).is_zero() {}
+        for effect in batch.effects.drain(..) {
+            if let Output::LookUp { lookup_id, account } = effect.output {
+                inputs.push_back((second + 25, Input::LookedUp { lookup_id, account, result }));
+            }
+        }
+    }
+    assert_ne!(batch.rule_counts[Rule::Transmitted as usize], 0);
+}
+
+#[test]
 fn untrusted_clock_does_not_delay_a_retirement() {
     let mut relay = ScriptedRelay::new(DAY, 1, 1);
     (relay.node.runtime.now, relay.node.runtime.is_clock_trusted) = (START_TIME + WEEK, false);

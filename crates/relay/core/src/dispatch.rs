@@ -276,6 +276,12 @@ fn handle_timer(
                 handler.retry_placement(entry)
             })
         }
+        TimerKind::ResumePlacement => {
+            transfers.with_placement(transaction, timer.account, |handler, mut entry| {
+                handler.resume_placement(&mut entry);
+                Ok(())
+            })
+        }
         TimerKind::Delete => delete_copy(transaction, timer, &progress),
     }
 }

@@ -33,6 +33,8 @@ pub(crate) enum TimerKind {
     Delete = 5,
     /// Expires or cancels the overdue messages of one flow.
     FlowExpiry = 6,
+    /// Arms `RetryPlacement` again for a move whose source is silent.
+    ResumePlacement = 7,
 }
 
 impl TimerKind {
@@ -41,7 +43,7 @@ impl TimerKind {
 
     /// Returns whether the timer needs a trusted clock and a lease. The others only continue work.
     fn is_deadline(self) -> bool {
-        matches!(self, Self::Expiry | Self::FlowExpiry | Self::Collect | Self::Trim)
+        !matches!(self, Self::Resume | Self::RetryPlacement | Self::Delete)
     }
 }
 

@@ -70,7 +70,7 @@ impl Transaction<'_> {
         let entry = self.read_entry(account)?;
         let may_be_committed =
             entry.pending.as_ref().is_some_and(|pending| pending.stage != Stage::Copy);
-        let (rule, presence) = match (entry.get_active_hosting(), entry.tombstone) {
+        let (rule, state) = match (entry.get_active_hosting(), entry.tombstone) {
             (Some(hosting), _) if self.runtime.has_lease => {
                 return Ok(HostingState::Active(hosting));
             }
@@ -82,7 +82,7 @@ impl Transaction<'_> {
             (None, None) => (Rule::AccountUnknown, HostingState::Unknown),
         };
         self.record_rule(rule);
-        Ok(presence)
+        Ok(state)
     }
 
     /// Returns the copy that is neither fenced nor claimed, for work that no request waits for.

@@ -80,6 +80,16 @@ impl PlacementHandler<'_> {
         self.repeat_pull();
     }
 
+    /// Returns whether the account's import gets no reply, or waits behind imports that get none.
+    pub(super) fn is_import_stalled(&self) -> bool {
+        let is_stalled = |import: &Import| import.repeat_count >= STALLED_PULL_COUNT;
+        let imports = &self.transfers.imports;
+        match &self.import {
+            Some(import) => is_stalled(import),
+            None => imports.len() >= MAX_IMPORTS && imports.values().all(is_stalled),
+        }
+    }
+
     pub(super) fn discard_import(&mut self, storage: Option<StorageId>) {
         self.import = None;
         if let Some(storage) = storage {
@@ -234,3 +244,5 @@ const MAX_IMPORTS: usize = 32;
 const MAX_IMPORT_BYTES: u64 = 64 << 30;
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PULL_INTERVAL: Duration = Duration::from_secs(8);
+/// About a minute of unanswered pulls, which outlasts the fence at a running source.
+const STALLED_PULL_COUNT: u32 = 12;

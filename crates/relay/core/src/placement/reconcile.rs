@@ -121,9 +121,40 @@ impl PlacementHandler<'_> {
         self.send_pending_operation(&entry);
         self.repeat_pull();
         entry.retry_at = None;
-        self.save_entry(&mut entry);
+        if self.can_suspend_placement(&entry) {
+            self.suspend_placement(&entry);
+        } else {
+            self.save_entry(&mut entry);
+        }
         self.answer_waiters(&entry, true);
         Ok(())
+    }
+
+    /// Returns whether the account waits only for a silent source, and no device waits for it.
+    fn can_suspend_placement(&self, entry: &AccountEntry) -> bool {
+        entry.hosting.is_none()
+            && entry.pending.as_ref().is_some_and(|pending| pending.stage == Stage::Copy)
+            && self.waiters.is_empty()
+            && self.transaction.runtime.is_clock_trusted
+            && self.is_import_stalled()
+    }
+
+    fn suspend_placement(&mut self, entry: &AccountEntry) {
+        // An account's timers of one interval have the same key, so they cannot accumulate.
+        let (account, now) = (self.account, self.transaction.runtime.now);
+        let phase_ms = (now.0 + u64::from(account.0[1]) * SUSPENSION_MS / 256) % SUSPENSION_MS;
+        let due_at = now + Duration::from_millis(SUSPENSION_MS - phase_ms);
+        let (kind, storage) = (TimerKind::ResumePlacement, StorageId::default());
+        let timer = Timer { kind, due_at, account, storage };
+        self.transaction.write_timer(timer, &TimerProgress::default());
+        self.transaction.write_row(&build_entry_key(account), entry);
+    }
+
+    /// Arms the `RetryPlacement` timer of a suspended placement.
+    pub fn resume_placement(&mut self, entry: &mut AccountEntry) {
+        if entry.pending.is_some() && entry.retry_at.is_none() {
+            self.save_entry(entry);
+        }
     }
 
     /// Stores `entry`, with a `RetryPlacement` timer for as long as it waits for the register.
@@ -368,3 +399,5 @@ fn is_unconfirmed(pending: &PendingRoute) -> bool {
 
 /// After a move that timed out, the account stays active this long, which bounds delivery delay.
 const FENCE_COOLDOWN: Duration = Duration::from_secs(30);
+/// The interval between the retries of a suspended placement.
+const SUSPENSION_MS: u64 = 30_000;

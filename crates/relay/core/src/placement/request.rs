@@ -157,6 +157,7 @@ impl PlacementHandler<'_> {
         placement: &Placement,
         settings: Option<&AccountSettings>,
     ) -> Result {
+        self.resume_placement(entry);
         let route = placement.route;
         let is_renewal = is_renewal(entry, &route);
         // Only a copy can be aborted: in every other stage the directory may commit the route.
