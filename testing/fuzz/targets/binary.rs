@@ -12,6 +12,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check_round_trip::<RelayFrame>(bytes);
     check_round_trip::<directory::Request>(bytes);
     check_round_trip::<directory::Response>(bytes);
+    check_round_trip::<mirror::MirrorRequest>(bytes);
+    check_round_trip::<mirror::MirrorResponse>(bytes);
     match check_round_trip::<LinkFrame>(bytes) {
         Some(LinkFrame::Message(message)) => drop(verify_value(message)),
         Some(LinkFrame::Receipt(receipt)) => drop(verify_value(receipt)),

@@ -45,6 +45,27 @@ async fn damaged_log_manifest_and_block_are_repaired_from_the_mirror() {
 }
 
 #[tokio::test]
+async fn damaged_block_that_stops_a_backfill_is_repaired_from_the_previous_mirror() {
+    let federation = TestFederation::start(3).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    messages.save_messages(1, 20_000).await;
+    let pattern = messages.texts.last().unwrap().as_bytes()[100..200].to_vec();
+    messages.assert_complete().await;
+    find_mirror(&federation).await;
+    stop_node(node).await;
+    assert!(flip_bit_in_pattern(&node.data_directory.join("tables-0"), &pattern).unwrap() > 0);
+    node.start().unwrap();
+
+    let partition =
+        federation.inject_relay_fault(Fault::MirrorPartition, find_mirror(&federation).await).await;
+    wait_until(async || fetch_status(node).await.unwrap().is_damaged).await;
+    federation.remove_fault(partition).await.unwrap();
+    wait_until(async || !fetch_status(node).await.unwrap().is_damaged).await;
+    messages.assert_complete().await;
+    find_mirror(&federation).await;
+}
+
+#[tokio::test]
 async fn mirror_files_hold_no_readable_id_key_or_message() {
     let federation = TestFederation::start(2).await;
     let mut messages = MessageLog::create(&federation).await;

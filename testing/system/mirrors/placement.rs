@@ -1,8 +1,12 @@
 //! Standalone mirrors and quotas.
 
 use std::fs;
+use std::net::SocketAddr;
+use std::time::Duration;
 
-use tokio::process::Command;
+use tokio::io::{AsyncReadExt, copy};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::{Child, Command};
 use toml::toml;
 use vireo_cluster::PortReservation;
 use vireo_faults::Fault;
@@ -14,8 +18,55 @@ use crate::support::{BINARY, TestFederation, run_cli, wait_until};
 #[tokio::test]
 async fn relay_prefers_its_standalone_mirror() {
     let federation = TestFederation::start(2).await;
-    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let mut messages = MessageLog::create(&federation).await;
     let port = PortReservation::bind(0).unwrap();
+    let _mirror = start_standalone_mirror(&federation, &port, port.address()).await;
+    wait_until(async || list_block_files(federation.get_node(1)).is_empty()).await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn commit_that_takes_seconds_on_a_slow_link_causes_no_switch() {
+    let federation = TestFederation::start(1).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let (port, listener) =
+        (PortReservation::bind(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(forward_slowly(listener, port.address()));
+    let _mirror = start_standalone_mirror(&federation, &port, address).await;
+    // A busy machine may stall the mirror during one attempt, but not during all.
+    wait_until(async || {
+        let before =
+            wait_for_status(node, |status| is_protected_by(status, MirrorKind::Standalone)).await;
+        messages.save_messages(1, 200_000).await;
+        wait_for_status(node, |_| true).await.switch_count == before.switch_count
+    })
+    .await;
+}
+
+/// Forwards connections to `destination`, with 100 kB/s towards it.
+async fn forward_slowly(listener: TcpListener, destination: SocketAddr) {
+    while let Ok((client, _)) = listener.accept().await {
+        let Ok(server) = TcpStream::connect(destination).await else { continue };
+        let ((mut client_reader, mut client_writer), (mut server_reader, mut server_writer)) =
+            (client.into_split(), server.into_split());
+        tokio::spawn(async move { copy(&mut server_reader, &mut client_writer).await });
+        tokio::spawn(async move {
+            while let Ok(1..) = copy(&mut (&mut client_reader).take(1000), &mut server_writer).await
+            {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        });
+    }
+}
+
+/// Starts a mirror on `port`, and waits until it protects relay 0, which dials `address`.
+async fn start_standalone_mirror(
+    federation: &TestFederation,
+    port: &PortReservation,
+    address: SocketAddr,
+) -> Child {
+    let (node, address) = (federation.get_node(0), address.to_string());
     let arguments = [
         format!("--federation={}", node.root_directory.join("federation.toml").display()),
         format!("--address={}", port.address()),
@@ -24,21 +75,19 @@ async fn relay_prefers_its_standalone_mirror() {
     ];
     let arguments = [&["mirror", "init"][..], &arguments.each_ref().map(String::as_str)].concat();
     let result = run_cli(&arguments, "").await.expect_success().remove(0);
-    let [id, address, config_path] =
-        ["id", "address", "config"].map(|key| result[key].as_str().unwrap());
+    let [id, config_path] = ["id", "config"].map(|key| result[key].as_str().unwrap());
     // The next port is not reserved for the metrics.
     let mut config: toml::Table = fs::read_to_string(config_path).unwrap().parse().unwrap();
     config.remove("metrics").unwrap();
     fs::write(config_path, config.to_string()).unwrap();
     let mut command = Command::new(BINARY);
     command.args(["mirror", "run", "--config", config_path]).env("VIREO_LOG", "off");
-    let _mirror = command.kill_on_drop(true).spawn().unwrap();
+    let mirror = command.kill_on_drop(true).spawn().unwrap();
 
     node.update_config(toml! { mirror.standalone = [{ id = id, address = address }] }).unwrap();
     federation.restart_relay(Fault::ProcessKill, 0).await;
     wait_for_status(node, |status| is_protected_by(status, MirrorKind::Standalone)).await;
-    wait_until(async || list_block_files(federation.get_node(1)).is_empty()).await;
-    messages.assert_survives_erasure(&federation).await;
+    mirror
 }
 
 #[tokio::test]

@@ -3,9 +3,10 @@
 use std::fs;
 
 use toml::toml;
+use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::{Fault, Target, copy_directory};
 use vireo_protocol::MessageStatus;
-use vireo_protocol::mirror::MirrorKind;
+use vireo_protocol::mirror::{MAX_SEGMENT_COUNT, MirrorKind, MirrorOperation, Segment, SegmentId};
 
 use super::{
     MessageLog, fetch_status, find_mirror, is_protected_by, list_block_files, wait_for_status,
@@ -60,7 +61,7 @@ async fn old_disk_catches_up_after_a_crash_and_after_a_graceful_stop() {
 #[tokio::test]
 async fn relays_that_mirror_each_other_return_from_a_common_power_loss() {
     let federation = TestFederation::start(2).await;
-    federation.wait_for_descriptors().await;
+    federation.cluster().wait_until_mirrored().await.unwrap();
     let mut messages = MessageLog::create(&federation).await;
     let power_loss = federation.inject_fault(Fault::PowerLoss, &[0, 1].map(Target::Relay)).await;
     federation.remove_fault(power_loss.unwrap()).await.unwrap();
@@ -72,7 +73,7 @@ async fn relays_that_mirror_each_other_return_from_a_common_power_loss() {
 #[tokio::test]
 async fn current_disk_is_copied_again_if_the_mirror_lost_its_disk_meanwhile() {
     let federation = TestFederation::start(2).await;
-    federation.wait_for_descriptors().await;
+    federation.cluster().wait_until_mirrored().await.unwrap();
     let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
     // A backup writes a checkpoint, after which the log no longer has the mirror's lost records.
     let backup = federation.root_directory().join("backup");
@@ -82,7 +83,7 @@ async fn current_disk_is_copied_again_if_the_mirror_lost_its_disk_meanwhile() {
     federation.remove_fault(erasure).await.unwrap();
     node.start().unwrap();
     messages.assert_complete().await;
-    federation.wait_for_descriptors().await;
+    federation.cluster().wait_until_mirrored().await.unwrap();
     messages.assert_survives_erasure(&federation).await;
 }
 
@@ -106,6 +107,22 @@ async fn start_waits_for_a_silent_mirror_until_it_is_declared_lost() {
     messages.assert_complete().await;
     wait_for_status(node, |status| is_protected_by(status, MirrorKind::Directory)).await;
     messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn relay_that_is_erased_together_with_its_mirror_serves_nothing() {
+    let federation = TestFederation::start(2).await;
+    find_mirror(&federation).await;
+    let (node, _messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    let mirror_erasure = federation.inject_relay_fault(Fault::DiskErase, 1).await;
+    federation.remove_fault(mirror_erasure).await.unwrap();
+    federation.remove_fault(erasure).await.unwrap();
+    wait_for_status(node, |status| {
+        status.check_committing().is_err_and(|reason| reason.contains("has lost its copy"))
+    })
+    .await;
+    assert!(!node.is_ready().await);
 }
 
 #[tokio::test]
@@ -152,4 +169,63 @@ async fn checkpoints_replace_the_log_on_the_mirror_and_restore_any_older_disk() 
     node.start().unwrap();
     messages.assert_complete().await;
     wait_until(async || fetch_status(node).await.unwrap().pending_message_count == 0).await;
+}
+
+#[tokio::test]
+async fn rolled_back_directory_does_not_roll_back_the_relay() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.directory_voter_count = 1).await;
+    find_mirror(&federation).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let (directory, old_disk) =
+        (&federation.cluster().directory_nodes()[0], federation.root_directory().join("old"));
+    stop_node(node).await;
+    directory.kill().await.unwrap();
+    copy_directory(&directory.data_directory, &old_disk).unwrap();
+    directory.start().unwrap();
+    node.start().unwrap();
+    messages.assert_complete().await;
+
+    node.kill().await.unwrap();
+    directory.kill().await.unwrap();
+    copy_directory(&old_disk, &directory.data_directory).unwrap();
+    directory.start().unwrap();
+    node.start().unwrap();
+    messages.assert_complete().await;
+    find_mirror(&federation).await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn start_replaces_a_full_register_with_a_checkpoint() {
+    let federation = TestFederation::start(1).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let options = ClientOptions {
+        key: federation.get_relay(0).key.clone(),
+        timeout: TIMEOUT,
+        ..ClientOptions::default()
+    };
+    let directory = DirectoryClient::new(federation.cluster().federation().clone(), options);
+    let apply =
+        async |operation| directory.apply_mirror_operation(operation).await.unwrap().register;
+    // On a busy machine, a stop may end before it has appended its segment.
+    let mut register = loop {
+        stop_node(node).await;
+        let register = apply(MirrorOperation::Read).await;
+        if register.segments.last().unwrap().mirrors.is_empty() {
+            break register;
+        }
+        node.start().unwrap();
+        node.wait_until_ready(TIMEOUT).await.unwrap();
+    };
+    while register.segments.len() < MAX_SEGMENT_COUNT {
+        let (id, epoch) = (SegmentId(rand::random()), register.epoch + 1);
+        let segment = Segment { id, epoch, ..register.segments.pop().unwrap() };
+        register =
+            apply(MirrorOperation::Append { segment, is_self_contained: false, key: None }).await;
+    }
+    node.start().unwrap();
+    messages.assert_complete().await;
+    assert!(apply(MirrorOperation::Read).await.segments[0].epoch > register.epoch);
+    messages.assert_survives_erasure(&federation).await;
 }

@@ -128,9 +128,9 @@ pub enum MirrorOperation {
         /// The oldest segment that is still needed.
         first_retained: SegmentId,
     },
-    /// Drops all segments and raises the epoch, if the register's epoch is `epoch`.
+    /// Drops all segments and raises the epoch above `epoch`, unless it is already above that.
     Clear {
-        /// The expected epoch.
+        /// The highest epoch that the relay has seen.
         epoch: u64,
     },
 }

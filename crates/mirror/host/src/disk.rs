@@ -292,13 +292,42 @@ const METADATA_SEGMENT: SegmentId = SegmentId(0);
 
 #[cfg(test)]
 mod tests {
-    use vireo_mirror_rules::ChainKey;
-    use vireo_protocol::mirror::LogPosition;
+    use vireo_mirror_rules::{ChainKey, PartLabel};
+    use vireo_protocol::mirror::{LogPosition, StoredPart};
 
     use super::*;
     use crate::block_file::BlockReader;
 
     const SOURCE: RelayId = RelayId([9; 32]);
+
+    /// A change needs a new format version, and a migration.
+    #[test]
+    fn stored_bytes_are_unchanged() {
+        let key = SecretKey::from_seed([1; 32]);
+        let handle = SegmentHandle { id: SegmentId(2), epoch: 3, boot_id: 4 };
+        let (cipher, mut rules) =
+            (Cipher::derive(&key, handle.id), Mirror::new(4, Catalog::default()));
+        let record = ChainKey::derive(&key).create_record(LogPosition::default(), "commit".into());
+        let block = cipher.encrypt_record(&record).next().unwrap();
+        let label = PartLabel {
+            format_version: 2,
+            index: 5,
+            start_key: vec![6],
+            end_key: Some(vec![7]),
+            tail: record.position(),
+            store_bytes: 8,
+        };
+        rules.append_block(SOURCE, handle, block.header, 9).unwrap();
+        let id = rules.allocate_file(SOURCE, handle).unwrap();
+        let part = StoredPart { id, byte_count: 10, label: cipher.encrypt_value(&label) };
+        rules.add_part(SOURCE, handle, part).unwrap();
+        rules.trim_segment(SOURCE, handle, handle.id, 11, vec![12]).unwrap();
+        let changes: Vec<_> =
+            rules.take_changes().into_iter().map(|(key, change, _)| (key, change)).collect();
+        let mut bytes = encode(&(rules.catalog(), changes, Change::MarkDamaged, Change::Delete));
+        encode_block(&block, &mut bytes);
+        assert_eq!(xxhash_rust::xxh3::xxh3_64(&bytes), 0);
+    }
 
     #[test]
     fn synced_blocks_outlast_a_restart_which_seals_their_segment() {

@@ -19,4 +19,4 @@ pub use export_seal::ExportSeal;
 pub use mirror::Mirror;
 pub use register::{InvalidSegment, apply_operation};
 pub use source::{RegisterOutcome, Source};
-pub use startup::{Adoption, LocalLog, Startup};
+pub use startup::{Adoption, LocalLog, Startup, create_writer_id};

@@ -28,7 +28,7 @@ pub fn apply_operation(
             let index = register.segments.iter().position(|segment| segment.id == first_retained);
             Ok(register.segments.drain(..index.unwrap_or(0)).count() > 0)
         }
-        MirrorOperation::Clear { epoch } if epoch == register.epoch => {
+        MirrorOperation::Clear { epoch } if (register.epoch..MAX_EPOCH).contains(&epoch) => {
             *register = MirrorRegister { epoch: epoch + 1, segments: Vec::new() };
             Ok(true)
         }
@@ -62,3 +62,6 @@ fn validate_segment(segment: &Segment) -> Result<(), InvalidSegment> {
     }
     Ok(())
 }
+
+/// A writer's id has 32 bits for its epoch.
+const MAX_EPOCH: u64 = u32::MAX as u64;

@@ -21,6 +21,19 @@ pub struct LocalLog {
     pub writer_id: u64,
 }
 
+impl LocalLog {
+    /// Returns an epoch that the register had reached before this log's last record was written.
+    /// A register below it has been rolled back.
+    pub fn get_writer_epoch(&self) -> u64 {
+        self.writer_id >> 32
+    }
+}
+
+/// Returns the nonzero id of a writer that writes nothing before the register has reached `epoch`.
+pub fn create_writer_id(epoch: u64, random: u32) -> u64 {
+    epoch << 32 | u64::from(random.max(1))
+}
+
 /// The log with which a start continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Adoption {

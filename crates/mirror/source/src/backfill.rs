@@ -194,7 +194,12 @@ fn is_oversized(coverage: &Coverage, copies: &[SegmentCopy], store_bytes: u64) -
     let needed_copies = copies.iter().filter(|copy| copy.last_index > coverage.checkpoint_index);
     let log_bytes = needed_copies.map(|copy| copy.log_bytes).fold(0, u64::saturating_add);
     let former_bytes = coverage.parts.iter().map(|(_, part)| part.label.store_bytes).max();
-    log_bytes > (store_bytes / 2).max(MIN_EXCESS_BYTES)
+    // Parts lack the tables' prefix compression, so they can be larger than the store.
+    let part_bytes =
+        coverage.parts.iter().map(|(_, part)| part.byte_count).fold(0, u64::saturating_add);
+    let max_log_bytes =
+        (store_bytes / 3 * 5).saturating_sub(part_bytes).clamp(store_bytes / 4, store_bytes / 2);
+    log_bytes > max_log_bytes.max(MIN_EXCESS_BYTES)
         || former_bytes.unwrap_or(0) > store_bytes + (store_bytes / 5).max(MIN_EXCESS_BYTES)
 }
 

@@ -20,7 +20,7 @@ const HEAD: Key<Head> = Key::new(prefixes::relay::MIRROR_HEAD);
 /// The store during a start.
 pub(crate) struct LocalStore {
     pub database: Database,
-    /// An error is damage, after which the database holds the commits before it.
+    /// After an error, such as damage, the database holds the commits before it.
     pub log: Result<CommitLog, StoreError>,
     /// The last commits of the log as it was opened.
     recent_payloads: VecDeque<Bytes>,
@@ -97,6 +97,7 @@ impl LocalStore {
         update: impl FnOnce(&Database) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         self.recent_payloads.clear();
+        self.log = Err(StoreError::InvalidSnapshot("a restore has removed the log".into()));
         CommitLog::remove(&self.database)?;
         let result = update(&self.database);
         self.database.write_checkpoint()?;

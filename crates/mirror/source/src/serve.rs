@@ -1,7 +1,7 @@
 //! A running writer: it replaces mirrors that fail, and stops gracefully.
 
 use std::collections::VecDeque;
-use std::pin::pin;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 use vireo_mirror_rules::RegisterOutcome;
 use vireo_protocol::mirror::{
-    MAX_SEGMENT_COUNT, MirrorAddress, MirrorOperation, MirrorRegister, SegmentId,
+    MAX_SEGMENT_COUNT, MirrorAddress, MirrorOperation, MirrorRefusal, MirrorRegister, SegmentId,
 };
 use vireo_reliability::Backoff;
 use vireo_storage::{CommitError, Urgency};
@@ -37,9 +37,21 @@ struct Supervisor<'a> {
     repair_at: Instant,
 }
 
+/// Why a writer ends by itself.
+enum WriterEnd {
+    /// A new start must repair the store, or replace a register that is full or rolled back.
+    Restart,
+    Fatal(SourceError),
+}
+
+impl From<SourceError> for WriterEnd {
+    fn from(error: SourceError) -> Self {
+        Self::Fatal(error)
+    }
+}
+
 impl MirrorSource {
-    /// Commits until `stop` is cancelled, or until the relay needs a new start: to repair its store,
-    /// or to replace a full register.
+    /// Commits until `stop` is cancelled, or until the relay needs a new start.
     pub(crate) async fn serve(
         self: &Arc<Self>,
         writer: Writer,
@@ -67,7 +79,10 @@ impl MirrorSource {
         let result = tokio::select! {
             () = stop.cancelled() => Ok(()),
             Err(error) = node.start_term(&queue) => Err(error.into()),
-            result = supervisor.replace_mirrors() => result,
+            Err(end) = supervisor.replace_mirrors() => match end {
+                WriterEnd::Restart => Ok(()),
+                WriterEnd::Fatal(error) => Err(error),
+            },
             true = wait_for_takeover => Err(SourceError::TakenOver),
         };
         node.end_term();
@@ -97,13 +112,12 @@ impl MirrorSource {
 }
 
 impl Supervisor<'_> {
-    /// Returns once the relay needs a new start.
-    async fn replace_mirrors(&mut self) -> Result<(), SourceError> {
+    async fn replace_mirrors(&mut self) -> Result<Infallible, WriterEnd> {
         loop {
             let is_stalled = self.is_stalled();
             let prepare_switch = async {
                 match is_stalled {
-                    true => self.prepare_replacement().await.map(Some),
+                    true => self.prepare_replacement().await,
                     false => self.prepare_improvement().await,
                 }
             };
@@ -115,8 +129,9 @@ impl Supervisor<'_> {
                 }
                 mirrors = prepare_switch => mirrors?,
             };
-            let has_space = self.register.lock().segments.len() < MAX_SEGMENT_COUNT;
-            let Some(mirrors) = mirrors.filter(|_| has_space) else { return Ok(()) };
+            if self.register.lock().segments.len() >= MAX_SEGMENT_COUNT {
+                return Err(WriterEnd::Restart);
+            }
             for link in self.source.list_links() {
                 if let Some(problem) = &link.state.lock().problem {
                     tracing::warn!("replacing {}: {problem}", link.address);
@@ -133,7 +148,7 @@ impl Supervisor<'_> {
     ///
     /// The switch happens only if another mirror syncs, and the directory answers, while the old
     /// mirror stays silent. Load on this machine or its link delays those too, so it causes none.
-    async fn prepare_replacement(&self) -> Result<Vec<OpenMirror>, SourceError> {
+    async fn prepare_replacement(&self) -> Result<Vec<OpenMirror>, WriterEnd> {
         let links = self.source.list_links();
         let may_recover =
             links.iter().any(|link| link.state.lock().problem == Some(MirrorError::Silent));
@@ -153,47 +168,53 @@ impl Supervisor<'_> {
         }
     }
 
-    /// Waits, while commits continue, until better mirrors have opened the next segment. Returns
-    /// `None` if the store is to be repaired instead.
-    async fn prepare_improvement(&self) -> Result<Option<Vec<OpenMirror>>, SourceError> {
-        let options = &self.source.options;
-        loop {
-            sleep(IMPROVEMENT_INTERVAL).await;
-            let links = self.source.list_links();
-            if options.database.has_found_damage()
-                && self.source.get_status().state == SourceState::Protected
-                && Instant::now() >= self.repair_at
-            {
-                tracing::error!("the store is damaged; the relay restores it from its mirror");
-                return Ok(None);
+    /// Waits, while commits continue, until better mirrors have opened the next segment.
+    async fn prepare_improvement(&self) -> Result<Vec<OpenMirror>, WriterEnd> {
+        let find_mirrors = async {
+            loop {
+                sleep(IMPROVEMENT_INTERVAL).await;
+                self.check_store()?;
+                let excess_count = self.count_excess_switches(IMPROVEMENT_WINDOW);
+                let delay = IMPROVEMENT_BACKOFF.compute_delay(excess_count);
+                if self.switch_times.front().is_none_or(|time| time.elapsed() >= delay)
+                    && let Some(mirrors) = self.open_better_mirrors().await?
+                {
+                    return Ok(mirrors);
+                }
             }
-            let delay =
-                IMPROVEMENT_BACKOFF.compute_delay(self.count_excess_switches(IMPROVEMENT_WINDOW));
-            if self.switch_times.front().is_some_and(|time| time.elapsed() < delay) {
-                continue;
+        };
+        let watch_register = async {
+            loop {
+                sleep(REGISTER_INTERVAL).await;
+                self.check_register().await?;
             }
-            let working_mirrors = self.list_working_mirrors();
-            let best =
-                self.source.placement.lock().select_best(&working_mirrors, options.config.count);
-            let has_failed_mirror = working_mirrors.len() < links.len();
-            let is_better =
-                has_failed_mirror || best.iter().any(|mirror| !working_mirrors.contains(mirror));
-            let candidates = match best.len() < options.config.quorum {
-                true => self.source.placement.lock().list_replacements(&working_mirrors),
-                false => best,
-            };
-            if (is_better || links.is_empty())
-                && let Some(mirrors) = self.open_segment(candidates, IMPROVEMENT_DELAY).await?
-                && (has_failed_mirror
-                    || mirrors.iter().any(|mirror| !working_mirrors.contains(&mirror.address)))
-            {
-                return Ok(Some(mirrors));
-            } else if is_better || links.is_empty() {
-                sleep(IMPROVEMENT_DELAY).await;
-            } else {
-                self.source.update_status(|status| status.wait_reason = None);
-            }
+        };
+        tokio::select! {
+            result = find_mirrors => result,
+            result = watch_register => result,
         }
+    }
+
+    async fn open_better_mirrors(&self) -> Result<Option<Vec<OpenMirror>>, WriterEnd> {
+        let (config, link_count) = (&self.source.options.config, self.source.list_links().len());
+        let working_mirrors = self.list_working_mirrors();
+        let is_needed = working_mirrors.len() < link_count.max(1);
+        let is_new = |address: &MirrorAddress| !working_mirrors.contains(address);
+        let mut candidates =
+            self.source.placement.lock().select_best(&working_mirrors, config.count);
+        if !is_needed && !candidates.iter().any(is_new) {
+            self.source.update_status(|status| status.wait_reason = None);
+            return Ok(None);
+        } else if candidates.len() < config.quorum {
+            candidates = self.source.placement.lock().list_replacements(&working_mirrors);
+        }
+        let mirrors = self.open_segment(candidates, IMPROVEMENT_DELAY).await?;
+        let mirrors = mirrors
+            .filter(|mirrors| is_needed || mirrors.iter().any(|mirror| is_new(&mirror.address)));
+        if mirrors.is_none() {
+            sleep(IMPROVEMENT_DELAY).await;
+        }
+        Ok(mirrors)
     }
 
     /// Returns `None` if too few `candidates` answer. It also waits for the directory, because a
@@ -202,21 +223,36 @@ impl Supervisor<'_> {
         &self,
         candidates: Vec<MirrorAddress>,
         delay: Duration,
-    ) -> Result<Option<Vec<OpenMirror>>, SourceError> {
+    ) -> Result<Option<Vec<OpenMirror>>, WriterEnd> {
         let epoch = self.pipeline.update_rules(|rules| rules.next_epoch());
-        let mut opening = pin!(async {
+        let open_mirrors = async {
             let result =
                 self.source.open_mirrors(self.next_segment, epoch, candidates, delay).await;
             Ok(result.map_err(|reason| self.source.set_wait_reason(reason)).ok())
-        });
-        let read_register = async {
-            let register = self.apply_operation(MirrorOperation::Read).await?;
-            match self.pipeline.update_rules(|rules| rules.handle_register(&register)) {
-                RegisterOutcome::Unchanged => Ok(()),
-                _ => Err(SourceError::RunningCopy),
-            }
         };
-        Ok(tokio::try_join!(&mut opening, read_register)?.0)
+        Ok(tokio::try_join!(open_mirrors, self.check_register())?.0)
+    }
+
+    /// Fails unless the register is as this writer has left it.
+    async fn check_register(&self) -> Result<(), WriterEnd> {
+        let register = self.apply_operation(MirrorOperation::Read).await?;
+        self.pipeline.update_rules(|rules| match rules.handle_register(&register) {
+            RegisterOutcome::Unchanged if register.epoch + 1 == rules.next_epoch() => Ok(()),
+            RegisterOutcome::Unchanged => Err(WriterEnd::Restart),
+            _ => Err(SourceError::RunningCopy.into()),
+        })
+    }
+
+    /// The current mirror need not be complete: the damage may be what stops its backfill.
+    fn check_store(&self) -> Result<(), WriterEnd> {
+        if self.source.options.database.has_found_damage()
+            && Instant::now() >= self.repair_at
+            && !self.source.list_links().is_empty()
+        {
+            tracing::error!("the store is damaged; the relay restores it from its mirror");
+            return Err(WriterEnd::Restart);
+        }
+        Ok(())
     }
 
     /// Makes `mirrors` the current ones. With none, it records a graceful stop.
@@ -289,10 +325,7 @@ impl Supervisor<'_> {
             } else if *is_damaged
                 || !matches!(
                     problem,
-                    Some(
-                        MirrorError::Unreachable(_)
-                            | MirrorError::Refused(vireo_protocol::mirror::MirrorRefusal::Sealed)
-                    )
+                    Some(MirrorError::Unreachable(_) | MirrorError::Refused(MirrorRefusal::Sealed))
                 )
             {
                 self.source.placement.lock().record_failure(&link.address, Instant::now());
@@ -331,6 +364,7 @@ const GRACE_WINDOW: Duration = Duration::from_secs(30);
 const IMPROVEMENT_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(10));
 const IMPROVEMENT_WINDOW: Duration = Duration::from_hours(2);
 const IMPROVEMENT_INTERVAL: Duration = Duration::from_millis(500);
+const REGISTER_INTERVAL: Duration = Duration::from_mins(1);
 const EXPECTED_SWITCH_COUNT: usize = 4;
 const MAX_COUNTED_SWITCH_COUNT: usize = 16;
 /// The silence after which the next candidate is asked, while commits wait and otherwise.

@@ -6,7 +6,9 @@ use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
-use vireo_mirror_rules::{Adoption, Cipher, LocalLog, Record, RegisterOutcome, Source, Startup};
+use vireo_mirror_rules::{
+    Adoption, Cipher, LocalLog, Record, RegisterOutcome, Source, Startup, create_writer_id,
+};
 use vireo_protocol::mirror::{
     LogPosition, MAX_SEGMENT_COUNT, MirrorAddress, MirrorKind, MirrorOperation,
     MirrorOperationResult, MirrorRegister, MirrorRequest, Segment, SegmentId, SegmentSummary,
@@ -138,7 +140,6 @@ impl<N: SourceNode> Start<'_, N> {
         &mut self,
     ) -> Result<(Source, MirrorRegister, Vec<OpenMirror>), StartError> {
         let (register, receipt) = self.read_register().await?;
-        let writer_id = rand::random_range(1..=u64::MAX);
         let Some(last_segment) = register.segments.last() else {
             self.get_store().log.as_ref().map_err(Clone::clone)?;
             self.check_receipt(receipt)?;
@@ -146,19 +147,21 @@ impl<N: SourceNode> Start<'_, N> {
                 Some(local) => local.tail,
                 None => self.run_on_store(LocalStore::start_chain).await?,
             };
+            let writer_id = create_writer_id(register.epoch, rand::random());
             let rules = Source::without_segment(writer_id, register.epoch, tail);
             if rules.is_unmirrored() {
                 return Ok((rules, register, Vec::new()));
             }
             return self.register_segment(rules, &register, Some(Vec::new())).await;
         };
-        let startup = self.seal_segment(last_segment).await?;
         let local = self.get_store().read_tail().unwrap_or(UNKNOWN_LOG);
+        let startup = self.seal_segment(last_segment, local).await?;
         let adoption = startup.choose_log(local).expect("the segment is sealed");
         self.adopt_log(&register, local, adoption).await?;
         self.check_receipt(receipt)?;
         let records =
             self.get_store().list_records(&self.source.chain_key, adoption.mirrored, adoption.base);
+        let writer_id = create_writer_id(register.epoch + 1, rand::random());
         let records = records.filter(|_| register.segments.len() < MAX_SEGMENT_COUNT);
         self.register_segment(Source::new(writer_id, register.epoch, adoption), &register, records)
             .await
@@ -182,22 +185,34 @@ impl<N: SourceNode> Start<'_, N> {
             ));
         }
         self.conflict_start = None;
-        // The relay last served without mirrors, and stopped before it had cleared its register.
-        if let Some(receipt) = receipt.filter(|_| !register.segments.is_empty())
-            && self.get_store().read_tail().is_none()
-            && !self.is_damaged()
-            && self.node.contains_receipt(receipt)?
-        {
-            let result = self
-                .source
-                .call_directory(MirrorOperation::Clear { epoch: register.epoch })
-                .await?;
+        let epoch = match (self.get_store().read_tail(), receipt) {
+            // The directory has been rolled back, so its register must not roll back the relay.
+            (Some(local), _) => {
+                Some(local.get_writer_epoch()).filter(|&epoch| epoch > register.epoch)
+            }
+            // The relay last served without mirrors, and stopped before it had cleared its register.
+            (None, Some(receipt)) if !register.segments.is_empty() && !self.is_damaged() => {
+                self.node.contains_receipt(receipt)?.then_some(register.epoch)
+            }
+            (None, _) => None,
+        };
+        if let Some(epoch) = epoch {
+            self.check_receipt(receipt)?;
+            tracing::warn!("the mirror register is older than the data directory, and is replaced");
+            let result = self.source.call_directory(MirrorOperation::Clear { epoch }).await?;
             return Ok((result.register, result.receipt));
         }
         Ok((register, receipt))
     }
 
-    async fn seal_segment(&self, segment: &Segment) -> Result<Startup, StartError> {
+    /// If both this disk and a mirror's evidently lack the segment, only the operator may accept
+    /// the loss.
+    async fn seal_segment(
+        &self,
+        segment: &Segment,
+        local: LocalLog,
+    ) -> Result<Startup, StartError> {
+        let is_disk_old = local.writer_id != segment.writer_id && local.tail != segment.base;
         let mut startup = Startup::new(segment.clone());
         let mut answers = FuturesUnordered::new();
         for (index, mirror) in segment.mirrors.iter().enumerate() {
@@ -208,10 +223,15 @@ impl<N: SourceNode> Start<'_, N> {
         let mut failures = Vec::new();
         while !startup.is_sealed() {
             match answers.next().await {
-                Some((index, Ok(answer))) => {
-                    let mut summaries = answer.into_iter().flat_map(|(_, summaries)| summaries);
-                    let summary = summaries.find(|summary| summary.id == segment.id);
-                    startup.handle_sealed(index, summary.and_then(|summary| summary.tail));
+                Some((index, Ok(None))) => startup.handle_sealed(index, None),
+                Some((index, Ok(Some((_, summaries))))) => {
+                    match summaries.into_iter().find(|summary| summary.id == segment.id) {
+                        None if is_disk_old => {
+                            let error = MirrorError::Unsuitable("it has lost its copy".into());
+                            failures.push((segment.mirrors[index].address.clone(), error));
+                        }
+                        summary => startup.handle_sealed(index, summary.and_then(|item| item.tail)),
+                    }
                 }
                 Some((index, Err(error))) => {
                     failures.push((segment.mirrors[index].address.clone(), error))
@@ -245,6 +265,10 @@ impl<N: SourceNode> Start<'_, N> {
                     StartError::Wait(reason) | StartError::Fatal(SourceError::Unrestorable(reason)),
                 ) => {
                     tracing::error!(reason, "cannot repair the damaged store from a mirror");
+                }
+                Err(StartError::Fatal(SourceError::Store(error))) => {
+                    self.source.options.database.check_failure()?;
+                    tracing::error!(%error, "cannot repair the damaged store from a mirror");
                 }
                 result => result?,
             }

@@ -24,6 +24,8 @@ pub enum SourceState {
     Copying,
     /// Every mirror holds a complete copy.
     Protected,
+    /// One of several mirrors has failed, and the others confirm commits.
+    Degraded,
     /// Too few mirrors answer, so the relay confirms nothing.
     Stalled,
     /// The relay is shutting down, or has become a replication group.
@@ -125,6 +127,8 @@ impl MirrorSource {
             let working_mirrors = status.mirrors.iter().filter(|mirror| mirror.error.is_none());
             if working_mirrors.count() < self.options.config.quorum {
                 status.state = SourceState::Stalled;
+            } else if status.mirrors.iter().any(|mirror| mirror.error.is_some()) {
+                status.state = SourceState::Degraded;
             } else if status.mirrors.iter().all(|mirror| mirror.is_complete) {
                 status.state = SourceState::Protected;
             }

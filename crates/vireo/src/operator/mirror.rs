@@ -46,6 +46,7 @@ pub(super) fn describe_mirrors(status: &SourceStatus) -> String {
         SourceState::Unmirrored => "none yet".to_owned(),
         SourceState::Copying => format!("copying older data to {mirrors}"),
         SourceState::Protected => format!("protected by {mirrors}"),
+        SourceState::Degraded => format!("degraded: {mirrors}"),
         SourceState::Stalled => format!("commits wait for {mirrors}"),
     };
     status.wait_reason.iter().fold(summary, |summary, reason| format!("{summary}; {reason}"))
@@ -66,8 +67,7 @@ pub(super) fn check_mirrors(status: Option<&SourceStatus>) -> Finding {
     let has_mirror = |condition: fn(&MirrorHealth) -> bool| status.mirrors.iter().any(condition);
     let (severity, fix) = match status.state {
         SourceState::Starting | SourceState::Stalled => (Severity::Error, CONNECTION_FIX),
-        SourceState::Unmirrored => (Severity::Warning, CONNECTION_FIX),
-        _ if has_mirror(|mirror| mirror.error.is_some()) => (Severity::Warning, CONNECTION_FIX),
+        SourceState::Unmirrored | SourceState::Degraded => (Severity::Warning, CONNECTION_FIX),
         _ if has_mirror(|mirror| mirror.get_quota_fraction() > QUOTA_WARNING_FRACTION) => (
             Severity::Warning,
             "The mirror is nearly full, and without room the relay stops saving. Set up another \
