@@ -232,3 +232,33 @@ async fn random_bit_flip_in_a_relay_or_directory_node_never_returns_incorrect_da
     }
     assert!(report_count > 0, "no flip hit live data");
 }
+
+#[tokio::test]
+async fn random_bit_flip_in_a_mirrored_relay_is_repaired_and_never_returns_incorrect_data() {
+    let federation = TestFederation::start(4).await;
+    let texts = generate_large_texts(3);
+    for relay_index in 0..4 {
+        let (account, node) =
+            (federation.create_account(relay_index).await, federation.get_node(relay_index));
+        let keys = account.send_texts(account.id, &texts).await;
+        account.wait_for_resolution(keys[2]).await;
+        let timeline = account.read_timeline().await;
+        if relay_index % 2 == 0 {
+            stop_node(node).await;
+            node.start().unwrap();
+        }
+        let fault = Fault::BitFlip { seed: relay_index as u64 };
+        let flip = federation.inject_relay_fault(fault, relay_index).await;
+        federation.remove_fault(flip).await.unwrap();
+        for (position, entry) in timeline.iter().enumerate() {
+            wait_until(async || match account.read_page(position as u64).await {
+                Err(error) if error.is_refusal(ErrorCode::DataDamaged) => false,
+                result => {
+                    assert_eq!(result.unwrap().entries.first(), Some(entry));
+                    true
+                }
+            })
+            .await;
+        }
+    }
+}

@@ -121,6 +121,11 @@ pub enum MirrorOperation {
         /// The segment's key, for an exporter. Absent if a directory node is one of the mirrors.
         key: Option<Blob>,
     },
+    /// Raises the epoch, if it is `epoch`, so that no earlier `Append` can still take effect.
+    RaiseEpoch {
+        /// The expected epoch.
+        epoch: u64,
+    },
     /// Drops the segments before `first_retained`, if the register's epoch is `epoch`.
     DropBefore {
         /// The expected epoch.

@@ -28,6 +28,10 @@ pub fn apply_operation(
             let index = register.segments.iter().position(|segment| segment.id == first_retained);
             Ok(register.segments.drain(..index.unwrap_or(0)).count() > 0)
         }
+        MirrorOperation::RaiseEpoch { epoch } if epoch == register.epoch => {
+            register.epoch += 1;
+            Ok(true)
+        }
         MirrorOperation::Clear { epoch } if (register.epoch..MAX_EPOCH).contains(&epoch) => {
             *register = MirrorRegister { epoch: epoch + 1, segments: Vec::new() };
             Ok(true)

@@ -62,6 +62,13 @@ impl Startup {
         mirrors.is_empty() || self.tails.len() + quorum > mirrors.len()
     }
 
+    /// Returns whether `local` has reached the segment. An earlier start may then have proposed it
+    /// as a base, and that proposal may still be in flight. So before a restore changes such a log,
+    /// the caller raises the register's epoch, and checks that the segment is still the last.
+    pub fn is_in_segment(&self, local: LocalLog) -> bool {
+        local.writer_id == self.segment.writer_id || local.tail == self.segment.base
+    }
+
     /// Returns the longest log, once the segment [is sealed](Self::is_sealed).
     pub fn choose_log(&self, local: LocalLog) -> Option<Adoption> {
         let select_longer = |first: LogPosition, second: LogPosition| {

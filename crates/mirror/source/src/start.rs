@@ -139,7 +139,7 @@ impl<N: SourceNode> Start<'_, N> {
     async fn run_attempt(
         &mut self,
     ) -> Result<(Source, MirrorRegister, Vec<OpenMirror>), StartError> {
-        let (register, receipt) = self.read_register().await?;
+        let (mut register, receipt) = self.read_register().await?;
         let Some(last_segment) = register.segments.last() else {
             self.get_store().log.as_ref().map_err(Clone::clone)?;
             self.check_receipt(receipt)?;
@@ -157,6 +157,15 @@ impl<N: SourceNode> Start<'_, N> {
         let local = self.get_store().read_tail().unwrap_or(UNKNOWN_LOG);
         let startup = self.seal_segment(last_segment, local).await?;
         let adoption = startup.choose_log(local).expect("the segment is sealed");
+        if adoption.needs_restore(local) && startup.is_in_segment(local) {
+            let operation = MirrorOperation::RaiseEpoch { epoch: register.epoch };
+            let raised = self.source.call_directory(operation).await?;
+            self.handle_takeover_phase(raised.takeover_phase);
+            if raised.register.segments.last() != Some(last_segment) {
+                return Err(StartError::Wait(REGISTER_CHANGED.into()));
+            }
+            register = raised.register;
+        }
         self.adopt_log(&register, local, adoption).await?;
         self.check_receipt(receipt)?;
         let records =
@@ -172,10 +181,7 @@ impl<N: SourceNode> Start<'_, N> {
     ) -> Result<(MirrorRegister, Option<Signed<Receipt>>), StartError> {
         let MirrorOperationResult { register, receipt, has_running_copy, takeover_phase } =
             self.source.call_directory(MirrorOperation::Read).await?;
-        // A later takeover makes this attempt's proposal fail.
-        if takeover_phase != TakeoverPhase::Inactive {
-            self.node.suspend_service();
-        }
+        self.handle_takeover_phase(takeover_phase);
         if has_running_copy {
             if self.conflict_start.get_or_insert_with(Instant::now).elapsed() > CONFLICT_TIMEOUT {
                 return Err(SourceError::RunningCopy.into());
@@ -212,7 +218,6 @@ impl<N: SourceNode> Start<'_, N> {
         segment: &Segment,
         local: LocalLog,
     ) -> Result<Startup, StartError> {
-        let is_disk_old = local.writer_id != segment.writer_id && local.tail != segment.base;
         let mut startup = Startup::new(segment.clone());
         let mut answers = FuturesUnordered::new();
         for (index, mirror) in segment.mirrors.iter().enumerate() {
@@ -226,7 +231,7 @@ impl<N: SourceNode> Start<'_, N> {
                 Some((index, Ok(None))) => startup.handle_sealed(index, None),
                 Some((index, Ok(Some((_, summaries))))) => {
                     match summaries.into_iter().find(|summary| summary.id == segment.id) {
-                        None if is_disk_old => {
+                        None if !startup.is_in_segment(local) => {
                             let error = MirrorError::Unsuitable("it has lost its copy".into());
                             failures.push((segment.mirrors[index].address.clone(), error));
                         }
@@ -306,7 +311,7 @@ impl<N: SourceNode> Start<'_, N> {
         let register = source.call_directory(operation).await?.register;
         match rules.handle_register(&register) {
             RegisterOutcome::Activated => Ok((rules, register, mirrors)),
-            _ => Err(StartError::Wait("the mirror register changed during the start".into())),
+            _ => Err(StartError::Wait(REGISTER_CHANGED.into())),
         }
     }
 
@@ -359,6 +364,13 @@ impl<N: SourceNode> Start<'_, N> {
         Ok(())
     }
 
+    /// A later takeover makes this attempt's proposal fail.
+    fn handle_takeover_phase(&self, phase: TakeoverPhase) {
+        if phase != TakeoverPhase::Inactive {
+            self.node.suspend_service();
+        }
+    }
+
     fn check_receipt(&self, receipt: Option<Signed<Receipt>>) -> Result<(), SourceError> {
         match receipt {
             Some(receipt) if !self.node.contains_receipt(receipt)? => {
@@ -384,6 +396,7 @@ impl<N: SourceNode> Start<'_, N> {
 /// Stands for a store without a readable position. It equals no base and has no writer.
 const UNKNOWN_LOG: LocalLog =
     LocalLog { tail: LogPosition { index: 0, hash: u128::MAX }, writer_id: 0 };
+const REGISTER_CHANGED: &str = "the mirror register changed during the start";
 const STORE_INVARIANT: &str = "run_on_store returns the store, unless the start is dropped";
 /// After a power loss the directory needs 2.5 s to notice that the previous process has ended.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(5);

@@ -448,8 +448,17 @@ impl World {
             return None;
         }
         let writer_id = id.0 as u64 + 1;
-        let epoch = register.epoch;
+        let mut epoch = register.epoch;
         if adoption.needs_restore(local) {
+            if startup.is_in_segment(local) && !self.lacks(Condition::FenceBeforeRestore) {
+                if apply_operation(&mut self.register, MirrorOperation::RaiseEpoch { epoch })
+                    .ok()?
+                {
+                    (self.export_seal, self.recorded_tails) = Default::default();
+                }
+                let is_last = self.register.segments.last() == register.segments.last();
+                epoch = is_last.then_some(self.register.epoch)?;
+            }
             self.can_restore(register, local.tail, base).then_some(())?;
             let writer_id = if self.lacks(Condition::RestoredTailWriter) {
                 writer_id

@@ -74,6 +74,8 @@ pub enum Condition {
     AdoptLocalLog,
     /// A local tail counts only if the last segment's writer wrote it.
     SameWriterTail,
+    /// A start raises the epoch before a restore extends a log that it may have proposed.
+    FenceBeforeRestore,
     /// Restored records count as those of the last segment's writer.
     RestoredTailWriter,
     /// Older segments are dropped only after the backfill.
