@@ -1,0 +1,29 @@
+# Mirrors: checkpoints and restore
+
+A mirror may use twice the size of the store, and cannot compact what it cannot read.
+
+| Option | Result |
+|---|---|
+| A whole snapshot, then the log | Not built. While the next snapshot arrives, the mirror holds two and a log, which is over the limit whatever the log's length. An interrupted copy starts again. |
+| Copy the store's immutable files | Not built or measured. Every compaction's output would cross the network, and the mirror's format would depend on the engine's. A restore would be a plain copy, so it would be faster. |
+| **Parts of a snapshot, replaced in rotation** | Chosen. Commits only put and delete whole rows, so parts of different ages plus the log since the oldest give the exact state. |
+
+With 16 parts and a log of half the store, the peak is about 1.6 times the store, by calculation. Parts lack the tables' prefix
+compression: for message keys they were 1.32 times the tables. The log's allowance therefore shrinks as the parts grow, down to a
+quarter of the store. Parts use the row batches and the installer of Raft's snapshots, and the same loop does the backfill of a
+new mirror, which therefore resumes.
+
+The position in the hash chain is a row that each local commit ends with, 37 bytes. That left the formats of the log, the manifest
+and backups unchanged.
+
+## The installer
+
+It inserted rows into a memtable, wrote that, and compacted, in turn. Now threads sort runs of 16 MiB by offset and write their tables
+in parallel. Measured with the `install_rate` example, alternately, on a 32-core machine under heavy other load:
+
+| Rows | Memtable | Sorted runs, 3 threads |
+|---|---|---|
+| 12 million of 48 bytes | 63, 78, 54 MB/s; 316 to 367 MiB | 357, 288, 314 MB/s; 161 to 209 MiB |
+| 600,000 of 1 kB | 308, 300, 244 MB/s; 211 MiB | 549, 631, 505 MB/s; 137 to 141 MiB |
+
+Four threads with runs of 20 MiB reached 433 and 715 MB/s in one run each, but 233 MiB left too little of the 256 MiB for the rest of the process.
