@@ -13,7 +13,7 @@ compression: for message keys they were 1.32 times the tables. The log's allowan
 quarter of the store. Parts use the row batches and the installer of Raft's snapshots, and the same loop does the backfill of a
 new mirror, which therefore resumes.
 
-The position in the hash chain is a row that each local commit ends with, 37 bytes. That left the formats of the log, the manifest
+The position in the hash chain is a row that each local commit ends with, 38 bytes. That left the formats of the log, the manifest
 and backups unchanged.
 
 ## The installer

@@ -14,7 +14,7 @@ fn seeded_walks_lose_nothing_and_return_to_service() {
 #[test]
 fn removing_any_condition_gives_a_violation() {
     for &condition in Condition::value_variants() {
-        // About one seed in 100,000 needs the fence.
+        // Very few seeds need the fence.
         let first_seed = if condition == Condition::FenceBeforeRestore { 19_172 } else { 0 };
         let has_violation = (first_seed..first_seed + 2000)
             .any(|seed| run_mirror_seed(seed, Some(condition)).is_err());

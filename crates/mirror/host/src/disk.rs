@@ -326,7 +326,7 @@ mod tests {
             rules.take_changes().into_iter().map(|(key, change, _)| (key, change)).collect();
         let mut bytes = encode(&(rules.catalog(), changes, Change::MarkDamaged, Change::Delete));
         encode_block(&block, &mut bytes);
-        assert_eq!(xxhash_rust::xxh3::xxh3_64(&bytes), 0);
+        assert_eq!(xxhash_rust::xxh3::xxh3_64(&bytes), 9_037_246_885_852_639_353);
     }
 
     #[test]
