@@ -8,9 +8,10 @@ A mirror may use twice the size of the store, and cannot compact what it cannot 
 | Copy the store's immutable files | Not built or measured. Every compaction's output would cross the network, and the mirror's format would depend on the engine's. A restore would be a plain copy, so it would be faster. |
 | **Parts of a snapshot, replaced in rotation** | Chosen. Commits only put and delete whole rows, so parts of different ages plus the log since the oldest give the exact state. |
 
-With 16 parts and a log of half the store, the peak is about 1.6 times the store, by calculation. Parts lack the tables' prefix
-compression: for message keys they were 1.32 times the tables. The log's allowance therefore shrinks as the parts grow, down to a
-quarter of the store. Parts use the row batches and the installer of Raft's snapshots, and the same loop does the backfill of a
+The log was first limited to half of the store and 4 MiB. That sent two bytes of checkpoint for each byte of log, 14.3 GB for 4.5 million
+messages, and rewrote small stores constantly. It may now take what the 16 parts leave of 1.875 times the store, and at least 32 MiB.
+Parts lack the tables' prefix compression: for message keys they were 1.32 times the tables.
+Parts use the row batches and the installer of Raft's snapshots, and the same loop does the backfill of a
 new mirror, which therefore resumes.
 
 The position in the hash chain is a row that each local commit ends with, 38 bytes. That left the formats of the log, the manifest

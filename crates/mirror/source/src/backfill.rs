@@ -197,8 +197,9 @@ fn is_oversized(coverage: &Coverage, copies: &[SegmentCopy], store_bytes: u64) -
     // Parts lack the tables' prefix compression, so they can be larger than the store.
     let part_bytes =
         coverage.parts.iter().map(|(_, part)| part.byte_count).fold(0, u64::saturating_add);
+    // The log stays until the last old part is replaced, by when the parts have the store's size.
     let max_log_bytes =
-        (store_bytes / 3 * 5).saturating_sub(part_bytes).clamp(store_bytes / 4, store_bytes / 2);
+        (store_bytes / 8 * 15).saturating_sub(part_bytes.max(store_bytes)).max(store_bytes / 4);
     log_bytes > max_log_bytes.max(MIN_EXCESS_BYTES)
         || former_bytes.unwrap_or(0) > store_bytes + (store_bytes / 5).max(MIN_EXCESS_BYTES)
 }
@@ -207,6 +208,6 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const DROP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_mins(1);
 /// Less than this is not worth a new checkpoint.
-const MIN_EXCESS_BYTES: u64 = 4 << 20;
+const MIN_EXCESS_BYTES: u64 = 32 << 20;
 /// Restarts add segments to a copy that is complete. Above this number, a checkpoint replaces them.
 const MAX_IDLE_SEGMENT_COUNT: usize = 32;
