@@ -92,12 +92,10 @@ impl<'a> Checker<'a> {
             }
     }
 
-    /// Returns whether a restore or a recovery can have put the message back into the outbox.
+    /// Returns whether a recovery can have put the message back into the outbox.
     fn may_be_sent_twice(&self, index: usize) -> bool {
-        let message = &self.history.messages[index];
-        let sender = &self.history.devices[message.device_index];
-        sender.lost_periods.iter().any(|period| message.issued_at < period.start)
-            || self.history.accounts[sender.account_index].incarnation > 1
+        let sender = &self.history.devices[self.history.messages[index].device_index];
+        self.history.accounts[sender.account_index].incarnation > 1
     }
 
     fn has_been_removed(&self, device_index: usize) -> bool {

@@ -83,11 +83,13 @@ impl Checker<'_> {
                     })
             })
         };
-        // A recovered home cannot tell a restored profile what it has already sent.
-        let sender = &self.history.devices[self.history.messages[index].device_index];
-        let is_undetectable = !sender.lost_periods.is_empty()
-            && self.history.accounts[sender.account_index].incarnation > 1;
-        if is_resend && !is_undetectable && has_requested() && is_history() {
+        // A restored outbox sends its messages again, as unread ones.
+        let message = &self.history.messages[index];
+        let is_in_backup = self.history.devices[message.device_index]
+            .lost_periods
+            .iter()
+            .any(|period| message.issued_at < period.start);
+        if is_resend && !is_in_backup && has_requested() && is_history() {
             let origin = if device.is_linked { "linked" } else { "imported" };
             report.add_violation(
                 "no history",

@@ -55,7 +55,10 @@ impl Checker<'_> {
                 {
                     true
                 }
-                (EntryKind::Dropped { .. }, _) => false,
+                // The home hides from an added device what others had read.
+                (EntryKind::Dropped { first_position }, _) => {
+                    is_added && is_first_of_incarnation && *first_position == 1
+                }
                 (_, Some(last)) if !is_first_of_incarnation => {
                     cursor == Cursor { position: last.position + 1, ..last }
                 }

@@ -319,34 +319,3 @@ async fn expired_request_and_expired_resend_are_repeated() {
     }
     wait_for_texts(&bob, &["before", "between", "lost"]).await;
 }
-
-#[tokio::test]
-async fn restored_outbox_gives_no_history_to_a_new_device() {
-    let federation = TestFederation::start(2).await;
-    let (alice, bob) = start_conversation(&federation).await;
-    alice.close().await.unwrap();
-    let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
-    let alice = federation.open_client("alice").await;
-    alice.enqueue(vec![Draft::new(bob.account(), "queued")]).await.unwrap();
-    federation.back_up_profile("alice", "alice backup");
-    federation.remove_fault(outage).await.unwrap();
-    wait_for_texts(&bob, &["before", "queued"]).await;
-    let position = bob.synchronize().await.unwrap().position;
-    let (account, export) = (bob.account(), bob.export_key("secret").await.unwrap());
-    drop((alice, bob));
-
-    // One device is listed when the message is sent again, and the other finds it unread.
-    let import_device = async |name| {
-        apply_timeout(Client::import_key(federation.get_profile_path(name), &export, "secret"))
-            .await
-            .unwrap()
-    };
-    let laptop = import_device("laptop").await;
-    let alice = federation.open_client("alice backup").await;
-    let _timeline = alice.stream_timeline(None);
-    send_text(&alice, account, "last").await;
-    for device in [import_device("tablet").await, laptop] {
-        assert_eq!(device.get_history_cursor().await.unwrap().position, position);
-        wait_for_texts(&device, &["last"]).await;
-    }
-}

@@ -9,7 +9,6 @@ mod future_keys;
 pub(crate) mod key_fetch;
 pub(crate) mod listing;
 pub(crate) mod priority_semaphore;
-mod restore_check;
 mod results;
 mod sealing;
 mod transaction;
@@ -26,7 +25,6 @@ use vireo_protocol::{AccountId, DeviceList, MessageKey, Signed};
 
 use self::budget::{Budget, compute_cost};
 use self::key_fetch::{FetchedKeys, KeyFetch, fetch_keys};
-use self::restore_check::RestoreCheck;
 use self::sealing::KeyState;
 use self::transaction::{Input, Output, run_transaction};
 use crate::client::Context;
@@ -56,7 +54,6 @@ enum Completion {
     Fetch(AccountId, FetchedKeys),
     /// The first attempt of a required fetch, which continues.
     FailedAttempt(AccountId),
-    RestoreCheck,
 }
 
 struct Outbox {
@@ -76,8 +73,6 @@ struct Outbox {
     own_list_version: u64,
     /// Whether the last transaction used its whole budget.
     has_backlog: bool,
-    /// No row is sealed until the check has ended.
-    is_checking_restore: bool,
     poll_at: Instant,
 }
 
@@ -99,10 +94,8 @@ pub(crate) async fn run_outbox(
         budget: Budget::default(),
         own_list_version: 0,
         has_backlog: false,
-        is_checking_restore: false,
         poll_at: Instant::now() + POLL_INTERVAL,
     };
-    outbox.start_restore_check().await;
     let mut login_status = Ok(false);
     loop {
         outbox.context.is_outbox_idle.send_replace(outbox.is_idle());
@@ -116,7 +109,6 @@ pub(crate) async fn run_outbox(
                 let has_work = matches!(
                     completion,
                     Completion::Fetch(..)
-                        | Completion::RestoreCheck
                         | Completion::Submit { result: Err(Error::Refused(_)), .. }
                 );
                 outbox.handle_completion(completion);
@@ -146,25 +138,7 @@ pub(crate) async fn run_outbox(
 
 impl Outbox {
     fn is_idle(&self) -> bool {
-        self.budget.is_empty()
-            && !self.has_backlog
-            && !self.is_checking_restore
-            && self.expected_fetches.is_empty()
-    }
-
-    async fn start_restore_check(&mut self) {
-        match self.context.profile.read(RestoreCheck::load).await {
-            Ok(None) => {}
-            Ok(Some(check)) => {
-                self.is_checking_restore = true;
-                let (context, completions) = (self.context.clone(), self.completions.clone());
-                self.fetches.spawn(async move {
-                    check.run(context).await;
-                    let _ = completions.send(Completion::RestoreCheck);
-                });
-            }
-            Err(error) => tracing::warn!(%error, "the outbox cannot read the profile"),
-        }
+        self.budget.is_empty() && !self.has_backlog && self.expected_fetches.is_empty()
     }
 
     fn handle_completion(&mut self, completion: Completion) {
@@ -183,7 +157,6 @@ impl Outbox {
                 // If the result is lost in a crash, the next submit returns it again.
                 self.notify_waiters(id, &result);
             }
-            Completion::RestoreCheck => self.is_checking_restore = false,
             Completion::FailedAttempt(account) => {
                 self.expected_fetches.remove(&account);
             }
@@ -214,7 +187,7 @@ impl Outbox {
             results: self.results.clone(),
             drafts: requests.iter_mut().flat_map(|request| request.drafts.drain(..)).collect(),
             polled_rows,
-            sender: self.context.get_sender().filter(|_| !self.is_checking_restore),
+            sender: self.context.get_sender(),
             submitted_through: self.submitted_through,
             budget: self.budget.clone(),
         };
