@@ -45,3 +45,20 @@ repeat the decision table for moves that were undecided when the relay vanished.
 - A sealed relay that is converted to a replication group no longer commits through its mirrors. The conversion ends its lease.
 - The exporter is usually the mirror too, so with a segment's key it could extend the log that the relay restores from. The relay now
   checks each block's keyed hash, whose key is never deposited.
+
+## What the simulator found
+
+The first 200 seeds passed, and 10,000 did not. A relay vanished with a pending `Renew`, and the exporter moved the account by a hop. The
+renewal's route still followed that hop, so the returned relay kept repeating a `Renew` that only a home can commit. It now becomes a move back.
+
+## Measurements
+
+`testing/workloads/mirrors/takeover.toml`, and the same with a fifth of the accounts. Each is one run of a development build (`opt-level = 1`), on 32 cores
+that other work kept at a load average of 120 to 170. The time is the exporter's, from its assignment to the last account, restore included.
+
+| Accounts | Time | Messages checked | Violations |
+|---|---|---|---|
+| 40,000 | 38 s | 159,965 | 0 |
+| 200,000 | 340 s | 820,548 | 0 |
+
+The second misses the target of 300 s. Neither run was profiled. The drain's rate limit alone would allow 100 s.

@@ -60,3 +60,40 @@ pub fn run_takeover_seed(seed: u64, without: Option<TakeoverCondition>) -> Resul
 }
 
 const WALK_STEP_COUNT: usize = 1500;
+
+#[cfg(test)]
+mod tests {
+    use vireo_core::Input;
+
+    use super::*;
+    use crate::fixtures::*;
+
+    #[test]
+    fn renewal_that_an_export_overtakes_moves_the_account_back() {
+        let (mut world, account) =
+            (World::new(Xoshiro256PlusPlus::seed_from_u64(0), None), create_account_id(0));
+        let route = world.read_register(account).route.route;
+        let (device, request) = (create_device_id(0), create_policy_request(route));
+        world.run_node(0, Some(Input::Request { request_id: 0, account, device, request }));
+        let renewal = route.move_to(route.home);
+        world.run_node(
+            0,
+            Some(Input::Place { request_id: 0, placement: create_move(renewal), settings: None }),
+        );
+        world.is_silent = true;
+        (0..5).for_each(|_| world.advance_time());
+        world.start_export(account).unwrap();
+        world.offer_account(account, 2);
+        let wait_for_route = |world: &mut World| {
+            for _ in 0..5 {
+                world.advance_time();
+                world.deliver_all_packets();
+            }
+            world.read_register(account).route.route
+        };
+        assert_eq!(wait_for_route(&mut world).home, create_relay_id(2));
+        world.restart_relay(0);
+        world.finish_return().unwrap();
+        assert_eq!(wait_for_route(&mut world), renewal);
+    }
+}

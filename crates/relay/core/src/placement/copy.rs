@@ -100,6 +100,13 @@ impl PlacementHandler<'_> {
             self.transaction.record_rule(Rule::Archived);
             entry.archives.push((hosting.route.incarnation, hosting.storage));
         }
+        if let Some(pending) = &mut entry.pending
+            && pending.stage == Stage::Renew
+            && pending.route.is_move_from(&successor)
+        {
+            // An exporter's hop has overtaken the renewal, whose route is now a move back.
+            pending.stage = Stage::Copy;
+        }
         entry.tombstone = Some(Box::new(successor));
         (self.export, self.offers) = (None, None);
         let error = ApiError::new_moved(successor);
