@@ -33,8 +33,26 @@ are not upgraded yet.
 
 **No history for new devices.** The first version put "read through key K" into each message, and the sender refused new devices below K.
 That was wrong twice: a reader who never replies protects nothing, and one device's high key refused another's delayed message. It
-was also a read receipt. Only the home knows what has been read, so it now hides those envelopes from a new device, and a request needs
-the id in the envelope.
+was also a read receipt. Only the home knows what has been read, so it hides those envelopes from a new device, and a request needs
+the token in the envelope. Hiding them for every account broke programs on the API, which the load driver's `replace` event showed as a
+violation of invariant 5. So the library turns it on for its own accounts.
+
+**Messages lost in the recipient's recovery.** The recipient cannot ask a sender that it has never heard from.
+
+| Option | Result |
+|---|---|
+| A receipt for each message | A read receipt, and an entry in the sender's timeline in normal use |
+| Resend 30 days of content after a recovery | Uploads what was read, and earlier clients show it twice |
+| The sender polls the device list, then offers ids | Chosen. 38 key queries for a recipient in 30 days, and 32 bytes for each offered message |
+
+Offers reveal ids to every device, so the id no longer proves access to an envelope. The token does.
+
+**A restored outbox can reach a new device.** We tried detecting the restore by the home's last key of the flow, and sending the queued
+rows only to the devices that the backup knew. A profile cannot tell those rows from ones queued after the restore, so new messages were
+withheld in about 2% of the seeded test's seeds. It was removed.
+
+**Clients that only send.** Starting the inbox would acknowledge entries that no user has seen, which stops wake-ups and hides them from an
+import. So these clients scan without storing, at the cost of a second download if they read later.
 
 **Key queries for a dead relay.** A device does not know a recipient's relay, and a home stops reading at 128 unanswered queries.
 Time until a first message to a healthy relay is delivered, while 1,500 wait for a dead one (debug build, busy machine, 8 samples):

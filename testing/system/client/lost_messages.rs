@@ -140,3 +140,24 @@ async fn send_command_answers_a_request_once_and_leaves_the_timeline_unread() {
     wait_for_texts(&bob, &["before", "between", "lost", "after"]).await;
     assert!(!read_entries(&bob).await.contains(&EntryKind::Control));
 }
+
+#[tokio::test]
+async fn unreadable_message_stays_unread_until_its_request_is_saved() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let export = bob.export_key("secret").await.unwrap();
+    let bob = send_unreadable_text(&federation, &alice, bob).await;
+    let path = federation.get_profile_path("bob backup").join("profile.sqlite");
+    let sql = "CREATE TRIGGER discard AFTER INSERT ON outbox_sealed
+               BEGIN DELETE FROM outbox_sealed; END";
+    rusqlite::Connection::open(path).unwrap().execute_batch(sql).unwrap();
+    let mut timeline = bob.stream_timeline(None);
+    let is_unreadable = |kind| matches!(kind, EntryKind::Unreadable { .. });
+    while !is_unreadable(apply_timeout(timeline.next_entry()).await.unwrap().kind) {}
+    // An acknowledgement would reach the home before this request.
+    bob.get_account().await.unwrap();
+    drop((timeline, bob));
+
+    let import = Client::import_key(federation.get_profile_path("laptop"), &export, "secret");
+    wait_for_texts(&apply_timeout(import).await.unwrap(), &["lost"]).await;
+}

@@ -1,9 +1,9 @@
 //! The requests of a device, each paired with the type of its result.
 
 use crate::{
-    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, ErrorCode, InitialSettings,
-    KeyBundle, KeyQuery, Login, MessageKey, MessageStatus, Placement, PlacementStatus,
-    ReadTimeline, RelayDescriptor, RelayId, Request, Response, SettingsPage, SettingsQuery, Signed,
+    AccountInfo, AccountRequest, AccountResponse, ApiError, ErrorCode, InitialSettings, KeyBundle,
+    KeyQuery, Login, MessageKey, MessageStatus, Placement, PlacementStatus, ReadTimeline,
+    RelayDescriptor, RelayId, Request, Response, SettingsPage, SettingsQuery, Signed,
     StandbyPolicy, Submit, TimelinePage, Timestamp,
 };
 
@@ -71,11 +71,6 @@ pub fn get_standby_policy() -> AccountCall<Option<Signed<StandbyPolicy>>> {
         request: AccountRequest::GetStandbyPolicy,
         parse_response: Response::into_standby_policy,
     }
-}
-
-/// [`AccountRequest::GetLastKey`].
-pub fn get_last_key(recipient: AccountId) -> AccountCall<MessageKey> {
-    Call { request: AccountRequest::GetLastKey(recipient), parse_response: Response::into_last_key }
 }
 
 /// A `request` that is answered with `Done`.
@@ -156,7 +151,6 @@ define_parsers! {
     into_standby_policy -> Option<Signed<StandbyPolicy>> {
         "StandbyPolicy", Self::Account(AccountResponse::StandbyPolicy(policy)) => policy
     }
-    into_last_key -> MessageKey { "LastKey", Self::Account(AccountResponse::LastKey(key)) => key }
     into_keys -> KeyBundle { "Keys", Self::Account(AccountResponse::Keys(bundle)) => bundle }
     into_relays -> Vec<Signed<RelayDescriptor>> { "Relays", Self::Relays(relays) => relays }
     into_time -> Timestamp { "Time", Self::Time(time) => time }

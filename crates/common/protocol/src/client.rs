@@ -45,8 +45,6 @@ pub enum AccountRequest {
     SetStandbyPolicy(Signed<StandbyPolicy>),
     /// Answered with `StandbyPolicy`.
     GetStandbyPolicy,
-    /// Asks for this device's flow to the account. Answered with `LastKey`.
-    GetLastKey(AccountId),
     /// Until the next recovery, a device that is added cannot read the entries that any device has
     /// acknowledged by then. Answered with `Done`.
     HideHistory,
@@ -71,7 +69,6 @@ impl Verify for AccountRequest {
             | Self::SetPushSubscription(_)
             | Self::GetSettings(_)
             | Self::GetStandbyPolicy
-            | Self::GetLastKey(_)
             | Self::HideHistory
             | Self::CloseAccount => {}
         }
@@ -182,8 +179,6 @@ pub enum AccountResponse {
     Settings(SettingsPage),
     /// The last stored standby policy, which may be for another route version.
     StandbyPolicy(Option<Signed<StandbyPolicy>>),
-    /// The highest saved key of a flow; all zeros if the home has no record of one.
-    LastKey(MessageKey),
 }
 
 /// An account as one of its devices sees it.

@@ -14,7 +14,6 @@ use crate::Result;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{RowId, store_envelope};
 use crate::profile::properties::Property;
-use crate::profile::sql::Statements;
 
 /// The sending device while it is logged in.
 pub(crate) struct Sender {
@@ -180,11 +179,6 @@ impl<'a> Sealer<'a> {
         let envelopes = Envelope::sign_batch(&self.messages, *federation, device_key);
         for (id, envelope) in self.row_ids.into_iter().zip(&envelopes) {
             store_envelope(self.database, id, envelope, *incarnation)?;
-        }
-        let flows = self.messages.chunk_by(|first, second| first.flow == second.flow);
-        for Message { flow, key, .. } in flows.filter_map(<[_]>::last) {
-            let sql = "REPLACE INTO outgoing_flows VALUES (?, ?)";
-            self.database.execute_cached(sql, (flow.recipient.0, key.0))?;
         }
         if !envelopes.is_empty() {
             self.last_key.store(self.database)?;

@@ -11,10 +11,6 @@ ALTER TABLE outbox_queued ADD COLUMN message_id BLOB;
 -- Set if the message may have been sent before. It is then only for the addressees of this key.
 ALTER TABLE outbox_queued ADD COLUMN addressee_key BLOB;
 
--- The last key sealed for each recipient. The empty `recipient` has the last key of format 3.
-CREATE TABLE outgoing_flows (recipient BLOB PRIMARY KEY, last_key BLOB NOT NULL) WITHOUT ROWID;
-INSERT INTO outgoing_flows SELECT x'', value FROM properties WHERE name = 'last_key';
-
 -- The outbox rows that the home must save before the timeline is acknowledged.
 CREATE TABLE outbox_replies (id INTEGER PRIMARY KEY);
 

@@ -219,11 +219,6 @@ impl DeviceSession {
         self.retry_call(call::get_status(key).into()).await
     }
 
-    /// Gets the highest key that the home has saved from this device for `recipient`.
-    pub async fn get_last_key(&self, recipient: AccountId) -> Result<MessageKey> {
-        self.retry_call(call::get_last_key(recipient).into()).await
-    }
-
     /// Reads one page of the timeline.
     pub async fn read_timeline(&self, read: ReadTimeline) -> Result<TimelinePage> {
         self.retry_call(call::read_timeline(read).into()).await

@@ -63,7 +63,8 @@ fn print_entry(invocation: &Invocation, contacts: &Contacts, entry: &Entry) -> R
         let time = format_time(entry.appended_at);
         write!(formatter, "{position:>4}  {time}  {}", describe_entry(contacts, entry))
     });
-    invocation.output.print_result(&convert_to_json(entry), text)
+    let output = invocation.output;
+    output.print_result(&output.is_json().then(|| convert_to_json(entry)), text)
 }
 
 pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {

@@ -64,9 +64,6 @@ pub(crate) fn handle_request(
                 account.get_message_status(key).map(AccountResponse::Status)
             }
             AccountRequest::HideHistory => account.hide_history(),
-            AccountRequest::GetLastKey(recipient) => {
-                Ok(AccountResponse::LastKey(account.read_last_key(device, recipient)?))
-            }
             AccountRequest::ReadTimeline(read) => account.read_timeline(device, read),
             AccountRequest::Acknowledge(cursor) => account.acknowledge_entries(device, cursor),
             AccountRequest::GetAccount => account.describe_account(device, devices),

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
-    AccountId, AccountResponse, ApiError, DeviceId, Envelope, ErrorCode, FlowId, MessageKey,
-    MessageStatus, Submit,
+    AccountId, AccountResponse, ApiError, DeviceId, Envelope, ErrorCode, MessageKey, MessageStatus,
+    Submit,
 };
 
 use super::outbox::Outbox;
@@ -133,11 +133,6 @@ impl AccountTransaction<'_> {
             )
             .into()),
         }
-    }
-
-    pub fn read_last_key(&mut self, device: DeviceId, recipient: AccountId) -> Result<MessageKey> {
-        let flow = FlowId { sender: self.id(), device, recipient };
-        Ok(Outbox::open(self, flow)?.flow.last_key)
     }
 
     fn find_key_record(&mut self, key: MessageKey) -> Result<Option<KeyRecord>> {
