@@ -49,3 +49,8 @@ identifies it, so the checker can match stored envelopes to messages without tru
 | Messages and copies stay in the outbox forever | About 20 of the first 100 | A refresh claimed a prekey of one device and revealed another. The unused session was not stored, so two claims alternated. |
 | `approve_link` never returns | 4 of 1,000 | The approving device was replaced meanwhile, and the call polled its outbox row. |
 | `recover_from_key` never returns | 1 of 1,000 | It retried `moved` at the first home after another recovery. |
+| A device has no entry for an added one | 1 of 1,500 | Its own notice for a revocation suppressed the comparison with the home's list. |
+| Requests and reports are unreadable | 1 of 700 | A restored profile used lower keys at a new home, and readers refused them as out of order. |
+| Messages are encrypted for no device, some without a report | About 2% | A check for a restored outbox also marked new messages. It was removed: losing a message is worse than repeating one to a newer device. |
+
+A library without failure notices passed 100 seeds, because no message waited at a relay long enough to be lost. With the paused relay it fails 3 of 300.

@@ -260,6 +260,8 @@ impl Scenario<'_> {
         info: &AccountInfo,
         incarnation: u64,
     ) -> Result<Option<Vec<StoredEnvelope>>> {
+        // The device that was added first sees the most, and need not have been created first.
+        let mut views = Vec::new();
         for device_index in self.list_devices(account_index) {
             let Some((key, _)) = self.device_keys.get(&device_index) else { continue };
             if incarnation < info.route.incarnation {
@@ -268,14 +270,14 @@ impl Scenario<'_> {
                         .await
                     {
                         Err(error) if !error.is_retryable() => {}
-                        result => return result.map(Some),
+                        result => views.push(result?),
                     }
                 }
             } else if info.devices.is_active(key.to_id()) {
-                return read_timeline(&self.federation, info.route, key).await.map(Some);
+                views.push(read_timeline(&self.federation, info.route, key).await?);
             }
         }
-        Ok(None)
+        Ok(views.into_iter().max_by_key(Vec::len))
     }
 }
 
