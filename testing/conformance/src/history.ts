@@ -2,14 +2,14 @@
 
 import type { Exchange } from "./client/transport.js";
 
-export type FaultKind = "kill" | "pause" | "erase";
+export type FaultKind = "kill" | "pause" | "erase" | "rollback";
 
 export type HistoryRecord =
   | { type: "start"; deliveryWindowMs: number }
   | ({ type: "exchange" } & Exchange)
   /** `end` is the time at which every node was ready again. */
   | { type: "fault"; kind: FaultKind; nodes: string[]; start: number; end: number }
-  /** From `time` on, `relay` has completed a drain or runs on an old copy of its data. */
+  /** From `time` on, `relay` has completed a drain or has only an old copy of its data. */
   | { type: "drained" | "rolled_back"; relay: string; time: number }
   /** The load has stopped and no message is pending. Every timeline is read once more after `time`. */
   | { type: "settled"; time: number }

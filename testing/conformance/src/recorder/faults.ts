@@ -1,6 +1,5 @@
 /** Process and disk faults. */
 
-import { rm } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { getTime } from "../client/transport.js";
 import type { AppendRecord, FaultKind } from "../history.js";
@@ -11,6 +10,8 @@ import type { Random } from "./random.js";
 const LONG_OUTAGE_MS = 4000;
 const MAX_SHORT_OUTAGE_MS = 1500;
 const MAX_FAULT_INTERVAL_MS = 2000;
+/** How long a node serves between its backup and the rollback to it. */
+const BACKUP_AGE_MS = 500;
 
 async function injectFault(kind: FaultKind, node: NodeProcess, durationMs: number): Promise<void> {
   if (kind === "pause") {
@@ -20,24 +21,37 @@ async function injectFault(kind: FaultKind, node: NodeProcess, durationMs: numbe
     return;
   }
   await node.killProcess();
-  if (kind === "erase") await rm(node.description.data_dir, { recursive: true });
+  if (kind === "erase") await node.eraseData();
+  if (kind === "rollback") {
+    await node.createBackup();
+    node.startProcess();
+    await node.waitUntilReady();
+    await sleep(BACKUP_AGE_MS);
+    await node.killProcess();
+    await node.restoreBackup();
+  }
   await sleep(durationMs);
   node.startProcess();
 }
 
-/** Cycles through every combination of kind and scope. Only one node of a replicated group is ever erased. */
+/**
+ * Cycles through every combination of kind and scope. A disk fault affects one node of each replicated group, or
+ * one single-node relay, because those hold each other's mirrors.
+ */
 function* generateFaults(federation: Federation, random: Random): Generator<[FaultKind, NodeProcess[]]> {
   const chooseGroup = () => random.chooseItem(federation.relays).nodes;
   const chooseReplicas = () => federation.relays.map((relay) => random.chooseItem(relay.nodes));
   const chooseDirectoryNode = () => [random.chooseItem(federation.directory)];
-  const isReplicated = chooseGroup().length > 1;
+  const chooseDisks = chooseGroup().length > 1 ? chooseReplicas : chooseGroup;
   for (;;) {
     for (const chooseNodes of [chooseGroup, chooseReplicas, chooseDirectoryNode, () => federation.directory]) {
       yield ["kill", chooseNodes()];
       yield ["pause", chooseNodes()];
-      yield isReplicated ? ["erase", chooseReplicas()] : ["kill", chooseGroup()];
+      yield ["erase", chooseDisks()];
+      yield ["rollback", chooseDisks()];
     }
     yield ["erase", chooseDirectoryNode()];
+    yield ["rollback", chooseDirectoryNode()];
     yield ["kill", federation.nodes];
   }
 }
@@ -53,6 +67,8 @@ export async function injectFaults(
   for (const [kind, nodes] of generateFaults(federation, random)) {
     await sleep(random.drawFraction() * MAX_FAULT_INTERVAL_MS);
     await federation.waitUntilReady();
+    // The fault model allows one lost disk at a time, so the copies on the previous one must have been replaced.
+    if (kind === "erase" || kind === "rollback") await federation.waitUntilMirrored();
     if (signal.aborted) return;
     const start = getTime();
     const isLong = faultCount++ === 0 || random.drawFraction() < 0.25;

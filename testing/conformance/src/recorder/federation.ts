@@ -2,6 +2,7 @@
 
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { closeSync, existsSync, openSync, readFileSync } from "node:fs";
+import { cp, rename, rm } from "node:fs/promises";
 import { basename, dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -27,6 +28,10 @@ interface ClusterDescription {
   relays: (Relay & { nodes: NodeDescription[] })[];
 }
 
+interface RelayStatus {
+  mirror: { mirrors: { kind: string; is_complete: boolean }[] };
+}
+
 export interface RelayGroup extends Relay {
   nodes: NodeProcess[];
 }
@@ -42,6 +47,7 @@ export async function waitUntil(description: string, condition: () => boolean | 
 export class NodeProcess {
   readonly name: string;
   readonly logFile: string;
+  private readonly backupDirectory: string;
   private pid: number | undefined;
 
   constructor(
@@ -50,6 +56,7 @@ export class NodeProcess {
   ) {
     this.name = basename(dirname(description.config));
     this.logFile = join(dirname(description.config), "node.log");
+    this.backupDirectory = `${description.data_dir}.old`;
     this.pid = description.pid;
   }
 
@@ -103,10 +110,34 @@ export class NodeProcess {
     return [heading, ...lines.map((line) => line.slice(0, MAX_LOG_LINE_LENGTH))].join("\n");
   }
 
-  async runAdminCommand(...args: string[]): Promise<void> {
-    await promisify(execFile)(BINARY, ["admin", "--config", this.description.config, ...args], {
+  /** Returns the command's stdout. */
+  async runAdminCommand(...args: string[]): Promise<string> {
+    const { stdout } = await promisify(execFile)(BINARY, ["admin", "--config", this.description.config, ...args], {
       timeout: WAIT_TIMEOUT_MS,
     });
+    return stdout;
+  }
+
+  /** Waits until another relay holds a complete mirror of this single-node relay. */
+  waitUntilMirrored(): Promise<void> {
+    return waitUntil(`${this.name} is mirrored on a relay`, async () => {
+      const status: RelayStatus = JSON.parse(await this.runAdminCommand("status", "--json"));
+      return status.mirror.mirrors.some(({ kind, is_complete }) => kind === "relay" && is_complete);
+    });
+  }
+
+  /** Copies the data directory of the stopped node for `restoreBackup`. */
+  createBackup(): Promise<void> {
+    return cp(this.description.data_dir, this.backupDirectory, { recursive: true });
+  }
+
+  async restoreBackup(): Promise<void> {
+    await this.eraseData();
+    await rename(this.backupDirectory, this.description.data_dir);
+  }
+
+  eraseData(): Promise<void> {
+    return rm(this.description.data_dir, { recursive: true });
   }
 }
 
@@ -129,6 +160,11 @@ export class Federation {
 
   async waitUntilReady(): Promise<void> {
     await Promise.all(this.nodes.map((node) => node.waitUntilReady()));
+  }
+
+  async waitUntilMirrored(): Promise<void> {
+    const singleNodes = this.relays.flatMap(({ nodes }) => (nodes.length === 1 ? nodes : []));
+    await Promise.all(singleNodes.map((node) => node.waitUntilMirrored()));
   }
 
   describeNodes(): string {

@@ -1,14 +1,14 @@
 /** The phases of a run: faults and moves, a recovery, a drain, the final reads, and a rollback. */
 
 import { randomBytes } from "node:crypto";
-import { cp, readFile, rename, rm } from "node:fs/promises";
+import { appendFile, readFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Device, registerAccount } from "../client/device.js";
 import { getTime, type Relay, Transport } from "../client/transport.js";
 import type { TimelinePage } from "../client/types.js";
 import type { AppendRecord } from "../history.js";
 import { injectFaults } from "./faults.js";
-import { type Federation, type RelayGroup, waitUntil } from "./federation.js";
+import { type Federation, type NodeProcess, type RelayGroup, waitUntil } from "./federation.js";
 import type { Random } from "./random.js";
 import {
   createMoveStep,
@@ -65,15 +65,19 @@ async function rollBackRelay(
   random: Random,
   appendRecord: AppendRecord,
 ): Promise<void> {
-  const restartNodes = async (changeData: (dataDirectory: string) => Promise<void>) => {
+  // A single node would otherwise restore itself from its mirror, which the `rollback` fault covers.
+  for (const node of relay.nodes.length === 1 ? relay.nodes : []) {
+    await appendFile(node.description.config, "\n[mirror]\nenabled = false\n");
+  }
+  const restartNodes = async (changeData: (node: NodeProcess) => Promise<void>) => {
     await Promise.all(relay.nodes.map((node) => node.killProcess()));
-    await Promise.all(relay.nodes.map((node) => changeData(node.description.data_dir)));
+    await Promise.all(relay.nodes.map(changeData));
     for (const node of relay.nodes) node.startProcess();
   };
-  await restartNodes((data) => cp(data, `${data}.old`, { recursive: true }));
+  await restartNodes((node) => node.createBackup());
   await device.submitEnvelope(device.createEnvelope(device.account.id, randomBytes(24)));
   await sleep(RECEIPT_DELAY_MS);
-  await restartNodes((data) => rm(data, { recursive: true }).then(() => rename(`${data}.old`, data)));
+  await restartNodes((node) => node.restoreBackup());
   appendRecord({ type: "rolled_back", relay: relay.id, time: getTime() });
   const probeRelay = createProbeStep(device, [relay], random);
   await waitUntil("the restored relay reports the rollback", async () => {
