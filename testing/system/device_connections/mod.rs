@@ -2,8 +2,12 @@
 
 mod slow_links;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::ClientConnection;
 use vireo_client::session::{Federation, ProxyRules, SessionOptions};
 use vireo_faults::Fault;
 
@@ -16,6 +20,32 @@ async fn tls_session_resumes_after_a_restart_of_the_relay() {
     federation.restart_relay(Fault::ProcessKill, 0).await;
     account.deliver_text(account.id, "text").await;
     assert!(count_handshakes(&federation, "resumed").await > 0);
+}
+
+/// A reconnect storm sustains itself if the relay answers clients that have already timed out.
+#[tokio::test]
+async fn relay_answers_no_handshake_that_was_abandoned_during_an_outage() {
+    let federation = TestFederation::start_with(1, |spec| spec.network = None).await;
+    let address = federation.get_relay(0).url.trim_start_matches("https://");
+    let outage = federation.inject_relay_fault(Fault::ProcessPause, 0).await;
+    let client_hello = create_client_hello();
+    let mut streams = Vec::new();
+    for _ in 0..100 {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        // The data and the FIN share one segment, in case SIGSTOP has not taken effect yet.
+        socket2::SockRef::from(&stream).set_tcp_cork(true).unwrap();
+        stream.write_all(&client_hello).await.unwrap();
+        stream.shutdown().await.unwrap();
+        streams.push(stream);
+    }
+    federation.remove_fault(outage).await.unwrap();
+    for stream in &mut streams {
+        let response_length = apply_timeout(stream.read_to_end(&mut Vec::new())).await.unwrap();
+        assert_eq!(response_length, 0);
+    }
+    assert!(count_handshakes(&federation, "skipped").await >= streams.len() as u64);
+    let account = federation.create_account(0).await;
+    account.deliver_text(account.id, "text").await;
 }
 
 #[tokio::test]
@@ -88,6 +118,15 @@ async fn create_proxied_account(
         .add_descriptor((*federation.client.get_descriptor(route.home).unwrap()).clone())
         .unwrap();
     TestAccount::log_in(&client, account.account_key, account.device_key, route).await
+}
+
+fn create_client_hello() -> Vec<u8> {
+    let config = vireo_transport::build_device_client_config(None);
+    let mut connection =
+        ClientConnection::new(Arc::new(config), "127.0.0.1".try_into().unwrap()).unwrap();
+    let mut bytes = Vec::new();
+    connection.write_tls(&mut bytes).unwrap();
+    bytes
 }
 
 fn count_relay_tunnels(federation: &TestFederation, proxy: &TunnelProxy) -> usize {

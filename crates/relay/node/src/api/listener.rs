@@ -1,6 +1,7 @@
 //! Accepts the connections of devices, and bounds their number and their stalls.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::pin::Pin;
@@ -158,7 +159,7 @@ async fn accept_tls(
         result = timeout(STALL_TIMEOUT, handshakes.wait_for_admission()) => result.is_ok(),
     };
     metrics.waiting_handshakes.dec();
-    if !is_admitted {
+    if !is_admitted || is_closed_by_client(socket) {
         metrics.count_handshake("skipped");
         return Err(io::Error::other("it closed or timed out before its handshake started"));
     }
@@ -169,6 +170,14 @@ async fn accept_tls(
     let is_resumed = stream.get_ref().1.handshake_kind() == Some(HandshakeKind::Resumed);
     metrics.count_handshake(if is_resumed { "resumed" } else { "full" });
     Ok(Box::pin(stream))
+}
+
+/// Asks the kernel, because Tokio learns of a FIN only when it next polls for events.
+fn is_closed_by_client(socket: &TcpStream) -> bool {
+    match socket2::SockRef::from(socket).peek(&mut [MaybeUninit::uninit()]) {
+        Ok(length) => length == 0,
+        Err(error) => error.kind() != io::ErrorKind::WouldBlock,
+    }
 }
 
 /// Returns the last address of `X-Forwarded-For`, which is the only one that the proxy wrote.
