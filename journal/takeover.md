@@ -51,6 +51,11 @@ repeat the decision table for moves that were undecided when the relay vanished.
 The first 200 seeds passed, and 10,000 did not. A relay vanished with a pending `Renew`, and the exporter moved the account by a hop. The
 renewal's route still followed that hop, so the returned relay kept repeating a `Renew` that only a home can commit. It now becomes a move back.
 
+## What real processes found
+
+- A standalone mirror admitted only its configured relays, and so refused their exporter.
+- A mirror that died together with the relay still counted as running, became the exporter, and was never replaced.
+
 ## Measurements
 
 `testing/workloads/mirrors/takeover.toml`, and the same with a fifth of the accounts. Each is one run of a development build (`opt-level = 1`), on 32 cores

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use serde_json::Value;
+use vireo_cluster::PortReservation;
 use vireo_faults::{ActiveFault, Fault, TestbedSpec};
 use vireo_protocol::{
     AccountRequest, ExpiryReason, MessageStatus, StandbyPolicy, StandbyPreferences,
 };
 
+use super::placement::start_standalone_mirror;
 use super::{MessageLog, find_mirror, wait_for_status};
 use crate::support::{CliOutput, TestAccount, TestFederation, apply_timeout, run_cli, wait_until};
 
@@ -159,6 +161,18 @@ async fn relay_that_is_lost_with_its_mirrors_blocks_no_recovery_and_no_status() 
         MessageStatus::Expired(ExpiryReason::Deadline)
     );
     apply_timeout(federation.client.place_account(claim, None, drop)).await.unwrap();
+}
+
+#[tokio::test]
+async fn revoked_relay_that_keeps_running_is_exported_from_its_standalone_mirror() {
+    let (federation, port) = (start_federation(|_| {}).await, PortReservation::bind(0).unwrap());
+    let _mirror = start_standalone_mirror(&federation, &port, port.address()).await;
+    let mut messages = MessageLog::create(&federation).await;
+    run_relay_command(&federation, &["revoke"]).await.expect_success();
+    let exporter = federation.get_relay(1).id.to_string();
+    run_relay_command(&federation, &["take-over", "--exporter", &exporter]).await.expect_success();
+    messages.account.move_to(federation.get_relay(2).id).await.unwrap();
+    messages.assert_complete().await;
 }
 
 async fn start_federation(configure: impl FnOnce(&mut TestbedSpec)) -> TestFederation {

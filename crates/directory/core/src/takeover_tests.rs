@@ -66,6 +66,23 @@ fn running_relay_is_taken_over_only_once_revoked_and_cannot_return() {
 }
 
 #[test]
+fn silent_exporter_is_replaced_by_a_running_mirror() {
+    let (mut directory, home) = (TestDirectory::with_mirror(), get_id(HOME));
+    directory.run_for(5, &[DESTINATION, 9]);
+    directory.begin_transaction().start_takeover(home, Some(get_id(9))).unwrap();
+    for (seeds, expected_seed, expected_epoch) in
+        [(&[DESTINATION, 9][..], 9, 1), (&[DESTINATION], DESTINATION, 2)]
+    {
+        directory.run_for(5, seeds);
+        let takeover = directory.begin_transaction().read_takeover(home).unwrap();
+        assert_eq!(
+            (takeover.exporter, takeover.epoch),
+            (Some(get_id(expected_seed)), expected_epoch)
+        );
+    }
+}
+
+#[test]
 fn only_the_named_process_of_a_mirror_records_a_tail() {
     for (seed, segment, boot_id, expected_count) in
         [(DESTINATION, 1, 7, 1), (9, 1, 7, 0), (DESTINATION, 2, 7, 0), (DESTINATION, 1, 8, 0)]

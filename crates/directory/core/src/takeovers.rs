@@ -13,7 +13,8 @@ use crate::{RequestError, Transaction};
 
 impl Transaction<'_> {
     /// Adds `elapsed`, during which this leader has been committing, to the silence of each mirrored
-    /// relay that does not renew its lease. Returns the takeovers that this starts.
+    /// relay that does not renew its lease. Returns the takeovers that this starts. Also replaces
+    /// silent exporters.
     pub fn check_silence(
         &mut self,
         takeover_delay: Duration,
@@ -30,6 +31,13 @@ impl Transaction<'_> {
                 continue;
             }
             let (mut takeover, register) = (self.read_takeover(relay)?, self.read_mirrors(relay)?);
+            if takeover.exporter.is_some_and(|exporter| !self.is_renewing(exporter))
+                && takeover.phase != TakeoverPhase::Complete
+                && let Some(replacement) = self.choose_exporter(&register)?
+            {
+                self.assign_exporter(takeover, register, replacement)?;
+                continue;
+            }
             let Some(segment) = register.segments.last().filter(|_| takeover.exporter.is_none())
             else {
                 continue;

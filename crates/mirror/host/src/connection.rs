@@ -57,7 +57,7 @@ impl Connection<'_> {
         let (mut next_request, mut sequence, mut byte_count) = (Some(request), None, 0);
         let (mut result, mut append_count) = (Ok(()), 0);
         while result.is_ok()
-            && self.export_epoch.is_none()
+            && self.may_write()
             && let Some(MirrorRequest::Append { handle, sequence: next_sequence, blocks }) =
                 next_request.take_if(|request| matches!(request, MirrorRequest::Append { .. }))
         {

@@ -238,13 +238,14 @@ impl Service {
 
     /// A relay whose data is here needs no directory, so its connections outlast an outage.
     async fn is_authorized(&self, source: RelayId) -> bool {
-        if !(self.shared.options.is_allowed)(source) {
-            return false;
-        }
-        if self.disk.borrow().rules.catalog().has_source(source) {
+        let is_allowed = (self.shared.options.is_allowed)(source);
+        if is_allowed && self.disk.borrow().rules.catalog().has_source(source) {
             return true;
         }
         let Ok(_permit) = self.authorizations.try_acquire() else { return false };
+        if !is_allowed {
+            return self.is_exporter(source).await;
+        }
         for consistency in [Consistency::Stale, Consistency::Linearizable] {
             if let Some((Admission::Admitted, _)) = self.read_register(source, consistency).await {
                 return true;

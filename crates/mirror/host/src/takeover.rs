@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use vireo_protocol::RelayId;
-use vireo_protocol::directory::{Consistency, TypedRequest};
+use vireo_protocol::directory::{Consistency, ReadRelay, TypedRequest};
 use vireo_protocol::mirror::{MirrorRefusal, MirrorRequest};
 use vireo_protocol::takeover::{ReadTakeover, RecordTail};
 
@@ -25,12 +25,18 @@ impl Connection<'_> {
         Ok(())
     }
 
+    /// Returns whether the client acts on its own data, and may use this mirror for that.
+    pub fn may_write(&self) -> bool {
+        self.export_epoch.is_none() && (self.service.shared.options.is_allowed)(self.source)
+    }
+
     /// An exporter only reads, and cannot seal the segments of a relay that has returned.
     pub fn authorize_request(&self, request: &MirrorRequest) -> Result<(), MirrorRefusal> {
         match (self.export_epoch, request) {
-            (None, _)
-            | (
-                _,
+            _ if self.may_write() => Ok(()),
+            (None, MirrorRequest::Export(_)) => Ok(()),
+            (
+                Some(_),
                 MirrorRequest::GetOffer | MirrorRequest::ListSegments | MirrorRequest::Read(..),
             ) => Ok(()),
             (Some(export_epoch), &MirrorRequest::Seal { epoch }) if epoch < export_epoch => Ok(()),
@@ -58,6 +64,21 @@ pub(crate) async fn record_silent_tails(service: &Service) -> Infallible {
 }
 
 impl Service {
+    /// Returns whether `client` recently was the exporter of a relay whose data is here.
+    pub async fn is_exporter(&self, client: RelayId) -> bool {
+        let sources = self.disk.borrow().rules.catalog().list_sources();
+        for relay in sources {
+            let record = self
+                .call_directory(ReadRelay { relay, consistency: Consistency::Stale })
+                .await
+                .flatten();
+            if record.is_some_and(|record| record.exporter == Some(client)) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Returns `None` if it must be repeated. A source needs the directory to continue after the
     /// seal, so nothing is sealed during an outage of the directory.
     async fn record_tail(&self, source: RelayId) -> Option<()> {
