@@ -97,8 +97,13 @@ async fn mirror_that_has_recorded_its_tail_can_restart() {
     federation.restart_relay(Fault::PowerLoss, mirror_index).await;
     start_takeover(&federation).await;
     wait_for_takeover(&federation, |takeover| takeover["remaining_count"] == 1).await;
+    let mirror_fault = kill_relay(&federation, mirror_index).await;
+    let config = federation.get_node(mirror_index).config_path.to_str().unwrap();
+    run_cli(&["relay", "decommission", "--yes", "--config", config], "")
+        .await
+        .expect_error("mirrored_relays_remaining");
     // The export starts again.
-    federation.restart_relay(Fault::ProcessKill, mirror_index).await;
+    federation.remove_fault(mirror_fault).await.unwrap();
     messages.account.move_to(federation.get_relay(1).id).await.unwrap();
     messages.assert_complete().await;
 }

@@ -3,11 +3,14 @@
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::json;
 use vireo_config::{read_federation_file, read_key_file, write_key_file};
 use vireo_directory_client::{ClientOptions, DirectoryClient, DirectoryError};
+use vireo_protocol::directory::Consistency;
+use vireo_protocol::takeover::{ReadTakeover, TakeoverPhase};
 use vireo_protocol::{ErrorCode, RelayId, SecretKey};
 use vireo_relay::RelayConfig;
 use vireo_replication::{Bootstrap, request_bootstrap};
@@ -23,7 +26,7 @@ pub(crate) struct Options {
     /// Confirm that the key can never serve again
     #[arg(long, required = true)]
     yes: bool,
-    /// Continue although accounts remain, which lose their unread and unsent messages
+    /// Continue although accounts remain, here or in a mirrored relay, which can lose their unread and unsent messages
     #[arg(long)]
     discard_accounts: bool,
 }
@@ -33,6 +36,7 @@ pub(super) async fn decommission_relay(options: Options, output: Output) -> Resu
     let _lock = lock_data_directory(&config.data_directory)?;
     if !options.discard_accounts {
         check_no_accounts(&config).await?;
+        check_no_mirrored_relays(&config).await?;
     }
     let relay = decommission_key(&config, None).await?;
     output.print_result(
@@ -48,6 +52,7 @@ pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> 
     let lock = lock_data_directory(data_directory)?;
     if !options.discard_accounts {
         check_no_accounts(&config).await?;
+        check_no_mirrored_relays(&config).await?;
     }
     let new_key_file = key_file.with_added_extension("new");
     if !new_key_file.exists() {
@@ -101,6 +106,35 @@ async fn check_no_accounts(config: &RelayConfig) -> Result<()> {
     Err(CodedError::new("accounts_remaining", detail).into())
 }
 
+/// A running relay replaces a stopped mirror by itself. One that is down may have no other copy.
+async fn check_no_mirrored_relays(config: &RelayConfig) -> Result<()> {
+    let (client, start_time) = (create_directory_client(config)?, Instant::now());
+    let own_id: RelayId = read_key_file(&config.key_file)?.to_id();
+    for relay in client.list_relays().await?.into_iter().map(|record| record.relay) {
+        while let Some((_, register)) =
+            client.read_mirror_register(relay, Consistency::Linearizable).await?
+            && register
+                .segments
+                .iter()
+                .flat_map(|segment| &segment.mirrors)
+                .any(|mirror| mirror.address.key == own_id)
+            && client.execute_request(ReadTakeover(relay)).await?.phase != TakeoverPhase::Complete
+        {
+            if start_time.elapsed() > MIRROR_SWITCH_TIMEOUT {
+                let detail = format!(
+                    "this relay is still a mirror of {relay}, and may hold the only copy of its \
+                     messages. Start this relay until that one has another mirror or its takeover \
+                     is complete. Only if that copy is not needed, repeat this command with \
+                     --discard-accounts"
+                );
+                return Err(CodedError::new("mirrored_relays_remaining", detail).into());
+            }
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+    }
+    Ok(())
+}
+
 async fn decommission_key(config: &RelayConfig, successor: Option<RelayId>) -> Result<RelayId> {
     create_directory_client(config)?.decommission_relay(successor).await?;
     Ok(read_key_file(&config.key_file)?.to_id())
@@ -132,5 +166,6 @@ fn rename_durably(source: &Path, destination: &Path) -> Result<()> {
         .with_context(|| format!("cannot rename {} to {}", source.display(), destination.display()))
 }
 
+const MIRROR_SWITCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// `relay1` and 40 bits of the id.
 const SUFFIX_LENGTH: usize = 14;
