@@ -49,7 +49,9 @@ def test_dashboard_shows_traffic_a_stalled_queue_and_a_stopped_relay(federation,
         relay.run_admin("invite", "create")[0]["code"],
         check=False,
     )
-    expect(page.locator("#moves")).to_contain_text("the previous home is unreachable")
+    expect(page.locator("#moves")).to_contain_text(
+        "no link between this relay and the previous home"
+    )
 
     relay.process.kill()
     expect(page.get_by_role("alert")).to_contain_text("Cannot read from the relay")

@@ -68,6 +68,17 @@ def register_and_log_in(relay):
     )["token"]
 
 
+def restrict_schemas(value, pattern, allowed_values):
+    """Limits each schema with `pattern` in `value`, named or inline, to `allowed_values`."""
+    if isinstance(value, dict):
+        if value.get("pattern") == pattern:
+            value["enum"] = allowed_values
+        value = list(value.values())
+    if isinstance(value, list):
+        for item in value:
+            restrict_schemas(item, pattern, allowed_values)
+
+
 def test_api_conforms_to_its_document(federation):
     relay = Relay(federation).start()
     authorization = f"Bearer {register_and_log_in(relay)}"
@@ -84,9 +95,10 @@ def test_api_conforms_to_its_document(federation):
         ("RelayId", relay.id),
     ]:
         unknown_ids = [
-            format_id(existing_id.split("1")[0], bytes([byte] * 32)) for byte in (0, 7, 255)
+            format_id(existing_id.split("1")[0], bytes([byte] * 32)) for byte in (3, 7, 255)
         ]
-        document["components"]["schemas"][name]["enum"] = [existing_id, *unknown_ids]
+        pattern = document["components"]["schemas"][name]["pattern"]
+        restrict_schemas(document, pattern, [existing_id, *unknown_ids])
     (federation.directory / "openapi.json").write_text(json.dumps(document))
     # 422 is the answer to well-formed requests such as a cursor past the end of the timeline.
     # 413 refuses a list with more than `maxItems` entries.

@@ -86,19 +86,25 @@ fn build_document() -> Value {
         }
     }
     let mut document = json!(document);
-    add_integer_bounds(&mut document);
+    add_constraints(&mut document);
     document
 }
 
-/// utoipa gives a `u64` an unregistered format name and no maximum.
-fn add_integer_bounds(value: &mut Value) {
+/// Adds what utoipa does not derive: that a hop is a standby route, and the format and maximum of a `u64`.
+fn add_constraints(value: &mut Value) {
+    if ["hop", "standby"].iter().all(|field| value["properties"].get(field).is_some()) {
+        value["anyOf"] = json!([
+            { "properties": { "hop": { "type": "null" } } },
+            { "properties": { "standby": { "const": true } } },
+        ]);
+    }
     if value["format"] == "u-int64" {
         value["format"] = "uint64".into();
         value["maximum"] = u64::MAX.into();
     }
     match value {
-        Value::Array(items) => items.iter_mut().for_each(add_integer_bounds),
-        Value::Object(fields) => fields.values_mut().for_each(add_integer_bounds),
+        Value::Array(items) => items.iter_mut().for_each(add_constraints),
+        Value::Object(fields) => fields.values_mut().for_each(add_constraints),
         _ => {}
     }
 }
