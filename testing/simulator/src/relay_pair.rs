@@ -45,6 +45,11 @@ impl RelayPair {
     /// Submits a message at the sender's home, with a key of the current time.
     pub fn send_message(&mut self, sender: AccountId, recipient: AccountId) -> MessageKey {
         let key = MessageKey::new(self.nodes[0].runtime.now, [recipient.0[0]; 10]);
+        self.submit_key(sender, recipient, key);
+        key
+    }
+
+    fn submit_key(&mut self, sender: AccountId, recipient: AccountId, key: MessageKey) {
         let envelope =
             create_envelope(FlowId { sender, device: create_device_id(0), recipient }, key, 0);
         self.send_request(
@@ -52,7 +57,6 @@ impl RelayPair {
             0,
             AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1 }),
         );
-        key
     }
 
     pub fn send_request(
@@ -86,7 +90,7 @@ impl RelayPair {
         for index in (0..duration.as_secs()).flat_map(|_| [0, 1]) {
             let runtime = &mut self.nodes[index].runtime;
             runtime.uptime += Duration::from_secs(1);
-            runtime.now = START_TIME + runtime.uptime;
+            runtime.now = runtime.now + Duration::from_secs(1);
             self.deliver_input(index, None, |_| {});
         }
     }
@@ -140,7 +144,45 @@ const MAX_STEPS_PER_INSTANT: usize = 1000;
 
 #[cfg(test)]
 mod tests {
+    use vireo_protocol::ErrorCode;
+
     use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn restart_past_the_deadline_retains_a_key_record_for_the_grace_period() {
+        let mut pair = RelayPair::new();
+        let key = pair.send_message(ACCOUNTS[0], ACCOUNTS[1]);
+        let node = &mut pair.nodes[0];
+        node.disk.sync();
+        node.restart_process(1);
+        (node.runtime.now, node.runtime.uptime) =
+            (START_TIME + 3 * DELIVERY_WINDOW, Duration::ZERO);
+        assert_collection_is_postponed(&mut pair, key);
+    }
+
+    #[test]
+    fn move_before_the_deadline_retains_a_key_record_for_the_grace_period() {
+        let mut pair = RelayPair::new();
+        let key = pair.send_message(ACCOUNTS[0], ACCOUNTS[1]);
+        pair.run_for(DELIVERY_WINDOW - SECOND);
+        assert!(pair.move_account(ACCOUNTS[0], |_| {}));
+        // Another key that is almost overdue must not shorten the period.
+        pair.submit_key(ACCOUNTS[0], ACCOUNTS[2], MessageKey::new(START_TIME, [9; 10]));
+        assert_collection_is_postponed(&mut pair, key);
+    }
+
+    /// Asserts that `key` can be retried for one `DELIVERY_WINDOW` from now, and no longer.
+    fn assert_collection_is_postponed(pair: &mut RelayPair, key: MessageKey) {
+        for (delay, expected) in
+            [(DELIVERY_WINDOW - SECOND, None), (2 * SECOND, Some(ErrorCode::KeyTooOld))]
+        {
+            pair.run_for(delay);
+            pair.submit_key(ACCOUNTS[0], ACCOUNTS[1], key);
+            assert_eq!(pair.last_error.take().map(|error| error.code), expected);
+        }
+    }
 
     #[test]
     fn relay_admits_an_account_until_it_has_64_archives() {

@@ -45,4 +45,10 @@ impl Config {
     pub(crate) fn collection_interval(&self) -> Duration {
         (self.delivery_window / 8).max(Duration::from_millis(250))
     }
+
+    /// Returns how long collection waits after a start or a move. A device whose submit lost its
+    /// answer could not retry until then, and needs this time to reconnect.
+    pub(crate) fn retry_grace_period(&self) -> Duration {
+        self.delivery_window.min(Duration::from_secs(60))
+    }
 }

@@ -106,7 +106,7 @@ pub enum TrafficClass {
 pub struct RuntimeStatus {
     /// The wall clock, which may step.
     pub now: Timestamp,
-    /// Monotonic time since any fixed instant.
+    /// Monotonic time since the partition started.
     pub uptime: Duration,
     /// False if `now` is over 5 minutes from the directory's clock. This suspends submits, expiry
     /// and collection.

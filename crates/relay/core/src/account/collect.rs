@@ -18,12 +18,28 @@ use crate::{Result, Rule};
 
 impl AccountTransaction<'_> {
     /// Arms the timer for `due_at`, but no sooner than one interval from now: a collection scans all
-    /// of the account's flows, so an old key must not start one.
+    /// of the account's flows, so an old key must not start one. It never shortens a grace period.
     pub fn schedule_collection(&mut self, due_at: Timestamp) {
-        let Transaction { config, runtime, .. } = self.transaction;
-        // A clock that is days ahead would delay the collection by as long.
-        let earliest = runtime.is_clock_trusted.then(|| runtime.now + config.collection_interval());
-        self.arm_timer(TimerKind::Collect, due_at.max(earliest.unwrap_or_default()));
+        if !self.is_timer_due_by(TimerKind::Collect, self.compute_grace_period_end()) {
+            let earliest = self.compute_time_after(self.transaction.config.collection_interval());
+            self.arm_timer(TimerKind::Collect, due_at.max(earliest));
+        }
+    }
+
+    /// Returns the end of a retry grace period that starts now.
+    pub fn compute_grace_period_end(&self) -> Timestamp {
+        self.compute_time_after(self.transaction.config.retry_grace_period())
+    }
+
+    /// Returns `now + delay`, or 0 if the clock is untrusted: one that is days ahead would delay the
+    /// collection by as long. Before the first lease, the clock has not been checked.
+    fn compute_time_after(&self, delay: Duration) -> Timestamp {
+        let runtime = self.transaction.runtime;
+        if runtime.is_clock_trusted && runtime.has_lease {
+            runtime.now + delay
+        } else {
+            Timestamp(0)
+        }
     }
 
     /// Scans key records first, because their deletion raises the floor that frees last keys.
@@ -32,6 +48,12 @@ impl AccountTransaction<'_> {
         retirements: &mut Retirements,
         progress: TimerProgress,
     ) -> Result {
+        let Transaction { config, runtime, .. } = self.transaction;
+        let delay = config.retry_grace_period().saturating_sub(runtime.uptime);
+        if runtime.now + delay > runtime.now {
+            self.arm_timer(TimerKind::Collect, runtime.now + delay);
+            return Ok(());
+        }
         let mut next_due_at = progress.next_due_at;
         let mut cursor = self.collect_key_records(&progress.cursor, &mut next_due_at)?;
         if cursor.is_none() {

@@ -67,7 +67,10 @@ impl PlacementHandler<'_> {
     pub(super) fn restart_timers(&mut self, hosting: Hosting) -> Result {
         self.transaction.with_account(hosting, |account| {
             for kind in TimerKind::ACCOUNT_KINDS {
-                if let Some(due_at) = account.cancel_timer(kind) {
+                if let Some(mut due_at) = account.cancel_timer(kind) {
+                    if kind == TimerKind::Collect {
+                        due_at = due_at.max(account.compute_grace_period_end());
+                    }
                     account.arm_timer(kind, due_at);
                 }
             }
