@@ -92,7 +92,12 @@ async fn move_needs_an_invite_unless_its_source_is_listed() {
 async fn damaged_invite_does_not_block_the_others() {
     // The invites fill several storage blocks.
     const INVITE_COUNT: usize = 150;
-    let federation = start_federation(toml! { registrations = "invite" }).await;
+    let federation = TestFederation::start_with(3, |spec| {
+        spec.cluster.relays[0].config_overrides = toml! { admission.registrations = "invite" };
+        // A mirror would repair the damage at an arbitrary point of the test.
+        spec.cluster.disable_mirrors();
+    })
+    .await;
     let node = federation.get_node(0);
     let client = AdminClient::new(&node.data_directory).unwrap();
     let mut random = StdRng::seed_from_u64(1);
