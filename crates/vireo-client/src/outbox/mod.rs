@@ -9,7 +9,7 @@ mod future_keys;
 pub(crate) mod key_fetch;
 pub(crate) mod listing;
 pub(crate) mod priority_semaphore;
-mod results;
+pub(crate) mod results;
 mod sealing;
 mod transaction;
 

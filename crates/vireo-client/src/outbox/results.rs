@@ -12,11 +12,12 @@ use crate::crypto::ratchets::Peer;
 use crate::profile::outbox::{self as table, Job, RowId, SubmitResult};
 use crate::profile::sent::{SentRecord, erase_deleted_records, load_record, raise_status};
 use crate::profile::sql::Statements;
+use crate::repair::responder::ResendKind;
 use crate::repair::{MAX_RESEND_AGE, Repairs};
 use crate::{Error, Result, Saved, SentStatus};
 
 /// The answers of one transaction.
-pub(super) struct Results<'a> {
+pub(crate) struct Results<'a> {
     database: &'a Connection,
     own: Recipient,
     now: Timestamp,
@@ -109,7 +110,8 @@ impl<'a> Results<'a> {
             Job::Notice(notice) => table::queue_notice(self.database, recipient, notice),
             Job::Resend { original, device } => {
                 let repairs = Repairs { database: self.database, own: self.own, now: self.now };
-                repairs.repeat_resend(Peer { account: recipient, device }, original)
+                let requester = Peer { account: recipient, device };
+                repairs.repeat_resend(requester, original, ResendKind::Replacement)
             }
             Job::Copies(copies) => queue_copies(self.database, recipient, copies).map(drop),
         }

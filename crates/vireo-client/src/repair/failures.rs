@@ -4,6 +4,7 @@ use vireo_protocol::{AccountId, ExpiryReason, FlowId, MessageKey, Timestamp};
 
 use super::Repairs;
 use super::requester::list_senders;
+use super::responder::ResendKind;
 use crate::crypto::payload::{Notice, Original};
 use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
@@ -76,7 +77,8 @@ impl Repairs<'_> {
                 return self.fail_repair(recipient, original.id, reason);
             }
             Job::Resend { original, device } if is_transient => {
-                self.repeat_resend(Peer { account: recipient, device }, original)?;
+                let requester = Peer { account: recipient, device };
+                self.repeat_resend(requester, original, ResendKind::Additional)?;
             }
             Job::Resend { original, .. } => {
                 return self.report_unreadable(recipient, original, reason);

@@ -14,6 +14,14 @@ use crate::profile::sent::{find_key, raise_status};
 use crate::profile::sql::{Encoded, Statements};
 use crate::{RepairFailure, Result, SentStatus};
 
+/// Whether a resend counts toward `MAX_RESENDS` and the quotas.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ResendKind {
+    Additional,
+    /// Replaces an envelope that was counted and whose key this account's home has refused.
+    Replacement,
+}
+
 impl Repairs<'_> {
     /// Queues the resend or the refusal. A refusal becomes the message's status.
     ///
@@ -30,7 +38,8 @@ impl Repairs<'_> {
             return Ok(());
         }
         self.delete_offer(requester.account, original.id)?;
-        if let (Err(reason), Some(key)) = (self.queue_answer(requester, original, token)?, key) {
+        let answer = self.queue_answer(requester, original, token, ResendKind::Additional)?;
+        if let (Err(reason), Some(key)) = (answer, key) {
             update_status(self.database, self.own, key, SentStatus::Unreadable(reason))?;
         }
         Ok(())
@@ -42,9 +51,14 @@ impl Repairs<'_> {
         Ok(self.database.prepare_cached(sql)?.exists((recipient.0, id.0))?)
     }
 
-    /// Answers a request again because the resend was lost.
-    pub fn repeat_resend(self, requester: Peer, original: Original) -> Result<()> {
-        if let Err(reason) = self.queue_answer(requester, original, None)? {
+    /// Answers a request again because the resend was lost or refused.
+    pub fn repeat_resend(
+        self,
+        requester: Peer,
+        original: Original,
+        kind: ResendKind,
+    ) -> Result<()> {
+        if let Err(reason) = self.queue_answer(requester, original, None, kind)? {
             queue_failure_report(
                 self.database,
                 self.own.account,
@@ -76,10 +90,13 @@ impl Repairs<'_> {
         requester: Peer,
         original: Original,
         token: Option<RepairToken>,
+        kind: ResendKind,
     ) -> Result<Result<(), RepairFailure>> {
         let Peer { account, device } = requester;
-        let content = self.authorize_resend(requester, original.id, token)?;
-        self.charge_quota(account, content.as_ref().map_or(0, Vec::len))?;
+        let content = self.authorize_resend(requester, original.id, token, kind)?;
+        if kind == ResendKind::Additional {
+            self.charge_quota(account, content.as_ref().map_or(0, Vec::len))?;
+        }
         match &content {
             Ok(content) => {
                 queue_job(self.database, account, &Job::Resend { original, device }, content)?;
@@ -98,6 +115,7 @@ impl Repairs<'_> {
         Peer { account, device }: Peer,
         id: MessageId,
         token: Option<RepairToken>,
+        kind: ResendKind,
     ) -> Result<Result<Vec<u8>, RepairFailure>> {
         let database = self.database;
         let mut rows = database.query_rows::<(Encoded<MessageKey>, _, Encoded<Vec<DeviceId>>, _)>(
@@ -116,12 +134,14 @@ impl Repairs<'_> {
         let addressees = Addressees::load(database, account)?;
         let is_permitted = has_token && addressees.is_active(device)
             || addressees.list_devices(addressee_key, &resent_to).contains(&device);
-        if !is_permitted || resent_to.len() >= MAX_RESENDS {
+        if kind == ResendKind::Additional {
+            resent_to.push(device);
+        }
+        if !is_permitted || resent_to.len() > MAX_RESENDS {
             return Ok(Err(RepairFailure::NotPermitted));
         } else if self.now > key.timestamp() + MAX_RESEND_AGE {
             return Ok(Err(RepairFailure::TooOld));
         }
-        resent_to.push(device);
         let sql = "UPDATE sent SET resent_to = ? WHERE message_id = ?";
         database.execute_cached(sql, (Encoded(resent_to), id.0))?;
         Ok(Ok(content))

@@ -1,16 +1,20 @@
 //! The bounds of repairs, on an in-memory profile with a simulated clock.
 
-use vireo_protocol::{Device, DeviceList, EncryptionKey, FederationId, MessageKey, SecretKey};
+use vireo_protocol::{
+    ApiError, Device, DeviceList, EncryptionKey, Envelope, ErrorCode, FederationId, FlowId,
+    Message, MessageKey, SecretKey,
+};
 
 use super::*;
 use crate::crypto::payload::{MessageId, Notice, Original, RepairToken};
 use crate::crypto::prekeys::create_identity;
 use crate::crypto::ratchets::Peer;
 use crate::entry::START_CURSOR;
+use crate::outbox::results::Results;
 use crate::profile::MIGRATIONS;
 use crate::profile::addressees::record_addressees;
 use crate::profile::device_lists::store_device_list;
-use crate::profile::outbox::Job;
+use crate::profile::outbox::{Job, load_queued_row, store_envelope, store_job_key};
 use crate::profile::properties::Identity;
 use crate::profile::sent::{SentRecord, store_own_record};
 use crate::profile::sql::Encoded;
@@ -91,6 +95,22 @@ impl Fixture {
         }
     }
 
+    /// Seals the first queued row, which must be a resend, and stores a refusal with `code`.
+    fn refuse_resend(&self, code: ErrorCode) {
+        let Repairs { database, own, now } = self.to_repairs(Duration::ZERO);
+        let recipient = self.addressee.account;
+        let row = load_queued_row(database, recipient, 0).unwrap().unwrap();
+        assert!(matches!(row.job, Some(Job::Resend { .. })), "row {} is not a resend", row.id);
+        let flow = FlowId { sender: own.account, device: own.device, recipient };
+        let key = MessageKey::new(now, rand::random());
+        let messages = [Message { flow, key, ciphertext: Vec::new().into() }];
+        let envelopes = Envelope::sign_batch(&messages, own.federation, &SecretKey::generate());
+        store_envelope(database, row.id, &envelopes[0], 1).unwrap();
+        store_job_key(database, row.id, key).unwrap();
+        let refusal = Err(ApiError::new(code, String::new()));
+        Results::new(database, own, now).store_answer(row.id, key, refusal).unwrap();
+    }
+
     /// Returns the sender's entry for an answered request.
     fn read_request(&self, original: Original) -> EntryKind {
         let repairs = self.to_repairs(Duration::ZERO);
@@ -124,6 +144,21 @@ fn message_is_resent_32_times() {
     (0..32).for_each(|_| assert_eq!(send_request(), Some(Ok(()))));
     assert_eq!(send_request(), Some(Err(RepairFailure::NotPermitted)));
     assert_eq!(get_failure(fixture.read_request(original)), Some(RepairFailure::NotPermitted));
+}
+
+/// A home refuses the keys of a restored profile until they exceed the flow's last key.
+#[test]
+fn resend_with_refused_keys_counts_once_toward_the_limit_and_the_quota() {
+    let fixture = Fixture::new();
+    let (requester, original) = (fixture.addressee, fixture.store_message(MAX_CONTENT_BYTES));
+    fixture.to_repairs(Duration::ZERO).answer_request(requester, original, None).unwrap();
+    for _ in 0..(64_usize << 20).div_ceil(MAX_CONTENT_BYTES) {
+        fixture.refuse_resend(ErrorCode::KeyOutOfOrder);
+    }
+    assert!(matches!(fixture.take_jobs()[..], [Job::Resend { .. }]));
+    let send_request = || fixture.send_request(Duration::ZERO, requester, original, None);
+    (1..32).for_each(|_| assert_eq!(send_request(), Some(Ok(()))));
+    assert_eq!(send_request(), Some(Err(RepairFailure::NotPermitted)));
 }
 
 #[test]
