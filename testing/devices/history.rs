@@ -85,7 +85,8 @@ pub struct MessageRecord {
     pub issued_at: Duration,
     /// When `enqueue` returned.
     pub accepted_at: Option<Duration>,
-    pub is_saved: bool,
+    /// When `wait_until_saved` returned a key.
+    pub saved_at: Option<Duration>,
     /// Whether `wait_until_saved` returned an error.
     pub is_refused: bool,
 }

@@ -62,18 +62,16 @@ impl<'a> Checker<'a> {
 
     fn has_cause(&self, index: usize, failure: &EntryKind) -> bool {
         let (history, message) = (self.history, &self.history.messages[index]);
-        let sender = &history.devices[message.device_index];
-        let is_recovered = |account_index: usize| history.accounts[account_index].incarnation > 1;
         let mut readers = self.iter_active_devices(message.recipient_index);
+        let mut removed_readers = (0..history.devices.len()).filter(|index| {
+            history.devices[*index].account_index == message.recipient_index
+                && self.has_been_removed(*index)
+        });
         (message.phase == Phase::Faults || readers.any(|(index, _)| self.is_reinstated(index)))
             && match failure {
                 EntryKind::Unknown { .. } => {
-                    is_recovered(sender.account_index) || is_recovered(message.recipient_index)
-                }
-                EntryKind::RepairFailed { reason: RepairFailure::Unconfirmed, .. }
-                    if self.may_be_sent_twice(index) =>
-                {
-                    true
+                    self.may_precede_sender_recovery(index)
+                        || history.accounts[message.recipient_index].incarnation > 1
                 }
                 EntryKind::RepairFailed { reason: RepairFailure::NotStored, .. } => {
                     self.is_lost_by_restore(message)
@@ -81,21 +79,38 @@ impl<'a> Checker<'a> {
                 EntryKind::RepairFailed { reason: RepairFailure::SenderGone, .. } => {
                     self.has_been_removed(message.device_index)
                 }
-                EntryKind::RepairFailed {
-                    reason: RepairFailure::NotPermitted | RepairFailure::Unconfirmed,
-                    ..
-                } => (0..history.devices.len()).any(|index| {
-                    history.devices[index].account_index == message.recipient_index
-                        && self.has_been_removed(index)
-                }),
+                // Only a device that was active after `issued_at` can have requested the message.
+                EntryKind::RepairFailed { reason: RepairFailure::NotPermitted, .. } => {
+                    removed_readers.any(|index| {
+                        self.is_reinstated(index)
+                            || history.devices[index]
+                                .revoked_at
+                                .is_none_or(|time| time > message.issued_at)
+                    })
+                }
+                EntryKind::RepairFailed { reason: RepairFailure::Unconfirmed, .. } => {
+                    removed_readers.next().is_some() || self.may_precede_sender_recovery(index)
+                }
                 _ => false,
             }
     }
 
-    /// Returns whether a recovery can have put the message back into the outbox.
-    fn may_be_sent_twice(&self, index: usize) -> bool {
-        let sender = &self.history.devices[self.history.messages[index].device_index];
-        self.history.accounts[sender.account_index].incarnation > 1
+    /// Returns whether the message can have been sealed in an incarnation that a recovery ended: when
+    /// it was issued, its device had seen nothing of the last incarnation since its latest restore.
+    fn may_precede_sender_recovery(&self, index: usize) -> bool {
+        let message = &self.history.messages[index];
+        let sender = &self.history.devices[message.device_index];
+        let incarnation = self.history.accounts[sender.account_index].incarnation;
+        let restore_times = sender.lost_periods.iter().map(|period| period.end);
+        let restored_at = restore_times.filter(|time| *time < message.issued_at).max();
+        message.phase == Phase::Faults
+            && incarnation > sender.first_incarnation.max(1)
+            && !self.iter_observations(sender.account_index).any(|observation| {
+                observation.device_index == message.device_index
+                    && observation.entry.cursor.incarnation == incarnation
+                    && (restored_at.unwrap_or_default()..message.issued_at)
+                        .contains(&observation.time)
+            })
     }
 
     fn has_been_removed(&self, device_index: usize) -> bool {
@@ -127,7 +142,7 @@ impl<'a> Checker<'a> {
         }
         let envelopes = self.list_envelopes(index);
         let Some(last) = envelopes.last() else {
-            if !message.is_saved || history.accounts[sender.account_index].incarnation > 1 {
+            if message.saved_at.is_none() || self.may_precede_sender_recovery(index) {
                 return Some("before its delivery");
             }
             return recipient.has_unreadable_archive.then_some(UNREAD_AT_RECOVERY);
@@ -163,7 +178,7 @@ impl<'a> Checker<'a> {
             let rule = match failure {
                 // An envelope that may repeat an earlier one is only for the devices that the sender knew.
                 None if !self.is_addressee(first, device_index)
-                    && self.may_be_sent_twice(index)
+                    && self.may_precede_sender_recovery(index)
                     && !state
                         .entries
                         .iter()

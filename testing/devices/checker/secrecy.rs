@@ -84,12 +84,7 @@ impl Checker<'_> {
             })
         };
         // A restored outbox sends its messages again, as unread ones.
-        let message = &self.history.messages[index];
-        let is_in_backup = self.history.devices[message.device_index]
-            .lost_periods
-            .iter()
-            .any(|period| message.issued_at < period.start);
-        if is_resend && !is_in_backup && has_requested() && is_history() {
+        if is_resend && !self.may_be_in_restored_outbox(index) && has_requested() && is_history() {
             let origin = if device.is_linked { "linked" } else { "imported" };
             report.add_violation(
                 "no history",

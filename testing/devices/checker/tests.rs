@@ -60,6 +60,10 @@ const CORRUPTIONS: &[Corruption] = &[
         let reader = &mut target.history.devices[target.reader_index];
         reader.acknowledgements.push((Duration::ZERO, cursor));
         reader.created_at = Duration::from_hours(1);
+        // The restore of a backup that was made after the message was saved is no exemption.
+        let sender_index = target.get_sender_index();
+        let lost_period = Duration::from_hours(2)..Duration::from_hours(3);
+        target.history.devices[sender_index].lost_periods.push(lost_period);
     }),
     ("failure has a cause", |target| {
         let (recipient, key) =
@@ -69,6 +73,17 @@ const CORRUPTIONS: &[Corruption] = &[
             target.get_sender_index(),
             EntryKind::Expired { recipient, key, reason: ExpiryReason::Deadline },
         );
+    }),
+    // A recovery that ended before the sending device was added explains no failure.
+    ("failure has a cause", |target| {
+        let (recipient, key) =
+            (target.history.accounts[target.account_index].id, target.get_envelope().key);
+        let (sender_index, history) = (target.get_sender_index(), &mut target.history);
+        history.messages[target.index].phase = Phase::Faults;
+        history.devices[sender_index].first_incarnation = 2;
+        history.accounts[history.devices[sender_index].account_index].incarnation = 2;
+        history.accounts[target.account_index].incarnation = 1;
+        target.append_entry(sender_index, EntryKind::Unknown { recipient, key });
     }),
     ("both sides", |target| {
         let (recipient, key) =

@@ -164,7 +164,7 @@ impl Scenario<'_> {
             phase,
             issued_at,
             accepted_at: None,
-            is_saved: false,
+            saved_at: None,
             is_refused: false,
         });
         let recipient = self.history.accounts[recipient_index].id;
@@ -249,7 +249,7 @@ impl Scenario<'_> {
             (Some(Event::Entry(entry)), _) => history.runs[run_index].entries.push((now, entry)),
             (Some(Event::Accepted(index)), _) => history.messages[index].accepted_at = Some(now),
             (Some(Event::Saved(index, key)), _) => {
-                history.messages[index].is_saved = true;
+                history.messages[index].saved_at = Some(now);
                 history.message_indexes.insert(key, index);
             }
             (Some(Event::Identified(index, key)), _) => {
