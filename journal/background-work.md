@@ -32,3 +32,17 @@ Only the last was built.
 
 An undecided move retries each second for as long as its source is gone. A collection still reads the records of a silent
 peer, 8 times in a window. Each tick checks the timeouts of all loaded flows, of which there are about 32,000 at most.
+
+## Collection after an outage
+
+`small/faults.toml`, whose window is 15 s, failed on oversubscribed cores with `key_too_old` for a delivered message. The home had
+saved it, gone down before its answer, returned after the window, and collected the key before the device had reconnected. Promise 2
+allows that, but the device loses an outcome that the relay still knew. Collection now waits min(window, 60 s) after a start or a move.
+
+| Runs that share 2 cores | Failures before | After |
+|---|---|---|
+| 2 | 13 of 20 | 0 of 18 |
+| 3 | 25 of 27 | 2 of 18 |
+
+In both remaining failures a partition followed the restart and outlasted the wait, which counts uptime and not the time in which the
+relay could answer. An account that moves more often than the wait is not collected until it stops.

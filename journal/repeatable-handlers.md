@@ -17,3 +17,15 @@ from before the input. The injected misses found two faults:
 
 - A timeline read treated a cache miss as damage and returned a short page (28 of 1,000 seeds).
 - An export that met damage and then a cache miss left a retry scheduled.
+
+## End to end
+
+`large_relay_short.toml` without mirrors, release builds, three alternating runs on an idle 32-core machine, in messages per CPU-second:
+
+| Build | `9da5c7d` | That build | p99 ms, before and after |
+|---|---|---|---|
+| `bb410d2` | 3,035, 3,061, 3,047 | 3,011, 3,011, 3,019 | 17 to 21; 17 to 23 |
+| `df66ea3`, with one socket poll and one shared lock less | 3,054, 3,070, 3,050 | 3,056, 3,003, 3,013 | 22 to 26; 17 to 25 |
+
+The median stays 1.3% lower. Both builds also contain progress timeouts and the new log format, so the restructuring's own share is
+unknown; the core alone runs 2.5% more instructions in batches of 64.
