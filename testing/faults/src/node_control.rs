@@ -229,7 +229,7 @@ impl NodeControl {
             Some(preload) => preload.truncate_partial_records()?,
             None => {}
         }
-        self.node.start()
+        self.node.start_async().await
     }
 
     /// Returns whether the running node has exited because of `disk_error`, whose fault has ended.

@@ -79,7 +79,9 @@ impl Cluster {
         let mirror_nodes: Vec<_> = self.mirror_nodes().cloned().collect();
         for nodes in [&self.directory_nodes, &mirror_nodes, &relay_nodes] {
             let local_nodes: Vec<_> = nodes.iter().filter(|node| node.is_local).collect();
-            local_nodes.iter().try_for_each(|node| node.start())?;
+            for node in &local_nodes {
+                node.start_async().await?;
+            }
             for node in local_nodes {
                 node.wait_until_ready(READY_TIMEOUT).await?;
             }

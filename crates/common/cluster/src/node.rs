@@ -122,6 +122,13 @@ impl Node {
         Ok(())
     }
 
+    /// Calls [`Self::start`] on a blocking thread. All spawns of a process share one queue, in which
+    /// a caller can wait for seconds while its runtime has timers and a fault proxy to serve.
+    pub async fn start_async(self: &std::sync::Arc<Self>) -> Result<()> {
+        let node = self.clone();
+        tokio::task::spawn_blocking(move || node.start()).await?
+    }
+
     /// Returns the process id if the node is running.
     pub fn pid(&self) -> Option<u32> {
         self.state.lock().get_running_child().map(|child| child.id())
