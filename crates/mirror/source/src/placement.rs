@@ -149,7 +149,16 @@ impl Placement {
                     && !rank.is_nearly_full
                     && self.candidates[address].offer.is_some())
         });
-        usable.take(count).map(|(address, _)| address.clone()).collect()
+        let best: Vec<_> = usable.take(count).map(|(address, _)| address.clone()).collect();
+        // The key of a segment with a directory node is not deposited, so no exporter could read
+        // the copy that another mirror starts in it. The relay leaves all directory nodes at once.
+        let is_directory = |address: &MirrorAddress| address.kind == MirrorKind::Directory;
+        let is_on_directory =
+            working_mirrors.len() == count && working_mirrors.iter().all(is_directory);
+        if is_on_directory && best.iter().any(is_directory) && !best.iter().all(is_directory) {
+            return working_mirrors.to_vec();
+        }
+        best
     }
 
     fn rank_candidates(&self, working_mirrors: &[MirrorAddress]) -> Vec<(&MirrorAddress, Rank)> {
