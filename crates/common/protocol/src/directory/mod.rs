@@ -38,3 +38,14 @@ pub struct ResponseFrame {
     /// The result. After the code `unavailable` the client tries another node.
     pub result: Result<Response, ApiError>,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encode;
+
+    #[test]
+    fn released_responses_keep_their_indexes() {
+        assert_eq!([encode(&Response::RecordTail(())), encode(&Response::Receiving)], [[25], [26]]);
+    }
+}

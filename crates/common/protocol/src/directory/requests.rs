@@ -22,7 +22,7 @@ pub trait TypedRequest: Into<Request> {
 }
 
 macro_rules! define_requests {
-    ($($name:ident -> $output:ty,)+) => {
+    ($($name:ident -> $output:ty, $(@ $unsolicited:ident,)?)+) => {
         /// The wire form of a [`TypedRequest`].
         #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
         #[allow(missing_docs, reason = "each variant has the name of its documented type")]
@@ -30,13 +30,12 @@ macro_rules! define_requests {
             $($name($name),)+
         }
 
-        /// The successful result of the [`Request`] of the same name.
+        /// The successful result of the [`Request`] of the same name. `Receiving` is unsolicited:
+        /// a part of a request has arrived.
         #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
         #[allow(missing_docs, reason = "each variant has the name of its documented request")]
         pub enum Response {
-            $($name($output),)+
-            /// Unsolicited: a part of a request has arrived.
-            Receiving,
+            $($name($output), $($unsolicited,)?)+
         }
 
         $(
@@ -57,6 +56,7 @@ macro_rules! define_requests {
     };
 }
 
+// The order is part of the wire format, so a new request goes last.
 define_requests! {
     GetStatus -> NodeStatus,
     ReadRoutes -> Vec<Option<CommittedRoute>>,
@@ -84,6 +84,7 @@ define_requests! {
     ApplyExportOperations -> Vec<OperationResult>,
     FinishReturn -> (),
     RecordTail -> (),
+    @Receiving,
 }
 
 impl Request {
