@@ -74,3 +74,26 @@ new message expire at once.
 Reporting the directory's time instead was rejected without being built: a step of that one clock would reach every
 device. While the two disagree, a relay reports the last time on which they agreed, advanced by its uptime. If they have
 not agreed since it started, it answers `unavailable`.
+
+## A receipt for every commit
+
+Receipts were issued once a second, by a commit of their own. Copying a relay and its mirror, sending a message and starting
+the copies therefore lost that message silently: the receipt that came with its verdict was older than its commit.
+
+| Option (only the last was built) | Problem |
+|---|---|
+| Send the next periodic receipt to everyone who got an output | The crash can come first, and it adds a socket write for each device. |
+| Hold outputs until the directory has a receipt | The directory would be on every message's path. |
+| An index row in each partition's commit | Partitions number their commits before the queue orders them, so a higher index could survive a lower one. |
+| A MAC instead of a signature | Cheaper, but receipts are documented as signed records. |
+| **The commit queue starts each group with the index row** | Chosen. About 70 bytes of log and at most one signature for each group, and 110 bytes in each socket write that follows a new group. It removes the periodic commit. |
+
+Two more gaps showed once receipts were exact. A peer with nothing to send never reconnected, so it never presented its
+receipt; it now dials for that. A replication group kept one boot id, so after a rollback its index would pass the lost one
+within milliseconds; its peers and devices now get an id for each term. A random jump of the index in each term would do that
+too, but a stale copy would then leave the directory an index that the newest data lacks, with no boot to withdraw.
+
+The limit on a fork's lead counted seconds through the index, so each second with commits now takes 4,096 indexes. For boots
+of earlier releases, that limit is 4,096 times wider until the upgraded relay has committed for a minute.
+
+Not covered: outputs in the milliseconds between a follower's election and the start of its term's history.

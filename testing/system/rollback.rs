@@ -1,4 +1,4 @@
-//! A relay without a mirror whose store has gone back in time refuses to serve.
+//! A relay whose store has gone back in time, with its mirror if it has one, refuses to serve.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,6 +10,7 @@ use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::Fault;
 use vireo_protocol::{Receipt, Request, SecretKey};
 
+use crate::mirrors::find_mirror;
 use crate::recovery::{assert_conversation_resumes, start_conversation};
 use crate::support::{
     BINARY, CliOutput, RawSocket, TIMEOUT, TestAccount, TestFederation, run_cli, stop_node,
@@ -101,6 +102,47 @@ async fn newest_data_starts_after_a_stale_copy_that_the_directory_accepted_is_re
     node.kill().await.unwrap();
     swap_copies();
     assert_start_is_refused(node).await;
+}
+
+#[tokio::test]
+async fn device_exposes_the_loss_of_the_last_commit_on_a_relay_and_its_mirror() {
+    let federation = TestFederation::start(2).await;
+    let alice = federation.create_account(0).await;
+    let nodes = [federation.get_node(0), federation.get_node(find_mirror(&federation).await)];
+    assert_lost_commit_is_exposed(&federation, &nodes, alice.send_text(alice.id, "lost")).await;
+}
+
+#[tokio::test]
+async fn idle_peer_exposes_the_loss_of_the_last_commit() {
+    let federation = TestFederation::start_without_mirrors(2).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await.id);
+    alice.deliver_text(bob, "caches the routes").await;
+    let nodes = [federation.get_node(1)];
+    assert_lost_commit_is_exposed(&federation, &nodes, alice.deliver_text(bob, "lost")).await;
+}
+
+/// Reverts `nodes` to their state before `commit`, of which the directory learns nothing, and
+/// asserts that the first node stops.
+async fn assert_lost_commit_is_exposed(
+    federation: &TestFederation,
+    nodes: &[&Node],
+    commit: impl Future,
+) {
+    let directory_nodes = federation.cluster().directory_nodes();
+    for node in directory_nodes {
+        node.kill().await.unwrap();
+    }
+    let snapshots: Vec<_> = nodes.iter().map(|node| take_snapshot(node)).collect();
+    commit.await;
+    for (node, snapshot) in nodes.iter().zip(snapshots) {
+        node.kill().await.unwrap();
+        fs::remove_dir_all(&node.data_directory).unwrap();
+        fs::rename(snapshot, &node.data_directory).unwrap();
+    }
+    directory_nodes.iter().for_each(|node| node.start().unwrap());
+    nodes.iter().for_each(|node| node.start().unwrap());
+    assert!(!nodes[0].wait_for_exit(TIMEOUT).await.unwrap().success());
+    assert!(nodes[0].read_log_tail().contains("rollback detected"));
 }
 
 #[tokio::test]

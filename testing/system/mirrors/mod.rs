@@ -86,7 +86,7 @@ fn is_protected_by(status: &SourceStatus, kind: MirrorKind) -> bool {
 }
 
 /// Waits until other relays hold complete copies of relay 0, and returns the index of the first.
-async fn find_mirror(federation: &TestFederation) -> usize {
+pub async fn find_mirror(federation: &TestFederation) -> usize {
     let status = wait_for_status(federation.get_node(0), |status| {
         is_protected_by(status, MirrorKind::Relay)
     })

@@ -13,6 +13,11 @@ use crate::{Host, LeaseClock, LeaseError};
 /// The writer of the history during one leadership term.
 pub struct History {
     head: Head,
+    /// The boot id in the receipts of peers and devices. A group's differs in each term, so that a
+    /// group that was rolled back never grows to contain such a receipt.
+    term_id: u64,
+    /// The uptime at which the index next advances to a multiple of [`INDEXES_PER_SECOND`].
+    next_second_ms: u64,
 }
 
 impl History {
@@ -27,26 +32,34 @@ impl History {
         random_value: u64,
     ) -> Result<Self, LeaseError> {
         check_owner(state, relay)?;
+        let term_id = random_value % MAX_JSON_INTEGER;
         let head = match HEAD.read(state)? {
             Some(head) if head.is_replicated && is_replicated => head,
             previous => {
-                let durable_index = previous.map_or(0, |head| head.receipt.durable_index) + 1;
-                let boot_id = random_value % MAX_JSON_INTEGER;
+                let last_index = previous.map(|head| head.receipt.durable_index);
+                let durable_index = last_index.map_or(1, start_next_second);
+                let boot_id = term_id + u64::from(is_replicated);
                 Head { receipt: Receipt { relay, boot_id, durable_index }, is_replicated }
             }
         };
         EVIDENCE.delete(state);
-        let history = Self { head };
+        let history = Self { head, term_id, next_second_ms: 0 };
         history.write_head(state);
         Ok(history)
     }
 
-    /// Returns the newest receipt, which the caller signs only once this history's writes are durable.
+    /// Returns the newest receipt for the directory. The caller signs a receipt only once this
+    /// history's writes are durable.
     pub fn get_receipt(&self) -> Receipt {
         self.head.receipt
     }
 
-    /// Raises the index to cover every commit so far. Returns false, unchanged, without a lease: an
+    /// Returns the newest receipt for peers and devices.
+    pub fn get_term_receipt(&self) -> Receipt {
+        Receipt { boot_id: self.term_id, ..self.head.receipt }
+    }
+
+    /// Raises the index for a group of commits. Returns false, unchanged, without a lease: an
     /// unchecked history must not grow to contain the receipt that would expose it.
     pub fn advance_index(
         &mut self,
@@ -57,31 +70,39 @@ impl History {
         if !clock.has_lease(host) {
             return false;
         }
-        self.head.receipt.durable_index += 1;
+        let (index, uptime_ms) = (&mut self.head.receipt.durable_index, host.read_uptime_ms());
+        if uptime_ms < self.next_second_ms {
+            *index += 1;
+        } else {
+            (*index, self.next_second_ms) = (start_next_second(*index), uptime_ms + 1000);
+        }
         self.write_head(state);
         true
-    }
-
-    /// Records `evidence` and returns true, unless the history contains it.
-    ///
-    /// The rollback is confirmed, for every later start too, once that write is durable. Its commit
-    /// fails on a former leader, whose history lacks the receipts of its successor.
-    pub fn record_evidence(
-        &self,
-        state: &mut impl State,
-        evidence: Receipt,
-    ) -> Result<bool, ReadError> {
-        let is_evidence = !contains_receipt(state, &evidence)?;
-        if is_evidence {
-            EVIDENCE.write(state, &evidence);
-        }
-        Ok(is_evidence)
     }
 
     fn write_head(&self, state: &mut impl State) {
         HEAD.write(state, &self.head);
         build_boot_key(self.head.receipt.boot_id).write(state, &self.head.receipt.durable_index);
+        if self.term_id != self.head.receipt.boot_id {
+            build_boot_key(self.term_id).write(state, &self.head.receipt.durable_index);
+        }
     }
+}
+
+fn start_next_second(index: u64) -> u64 {
+    (index + 1).next_multiple_of(INDEXES_PER_SECOND)
+}
+
+/// Records `evidence` and returns true, unless the history contains it.
+///
+/// The rollback is confirmed, for every later start too, once that write is durable. Its commit
+/// fails on a former leader, whose history lacks the receipts of its successor.
+pub fn record_evidence(state: &mut impl State, evidence: Receipt) -> Result<bool, ReadError> {
+    let is_evidence = !contains_receipt(state, &evidence)?;
+    if is_evidence {
+        EVIDENCE.write(state, &evidence);
+    }
+    Ok(is_evidence)
 }
 
 /// Fails if another relay than `relay` has started on this store.
@@ -103,6 +124,9 @@ pub fn list_forked_boots(
     let Some(fork_index) = build_boot_key(evidence.boot_id).read(source)? else {
         return Ok(Vec::new());
     };
+    // Both copies of a group use its boot id.
+    let head = HEAD.read(source)?.filter(|head| head.is_replicated);
+    let group_boot_id = head.map(|head| head.receipt.boot_id);
     let boots = BOOTS.scan(source, &[], ScanLimit::from_row_count(usize::MAX))?;
     let mut boot_ids = Vec::new();
     // The index increases across boots.
@@ -110,8 +134,9 @@ pub fn list_forked_boots(
         if last_index > evidence.durable_index.saturating_add(MAX_FORK_LEAD) {
             return Err(LeaseError::Diverged(evidence));
         }
-        if last_index > fork_index {
-            boot_ids.push(u64::from_be_bytes(*key.last_chunk().expect("the key ends with the id")));
+        let boot_id = u64::from_be_bytes(*key.last_chunk().expect("the key ends with the id"));
+        if last_index > fork_index && Some(boot_id) != group_boot_id {
+            boot_ids.push(boot_id);
         }
     }
     Ok(boot_ids)
@@ -130,7 +155,7 @@ struct Head {
 }
 
 /// The row holds the boot's last index. It is never deleted, because a device keeps a receipt for
-/// any length of time; each start adds about 20 bytes.
+/// any length of time; each start or term adds about 20 bytes.
 fn build_boot_key(boot_id: u64) -> Key<u64> {
     BOOTS.join(&boot_id.to_be_bytes())
 }
@@ -140,9 +165,11 @@ const BOOTS: Key<u64> = Key::new(prefixes::BOOTS);
 const HEAD: Key<Head> = Key::new(prefixes::RECEIPT_HEAD);
 /// Devices keep receipts as JSON.
 const MAX_JSON_INTEGER: u64 = (1 << 53) - 1;
-/// An index covers a second of commits. A copy that is further ahead of the store that it was
-/// copied from is not withdrawn, because that store would then be the greater rollback.
-const MAX_FORK_LEAD: u64 = 60;
+/// Each boot, and each second with commits, takes at least this range of indexes.
+const INDEXES_PER_SECOND: u64 = 4096;
+/// A copy that is further ahead of the store that it was copied from is not withdrawn, because
+/// that store would then be the greater rollback.
+const MAX_FORK_LEAD: u64 = 60 * INDEXES_PER_SECOND;
 
 #[cfg(test)]
 mod tests {
@@ -157,7 +184,7 @@ mod tests {
         let mut state = MemoryState::default();
         let history = History::start_boot(&mut state, RELAY, false, 9).unwrap();
         let evidence = Receipt { durable_index: 2, ..history.get_receipt() };
-        assert_eq!(history.record_evidence(&mut state, evidence), Ok(true));
+        assert_eq!(record_evidence(&mut state, evidence), Ok(true));
         let rows = state.rows(Keyspace::Records);
         assert_eq!(rows[&b"\xf8b\0\0\0\0\0\0\0\x09"[..]][..], [1]);
         assert_eq!(rows[&b"\xf8e"[..]], [&RELAY.0[..], &[9, 2]].concat());
@@ -167,12 +194,12 @@ mod tests {
     #[test]
     fn boots_after_the_fork_are_withdrawn_until_they_lead_by_the_maximum() {
         let mut state = MemoryState::default();
-        let evidence = Receipt { relay: RELAY, boot_id: 2, durable_index: 3 };
+        let evidence = Receipt { relay: RELAY, boot_id: 2, durable_index: 2 * INDEXES_PER_SECOND };
         let mut start_boot = |boot_id| {
             History::start_boot(&mut state, RELAY, false, boot_id).unwrap();
             list_forked_boots(&mut state, evidence)
         };
-        for boot_id in 1..=3 + MAX_FORK_LEAD {
+        for boot_id in 1..=3 + MAX_FORK_LEAD / INDEXES_PER_SECOND {
             assert_eq!(start_boot(boot_id), Ok(Vec::from_iter(3..=boot_id)));
         }
         assert_eq!(start_boot(1000), Err(LeaseError::Diverged(evidence)));

@@ -33,7 +33,7 @@ pub enum RenewalAction {
     Wait,
     /// Renew again at once.
     RenewNow,
-    /// Pass the receipt to [`crate::History::record_evidence`].
+    /// Pass the receipt to [`crate::record_evidence`].
     ConfirmRollback(Receipt),
     /// Make `claims` durable, and only then pass `grant` to [`LeaseClock::extend_lease`].
     Accept {

@@ -14,7 +14,7 @@ mod tests;
 
 pub use clock::LeaseClock;
 pub use error::LeaseError;
-pub use history::{History, check_owner, contains_receipt, list_forked_boots};
+pub use history::{History, check_owner, contains_receipt, list_forked_boots, record_evidence};
 pub use holder::{LeaseGrant, LeaseHolder, RenewalAction, RenewalRequest};
 use vireo_protocol::{Receipt, Signed, Timestamp};
 

@@ -32,6 +32,29 @@ fn history_does_not_grow_before_the_first_lease() {
 }
 
 #[test]
+fn restored_store_never_grows_to_contain_the_receipt_of_a_lost_commit() {
+    for is_replicated in [false, true] {
+        let TestRelay { mut state, clock, host, .. } = TestRelay::start();
+        clock.extend_lease(LeaseGrant { end_uptime_ms: 1000 });
+        let start_term = |state: &mut MemoryState, random_value| {
+            History::start_boot(state, RECEIPT.relay, is_replicated, random_value).unwrap()
+        };
+        let mut history = start_term(&mut state, 10);
+        history.advance_index(&mut state, &clock, &host);
+        let (mut backup, kept_receipt) = (state.clone(), history.get_term_receipt());
+        history.advance_index(&mut state, &clock, &host);
+        let lost_receipt = history.get_term_receipt();
+
+        let mut history = start_term(&mut backup, 20);
+        history.advance_index(&mut backup, &clock, &host);
+        assert!(history.get_receipt().durable_index > lost_receipt.durable_index);
+        assert_eq!(contains_receipt(&mut backup, &kept_receipt), Ok(true));
+        assert_eq!(contains_receipt(&mut backup, &lost_receipt), Ok(false));
+        assert_eq!(list_forked_boots(&mut backup, lost_receipt), Ok(vec![20]));
+    }
+}
+
+#[test]
 fn follower_uses_no_renewal_with_a_claim_or_an_unknown_receipt() {
     let mut relay = TestRelay::start();
     let request = relay.holder.create_request(None, &relay.host);

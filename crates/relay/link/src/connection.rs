@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use vireo_protocol::Receipt;
 use vireo_reliability::ProgressReporter;
 
 use crate::credit::{ReceiveCredit, SendCredit};
@@ -20,7 +21,8 @@ pub(crate) struct Connection {
     pub send_credit: SendCredit,
     pub receive_credit: ReceiveCredit,
     pub liveness: Liveness,
-    pub receipt_due_at: Duration,
+    /// The last of this relay's own receipts that it has sent.
+    pub sent_receipt: Option<Receipt>,
     progress_reporter: ProgressReporter<Duration>,
 }
 
@@ -39,7 +41,7 @@ impl Connection {
             send_credit: SendCredit::default(),
             receive_credit: ReceiveCredit::new(window_bytes),
             liveness: Liveness::new(now, round_trip),
-            receipt_due_at: now,
+            sent_receipt: None,
             progress_reporter: ProgressReporter::default(),
         }
     }

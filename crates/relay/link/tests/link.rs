@@ -87,7 +87,7 @@ impl Pair {
                 }
             }
             side.link.handle_timeout(now);
-            for frame in side.link.poll_transmit(now, side.id, || None) {
+            for frame in side.link.poll_transmit(side.id, || None) {
                 for packet in encode(&frame).chunks(PACKET_BYTES) {
                     let duration = SECOND * 8 * packet.len() as u32 / self.bits_per_second;
                     side.busy_until = side.busy_until.max(now) + duration;
@@ -216,6 +216,27 @@ fn dials_back_off_and_stop_when_the_link_is_not_needed() {
 }
 
 #[test]
+fn lost_connection_is_dialed_only_to_present_the_receipt_of_a_recent_message() {
+    let record = Receipt { relay: RelayId([1; 32]), boot_id: 1, durable_index: 1 };
+    let receipt = LinkFrame::Receipt(Signed { record, signature: Signature([0; 64]) });
+    for (closed_at, is_dial_expected) in [(SECOND, true), (400 * SECOND, false)] {
+        let mut link = create_link(0);
+        let id = link.handle_connection(Duration::ZERO, Origin::Dialed, STEP).unwrap();
+        for frame in [receipt.clone(), LinkFrame::Pong, create_chunk(1)] {
+            link.handle_frame(STEP, id, frame).unwrap();
+        }
+        link.handle_timeout(closed_at);
+        link.handle_close(id);
+        assert_eq!(link.poll_timeout().is_some(), is_dial_expected);
+
+        let id = link.handle_connection(closed_at, Origin::Dialed, STEP).unwrap();
+        assert!(link.poll_transmit(id, || None).contains(&receipt));
+        link.handle_close(id);
+        assert_eq!(link.poll_timeout(), None);
+    }
+}
+
+#[test]
 fn backlog_leaves_a_quarter_of_the_window_to_live_deliveries() {
     let link = &mut Pair::connect(1_000_000, 2 * STEP).sides[0].link;
     link.reserve_credit(5 * WINDOW_BYTES);
@@ -251,6 +272,6 @@ fn pull_that_is_repeated_during_a_dial_is_sent_once() {
     let mut link = create_link(0);
     (0..3).for_each(|seconds| link.send_frame(seconds * SECOND, pull.clone()));
     let id = link.handle_connection(6 * SECOND, Origin::Dialed, 2 * SECOND).unwrap();
-    let frames = link.poll_transmit(6 * SECOND, id, || None);
+    let frames = link.poll_transmit(id, || None);
     assert_eq!(frames.iter().filter(|frame| **frame == pull).count(), 1);
 }

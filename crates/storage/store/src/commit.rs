@@ -61,7 +61,12 @@ pub(crate) struct Queue {
     pending_bytes: AtomicUsize,
     state: Mutex<QueueState>,
     state_changed: Condvar,
+    /// See [`Writer::prefix_groups`].
+    group_prefix: Mutex<Option<GroupPrefix>>,
 }
+
+/// Takes whether a group has writes, and returns the commit that precedes them.
+type GroupPrefix = Box<dyn FnMut(bool) -> Option<Commit> + Send>;
 
 #[derive(Default)]
 struct QueueState {
@@ -93,6 +98,7 @@ impl CommitQueue {
             pending_bytes: AtomicUsize::new(0),
             state: Mutex::default(),
             state_changed: Condvar::new(),
+            group_prefix: Mutex::default(),
         }))
     }
 
@@ -112,7 +118,7 @@ impl CommitQueue {
                 None => self.0.state_changed.wait(&mut state),
             }
         }
-        let mut commits = Vec::with_capacity(state.commits.len());
+        let mut commits = Vec::with_capacity(state.commits.len() + 1);
         let mut byte_count = 0;
         while byte_count < MAX_GROUP_BYTES
             && let Some(commit) = state.commits.pop_front()
@@ -124,6 +130,12 @@ impl CommitQueue {
             state.deadline = None;
         }
         drop(state);
+        let prefix = self.0.group_prefix.lock().as_mut().and_then(|prefix| prefix(byte_count > 0));
+        if let Some(commit) = prefix {
+            self.0.pending_bytes.fetch_add(commit.get_size(), Ordering::Relaxed);
+            byte_count += commit.batch.len();
+            commits.insert(0, commit);
+        }
         let mut payload = Vec::with_capacity(byte_count);
         commits.iter().for_each(|commit| payload.extend_from_slice(&commit.batch));
         let result = Err(CommitError::Closed);
@@ -136,8 +148,17 @@ impl CommitQueue {
         let error = state.close_error.get_or_insert(error).clone();
         let commits = std::mem::take(&mut state.commits);
         drop(state);
+        // Its writer refers to this queue.
+        *self.0.group_prefix.lock() = None;
         self.0.state_changed.notify_all();
         self.resolve_commits(commits, &Err(error));
+    }
+
+    pub(crate) fn set_group_prefix(&self, prefix: GroupPrefix) {
+        let state = self.0.state.lock();
+        if state.close_error.is_none() {
+            *self.0.group_prefix.lock() = Some(prefix);
+        }
     }
 
     pub(crate) fn push_commit(&self, commit: Commit, urgency: Urgency) {

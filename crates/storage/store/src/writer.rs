@@ -55,6 +55,30 @@ impl Writer {
         urgency: Urgency,
         callback: impl FnOnce(Result<(), CommitError>) + Send + 'static,
     ) {
+        let commit = self.take_commit(callback);
+        self.queue.push_commit(commit, urgency);
+    }
+
+    /// Makes this writer's writes the first commit of each later group, so that they are atomic
+    /// with the group and reported before it. Replaces the queue's previous such writer.
+    ///
+    /// `write_rows` runs on a storage thread. It takes whether the group has other writes, and
+    /// returns the callback for the success of its own, if it has any.
+    pub fn prefix_groups<Callback: FnOnce() + Send + 'static>(
+        mut self,
+        mut write_rows: impl FnMut(&mut Self, bool) -> Callback + Send + 'static,
+    ) {
+        self.queue.clone().set_group_prefix(Box::new(move |has_other_writes| {
+            let callback = write_rows(&mut self, has_other_writes);
+            (self.uncommitted_bytes() > 0)
+                .then(|| self.take_commit(|result| result.map_or((), |()| callback())))
+        }));
+    }
+
+    fn take_commit(
+        &mut self,
+        callback: impl FnOnce(Result<(), CommitError>) + Send + 'static,
+    ) -> Commit {
         self.commit_count += 1;
         let (commit_number, applied_count) = (self.commit_count, self.applied_count.clone());
         let callback = Box::new(move |result: Result<(), CommitError>| {
@@ -64,9 +88,9 @@ impl Writer {
             callback(result);
         });
         let batch = self.overlay.get_uncommitted_batch().to_vec();
-        self.queue.push_commit(Commit { batch, callback }, urgency);
         self.overlay.finish_commit(commit_number, self.applied_count.load(Ordering::Acquire));
         self.row_cache.update_capacity();
+        Commit { batch, callback }
     }
 
     /// Returns whether the log is behind. The caller should take no new input until one of this

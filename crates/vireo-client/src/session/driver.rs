@@ -367,7 +367,11 @@ impl Driver {
                 }
             }
             RelayFrame::Receipt(receipt) => {
-                self.connector.state.send_modify(|state| state.receipt = Some(receipt));
+                // Most writes of the relay carry one, and no task waits for it.
+                self.connector.state.send_if_modified(|state| {
+                    state.receipt = Some(receipt);
+                    false
+                });
             }
             RelayFrame::Hello { .. } | RelayFrame::Closing(_) => {
                 return Err(UnexpectedResponse { expected: "Response" }.into());

@@ -115,8 +115,7 @@ impl Simulation {
             link.handle_timeout(self.time);
             if link.has_output() {
                 for (socket_id, id) in self.sockets.list_open(relay, get_relay_index(peer)) {
-                    let batches =
-                        std::iter::repeat_with(|| link.poll_transmit(self.time, id, || None));
+                    let batches = std::iter::repeat_with(|| link.poll_transmit(id, || None));
                     let batches = batches.take_while(|frames| !frames.is_empty());
                     writes.extend(batches.map(|frames| (socket_id, frames)));
                 }

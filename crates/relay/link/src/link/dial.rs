@@ -84,6 +84,7 @@ impl Link {
         let id = self.last_connection_id;
         self.connection =
             Some(Connection::new(id, now, is_preferred, round_trip, self.initial_window_bytes));
+        self.witnessed_at = None;
         if let Some(receipt) = self.peer_receipt {
             self.queue.push_frame(LinkFrame::Receipt(receipt), 0, true);
         }
@@ -101,6 +102,7 @@ impl Link {
             return;
         }
         self.close();
+        self.witnessed_at.take_if(|time| *time + MAX_PRESENTATION_DELAY <= now);
         let delay = BACKOFF.compute_jittered_delay(self.dial.failure_count, Jitter::Half, random);
         self.dial.failure_count = self.dial.failure_count.saturating_add(1);
         self.dial.retry_at = now + delay;
@@ -149,7 +151,9 @@ impl Link {
             Some(connection) => {
                 connection.liveness.get_failover_time().filter(|_| self.is_replicated)
             }
-            None => self.dial.is_needed.then_some(self.dial.retry_at),
+            None => {
+                (self.dial.is_needed || self.witnessed_at.is_some()).then_some(self.dial.retry_at)
+            }
         }
     }
 
@@ -171,6 +175,8 @@ impl Link {
 }
 
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(10));
+/// For how long an unreachable peer is dialed only to present its receipt.
+const MAX_PRESENTATION_DELAY: Duration = Duration::from_hours(24);
 const SIMULTANEOUS_DIAL_DURATION: Duration = Duration::from_secs(1);
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_ADDRESS_REFRESH_DELAY: Duration = Duration::from_secs(2);

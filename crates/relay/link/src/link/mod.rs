@@ -39,6 +39,9 @@ pub struct Link {
     is_replicated: bool,
     last_used_at: Duration,
     peer_receipt: Option<Signed<Receipt>>,
+    /// When the last message arrived, while `peer_receipt` may be the only evidence of its commit.
+    /// A lost connection is then dialed again, to present that receipt.
+    witnessed_at: Option<Duration>,
     events: VecDeque<LinkEvent>,
 }
 
@@ -92,6 +95,7 @@ impl Link {
             is_replicated: false,
             last_used_at: now,
             peer_receipt: None,
+            witnessed_at: None,
             events: VecDeque::new(),
         }
     }
@@ -170,10 +174,9 @@ impl Link {
 
     /// Returns the next frames to write. Call it again only when the socket has accepted them.
     ///
-    /// `get_receipt` returns this relay's newest receipt.
+    /// `get_receipt` returns this relay's newest receipt, which precedes the frames that it covers.
     pub fn poll_transmit(
         &mut self,
-        now: Duration,
         id: ConnectionId,
         get_receipt: impl FnOnce() -> Option<Signed<Receipt>>,
     ) -> Vec<LinkFrame> {
@@ -187,11 +190,10 @@ impl Link {
             // Before the bulk frame, if there is one.
             frames.insert(frames.len().saturating_sub(1), credit);
         }
-        if connection.receipt_due_at <= now
-            && let Some(receipt) = get_receipt()
+        if let Some(receipt) = get_receipt()
+            && connection.sent_receipt.replace(receipt.record) != Some(receipt.record)
         {
-            connection.receipt_due_at = now + RECEIPT_INTERVAL;
-            frames.push(LinkFrame::Receipt(receipt));
+            frames.insert(0, LinkFrame::Receipt(receipt));
         }
         self.signal_credit();
         frames
@@ -224,6 +226,7 @@ impl Link {
         match frame {
             LinkFrame::Message(message) => {
                 connection.receive_credit.record_message(&message);
+                self.witnessed_at = self.peer_receipt.is_some().then_some(now);
                 return Ok(Some(Incoming::Message(message)));
             }
             LinkFrame::KeyRequest(id, query) => return Ok(Some(Incoming::KeyRequest(id, query))),
@@ -327,5 +330,3 @@ fn is_request(frame: &LinkFrame) -> bool {
 
 /// Deliveries stop when this much waits for the socket.
 const MAX_UNWRITTEN_BYTES: u64 = 2 << 20;
-/// A receipt accompanies other frames at most this often.
-const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);

@@ -25,6 +25,7 @@ impl Link {
             [
                 connection.liveness.get_ping_time(self.is_replicated),
                 connection.liveness.close_timer().get_deadline(),
+                self.witnessed_at.map(|time| time + WITNESS_DURATION),
                 Some(self.last_used_at + IDLE_TIMEOUT),
             ]
         });
@@ -34,6 +35,7 @@ impl Link {
     /// Pings, dials, and closes a silent or idle connection, as far as each is due.
     pub fn handle_timeout(&mut self, now: Duration) {
         if let Some(connection) = &mut self.connection {
+            self.witnessed_at.take_if(|time| *time + WITNESS_DURATION <= now);
             let liveness = &mut connection.liveness;
             if liveness.get_ping_time(self.is_replicated).is_some_and(|time| time <= now) {
                 liveness.record_ping(now);
@@ -53,4 +55,7 @@ impl Link {
     }
 }
 
+/// A peer that has stayed connected this long has given the directory a later receipt. It exceeds
+/// the TCP keepalive's timeout, and is below `IDLE_TIMEOUT` so that an idle link stays closed.
+const WITNESS_DURATION: Duration = Duration::from_secs(300);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);

@@ -1,20 +1,19 @@
 //! Authenticates and routes the requests of one WebSocket connection.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
 use vireo_protocol::limits::{MAX_FRAME_BYTES, MAX_PAGE_ENTRIES};
 use vireo_protocol::{
     AccountRequest, AccountResponse, ApiError, ClientFrame, ErrorCode, Login, Nonce, ReadTimeline,
-    RelayFrame, RelayInfo, Request, Response, Signed, call, decode,
+    Receipt, RelayFrame, RelayInfo, Request, Response, Signed, call, decode,
 };
 
 use crate::api::listener::Client;
 use crate::api::login::Caller;
 use crate::api::reply::Reply;
 use crate::api::service::Service;
-use crate::api::session::{PageRequest, Session};
+use crate::api::session::{PageRequest, Session, append_frame};
 use crate::api::sessions::Registration;
 
 pub(crate) struct Dispatcher {
@@ -23,7 +22,7 @@ pub(crate) struct Dispatcher {
     client: Client,
     nonce: Nonce,
     login: LoginState,
-    next_receipt_at: Instant,
+    sent_receipt: Option<Receipt>,
 }
 
 enum LoginState {
@@ -47,7 +46,7 @@ impl Dispatcher {
         let nonce = Nonce(rand::random());
         session.send_frame(&RelayFrame::Hello { info, nonce });
         let login = LoginState::Anonymous;
-        Self { service, session, client, nonce, login, next_receipt_at: Instant::now() }
+        Self { service, session, client, nonce, login, sent_receipt: None }
     }
 
     /// Starts the request in `frame`. For a login it returns a future, which must complete before
@@ -84,16 +83,18 @@ impl Dispatcher {
         }
     }
 
-    /// Adds a receipt to output that is about to be written, so that it costs no write of its own.
-    pub(crate) fn send_receipt_if_due(&mut self) {
-        let now = Instant::now();
-        if now >= self.next_receipt_at
-            && matches!(self.login, LoginState::Accepted(_))
-            && self.session.get_output_length() > 0
+    /// Prepends a receipt that covers `output`, unless the device has it. It costs no write of its
+    /// own, and the device cannot receive a result without it.
+    pub(crate) fn prepend_receipt(&mut self, output: &mut Vec<u8>) {
+        if matches!(self.login, LoginState::Accepted(_))
+            && let Some(receipt) = self.service.backend.get_receipt()
+            && self.sent_receipt != Some(receipt.record)
         {
-            self.next_receipt_at = now + RECEIPT_INTERVAL;
-            if let Some(receipt) = self.service.backend.get_receipt() {
-                self.session.send_frame(&RelayFrame::Receipt(receipt));
+            let output_length = output.len();
+            append_frame(output, &RelayFrame::Receipt(receipt));
+            // The first follows the login's response, before which a device may discard frames.
+            if self.sent_receipt.replace(receipt.record).is_some() {
+                output.rotate_left(output_length);
             }
         }
     }
@@ -213,5 +214,3 @@ fn estimate_response_bytes(request: &Request) -> usize {
         _ => 256,
     }
 }
-
-const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);

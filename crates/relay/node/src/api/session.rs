@@ -281,7 +281,9 @@ impl SendQueue {
     }
 
     fn append_frame(&mut self, frame: &RelayFrame) {
-        self.append_message(OpCode::Data(Data::Binary), &encode(frame));
+        if !self.is_closed {
+            append_frame(&mut self.output, frame);
+        }
     }
 
     fn append_message(&mut self, opcode: OpCode, payload: &[u8]) {
@@ -289,6 +291,11 @@ impl SendQueue {
             append_message(&mut self.output, opcode, payload);
         }
     }
+}
+
+/// Appends `frame` to `output` as a WebSocket message.
+pub(crate) fn append_frame(output: &mut Vec<u8>, frame: &RelayFrame) {
+    append_message(output, OpCode::Data(Data::Binary), &encode(frame));
 }
 
 /// The connection stops reading requests at this size of unanswered requests and unsent frames.

@@ -36,11 +36,11 @@ impl Socket {
         let mut timer = pin!(tokio::time::sleep_until(activity.get_deadline()));
         loop {
             self.handle_messages(&mut activity).await;
-            self.dispatcher.send_receipt_if_due();
             let action =
                 if write.is_some() { Action::Wait(None) } else { self.session.poll_action() };
             let retry_at = match action {
-                Action::Write(output) => {
+                Action::Write(mut output) => {
+                    self.dispatcher.prepend_receipt(&mut output);
                     activity.record_output(Instant::now(), output.len());
                     write = Some(PendingWrite { output: Cursor::new(output), has_blocked: false });
                     None

@@ -1,38 +1,49 @@
 //! Commits the history of receipts, and the directory's addresses, during one term.
 
+use std::sync::{Arc, OnceLock};
+
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval};
-use vireo_lease::{History, LeaseError};
+use vireo_lease::{History, LeaseError, record_evidence};
 use vireo_protocol::{Receipt, Signed};
 use vireo_replication::Term;
 use vireo_state::{Key, ReadError, prefixes};
 use vireo_storage::{Urgency, Writer};
 
-use super::{Lease, LeaseTaskError, RENEWAL_INTERVAL, Shared};
+use super::{Lease, LeaseTaskError, RENEWAL_INTERVAL};
 
-/// Work for the task that owns the history's writer.
+/// The receipts of the newest durable group.
+pub(super) struct DurableReceipts {
+    for_directory: Receipt,
+    for_term: Receipt,
+    /// `for_term`, once a peer or device has needed it.
+    signed: OnceLock<Signed<Receipt>>,
+}
+
+/// Work for the task of the current term.
 pub(super) enum Command {
     IssueReceipt(oneshot::Sender<Signed<Receipt>>),
     ConfirmRollback(Receipt),
 }
 
 impl Lease {
-    /// Starts a boot, and then issues a receipt in each renewal interval that had a commit.
+    /// Returns a receipt for peers and devices to keep. It covers every output released so far.
+    pub fn get_receipt(&self) -> Option<Signed<Receipt>> {
+        let receipts = self.0.durable_receipts.read();
+        let DurableReceipts { for_term, signed, .. } = receipts.as_ref()?;
+        self.is_valid().then(|| *signed.get_or_init(|| self.0.host.sign_receipt(*for_term)))
+    }
+
+    /// Starts a boot, and then gives each renewal the newest receipt.
     pub(super) async fn issue_receipts(
         &self,
         term: &Term,
         mut commands: mpsc::Receiver<Command>,
     ) -> Result<(), LeaseTaskError> {
-        let Shared { host, replica, clock, .. } = &*self.0;
         self.load_stored_state()?;
-        let (database, mut writer) = (replica.database(), term.commit_queue().create_writer());
-        let is_replicated = replica.subscribe_status().borrow().is_replicated;
-        let mut history =
-            History::start_boot(&mut writer, host.key.to_id(), is_replicated, rand::random())?;
-        // The database's group count if nothing has been committed since the receipt.
-        let mut idle_group_count = database.applied_group_count() + 1;
-        writer.commit(Urgency::Lazy).await?;
-        let mut receipt = host.sign_receipt(history.get_receipt());
+        self.start_history(term.commit_queue().create_writer())?;
+        let mut writer = term.commit_queue().create_writer();
+        writer.commit(Urgency::Immediate).await?;
         let mut ticks = interval(RENEWAL_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -41,17 +52,16 @@ impl Lease {
                 Some(command) = commands.recv() => Some(command),
             };
             if let Some(Command::ConfirmRollback(evidence)) = command
-                && history.record_evidence(&mut writer, evidence)?
+                && record_evidence(&mut writer, evidence)?
             {
                 writer.commit(Urgency::Immediate).await?;
                 return Err(LeaseError::Rollback(evidence).into());
             }
-            let group_count = database.applied_group_count();
-            if group_count != idle_group_count && history.advance_index(&mut writer, clock, host) {
-                idle_group_count = group_count + 1;
-                writer.commit(Urgency::Lazy).await?;
-                receipt = host.sign_receipt(history.get_receipt());
+            if let Some(Command::IssueReceipt(_)) = command {
+                writer.commit(Urgency::Immediate).await?;
             }
+            let receipt = self.0.durable_receipts.read().as_ref().map(|last| last.for_directory);
+            let receipt = self.0.host.sign_receipt(receipt.expect("the boot is durable"));
             if let Some(Command::IssueReceipt(reply)) = command {
                 // The caller may have timed out.
                 let _ = reply.send(receipt);
@@ -61,6 +71,28 @@ impl Lease {
                 self.save_directory_addresses(&mut writer)?;
             }
         }
+    }
+
+    /// Makes the next group start a boot, and each group with writes raise its index.
+    fn start_history(&self, mut writer: Writer) -> Result<(), LeaseError> {
+        let is_replicated = self.0.replica.subscribe_status().borrow().is_replicated;
+        let relay = self.0.host.key.to_id();
+        let mut history = History::start_boot(&mut writer, relay, is_replicated, rand::random())?;
+        let (host, clock) = (self.0.host.clone(), self.0.clock.clone());
+        let durable_receipts = self.0.durable_receipts.clone();
+        writer.prefix_groups(move |writer, has_other_writes| {
+            if has_other_writes {
+                history.advance_index(writer, &clock, &host);
+            }
+            let receipts = DurableReceipts {
+                for_directory: history.get_receipt(),
+                for_term: history.get_term_receipt(),
+                signed: OnceLock::new(),
+            };
+            let durable_receipts = Arc::clone(&durable_receipts);
+            move || *durable_receipts.write() = Some(receipts)
+        });
+        Ok(())
     }
 
     /// Restores the directory addresses of the last run. Fails if a rollback has been recorded.

@@ -3,6 +3,7 @@
 use rustix::time::{ClockId, clock_gettime};
 use vireo_protocol::{FederationId, Receipt, SecretKey, Signed, Timestamp, Verify};
 
+#[derive(Clone)]
 pub(super) struct LeaseHost {
     pub key: SecretKey,
     pub federation: FederationId,

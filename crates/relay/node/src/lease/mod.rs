@@ -21,7 +21,7 @@ use vireo_protocol::{Receipt, Route, SecretKey, Signed};
 use vireo_replication::{Replica, Term};
 
 use self::error::LeaseTaskError;
-use self::history::Command;
+use self::history::{Command, DurableReceipts};
 use self::host::LeaseHost;
 
 /// The lease of this process. Clones share it.
@@ -33,7 +33,8 @@ struct Shared {
     directory: DirectoryClient,
     replica: Replica,
     holder: RwLock<LeaseHolder>,
-    clock: LeaseClock,
+    clock: Arc<LeaseClock>,
+    durable_receipts: Arc<RwLock<Option<DurableReceipts>>>,
     extended: Notify,
     /// The newest receipt, sent once in each renewal interval while this node leads.
     receipt: watch::Sender<Option<Signed<Receipt>>>,
@@ -54,7 +55,8 @@ impl Lease {
         let host = LeaseHost { key, federation: federation.id };
         Self(Arc::new(Shared {
             holder: RwLock::new(LeaseHolder::new(federation.delivery_window_ms)),
-            clock: LeaseClock::new(&host),
+            clock: Arc::new(LeaseClock::new(&host)),
+            durable_receipts: Arc::default(),
             host,
             directory,
             replica,
@@ -161,11 +163,6 @@ impl Lease {
     /// that it was, if any, so that devices derive no message key from a stepped clock.
     pub fn estimate_time(&self) -> Option<vireo_protocol::Timestamp> {
         self.0.clock.estimate_time(&self.0.host)
-    }
-
-    /// Returns the newest receipt, for peers and devices to keep.
-    pub fn get_receipt(&self) -> Option<Signed<Receipt>> {
-        self.0.receipt.borrow().filter(|_| self.is_valid())
     }
 
     /// Returns false if `receipt`, which a peer or device presents, proves a rollback. The node then

@@ -92,8 +92,8 @@ impl Connection {
         let relay = &self.leader.relay;
         loop {
             self.signals.output_queued.notified().await;
-            let frames = self.peer.update_link(&self.leader, |link, now| {
-                link.poll_transmit(now, self.id, || relay.lease.get_receipt())
+            let frames = self.peer.update_link(&self.leader, |link, _| {
+                link.poll_transmit(self.id, || relay.lease.get_receipt())
             });
             if !frames.is_empty() {
                 relay.metrics.peer_sent_bytes.inc_by(writer.write_frames(frames).await? as u64);
