@@ -12,7 +12,7 @@ use crate::entry::START_CURSOR;
 const SENDER: &[u8] = include_bytes!("../../tests/fixtures/profile-3/profile.sqlite");
 const PEER: &[u8] = include_bytes!("../../tests/fixtures/profile-3-peer/profile.sqlite");
 
-async fn open_fixture(fixture: &[u8]) -> (tempfile::TempDir, Profile) {
+pub(super) async fn open_fixture(fixture: &[u8]) -> (tempfile::TempDir, Profile) {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join(DATABASE_FILE_NAME), fixture).unwrap();
     let profile = Profile::open(directory.path(), false).await.unwrap();

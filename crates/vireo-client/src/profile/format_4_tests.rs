@@ -1,0 +1,52 @@
+//! Two profiles that release 3adfe4f wrote. Their keys are for tests only.
+
+use vireo_protocol::MessageKey;
+
+use super::format_3_tests::open_fixture;
+use super::sql::{Encoded, Statements};
+use super::{contacts, history, outbox, sent};
+use crate::entry::START_CURSOR;
+use crate::{EntryKind, SentStatus};
+
+/// Has a linked device, and one sealed and one queued message for [`PEER`].
+const SENDER: &[u8] = include_bytes!("../../tests/fixtures/profile-4/profile.sqlite");
+/// A restored backup, which has requested the message "unreadable".
+const PEER: &[u8] = include_bytes!("../../tests/fixtures/profile-4-peer/profile.sqlite");
+
+#[tokio::test]
+async fn version_4_keeps_its_contacts_history_outbox_and_sent_messages() {
+    let (_directory, sender) = open_fixture(SENDER).await;
+    let read = sender.read(|database| {
+        let peer = contacts::load_contacts(database)?["peer"];
+        let entries = history::load_entries(database, START_CURSOR)?.into_iter();
+        let received = entries.filter_map(|entry| match entry.kind {
+            EntryKind::Message { content, .. } => Some(content),
+            _ => None,
+        });
+        assert_eq!(received.collect::<Vec<_>>(), ["stored", "answer"]);
+        assert_eq!(outbox::load_queued_row(database, peer, 0)?.unwrap().content, b"queued");
+        assert!(outbox::load_sealed_row(database, MessageKey::MIN)?.is_some());
+        let mut records = Vec::new();
+        for (Encoded(key),) in database.query_rows("SELECT key FROM sent ORDER BY key", [])? {
+            let record = sent::load_record(database, key, true)?.unwrap();
+            records.push((record.content.unwrap().to_vec(), record.status));
+        }
+        Ok(records)
+    });
+    let expected = [
+        ("sent", SentStatus::Delivered),
+        ("copied", SentStatus::Delivered),
+        ("unreadable", SentStatus::Delivered),
+        ("saved", SentStatus::Pending),
+        ("sealed", SentStatus::Pending),
+    ];
+    assert_eq!(read.await.unwrap(), expected.map(|(text, status)| (Vec::from(text), status)));
+}
+
+#[tokio::test]
+async fn version_4_keeps_its_received_ids_and_pending_repairs() {
+    let (_directory, peer) = open_fixture(PEER).await;
+    let sql = "SELECT (SELECT count(*) FROM received), (SELECT count(*) FROM repairs)";
+    let read = peer.read(|database| database.query_rows::<(u32, u32)>(sql, []));
+    assert_eq!(read.await.unwrap(), [(2, 1)]);
+}

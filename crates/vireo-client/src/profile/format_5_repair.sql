@@ -1,0 +1,1 @@
+-- Raises format 4 to format 5: received messages, repairs and sessions.

@@ -1,0 +1,1 @@
+-- Raises format 4 to format 5: sent messages, their statuses and the outbox.
