@@ -8,7 +8,9 @@ use vireo_protocol::{
     Pull, PullReply, PullResult, Release, Route, Timestamp, Verdict,
 };
 
-use crate::support::{RawPeer, TestAccount, TestFederation, apply_timeout, generate_texts};
+use crate::support::{
+    RawPeer, TestAccount, TestFederation, apply_timeout, generate_texts, wait_until,
+};
 
 fn build_delivery(envelope: &Envelope) -> FlowOperation {
     FlowOperation::Deliver { envelope: envelope.clone(), previous_key: None }
@@ -64,6 +66,43 @@ async fn former_home_is_refused_by_the_flow_record_alone() {
         Verdict::Refused
     );
     assert_eq!(bob.read_texts().await, ["accepted"]);
+}
+
+#[tokio::test]
+async fn former_home_is_refused_before_the_new_home_delivers_anything() {
+    let federation = TestFederation::start_without_mirrors(3).await;
+    let (alice, bob, carol) = (
+        federation.create_account(0).await,
+        federation.create_account(1).await,
+        federation.create_account(1).await,
+    );
+    let superseded_route = alice.route();
+    let key = alice.deliver_text(bob.id, "before").await;
+    alice.move_to(federation.get_relay(2).id).await.unwrap();
+    // If it were appended, this key would suppress Alice's next message.
+    let later_key = MessageKey::new(Timestamp::now() + Duration::from_secs(240), [0; 10]);
+    let assert_refusals = async |peer: &mut RawPeer| {
+        for recipient in [bob.id, carol.id] {
+            let delivery = build_delivery(&alice.sign_envelope(recipient, later_key, "refused"));
+            assert_eq!(peer.request_verdict(superseded_route, delivery).await, Verdict::Refused);
+        }
+    };
+
+    let mut peer = RawPeer::replace_relay(&federation, 0, 1).await;
+    // A repeated delivery changes nothing, and shows when the change feed has reported the move.
+    let repetition = build_delivery(&alice.sign_envelope(bob.id, key, "before"));
+    wait_until(async || {
+        peer.request_verdict(superseded_route, repetition.clone()).await == Verdict::Refused
+    })
+    .await;
+    assert_refusals(&mut peer).await;
+    federation.restart_relay(Fault::PowerLoss, 1).await;
+    assert_refusals(&mut RawPeer::replace_relay(&federation, 0, 1).await).await;
+
+    alice.deliver_text(bob.id, "after").await;
+    alice.deliver_text(carol.id, "after").await;
+    assert_eq!(bob.read_texts().await, ["before", "after"]);
+    assert_eq!(carol.read_texts().await, ["after"]);
 }
 
 #[tokio::test]

@@ -77,6 +77,7 @@ fn retire_backs_off_while_a_peer_is_gone_and_completes_when_it_returns() {
     for link_state in [LinkState::Unreachable, LinkState::Up] {
         let mut relay = ScriptedRelay::new(WEEK, 1, 1);
         (0..FLOW_COUNT).for_each(|index| relay.receive_message(index));
+        assert_eq!(relay.take_work().lookup_count, FLOW_COUNT as usize);
         relay.set_link_states(link_state);
         relay.run_steps(1, WEEK);
         relay.run_steps(30, SECOND);

@@ -16,6 +16,8 @@ mod model;
 mod modified_export;
 mod node;
 mod relay_pair;
+#[cfg(test)]
+mod sender_checks;
 mod simulation;
 mod takeover;
 

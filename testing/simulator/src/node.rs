@@ -10,7 +10,7 @@ use vireo_core::{
 use vireo_link::Link;
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, DeviceId, RelayId, Release, Route,
-    Signed, Verified,
+    RouteRank, Signed, Verified,
 };
 use vireo_state::{Keyspace, MemoryState};
 
@@ -36,7 +36,8 @@ pub struct Node {
 /// The state behind the relay's [`Host`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SharedState {
-    pub routes: BTreeMap<AccountId, Route>,
+    routes: BTreeMap<AccountId, Route>,
+    confirmed_ranks: BTreeMap<AccountId, RouteRank>,
     /// What a scripted test or the model reports for a peer that is not in `links`; `Up` by default.
     pub link_states: BTreeMap<RelayId, LinkState>,
     /// The production links of a seeded run.
@@ -44,6 +45,19 @@ pub struct SharedState {
     pub mutant: Option<Mutant>,
     pub reachability: Reachability,
     random_counter: u64,
+}
+
+impl SharedState {
+    pub fn clear_route_cache(&mut self) {
+        self.routes.clear();
+        self.confirmed_ranks.clear();
+    }
+
+    /// Records the rank of `route`, which a lookup or the change feed has reported.
+    pub fn confirm_rank(&mut self, route: Route) {
+        let rank = self.confirmed_ranks.entry(route.account).or_default();
+        *rank = route.rank().max(*rank);
+    }
 }
 
 /// A request with the account and the device that made it.
@@ -91,6 +105,7 @@ impl Node {
         };
         let shared = SharedState {
             routes: BTreeMap::new(),
+            confirmed_ranks: BTreeMap::new(),
             reachability: Reachability::Reachable,
             link_states: BTreeMap::new(),
             links: BTreeMap::new(),
@@ -114,7 +129,7 @@ impl Node {
     /// Loses memory and unsynced writes.
     pub fn restart_process(&mut self, partition_count: usize) {
         self.disk.drop_unsynced_writes();
-        self.shared.routes.clear();
+        self.shared.clear_route_cache();
         self.parked_inputs.clear();
         let create_partition = |index| Partition::new(self.config.clone(), index, partition_count);
         self.partitions = (0..partition_count).map(create_partition).collect();
@@ -292,6 +307,15 @@ impl Host for NodeHost<'_> {
         if route.rank() > cached.rank() {
             *cached = route;
         }
+    }
+
+    fn confirm_route(&mut self, route: Route) {
+        self.update_route(route);
+        self.shared.confirm_rank(route);
+    }
+
+    fn get_confirmed_rank(&mut self, account: AccountId) -> Option<RouteRank> {
+        self.shared.confirmed_ranks.get(&account).copied()
     }
 
     fn is_known_relay(&mut self, relay: RelayId) -> bool {

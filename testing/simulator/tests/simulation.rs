@@ -27,7 +27,7 @@ fn every_mutant_is_caught() {
     };
     for &mutant in Mutant::ALL {
         let expected_properties: &[Property] = match mutant {
-            Mutant::UnfenceOnTimeout => &[SingleHome],
+            Mutant::UnfenceOnTimeout | Mutant::TrustUnconfirmedSender => &[SingleHome],
             Mutant::CacheUncommittedRoute => &[Liveness, ExactlyOnce],
             Mutant::MoveOmitsKeyRecords => &[LosslessMove, Idempotency],
             Mutant::ExportWithoutOffer | Mutant::HopOutranksOwnRoute => &[AccountControl],

@@ -120,7 +120,7 @@ async fn change_feed_resumes_in_order_after_a_power_loss_of_every_node() {
     let (key, mut route) = relay.register_account().await;
     let mut feed = ChangeFeed::new(relay.client.clone());
     // The feed starts at its first answer, so changes continue until it has reported one.
-    let reader = tokio::spawn(async move { (feed.next_changes().await, feed) });
+    let reader = tokio::spawn(async move { (feed.next_changes().await.changes, feed) });
     while !reader.is_finished() {
         route = relay.renew_route(&key, route).await;
     }
@@ -143,7 +143,7 @@ async fn change_feed_resumes_in_order_after_a_power_loss_of_every_node() {
         .collect();
     let mut changes = Vec::new();
     while changes.len() < expected.len() {
-        changes.extend(apply_timeout(feed.next_changes()).await);
+        changes.extend(apply_timeout(feed.next_changes()).await.changes);
     }
     assert_eq!(changes, expected);
 }

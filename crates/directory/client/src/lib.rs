@@ -11,4 +11,4 @@ mod topology;
 
 pub use client::{ClientOptions, DirectoryClient, DirectoryError};
 pub use descriptors::DescriptorCache;
-pub use feed::ChangeFeed;
+pub use feed::{ChangeBatch, ChangeFeed};

@@ -10,7 +10,7 @@ use crate::account::{handle_key_query, handle_request};
 use crate::admin::QueryHandler;
 use crate::lookup::{Lookups, Purpose};
 use crate::placement::{Transfers, delete_copy};
-use crate::recipient::{Retirements, handle_flow_request};
+use crate::recipient::{Retirements, SenderChecks};
 use crate::sender::{Scheduler, handle_retire};
 use crate::store::Timer;
 use crate::timer::{TimerKind, TimerProgress, TimerQueues};
@@ -22,6 +22,7 @@ use crate::{Input, LookupResult, Output, Result, RuntimeStatus};
 pub(crate) struct StateMachines {
     scheduler: Scheduler,
     retirements: Retirements,
+    sender_checks: SenderChecks,
     pub transfers: Transfers,
     pub lookups: Lookups,
     timers: TimerQueues,
@@ -35,6 +36,7 @@ impl StateMachines {
         Self {
             scheduler: Scheduler::new(slots.clone()),
             retirements: Retirements::default(),
+            sender_checks: SenderChecks::default(),
             transfers: Transfers::default(),
             lookups: Lookups::default(),
             timers: TimerQueues::new(slots),
@@ -118,7 +120,7 @@ impl StateMachines {
         let transfers = &mut self.transfers;
         match *message {
             PeerMessage::FlowRequest(ref request) => {
-                handle_flow_request(transaction, peer, request)?;
+                self.sender_checks.handle_flow_request(transaction, peer, request)?;
                 if let FlowOperation::ConfirmRetire { .. } = request.operation {
                     self.retirements.record_confirmation(peer, transaction.runtime.uptime);
                 }
@@ -164,7 +166,7 @@ impl StateMachines {
             if route.account != account {
                 return Ok(());
             }
-            transaction.host.update_route(route.route);
+            transaction.host.confirm_route(route.route);
         }
         let mut outcome = Ok(());
         match self.lookups.get_purpose(account, lookup_id) {
@@ -174,6 +176,7 @@ impl StateMachines {
             Some(Purpose::Retire(message)) => {
                 self.retirements.handle_lookup(transaction, message, result)
             }
+            Some(Purpose::CheckSender) => self.sender_checks.handle_lookup(account, result),
             Some(purpose) => transaction.outputs.extend(purpose.create_output(
                 transaction.config.relay,
                 account,
@@ -205,6 +208,7 @@ impl StateMachines {
                 self.scheduler.request_discovery(transaction.slots.clone());
             }
         }
+        self.sender_checks.decide_ready_requests(transaction);
         self.timers.fire_due_timers(transaction, |transaction, timer, progress| {
             handle_timer(
                 transaction,
@@ -221,7 +225,9 @@ impl StateMachines {
     }
 
     pub fn get_poll_delay(&self, runtime: &RuntimeStatus) -> Duration {
-        let tick_delay = if runtime.has_lease && self.scheduler.has_runnable_peers() {
+        let tick_delay = if self.sender_checks.has_ready_requests()
+            || (runtime.has_lease && self.scheduler.has_runnable_peers())
+        {
             Duration::ZERO
         } else if self.scheduler.is_idle() && self.lookups.is_empty() && self.transfers.is_idle() {
             MAX_POLL_DELAY
@@ -233,6 +239,7 @@ impl StateMachines {
 
     pub fn resume_parked_work(&mut self) {
         self.scheduler.resume_parked_work();
+        self.sender_checks.resume_parked_work();
         self.timers.resume_parked_timers();
     }
 

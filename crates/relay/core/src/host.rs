@@ -16,6 +16,15 @@ pub trait Host {
     /// Caches a verified, committed `route`, unless the same or a higher rank is cached.
     fn update_route(&mut self, route: Route);
 
+    /// Like [`Self::update_route`], for a route that a lookup has returned.
+    fn confirm_route(&mut self, route: Route);
+
+    /// Returns the rank of the current route of `account`, as old as the change feed at most.
+    ///
+    /// Returns none unless a lookup or the feed has reported the account, and the host has followed
+    /// the feed since then. A route that only a peer has supplied may be superseded.
+    fn get_confirmed_rank(&mut self, account: AccountId) -> Option<RouteRank>;
+
     /// Returns whether `relay` is this relay, or one whose admission this relay has seen.
     fn is_known_relay(&mut self, relay: RelayId) -> bool;
 

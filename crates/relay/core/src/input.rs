@@ -164,7 +164,10 @@ impl Verify for Input {
                 message.add_checks(checks);
                 add_row_checks(message, checks);
             }
-            Self::LookedUp { result: LookupResult::Found(route), .. } => route.add_checks(checks),
+            // A redirect forwards these signatures, but the link has authenticated the directory.
+            Self::LookedUp { result: LookupResult::Found(route), .. } => {
+                checks.add_route_evidence(route)
+            }
             Self::Register { register, .. } => register.add_checks(checks),
             Self::Claim(route) => route.add_checks(checks),
             Self::Departure(route) => route.add_checks(checks),

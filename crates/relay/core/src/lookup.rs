@@ -34,6 +34,8 @@ pub(crate) enum Purpose {
     RedirectPeer(ReplyAddress),
     /// Sends a `Retire` to the account's home.
     Retire(Box<PeerMessage>),
+    /// Decides the flow requests that name the account as their sender.
+    CheckSender,
 }
 
 impl Lookups {
@@ -114,7 +116,7 @@ impl Purpose {
                 Some(address.create_reply(Verdict::Moved(Box::new(route))))
             }
             (Self::RedirectPeer(address), _) => Some(address.create_reply(Verdict::RetryLater)),
-            (Self::Retire(_) | Self::RouteFlow { .. }, _) => None,
+            (Self::Retire(_) | Self::RouteFlow { .. } | Self::CheckSender, _) => None,
         }
     }
 }

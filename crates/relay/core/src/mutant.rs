@@ -43,6 +43,8 @@ pub enum Mutant {
     KeepOvertakenImport,
     /// A hop makes the account's own pending move or recovery fail.
     HopOutranksOwnRoute,
+    /// A flow request of a sender whose route is not confirmed is decided without a lookup.
+    TrustUnconfirmedSender,
     /// Outputs are released before their batch is durable. The simulated runtime applies this one.
     ReplyBeforeSync,
 }

@@ -38,6 +38,12 @@ pub enum Rule {
     LeaseMissing,
     /// A flow request was invalid or did not come from the sender's newest known home.
     PeerRefused,
+    /// A flow request waited for a lookup of its sender.
+    SenderLookedUp,
+    /// The directory did not answer, so a request was checked against its flow record alone.
+    SenderAssumed,
+    /// A flow request was answered with `retry_later`, because its sender could not be looked up.
+    SenderDeferred,
     /// A flow request named another incarnation of the recipient.
     IncarnationMismatch,
     /// A delivery repeated an appended message.

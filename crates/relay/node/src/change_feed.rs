@@ -1,12 +1,23 @@
-//! Keeps cached routes and descriptors current. Safety does not depend on it.
+//! Keeps cached routes and descriptors current. Its lag is how long a former home is still believed.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use vireo_directory_client::ChangeFeed;
 use vireo_protocol::RelayId;
 use vireo_protocol::directory::Change;
 
 use crate::Relay;
+
+/// The relays whose descriptor must be read again. `MAX_RELAY_COUNT` bounds them.
+#[derive(Default)]
+struct ChangedRelays {
+    ids: Mutex<BTreeSet<RelayId>>,
+    id_added: Notify,
+}
 
 impl Relay {
     /// Never returns. Followers run it too, because they also give descriptors to devices.
@@ -14,14 +25,28 @@ impl Relay {
         // The feed starts first, so that it reports every descriptor that the list lacks.
         let mut feed = ChangeFeed::new(self.directory.clone());
         feed.wait_until_started().await;
-        while self.descriptors.load_all().await.is_err() {
-            tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
-        }
+        // Descriptors need the directory's leader, for which route changes must not wait.
+        let changed_relays = ChangedRelays::default();
+        match tokio::join!(
+            self.read_changes(feed, &changed_relays),
+            self.refresh_descriptors(&changed_relays)
+        ) {}
+    }
+
+    async fn read_changes(
+        &self,
+        mut feed: ChangeFeed,
+        changed_relays: &ChangedRelays,
+    ) -> Infallible {
         if self.config.peers.ignore_change_feed {
             std::future::pending::<()>().await;
         }
         loop {
-            for change in feed.next_changes().await {
+            let batch = feed.next_changes().await;
+            if batch.follows_gap {
+                self.routes.clear();
+            }
+            for change in batch.changes {
                 match change {
                     Change::Route { account, rank } => {
                         if self.routes.invalidate_route(account, rank)
@@ -30,8 +55,24 @@ impl Relay {
                             leader.look_up_route(vireo_core::REFRESH_LOOKUP_ID, account);
                         }
                     }
-                    Change::Relay(id) => self.refresh_descriptor(id).await,
+                    Change::Relay(id) => {
+                        changed_relays.ids.lock().insert(id);
+                        changed_relays.id_added.notify_one();
+                    }
                 }
+            }
+        }
+    }
+
+    async fn refresh_descriptors(&self, changed_relays: &ChangedRelays) -> Infallible {
+        while self.descriptors.load_all().await.is_err() {
+            tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
+        }
+        loop {
+            changed_relays.id_added.notified().await;
+            let ids = std::mem::take(&mut *changed_relays.ids.lock());
+            for id in ids {
+                self.refresh_descriptor(id).await;
             }
         }
     }

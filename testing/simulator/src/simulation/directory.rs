@@ -86,6 +86,8 @@ impl Simulation {
         if let Some(register) = register {
             if self.registers.get_route(account) != Some(register.route.route) {
                 self.route_history.push(register.route);
+                (0..self.relays.len())
+                    .for_each(|index| self.report_route_change(index, register.route.route));
             }
             self.registers.record_value(register);
         }

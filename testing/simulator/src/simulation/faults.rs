@@ -40,10 +40,12 @@ pub enum FaultKind {
     OffersWhileOpen,
     /// The directory gets a new leader.
     DirectoryElection,
+    /// The relay receives deliveries under superseded routes. Only its seeds have a change feed.
+    FormerHomes,
 }
 
 /// Each kind with the probability that a seed enables it.
-pub const FAULT_KINDS: [(FaultKind, f64); 18] = [
+pub const FAULT_KINDS: [(FaultKind, f64); 19] = [
     (FaultKind::Crash, 0.5),
     (FaultKind::Destroy, 0.05),
     (FaultKind::Pause, 0.4),
@@ -62,6 +64,7 @@ pub const FAULT_KINDS: [(FaultKind, f64); 18] = [
     (FaultKind::OffersWhileOpen, 0.1),
     (FaultKind::FailedProbes, 0.15),
     (FaultKind::DirectoryElection, 0.3),
+    (FaultKind::FormerHomes, 0.25),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,7 +124,8 @@ impl Simulation {
                 self.run_drain_step(fault.relay)?
             }
             FaultKind::DirectoryElection => self.directory.elect_leader(self.time),
-            FaultKind::ClearRouteCache => self.relays[fault.relay].node.shared.routes.clear(),
+            FaultKind::ClearRouteCache => self.relays[fault.relay].node.shared.clear_route_cache(),
+            FaultKind::FormerHomes => self.send_superseded_requests(fault.relay)?,
             _ => {}
         }
         if ![FaultKind::Destroy, FaultKind::Shutdown].contains(&kind) {

@@ -4,6 +4,7 @@ mod devices;
 mod directory;
 mod drain;
 mod faults;
+mod former_homes;
 mod links;
 mod liveness;
 mod network;

@@ -11,6 +11,7 @@ use vireo_protocol::directory::Renewal;
 use vireo_protocol::{AccountId, AccountResponse, ApiError, LinkFrame, RegisterOperation};
 
 use super::faults::FaultKind;
+use super::former_homes::check_superseded_reply;
 use super::{Event, Simulation};
 use crate::checker::CheckResult;
 use crate::fixtures::get_relay_index;
@@ -60,6 +61,7 @@ impl Simulation {
                     self.send_packet(relay, Endpoint::Device, Payload::Reply(request_id, result))
                 }
                 Output::Send { peer, message } => {
+                    check_superseded_reply(&message)?;
                     self.update_link(relay, get_relay_index(peer), |link, now| {
                         link.send_frame(now, LinkFrame::Message(message))
                     })
@@ -116,7 +118,10 @@ impl Simulation {
             return Ok(());
         }
         let response = match packet.payload {
-            Payload::Input(input) => return self.run_relay(relay, &[input]),
+            Payload::Input(input) => {
+                self.report_stale_lookup(relay, &input);
+                return self.run_relay(relay, &[input]);
+            }
             Payload::Lease { connection, request, renewal } => {
                 return self.handle_renewal(relay, connection, request, renewal);
             }

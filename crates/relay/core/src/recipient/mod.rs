@@ -2,12 +2,15 @@
 
 mod deliver;
 mod retire;
+mod sender_check;
 
 use vireo_protocol::{
     FlowId, FlowOperation, FlowReply, FlowRequest, MessageKey, PeerMessage, RelayId, Verdict,
 };
 
 pub(crate) use self::retire::Retirements;
+pub(crate) use self::sender_check::SenderChecks;
+use self::sender_check::{SenderRank, get_sender_rank};
 use crate::account::{AccountTransaction, HostingState};
 use crate::lookup::Purpose;
 use crate::store::FlowRecord;
@@ -56,36 +59,52 @@ struct IncomingFlow<'f, 'a> {
     is_stored: bool,
 }
 
-pub(crate) fn handle_flow_request(
+/// The result of a flow request.
+enum Decision {
+    Reply(Verdict),
+    NoReply,
+    NeedsLookup,
+}
+
+/// Returns false, and writes nothing, if the request must wait for a lookup of its sender.
+fn decide_request(
     transaction: &mut Transaction<'_>,
     peer: RelayId,
     request: &FlowRequest,
-) -> Result {
+    lookup_rank: SenderRank,
+) -> Result<bool> {
     let address = ReplyAddress::new(peer, request);
-    let recipient = request.flow().recipient;
-    let verdict = if is_valid_request(transaction, peer, request) {
+    let FlowId { sender, recipient, .. } = request.flow();
+    let sender_rank = get_sender_rank(transaction, peer, sender, lookup_rank);
+    let is_superseded =
+        matches!(sender_rank, SenderRank::Confirmed(rank) if request.sender_route.rank() < rank);
+    let decision = if !is_superseded && is_valid_request(transaction, peer, request) {
         match transaction.get_hosting_state(recipient)? {
-            HostingState::Active(hosting) => {
-                transaction.with_account(hosting, |account| apply_flow_request(account, request))?
-            }
-            HostingState::Moving => Some(Verdict::Moving),
-            HostingState::Moved(route) => Some(Verdict::Moved(route)),
-            HostingState::LeaseMissing => Some(Verdict::RetryLater),
+            HostingState::Active(hosting) => transaction.with_account(hosting, |account| {
+                apply_flow_request(account, request, sender_rank)
+            })?,
+            HostingState::Moving => Decision::Reply(Verdict::Moving),
+            HostingState::Moved(route) => Decision::Reply(Verdict::Moved(route)),
+            HostingState::LeaseMissing => Decision::Reply(Verdict::RetryLater),
             HostingState::Unknown => {
                 if let Some(address) = address {
                     transaction.start_lookup(recipient, Purpose::RedirectPeer(address));
                 }
-                None
+                Decision::NoReply
             }
         }
     } else {
         transaction.record_rule(Rule::PeerRefused);
-        Some(Verdict::Refused)
+        Decision::Reply(Verdict::Refused)
     };
-    transaction
-        .outputs
-        .extend(address.zip(verdict).map(|(address, verdict)| address.create_reply(verdict)));
-    Ok(())
+    match decision {
+        Decision::Reply(verdict) => {
+            transaction.outputs.extend(address.map(|address| address.create_reply(verdict)))
+        }
+        Decision::NoReply => {}
+        Decision::NeedsLookup => return Ok(false),
+    }
+    Ok(true)
 }
 
 /// Checks the request's form, and that `peer` is the sender's newest cached home.
@@ -115,10 +134,11 @@ fn is_valid_request(
 fn apply_flow_request(
     account: &mut AccountTransaction<'_>,
     request: &FlowRequest,
-) -> Result<Option<Verdict>> {
+    sender_rank: SenderRank,
+) -> Result<Decision> {
     if request.incarnation != account.route.incarnation {
         account.transaction.record_rule(Rule::IncarnationMismatch);
-        return Ok(Some(Verdict::Moved(Box::new(account.route))));
+        return Ok(Decision::Reply(Verdict::Moved(Box::new(account.route))));
     }
     let id = request.flow();
     let stored = account.transaction.read_row(&account.storage.flow_record_key(id))?;
@@ -126,18 +146,34 @@ fn apply_flow_request(
     let mut record = stored.unwrap_or_default();
     if request.sender_route.rank() < record.sender_route_rank {
         account.transaction.record_rule(Rule::PeerRefused);
-        return Ok(Some(Verdict::Refused));
+        return Ok(Decision::Reply(Verdict::Refused));
+    }
+    // Without the directory, a flow that has a record continues, and a new flow waits.
+    match sender_rank {
+        SenderRank::Confirmed(_) => {}
+        SenderRank::Unconfirmed if is_stored && account.transaction.is_directory_unreachable => {
+            account.transaction.record_rule(Rule::SenderAssumed);
+            account.transaction.refresh_route(id.sender);
+        }
+        SenderRank::Unconfirmed => return Ok(Decision::NeedsLookup),
+        SenderRank::Unavailable if is_stored => {
+            account.transaction.record_rule(Rule::SenderAssumed)
+        }
+        SenderRank::Unavailable => {
+            account.transaction.record_rule(Rule::SenderDeferred);
+            return Ok(Decision::Reply(Verdict::RetryLater));
+        }
     }
     record.sender_route_rank = request.sender_route.rank();
     let mut flow = IncomingFlow { account, id, record, is_stored };
     Ok(match request.operation {
         FlowOperation::Deliver { ref envelope, previous_key } => {
-            Some(flow.deliver_message(envelope, previous_key)?)
+            Decision::Reply(flow.deliver_message(envelope, previous_key)?)
         }
-        FlowOperation::Cancel { key, .. } => Some(flow.cancel_messages(key)),
+        FlowOperation::Cancel { key, .. } => Decision::Reply(flow.cancel_messages(key)),
         FlowOperation::ConfirmRetire { key, .. } => {
             flow.confirm_retirement(key);
-            None
+            Decision::NoReply
         }
     })
 }

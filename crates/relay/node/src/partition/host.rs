@@ -19,6 +19,14 @@ impl Host for LeaderHost {
         self.0.relay.routes.update_route(route);
     }
 
+    fn confirm_route(&mut self, route: Route) {
+        self.0.relay.routes.confirm_route(route);
+    }
+
+    fn get_confirmed_rank(&mut self, account: AccountId) -> Option<RouteRank> {
+        self.0.relay.routes.get_confirmed_rank(account)
+    }
+
     fn is_known_relay(&mut self, relay: RelayId) -> bool {
         relay == self.0.relay.id || self.0.relay.descriptors.contains_relay(relay)
     }

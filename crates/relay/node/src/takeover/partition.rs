@@ -16,7 +16,7 @@ use vireo_protocol::directory::MAX_OPERATION_COUNT;
 use vireo_protocol::takeover::{ApplyExportOperations, TakeoverId};
 use vireo_protocol::{
     AccountId, ApiError, CommittedRoute, ErrorCode, RegisterOperation, RelayId, Release, Route,
-    Signed, Timestamp, verify_batch,
+    RouteRank, Signed, Timestamp, verify_batch,
 };
 use vireo_storage::{CommitQueue, Urgency, Writer};
 
@@ -214,6 +214,12 @@ impl Host for ExportHost<'_> {
     }
 
     fn update_route(&mut self, _: Route) {}
+
+    fn confirm_route(&mut self, _: Route) {}
+
+    fn get_confirmed_rank(&mut self, _: AccountId) -> Option<RouteRank> {
+        None
+    }
 
     fn is_known_relay(&mut self, relay: RelayId) -> bool {
         self.0.relay.descriptors.contains_relay(relay)
