@@ -1,4 +1,4 @@
-//! Every release opens the relay and directory stores of each earlier release.
+//! Every release opens the stores and the mirror copies of each earlier release.
 //!
 //! An archive in `testing/fixtures/` holds the data directories of a federation whose nodes were
 //! killed, so they have both checkpoints and logs to replay. An archive never changes.
@@ -12,6 +12,7 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use futures_util::future::join_all;
 use vireo_cluster::{ClusterSpec, Placement, find_leader};
+use vireo_faults::Fault;
 use vireo_protocol::{
     AccountId, AccountRequest, Cursor, EncryptionKey, Event, MessageStatus, Prekey, PrekeyUpload,
     SecretKey,
@@ -20,7 +21,9 @@ use vireo_protocol::{
 use crate::support::{BINARY, TestAccount, TestFederation, generate_texts, stop_node, wait_until};
 
 /// The format versions for which `replicated-stores-N.tar.gz` exists.
-const RELEASED_VERSIONS: [u32; 1] = [1];
+const RELEASED_VERSIONS: [u32; 2] = [1, 2];
+/// The format versions for which `mirror-copies-N.tar.gz` exists.
+const RELEASED_COPY_VERSIONS: [u32; 1] = [1];
 /// Indexes of relays, and of the accounts that they host.
 const SINGLE: usize = 0;
 const REPLICATED: usize = 1;
@@ -99,12 +102,86 @@ async fn replicated_stores_of_every_release_open_whole() {
     }
 }
 
+#[tokio::test]
+async fn erased_relay_restores_from_the_mirror_copy_of_every_release() {
+    let cases = RELEASED_COPY_VERSIONS.into_iter().flat_map(|version| [(version, 0), (version, 1)]);
+    for (version, erased_index) in cases {
+        let (_port_lock, federation) = start_mirrored_federation(BINARY.into()).await;
+        unpack_archive(&federation, &format!("mirror-copies-{version}")).await;
+        fs::remove_dir_all(&federation.get_node(erased_index).data_directory).unwrap();
+        federation.cluster().start().await.unwrap();
+        let (account, other) = (log_in(&federation, 0).await, log_in(&federation, 1).await);
+        other.deliver_text(account.id, "new").await;
+        // The copy now has records of both releases.
+        federation.restart_relay(Fault::DiskErase, erased_index).await;
+
+        let info = account.session.get_account().await.unwrap();
+        assert_eq!(info.devices.devices.len(), 2);
+        assert_eq!((info.prekey_count, info.has_fallback_prekey), (1, true));
+        assert_eq!(info.acknowledged_position, 1);
+        assert_eq!(info.pending_message_count, 1 + QUEUED_COUNT as u64);
+        verify_first_message_key(&other, &account).await;
+        assert!(account.read_texts().await == [LONG_TEXT, &generate_large_text(), "logged", "new"]);
+
+        run_admin(&federation, 0, &["resume", &federation.get_relay(1).id.to_string()]).await;
+        account.deliver_text(other.id, "new").await;
+        let queued_texts = generate_texts("queued", QUEUED_COUNT);
+        let expected_texts = [vec![LONG_TEXT.into()], queued_texts, vec!["new".into()]].concat();
+        assert_eq!(other.read_texts().await, expected_texts);
+
+        // A drain needs the account's standby policy.
+        run_admin(&federation, 0, &["drain"]).await;
+        wait_until(async || {
+            account.session.get_account().await.unwrap().route.home == federation.get_relay(1).id
+        })
+        .await;
+    }
+}
+
+/// `VIREO_FIXTURE_BINARY` is the release that writes the last of [`RELEASED_COPY_VERSIONS`].
+///
+/// The two relays mirror each other. The copy of relay 0 is a part and records in the journal. That
+/// of relay 1 has several sealed logs.
+#[tokio::test]
+#[ignore = "writes the archive of a released format version"]
+async fn write_mirror_copy_fixture() {
+    let (_port_lock, federation) = start_mirrored_federation(get_fixture_binary()).await;
+    federation.wait_for_descriptors().await;
+    let [account, other] = [0, 1].map(|index| {
+        let ((account_key, device_key), home) =
+            (derive_keys(index), federation.get_relay(index).id);
+        TestAccount::register_with_keys(&federation.client, home, &[], account_key, device_key)
+    });
+    let (account, other, mirror) = (account.await, other.await, federation.get_relay(1).id);
+    other.deliver_text(account.id, LONG_TEXT).await;
+    write_account_settings(&federation, &account, derive_keys(MOVED).0.to_id()).await;
+    account.set_standby_homes(&[mirror]).await;
+    run_admin(&federation, 0, &["pause", &mirror.to_string()]).await;
+    account.send_text(other.id, LONG_TEXT).await;
+
+    // An erased mirror receives the rows so far as a part. Each restart seals a log.
+    for (fault, text) in
+        [(Fault::DiskErase, generate_large_text()), (Fault::ProcessKill, "logged".into())]
+    {
+        federation.restart_relay(fault, 1).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        federation.wait_for_descriptors().await;
+        other.deliver_text(account.id, &text).await;
+    }
+    // The relay drops the segments that the directory held meanwhile.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    account.send_texts(other.id, &generate_texts("queued", QUEUED_COUNT)).await;
+    let metrics = federation.get_node(0).fetch_metrics().await.unwrap();
+    assert!(metrics.sum("vireo_mirror_checkpoint_bytes_total") > 0.0);
+    let version = RELEASED_COPY_VERSIONS.last().unwrap();
+    write_archive(&federation, &format!("mirror-copies-{version}")).await;
+}
+
 /// `VIREO_FIXTURE_BINARY` is the release that writes the last of [`RELEASED_VERSIONS`].
 #[tokio::test]
 #[ignore = "writes the archive of a released format version"]
 async fn write_store_fixture() {
-    let binary = std::env::var_os("VIREO_FIXTURE_BINARY").unwrap_or(BINARY.into());
-    let (_port_lock, federation) = start_replicated_federation(binary.into()).await;
+    let (_port_lock, federation) = start_replicated_federation(get_fixture_binary()).await;
     let stopped_relay = federation.get_relay(STOPPED).id;
     federation.wait_for_descriptors().await;
     let mut accounts = Vec::new();
@@ -217,13 +294,21 @@ async fn write_archive(federation: &TestFederation, name: &str) {
 }
 
 async fn restart_from_archive(federation: &TestFederation, name: &str) {
+    unpack_archive(federation, name).await;
+    federation.cluster().start().await.unwrap();
+}
+
+async fn unpack_archive(federation: &TestFederation, name: &str) {
     federation.cluster().stop().await.unwrap();
     for node in federation.cluster().nodes() {
         fs::remove_dir_all(&node.data_directory).unwrap();
     }
     let input = GzDecoder::new(File::open(get_archive_path(name)).unwrap());
     tar::Archive::new(input).unpack(federation.root_directory()).unwrap();
-    federation.cluster().start().await.unwrap();
+}
+
+async fn start_mirrored_federation(binary: PathBuf) -> (File, TestFederation) {
+    start_federation(2, |spec| (spec.binary, spec.directory_voter_count) = (binary, 1)).await
 }
 
 async fn start_replicated_federation(binary: PathBuf) -> (File, TestFederation) {
@@ -258,6 +343,15 @@ async fn start_federation(
 fn derive_keys(index: usize) -> (SecretKey, SecretKey) {
     let seed = 2 * index as u8;
     (SecretKey::from_seed([seed; 32]), SecretKey::from_seed([seed + 1; 32]))
+}
+
+/// Returns a text whose commit takes several blocks of a mirror's copy.
+fn generate_large_text() -> String {
+    LONG_TEXT.repeat(2000)
+}
+
+fn get_fixture_binary() -> PathBuf {
+    std::env::var_os("VIREO_FIXTURE_BINARY").unwrap_or(BINARY.into()).into()
 }
 
 fn get_archive_path(name: &str) -> PathBuf {
