@@ -15,6 +15,6 @@ pub(crate) use server::serve_connections;
 pub(crate) use snapshot::ReceivedSnapshot;
 
 /// The ALPN protocol, which carries the version of [`message`].
-pub(crate) const PROTOCOL: &[u8] = b"vireo-raft/3";
+pub(crate) const PROTOCOL: &[u8] = b"vireo-raft/4";
 /// Bounds one group commit, which is normally under 4 MiB. Only holders of the group's key connect.
 const MAX_FRAME_BYTES: usize = 1 << 30;
