@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
+
 /// The store cannot be opened or cannot continue. The operator has to act.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -18,7 +20,7 @@ pub enum StoreError {
         /// The operating system's message.
         detail: String,
     },
-    /// Stored data is missing or failed its checksum.
+    /// Stored data is missing, is unreadable or failed its checksum.
     #[error("stored data in {} is damaged: {detail}", path.display())]
     Damaged {
         /// The file or directory.
@@ -62,6 +64,14 @@ impl StoreError {
         }
     }
 
+    /// Returns a function that converts the error of a read of `path`. A bad sector is damage.
+    pub fn from_read(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |error| match is_unreadable(&error) {
+            true => Self::from_damage(path, error),
+            false => Self::from_io("read", path)(error),
+        }
+    }
+
     /// Reports that the data in `path` failed the check that `detail` describes.
     pub fn from_damage(path: &Path, detail: impl ToString) -> Self {
         Self::Damaged { path: path.to_owned(), detail: detail.to_string() }
@@ -71,6 +81,13 @@ impl StoreError {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, Self::Io { kind: StorageFull | QuotaExceeded, .. })
     }
+}
+
+/// Returns whether `error`, if a read has returned it, means that the stored data is lost.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    // File systems report their own failed checksums and checks as `EBADMSG` and `EUCLEAN`.
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+        || matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData)
 }
 
 /// A commit was not confirmed; it may or may not be durable. Later commits fail as well.

@@ -27,7 +27,7 @@ pub fn write_checked_file<T: Serialize>(path: &Path, value: &T) -> Result<(), St
 pub fn read_checked_file<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, StoreError> {
     let content = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        result => result.map_err(StoreError::from_io("read", path))?,
+        result => result.map_err(StoreError::from_read(path))?,
     };
     match content.split_last_chunk() {
         Some((body, checksum)) if xxh3_64(body).to_le_bytes() == *checksum => {

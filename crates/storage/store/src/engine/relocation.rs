@@ -12,6 +12,7 @@ use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Verdict};
 use lsm_tree::{AbstractTree, AnyTree, SeqNo};
 use parking_lot::Mutex;
 
+use super::tree::classify_read_error;
 use super::view::View;
 
 /// The compaction filter factory of one tree.
@@ -79,9 +80,12 @@ impl CompactionFilter for Filter {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
         if let Some(Plan { file_ids, view }) = &self.0
             && item.is_indirection()
-            && view.find_blob_file_id(item.key())?.is_some_and(|id| file_ids.contains(&id))
+            && view
+                .find_blob_file_id(item.key())
+                .map_err(classify_read_error)?
+                .is_some_and(|id| file_ids.contains(&id))
         {
-            return item.value().map(Verdict::ReplaceValue);
+            return item.value().map(Verdict::ReplaceValue).map_err(classify_read_error);
         }
         Ok(Verdict::Keep)
     }

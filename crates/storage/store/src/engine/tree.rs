@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -23,6 +23,7 @@ use super::tuning::{create_strategy, get_table_bytes, tune_tables};
 use super::view::View;
 use crate::StoreError;
 use crate::config::{MIB, MemoryBudget};
+use crate::error::is_unreadable;
 use crate::files::{create_directory, list_numbered_entries};
 use crate::reclamation::drop_after_readers;
 use crate::rows::{Change, RowResult};
@@ -61,7 +62,12 @@ impl Tree {
         create_directory(&path)?;
         let relocator = Arc::<BlobRelocator>::default();
         let config = config.with_compaction_filter_factory(Some(relocator.clone()));
-        let inner = tune_tables(config, keyspace).open().map_err(convert_error(&path))?;
+        // Opening an existing tree writes no data.
+        let exists = path.join("current").exists();
+        let inner = tune_tables(config, keyspace).open().map_err(|error| match exists {
+            true => convert_error(&path)(classify_read_error(error)),
+            false => convert_error(&path)(error),
+        })?;
         Ok(Self {
             view: ArcSwap::from_pointee(View::from_tree(&inner)),
             disk_bytes: inner.disk_space().into(),
@@ -166,6 +172,25 @@ impl Tree {
 
     /// Runs one compaction if one is due, and returns whether another may be due.
     pub fn compact_tables(&self) -> Result<bool, StoreError> {
+        self.run_due_compaction().map_err(|error| match error {
+            // The engine does not say whether a read or a write has failed.
+            StoreError::Io { .. } if !error.is_disk_full() => {
+                self.find_unreadable_table().unwrap_or(error)
+            }
+            error => error,
+        })
+    }
+
+    /// Reads the table files, newest first, and returns the first damage.
+    fn find_unreadable_table(&self) -> Option<StoreError> {
+        self.inner.current_version().iter_tables().find_map(|table| {
+            let result = fs::File::open(&*table.path)
+                .and_then(|mut file| io::copy(&mut file, &mut io::sink()));
+            result.err().filter(is_unreadable).map(StoreError::from_read(&table.path))
+        })
+    }
+
+    fn run_due_compaction(&self) -> Result<bool, StoreError> {
         let has_compacted = self.update_tables(|tree| {
             let version = tree.current_version().id();
             let table_bytes = self.get_target_table_bytes();
@@ -312,15 +337,27 @@ fn convert_read_error(
     has_damaged_read: &AtomicBool,
 ) -> impl FnOnce(lsm_tree::Error) -> StoreError {
     move |error| {
-        let error = convert_error(path)(error);
+        let error = convert_error(path)(classify_read_error(error));
         has_damaged_read.fetch_or(matches!(error, StoreError::Damaged { .. }), Ordering::Relaxed);
         error
     }
 }
 
+/// Makes [`convert_error`] report a bad sector as damage. `error` must stem from a read.
+pub(super) fn classify_read_error(error: lsm_tree::Error) -> lsm_tree::Error {
+    match error {
+        lsm_tree::Error::Io(error) if is_unreadable(&error) => {
+            io::Error::new(ErrorKind::InvalidData, error).into()
+        }
+        error => error,
+    }
+}
+
 fn convert_error(path: &Path) -> impl FnOnce(lsm_tree::Error) -> StoreError {
     move |error| match error {
-        lsm_tree::Error::Io(error) if error.kind() != ErrorKind::UnexpectedEof => {
+        lsm_tree::Error::Io(error)
+            if !matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::InvalidData) =>
+        {
             StoreError::from_io("read, write or fsync", path)(error)
         }
         error => StoreError::from_damage(path, format!("{error:?}")),

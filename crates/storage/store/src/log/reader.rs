@@ -1,7 +1,7 @@
 //! Reads log segments: single records on demand, and whole segments at start-up.
 
 use std::fs::File;
-use std::io::{self, BufReader, ErrorKind, Seek, SeekFrom};
+use std::io::{BufReader, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -22,7 +22,8 @@ impl LogReader {
     /// Returns the payload of the record at `location`. Fails if the record was purged.
     pub fn read_record(&self, location: RecordLocation) -> Result<Bytes, StoreError> {
         let (path, mut input) = self.open_at(location)?;
-        let record = decode_record(&mut input, location.index).map_err(convert_error(&path))?;
+        let record =
+            decode_record(&mut input, location.index).map_err(StoreError::from_read(&path))?;
         Ok(record.ok_or_else(|| create_missing_record_error(&path, location.index))?.0)
     }
 
@@ -35,14 +36,14 @@ impl LogReader {
         let mut location = RecordLocation::from_segment(segment);
         let (path, mut input) = self.open_at(location)?;
         while let Some((payload, encoded_length)) =
-            decode_record(&mut input, location.index).map_err(convert_error(&path))?
+            decode_record(&mut input, location.index).map_err(StoreError::from_read(&path))?
         {
             visit(location, payload)?;
             location = location.skip_record(encoded_length);
         }
         // A record is written only after its predecessor is durable.
         let (_, mut tail) = self.open_at(location)?;
-        if find_highest_index(&mut tail).map_err(convert_error(&path))? > location.index {
+        if find_highest_index(&mut tail).map_err(StoreError::from_read(&path))? > location.index {
             return Err(create_missing_record_error(&path, location.index));
         }
         Ok(location)
@@ -54,19 +55,12 @@ impl LogReader {
 
     fn open_at(&self, location: RecordLocation) -> Result<(PathBuf, BufReader<File>), StoreError> {
         let path = self.get_segment_path(location.segment);
-        let mut file = File::open(&path).map_err(StoreError::from_io("open", &path))?;
-        file.seek(SeekFrom::Start(location.offset)).map_err(convert_error(&path))?;
+        let mut file = File::open(&path).map_err(StoreError::from_read(&path))?;
+        file.seek(SeekFrom::Start(location.offset)).map_err(StoreError::from_read(&path))?;
         Ok((path, BufReader::with_capacity(READ_BUFFER_BYTES, file)))
     }
 }
 
 pub(super) fn create_missing_record_error(path: &Path, index: u64) -> StoreError {
     StoreError::from_damage(path, format!("log record {index} is missing"))
-}
-
-fn convert_error(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
-    move |error| match error.kind() {
-        ErrorKind::InvalidData => StoreError::from_damage(path, error),
-        _ => StoreError::from_io("read", path)(error),
-    }
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use vireo_state::{Keyspace, State};
-use vireo_storage::{Database, Store, Urgency};
+use vireo_storage::{Database, Store, StoreError, Urgency};
 
 use crate::support::{
-    CONFIG, NO_LIMIT, create_store, put_row, read_all_rows, read_files, wait_until,
+    CONFIG, NO_LIMIT, create_store, put_row, read_all_rows, read_files, wait_until, write_files,
 };
 
 #[test]
@@ -193,6 +193,49 @@ fn scan_does_not_read_the_damaged_body_of_a_deleted_row() {
 }
 
 #[test]
+fn bad_sector_in_a_blob_file_is_damage() {
+    let (directory, store) = create_store();
+    put_row(&store, Keyspace::Timelines, b"key", &[1; 300]);
+    store.database().write_checkpoint().unwrap();
+    fail_reads_with_eio(&directory.path().join("tables-0/timelines/blobs/0"));
+    assert!(!store.database().has_found_damage());
+    assert!(store.database().reader().get(Keyspace::Timelines, b"key").is_err());
+    assert!(store.database().has_found_damage());
+}
+
+#[test]
+fn bad_sector_in_the_input_of_a_compaction_is_quarantined() {
+    let (directory, store) = create_store();
+    let write_checkpoint = || {
+        put_row(&store, Keyspace::Queues, b"key", b"value");
+        store.database().write_checkpoint().unwrap();
+    };
+    write_checkpoint();
+    fail_reads_with_eio(&directory.path().join("tables-0/queues/tables/0"));
+    wait_until("a compaction reads the table", || {
+        write_checkpoint();
+        store.database().has_found_damage()
+    });
+    write_checkpoint();
+}
+
+#[test]
+fn bad_sector_is_damage_when_the_store_is_opened() {
+    for name in ["manifest", "log/segment-00000000000000000001"] {
+        let (directory, store) = create_store();
+        put_row(&store, Keyspace::Records, b"key", b"value");
+        let directory = write_files(&read_files(directory.path()));
+        // The last segment is synced, which the file that simulates the fault does not support.
+        std::fs::write(directory.path().join("log/segment-00000000000000000002"), []).unwrap();
+        fail_reads_with_eio(&directory.path().join(name));
+        let error = Store::open(directory.path(), &CONFIG).err().unwrap();
+        let is_expected =
+            matches!(&error, StoreError::Damaged { detail, .. } if detail.contains("os error 5"));
+        assert!(is_expected, "{name}: {error}");
+    }
+}
+
+#[test]
 fn mutated_snapshot_chunk_is_refused_without_a_panic() {
     let (_directory, store) = create_store();
     put_row(&store, Keyspace::Records, b"k", b"value");
@@ -215,6 +258,12 @@ fn delete_row(store: &Store, keyspace: Keyspace, key: &[u8]) {
     let mut writer = store.commit_queue().create_writer();
     writer.delete(keyspace, key);
     writer.commit(Urgency::Immediate).wait().unwrap();
+}
+
+/// The start of a process's memory is not mapped, and a read of it returns `EIO`.
+fn fail_reads_with_eio(path: &Path) {
+    std::fs::remove_file(path).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
 }
 
 fn damage_file(path: &Path, offset: usize) {
