@@ -4,8 +4,9 @@ use rusqlite::Connection;
 use vireo_protocol::{Cursor, ErrorCode, RelayId};
 
 use crate::account::discover_destination;
-use crate::crypto::opener::{Opener, Recipient};
-use crate::inbox::{Item, check_positions, open_event, verify_signatures};
+use crate::crypto::opener::Recipient;
+use crate::inbox::positions::{Item, check_positions, verify_signatures};
+use crate::inbox::reader::EntryReader;
 use crate::profile::history::{insert_entry, load_last_position, store_cursor};
 use crate::session::Push;
 use crate::{Client, Entry, Result};
@@ -59,21 +60,21 @@ impl Client {
 }
 
 fn store_items(database: &Connection, recipient: Recipient, items: Vec<Item>) -> Result<usize> {
-    let mut opener = Opener::new(database, recipient)?;
-    opener.ignore_flow_order();
+    let mut reader = EntryReader::new(database, recipient)?;
+    reader.ignore_flow_order();
     let mut entry_count = 0;
     for item in verify_signatures(recipient.federation, items) {
         if let Item::Entry(entry, signature) = item
             && entry.position > load_last_position(database, entry.incarnation)?
         {
             let cursor = Cursor { incarnation: entry.incarnation, position: entry.position };
-            opener.advance_to(cursor, entry.appended_at);
-            let kind = open_event(&mut opener, entry.event, signature)?;
+            reader.advance_to(cursor, entry.appended_at);
+            let kind = reader.open_event(entry.event, signature)?;
             insert_entry(database, &Entry { cursor, appended_at: entry.appended_at, kind })?;
             store_cursor(database, cursor)?;
             entry_count += 1;
         }
     }
-    opener.store_changes()?;
+    reader.store_changes()?;
     Ok(entry_count)
 }

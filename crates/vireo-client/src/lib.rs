@@ -47,13 +47,14 @@ mod sending;
 pub mod session;
 mod settings;
 mod standby;
+#[cfg(any(test, feature = "test-device"))]
+#[allow(clippy::disallowed_methods)]
+mod test_device;
 mod timeline;
 
 pub use account::ProgressCallback;
 pub use client::Client;
 pub use conversation::ConversationMessage;
-#[cfg(feature = "test-device")]
-pub use crypto::test_device::TestDevice;
 pub use entry::{Entry, EntryKind, RepairFailure, SentStatus};
 pub use error::{Error, Result};
 pub use link::{LinkCode, LinkRequest};
@@ -62,6 +63,8 @@ pub use outbox::listing::OutboxMessage;
 pub use recovery::OLD_HOME_TIMEOUT;
 pub use sending::{Draft, MAX_CONTENT_BYTES, Outgoing};
 pub use session::Saved;
+#[cfg(feature = "test-device")]
+pub use test_device::TestDevice;
 pub use timeline::Timeline;
 pub use vireo_protocol::{
     AccountId, AccountInfo, ApiError, CommittedRoute, Cursor, Device, DeviceId, ErrorCode,

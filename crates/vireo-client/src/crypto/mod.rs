@@ -7,8 +7,5 @@ pub(crate) mod payload;
 pub(crate) mod prekeys;
 pub(crate) mod ratchets;
 pub(crate) mod sealer;
-#[cfg(any(test, feature = "test-device"))]
-#[allow(clippy::disallowed_methods)]
-pub(crate) mod test_device;
 #[cfg(test)]
 mod tests;

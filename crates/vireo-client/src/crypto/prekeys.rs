@@ -1,8 +1,8 @@
 //! This device's Olm account and the prekeys that it publishes.
 
 use rusqlite::Connection;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use vireo_protocol::{
     AccountId, DeviceId, EncryptionKey, FederationId, Prekey, PrekeyUpload, SecretKey, Timestamp,
 };
@@ -11,6 +11,14 @@ use vodozemac::olm::Account;
 use crate::profile::properties::{Identity, Property, PublishedPrekeys};
 use crate::profile::sql::Statements;
 use crate::{Error, Result};
+
+/// Whether the home may hold prekeys that were generated after the backup that this profile is.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SuspectPrekeys(pub bool);
+
+impl Property for SuspectPrekeys {
+    const NAME: &'static str = "suspect_prekeys";
+}
 
 /// Generates and stores the keys of a new device of `account`.
 pub(crate) fn create_identity(

@@ -12,10 +12,10 @@ use super::payload::Payload;
 use super::prekeys::create_prekey_upload;
 use super::ratchets::delete_obsolete_keys;
 use super::sealer::Sealer;
-use super::test_device::{FEDERATION, TestDevice};
 use crate::devices::MAX_REVOKED_DEVICES;
 use crate::link::{open_inherited_state, seal_inherited_state};
 use crate::profile::device_lists::load_own_device_list;
+use crate::test_device::{FEDERATION, TestDevice};
 use crate::{LinkCode, MAX_CONTENT_BYTES};
 
 impl TestDevice {

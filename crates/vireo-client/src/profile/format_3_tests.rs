@@ -5,8 +5,9 @@ use vireo_protocol::MessageKey;
 use super::properties::{Identity, Location, Property};
 use super::{DATABASE_FILE_NAME, Profile, contacts, history, outbox};
 use crate::EntryKind;
-use crate::crypto::opener::{Opener, Recipient};
+use crate::crypto::opener::Recipient;
 use crate::entry::START_CURSOR;
+use crate::inbox::reader::EntryReader;
 
 /// Has one sealed and one queued message for [`PEER`].
 const SENDER: &[u8] = include_bytes!("../../tests/fixtures/profile-3/profile.sqlite");
@@ -37,7 +38,7 @@ async fn version_3_keeps_its_contacts_history_outbox_and_sessions() {
         let federation = Location::load(database)?.unwrap().federation.id;
         let recipient =
             Recipient { federation, account: identity.account, device: identity.to_device().id };
-        Ok(Opener::new(database, recipient)?.open_message(&message).ok())
+        Ok(EntryReader::new(database, recipient)?.open_message(&message).ok())
     });
     let kind = open.await.unwrap();
     assert!(matches!(kind, Some(EntryKind::Message { content, .. }) if content == "sealed"));

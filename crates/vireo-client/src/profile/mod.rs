@@ -15,6 +15,7 @@ mod format_4_tests;
 pub(crate) mod history;
 pub(crate) mod outbox;
 pub(crate) mod properties;
+pub(crate) mod scan_cursor;
 pub(crate) mod sent;
 pub(crate) mod sql;
 
@@ -145,8 +146,9 @@ mod tests {
 
     use super::*;
     use crate::EntryKind;
-    use crate::crypto::opener::{Opener, Recipient};
+    use crate::crypto::opener::Recipient;
     use crate::entry::START_CURSOR;
+    use crate::inbox::reader::EntryReader;
     use crate::profile::properties::{Identity, Location, Property};
 
     /// Written by format version 1; every later release must open it. Its keys are for tests only.
@@ -171,9 +173,9 @@ mod tests {
             assert_eq!(contacts::load_contacts(database)?["self"], account);
             let federation = Location::load(database)?.unwrap().federation.id;
             let (_, envelope, _) = outbox::load_sealed_row(database, MessageKey::MIN)?.unwrap();
-            let mut opener = Opener::new(database, Recipient { federation, account, device })?;
+            let mut reader = EntryReader::new(database, Recipient { federation, account, device })?;
             let stored = history::load_entries(database, START_CURSOR)?.remove(0).kind;
-            Ok([stored, opener.open_message(&envelope.0.message).ok().unwrap()])
+            Ok([stored, reader.open_message(&envelope.0.message).ok().unwrap()])
         });
         for (kind, expected) in read.await.unwrap().iter().zip(["stored", "sealed"]) {
             assert!(

@@ -11,7 +11,6 @@ pub(crate) mod recipients;
 pub(crate) mod requester;
 pub(crate) mod responder;
 pub(crate) mod review;
-pub(crate) mod scan;
 #[cfg(test)]
 mod tests;
 

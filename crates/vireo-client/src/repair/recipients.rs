@@ -11,7 +11,6 @@ use tokio::time::{sleep, timeout};
 use vireo_protocol::{AccountId, Cursor, Timestamp};
 use vireo_reliability::Backoff;
 
-use super::scan::load_scan_start;
 use super::{MAX_RESEND_AGE, Repairs};
 use crate::Result;
 use crate::client::Context;
@@ -19,6 +18,7 @@ use crate::devices::compute_incarnation;
 use crate::outbox::key_fetch::{FetchedKeys, fetch_device_list};
 use crate::profile::device_lists::{load_device_list, store_device_list};
 use crate::profile::outbox::repeat_notices;
+use crate::profile::scan_cursor::load_scan_start;
 use crate::profile::sql::{Encoded, Statements};
 
 /// Schedules the checks of `account`, for which this transaction has sealed an envelope.

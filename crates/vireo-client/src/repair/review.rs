@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use rusqlite::Connection;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 use vireo_protocol::limits::MAX_PREKEYS_PER_DEVICE;
@@ -17,7 +16,7 @@ use super::Repairs;
 use super::requester::list_senders;
 use crate::Result;
 use crate::client::Context;
-use crate::crypto::prekeys::{create_prekey_upload, raise_upload_sequence};
+use crate::crypto::prekeys::{SuspectPrekeys, create_prekey_upload, raise_upload_sequence};
 use crate::outbox::key_fetch::{KeyFetch, fetch_keys};
 use crate::profile::device_lists::{
     has_recent_refresh_failure, record_refresh_failure, store_device_list,
@@ -36,14 +35,6 @@ pub(crate) struct Review {
     /// Whether this client has replaced the prekeys. A profile is not restored while it is open, so
     /// once is enough, however many unreadable messages arrive.
     has_replaced_prekeys: Mutex<bool>,
-}
-
-/// Whether the home may hold prekeys that were generated after the backup that this profile is.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct SuspectPrekeys(pub bool);
-
-impl Property for SuspectPrekeys {
-    const NAME: &'static str = "suspect_prekeys";
 }
 
 impl Context {

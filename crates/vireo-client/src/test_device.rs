@@ -5,12 +5,13 @@ use vireo_protocol::{
     Device, DeviceList, FederationId, Message, MessageKey, Prekey, SecretKey, Timestamp, encode,
 };
 
-use super::opener::{OpenError, Opener, Recipient};
-use super::payload::{MessageId, Notice, Original, Purpose};
-use super::prekeys::{create_identity, create_prekey_upload};
-use super::ratchets::RunId;
-use super::sealer::{Sealer, Sender};
+use crate::crypto::opener::{OpenError, Recipient};
+use crate::crypto::payload::{MessageId, Notice, Original, Purpose};
+use crate::crypto::prekeys::{create_identity, create_prekey_upload};
+use crate::crypto::ratchets::RunId;
+use crate::crypto::sealer::{Sealer, Sender};
 use crate::entry::START_CURSOR;
+use crate::inbox::reader::EntryReader;
 use crate::profile::MIGRATIONS;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::{insert_draft, load_sealed_row};
@@ -18,14 +19,14 @@ use crate::profile::properties::Identity;
 use crate::profile::sent::{SentRecord, store_own_record};
 use crate::{Draft, EntryKind, RepairFailure, SentStatus};
 
-pub(super) const FEDERATION: FederationId = FederationId([1; 32]);
+pub(crate) const FEDERATION: FederationId = FederationId([1; 32]);
 
 /// A device of its own account.
 pub struct TestDevice {
-    pub(super) database: Connection,
-    pub(super) identity: Identity,
-    pub(super) account_key: SecretKey,
-    pub(super) run_id: RunId,
+    pub(crate) database: Connection,
+    pub(crate) identity: Identity,
+    pub(crate) account_key: SecretKey,
+    pub(crate) run_id: RunId,
 }
 
 impl TestDevice {
@@ -36,19 +37,19 @@ impl TestDevice {
         device
     }
 
-    pub(super) fn new_unlisted(account_key: SecretKey) -> Self {
+    pub(crate) fn new_unlisted(account_key: SecretKey) -> Self {
         let database = Connection::open_in_memory().unwrap();
         database.execute_batch(&MIGRATIONS.concat()).unwrap();
         let identity = create_identity(&database, account_key.to_id(), None).unwrap();
         Self { database, identity, account_key, run_id: rand::random() }
     }
 
-    pub(super) fn set_devices(&self, version: u64, devices: Vec<Device>) {
+    pub(crate) fn set_devices(&self, version: u64, devices: Vec<Device>) {
         let list = DeviceList { account: self.identity.account, version, devices };
         store_device_list(&self.database, &self.account_key.sign(FEDERATION, list)).unwrap();
     }
 
-    pub(super) fn to_sender(&self) -> Sender {
+    pub(crate) fn to_sender(&self) -> Sender {
         let (account, device_key) = (self.identity.account, self.identity.to_device_key());
         Sender {
             federation: FEDERATION,
@@ -60,12 +61,12 @@ impl TestDevice {
         }
     }
 
-    pub(super) fn to_recipient(&self) -> Recipient {
+    pub(crate) fn to_recipient(&self) -> Recipient {
         let device = self.identity.to_device().id;
         Recipient { federation: FEDERATION, account: self.identity.account, device }
     }
 
-    pub(super) fn seal_messages(
+    pub(crate) fn seal_messages(
         &self,
         recipients: &[&Self],
         text: &str,
@@ -79,7 +80,7 @@ impl TestDevice {
         self.seal_with_prekeys(recipients, prekeys, text, count)
     }
 
-    pub(super) fn seal_with_prekeys(
+    pub(crate) fn seal_with_prekeys(
         &self,
         recipients: &[&Self],
         mut prekeys: Vec<Prekey>,
@@ -144,7 +145,7 @@ impl TestDevice {
         self.open_message(&other.take_sealed_messages()[0]).unwrap_err();
     }
 
-    pub(super) fn take_sealed_messages(&self) -> Vec<Message> {
+    pub(crate) fn take_sealed_messages(&self) -> Vec<Message> {
         let mut after = MessageKey::MIN;
         let load_next = || {
             let message = load_sealed_row(&self.database, after).unwrap()?.1.0.message;
@@ -158,9 +159,9 @@ impl TestDevice {
 
     /// Returns the text, or why the message is unreadable.
     pub fn open_message(&self, message: &Message) -> Result<String, String> {
-        let mut opener = Opener::new(&self.database, self.to_recipient()).unwrap();
-        let result = opener.open_message(message);
-        opener.store_changes().unwrap();
+        let mut reader = EntryReader::new(&self.database, self.to_recipient()).unwrap();
+        let result = reader.open_message(message);
+        reader.store_changes().unwrap();
         match result {
             Ok(EntryKind::Message { content, .. }) => {
                 Ok(String::from_utf8(content.into()).unwrap())

@@ -7,23 +7,22 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rusqlite::Connection;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{Cursor, Event, ReadTimeline, TimelineEntry, Timestamp};
 
+use super::positions::{Item, check_positions, verify_signatures};
+use super::reader::EntryReader;
 use crate::Result;
 use crate::client::Context;
-use crate::crypto::opener::{OpenError, Opener, Recipient};
-use crate::entry::START_CURSOR;
-use crate::inbox::{Item, check_positions, verify_signatures};
-use crate::profile::history::load_cursor;
+use crate::crypto::opener::{OpenError, Recipient};
 use crate::profile::properties::Property;
+use crate::profile::scan_cursor::{Scanned, load_scan_start};
 use crate::session::Push;
 
 impl Context {
     /// Answers the requests up to the end of the timeline, and returns whether there were any.
-    pub(super) async fn scan_timeline(&self) -> Result<bool> {
+    pub async fn scan_timeline(&self) -> Result<bool> {
         let (mut limit, mut has_requests) = (1, false);
         let has_sent = self
             .profile
@@ -60,16 +59,6 @@ impl Context {
     }
 }
 
-/// Returns the last entry that a scan has passed.
-pub(crate) fn load_scanned_cursor(database: &Connection) -> Result<Cursor> {
-    Ok(Scanned::load(database)?.map_or(START_CURSOR, |scanned| scanned.0))
-}
-
-/// Returns the entry up to which every request is answered.
-pub(super) fn load_scan_start(database: &Connection) -> Result<Cursor> {
-    Ok(load_scanned_cursor(database)?.max(load_cursor(database)?))
-}
-
 /// Skips the items that another process has handled.
 fn scan_items(
     database: &Connection,
@@ -78,7 +67,7 @@ fn scan_items(
     now: Timestamp,
 ) -> Result<bool> {
     let (mut scanned, mut has_requests) = (load_scan_start(database)?, false);
-    let mut opener = Opener::new(database, own)?;
+    let mut reader = EntryReader::new(database, own)?;
     for item in verify_signatures(own.federation, items) {
         let Item::Entry(TimelineEntry { incarnation, position, event, .. }, signature) = item
         else {
@@ -86,8 +75,8 @@ fn scan_items(
         };
         let cursor = Cursor { incarnation, position };
         if let (true, Event::Message(envelope), Ok(())) = (cursor > scanned, event, signature) {
-            opener.advance_to(cursor, now);
-            match opener.scan_message(&envelope.message) {
+            reader.advance_to(cursor, now);
+            match reader.scan_message(&envelope.message) {
                 Ok(is_request) => has_requests |= is_request,
                 Err(OpenError::Unreadable(_)) => {}
                 Err(OpenError::Profile(error)) => return Err(error),
@@ -95,15 +84,8 @@ fn scan_items(
         }
         scanned = scanned.max(cursor);
     }
-    opener.store_changes()?;
+    reader.store_changes()?;
     Scanned(scanned).store(database).map(|()| has_requests)
-}
-
-#[derive(Serialize, Deserialize)]
-struct Scanned(Cursor);
-
-impl Property for Scanned {
-    const NAME: &'static str = "scanned";
 }
 
 /// A page delays the answers to later requests by its transfer time.
