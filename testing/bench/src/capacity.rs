@@ -5,10 +5,10 @@ use std::fmt::{self, Display, Formatter};
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use crate::check::Invariant;
 use crate::cli::RunArguments;
 use crate::coordinator::run_workload;
 use crate::report::{Report, Verdict};
+use crate::spread::Spread;
 use crate::workload::Metric;
 
 /// The search ends when a failing multiplier is within this factor of a passing one.
@@ -39,13 +39,6 @@ pub struct Capacity {
     peak_resident_mib: Spread,
 }
 
-#[derive(Serialize)]
-struct Spread {
-    median: f64,
-    min: f64,
-    max: f64,
-}
-
 /// Runs the workload at different multipliers until `run_count` runs pass within 5% of a failure.
 pub async fn find_capacity(
     mut arguments: RunArguments,
@@ -68,7 +61,7 @@ pub async fn find_capacity(
         println!("{report}");
         outcomes.push((report.rate_multiplier, report.verdict == Verdict::Pass));
         let step =
-            if has_defect(&report) { Step::Abandon } else { choose_step(&outcomes, run_count) };
+            if report.has_defect() { Step::Abandon } else { choose_step(&outcomes, run_count) };
         runs.push(report);
         match step {
             Step::Run(multiplier) => arguments.workload.rate_multiplier = multiplier,
@@ -77,17 +70,6 @@ pub async fn find_capacity(
         }
     };
     Ok(CapacityReport { capacity, runs })
-}
-
-/// Returns whether a run failed in a way that overload does not explain. Overload can leave
-/// operations unfinished and messages unresolved, but only if the drain times out.
-fn has_defect(report: &Report) -> bool {
-    let is_unfinished = |invariant| {
-        !report.is_drained && matches!(invariant, Invariant::Completion | Invariant::Resolution)
-    };
-    report.violations.0.keys().any(|&invariant| !is_unfinished(invariant))
-        || report.node_error.is_some()
-        || report.faults.iter().any(|fault| fault.error.is_some())
 }
 
 #[derive(Debug, PartialEq)]
@@ -124,13 +106,8 @@ fn choose_step(outcomes: &[(f64, bool)], run_count: usize) -> Step {
 
 fn summarize_runs(runs: &[Report], rate_multiplier: f64) -> Capacity {
     let compute_spread = |get_value: fn(&Report) -> f64| {
-        let mut values: Vec<_> = runs
-            .iter()
-            .filter(|run| run.rate_multiplier == rate_multiplier)
-            .map(get_value)
-            .collect();
-        values.sort_by(f64::total_cmp);
-        Spread { median: values[values.len() / 2], min: values[0], max: values[values.len() - 1] }
+        let runs = runs.iter().filter(|run| run.rate_multiplier == rate_multiplier);
+        Spread::from_values(runs.map(get_value))
     };
     let failures = runs.iter().filter(|run| run.verdict != Verdict::Pass);
     let lowest_failure =
@@ -185,14 +162,6 @@ impl Display for CapacityReport {
     }
 }
 
-impl Display for Spread {
-    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let (Self { median, min, max }, precision) =
-            (self, formatter.precision().unwrap_or_default());
-        write!(formatter, "{median:.precision$} ({min:.precision$} to {max:.precision$})")
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use clap::Parser;
@@ -219,8 +188,11 @@ mod tests {
     #[test]
     fn node_failure_ends_the_search_and_a_failed_criterion_does_not() {
         let report = create_report(1.0, Verdict::Fail);
-        assert!(!has_defect(&report));
-        assert!(has_defect(&Report { node_error: Some("relay-0-0 exited".into()), ..report }));
+        assert!(!report.has_defect());
+        assert!(Report::has_defect(&Report {
+            node_error: Some("relay-0-0 exited".into()),
+            ..report
+        }));
     }
 
     #[test]

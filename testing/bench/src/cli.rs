@@ -30,6 +30,8 @@ pub enum Command {
         #[arg(long, default_value = "3")]
         run_count: NonZeroUsize,
     },
+    /// Run a workload on a baseline and on --vireo-binary in turn, and print the costs per message
+    Compare(CompareArguments),
     /// Across machines: run this machine's relays and directory nodes until SIGINT or SIGTERM
     Serve(ServeArguments),
     /// Across machines: drive one shard of the accounts for a `run --listen`
@@ -57,7 +59,23 @@ impl WorkloadArguments {
     }
 }
 
-/// The options of `run` and `capacity`.
+/// The options of `compare`.
+#[derive(Args)]
+pub struct CompareArguments {
+    #[command(flatten)]
+    pub candidate: RunArguments,
+    /// The baseline's binary [default: --vireo-binary]
+    #[arg(long, value_name = "FILE", required_unless_present = "disable_baseline_mirrors")]
+    pub baseline_binary: Option<PathBuf>,
+    /// Run only the baseline without mirrors
+    #[arg(long)]
+    pub disable_baseline_mirrors: bool,
+    /// Number of runs of each side
+    #[arg(long, default_value = "3")]
+    pub run_count: NonZeroUsize,
+}
+
+/// The options of each run.
 #[derive(Args, Clone)]
 pub struct RunArguments {
     #[command(flatten)]
@@ -74,6 +92,9 @@ pub struct RunArguments {
     /// Parent of the run's temporary directory. Use a real disk: fsync does nothing on tmpfs
     #[arg(long, value_name = "DIRECTORY", default_value = "/var/tmp")]
     pub work_directory: PathBuf,
+    /// Set mirror.enabled = false on every relay
+    #[arg(long, conflicts_with = "hosts")]
+    pub disable_mirrors: bool,
     /// Keep the nodes' configs, logs and data after the run
     #[arg(long)]
     pub keep_data: bool,

@@ -7,6 +7,7 @@
 mod capacity;
 mod check;
 mod cli;
+mod comparison;
 mod coordinator;
 mod distribution;
 mod exchange;
@@ -18,6 +19,7 @@ mod records;
 mod report;
 mod schedule;
 mod shard;
+mod spread;
 mod time;
 mod workload;
 
@@ -59,6 +61,12 @@ fn run_command(command: Command) -> Result<bool> {
             let report = capacity::find_capacity(arguments, run_count.get()).await?;
             file.publish_report(&report)?;
             Ok(report.capacity.is_some())
+        }),
+        Command::Compare(arguments) => run_until_signal(async {
+            let file = ReportFile::create(arguments.candidate.report.as_deref())?;
+            let report = comparison::compare_builds(&arguments).await?;
+            file.publish_report(&report)?;
+            Ok(!report.has_defect())
         }),
         Command::Serve(arguments) => Runtime::new()?
             .block_on(coordinator::serve_nodes(&arguments, wait_for_signal()))

@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::Serialize;
 
-use crate::check::{CriterionResult, Findings, Interruption, Violations};
+use crate::check::{CriterionResult, Findings, Interruption, Invariant, Violations};
 use crate::cli::RunArguments;
 use crate::coordinator::{CpuSteal, FaultReport, NodeReport};
 use crate::distribution::Summary;
@@ -171,6 +171,17 @@ impl Report {
     /// Returns the highest peak resident memory of a relay node, in MiB.
     pub fn get_peak_resident_mib(&self) -> f64 {
         self.get_relay_peaks_mib().last().copied().unwrap_or_default()
+    }
+
+    /// Returns whether the run failed in a way that overload does not explain. Overload can leave
+    /// operations unfinished and messages unresolved, but only if the drain times out.
+    pub fn has_defect(&self) -> bool {
+        let is_unfinished = |invariant| {
+            !self.is_drained && matches!(invariant, Invariant::Completion | Invariant::Resolution)
+        };
+        self.violations.0.keys().any(|&invariant| !is_unfinished(invariant))
+            || self.node_error.is_some()
+            || self.faults.iter().any(|fault| fault.error.is_some())
     }
 
     fn get_relay_peaks_mib(&self) -> Vec<f64> {

@@ -1,4 +1,4 @@
-//! CPU time and memory of a process, from `/proc`.
+//! CPU time, writes and memory of a process, from `/proc`.
 
 use std::time::Duration;
 
@@ -7,6 +7,8 @@ use std::time::Duration;
 pub struct Usage {
     /// User and system time, summed over all starts of the node.
     pub cpu_time: Duration,
+    /// Bytes sent to the storage layer, summed likewise.
+    pub written_bytes: u64,
     /// Current resident memory; 0 if the node is not running.
     pub resident_bytes: u64,
     /// The part of `resident_bytes` that no file backs, which the kernel cannot reclaim.
@@ -26,6 +28,8 @@ impl Usage {
                 + Duration::from_millis(
                     (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second(),
                 ),
+            // Not every kernel counts them.
+            written_bytes: self.written_bytes + process.io().map_or(0, |io| io.write_bytes),
             resident_bytes: to_bytes(status.vmrss),
             anonymous_bytes: to_bytes(status.rssanon),
             peak_resident_bytes: self.peak_resident_bytes.max(to_bytes(status.vmhwm)),

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 pub use faults::FaultReport;
-pub use monitor::NodeReport;
+pub use monitor::{APPENDED_METRIC, CPU_METRIC, NodeReport, WRITTEN_BYTES_METRIC};
 use shards::LocalShards;
 pub use steal::CpuSteal;
 use tokio_util::sync::CancellationToken;
@@ -35,7 +35,10 @@ const OUTBOX_TIMEOUT: Duration = Duration::from_secs(900);
 
 /// Runs the workload once.
 pub async fn run_workload(arguments: &RunArguments, history_path: Option<&Path>) -> Result<Report> {
-    let workload = arguments.workload.load_workload()?;
+    let mut workload = arguments.workload.load_workload()?;
+    if arguments.disable_mirrors {
+        workload.relays.config.extend(toml::toml! { mirror = { enabled = false } });
+    }
     let history_file = history_path.map(create_file).transpose()?;
     let directory = tempfile::Builder::new()
         .prefix("vireo-bench-")

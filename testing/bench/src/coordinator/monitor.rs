@@ -109,11 +109,13 @@ struct Monitor {
     counters: Counters,
 }
 
-const CPU_METRIC: &str = "vireo_process_cpu_seconds_total";
+/// The bytes that a local node has sent to the storage layer; 0 on tmpfs.
+pub const WRITTEN_BYTES_METRIC: &str = "process_written_bytes_total";
+pub const CPU_METRIC: &str = "vireo_process_cpu_seconds_total";
 const RESIDENT_METRIC: &str = "vireo_process_resident_memory_bytes";
 const PEAK_RESIDENT_METRIC: &str = "vireo_process_peak_resident_memory_bytes";
 const STORAGE_METRIC: &str = "vireo_storage_bytes";
-const APPENDED_METRIC: &str = "vireo_messages_appended_total";
+pub const APPENDED_METRIC: &str = "vireo_messages_appended_total";
 
 impl Monitor {
     /// Samples at multiples of `interval`, at both ends of `window` and at the end of the drain.
@@ -178,6 +180,7 @@ impl Monitor {
         if let Some(usage) = usage {
             let measured = [
                 (CPU_METRIC, usage.cpu_time.as_secs_f64()),
+                (WRITTEN_BYTES_METRIC, usage.written_bytes as f64),
                 (RESIDENT_METRIC, usage.resident_bytes as f64),
                 (PEAK_RESIDENT_METRIC, usage.peak_resident_bytes as f64),
                 (STORAGE_METRIC, self.node.measure_storage_bytes() as f64),

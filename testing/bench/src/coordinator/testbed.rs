@@ -16,7 +16,7 @@ use crate::workload::{Network, SITE_COUNT, Workload, get_relay_value};
 const CONNECTIONS_PER_PROXY: usize = 5_000;
 /// One proxy process forwards the four hops of this many messages a second.
 const MESSAGE_RATE_PER_PROXY: f64 = 5_000.0;
-/// A relay with at least this core limit gets standalone mirrors.
+/// By default, a relay with at least this core limit gets standalone mirrors.
 const STANDALONE_MIRROR_CORE_COUNT: usize = 4;
 
 /// Starts the nodes that belong on this machine: all of them without `--hosts`, otherwise those
@@ -43,7 +43,7 @@ pub async fn start_testbed(
         relay.replica_count = get_relay_value(&workload.relays.replica_counts, index).unwrap_or(1);
         relay.config_overrides = workload.relays.config.clone();
         if get_relay_value(&workload.relays.core_limits, index)
-            >= Some(STANDALONE_MIRROR_CORE_COUNT)
+            >= workload.relays.standalone_mirror_core_count.or(Some(STANDALONE_MIRROR_CORE_COUNT))
         {
             relay.mirror_host_indices = vec![0; workload.get_mirror_count(index)];
         }

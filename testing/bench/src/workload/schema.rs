@@ -56,6 +56,7 @@ pub struct Relays {
     pub delivery_window_s: f64,
     #[serde(default)]
     pub replica_counts: Vec<usize>,
+    pub standalone_mirror_core_count: Option<usize>,
     #[serde(default)]
     pub config: toml::Table,
 }
