@@ -202,3 +202,18 @@ pub struct RecordTail {
     /// The last complete record of the segment.
     pub tail: Option<LogPosition>,
 }
+
+/// From a relay that stores a listed segment of `relay`: states whether the directory may make it
+/// that relay's exporter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetExportConsent {
+    /// The mirrored relay. The request has no effect unless its register names the caller.
+    pub relay: RelayId,
+    /// False if the caller has blocked `relay`.
+    pub has_consent: bool,
+}
+
+/// From any client: reads whether an earlier takeover of the relay has moved accounts by their
+/// standby policies, and the federation's operator has not approved another since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IsTakeoverRepeated(pub RelayId);

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
 use vireo_protocol::directory::{Admission, Consistency, RelayRecord};
+use vireo_protocol::takeover::IsTakeoverRepeated;
 use vireo_protocol::{RelayDescriptor, RelayId, Signed};
 
 use crate::{DirectoryClient, DirectoryError};
@@ -22,6 +23,8 @@ pub struct DescriptorCache {
     relay_states: Arc<RwLock<HashMap<RelayId, (Instant, RelayState)>>>,
     /// The end of the last read of [`Self::confirm_offer_source`] for each source; locked during one.
     confirmation_times: Arc<tokio::sync::Mutex<HashMap<RelayId, Instant>>>,
+    /// The recent results of [`Self::may_be_repeated_takeover`] with their times; locked during a read.
+    repeated_takeovers: Arc<tokio::sync::Mutex<HashMap<RelayId, (Instant, bool)>>>,
     /// When [`Self::load_all`] first succeeded.
     first_load_time: Arc<OnceLock<Instant>>,
     /// The start of the last load of [`Self::complete_if_new`]; locked during it.
@@ -44,6 +47,7 @@ impl DescriptorCache {
             removal_times: Arc::default(),
             relay_states: Arc::default(),
             confirmation_times: Arc::default(),
+            repeated_takeovers: Arc::default(),
             first_load_time: Arc::default(),
             reload_time: Arc::default(),
         }
@@ -85,6 +89,19 @@ impl DescriptorCache {
             }
         }
         is_confirmed()
+    }
+
+    /// Returns false if the leader has denied [`IsTakeoverRepeated`] within the last second.
+    pub async fn may_be_repeated_takeover(&self, home: RelayId) -> bool {
+        let mut results = self.repeated_takeovers.lock().await;
+        results.retain(|_, (time, _)| time.elapsed() < CONFIRMATION_INTERVAL);
+        if let Some(&(_, is_repeated)) = results.get(&home) {
+            return is_repeated;
+        }
+        let is_repeated =
+            self.client.execute_request(IsTakeoverRepeated(home)).await.unwrap_or(true);
+        results.insert(home, (Instant::now(), is_repeated));
+        is_repeated
     }
 
     fn get_state(&self, relay: RelayId) -> RelayState {

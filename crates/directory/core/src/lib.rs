@@ -5,6 +5,7 @@
 
 mod closing;
 mod error;
+mod exporters;
 mod exports;
 mod leader;
 mod leases;

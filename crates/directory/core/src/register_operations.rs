@@ -111,6 +111,9 @@ impl Transaction<'_> {
         match (current, register.claim) {
             (Some(current), _) if current.route.rank() < register.route.rank() => {
                 self.append_change(Change::Route { account, rank: register.route.rank() })?;
+                if current.exporter.is_some() && register.route.standby {
+                    self.record_policy_export(current.route.home)?;
+                }
             }
             (Some(current), Some(claim)) if current.claim.is_none() => {
                 self.add_claim_notice(current.route.home, claim)?;

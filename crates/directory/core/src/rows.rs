@@ -1,5 +1,7 @@
 //! The directory's storage format. `tests.rs` fixes its bytes, with those of the embedded records.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use vireo_protocol::directory::{Admission, Change, RelayRecord};
 use vireo_protocol::mirror::MirrorRegister;
@@ -20,6 +22,9 @@ pub(crate) const MIRROR_REGISTERS: Key<MirrorRegister> = Key::new(prefixes::MIRR
 pub(crate) const TAKEOVERS: Key<Takeover> = Key::new(prefixes::TAKEOVERS);
 pub(crate) const DEPOSITS: Key<Deposit> = Key::new(prefixes::DEPOSITS);
 pub(crate) const EXPORTS: Key<Vec<TakeoverId>> = Key::new(prefixes::EXPORTS);
+pub(crate) const EXPORT_CONSENTS: Key<BTreeMap<RelayId, bool>> =
+    Key::new(prefixes::EXPORT_CONSENTS);
+pub(crate) const POLICY_EXPORTS: Key<PolicyExport> = Key::new(prefixes::POLICY_EXPORTS);
 pub(crate) const CLAIM_NOTICES: Key<ClaimNotice> = Key::new(prefixes::CLAIM_NOTICES);
 pub(crate) const LONGEST_LEASE: Key<u64> = Key::new(prefixes::LONGEST_LEASE);
 pub(crate) const CHANGES: Key<Change> = Key::new(prefixes::CHANGES);
@@ -71,6 +76,14 @@ impl From<Register> for RegisterRow {
     fn from(Register { route, fence_epoch, claim, .. }: Register) -> Self {
         Self { route, fence_epoch, claim }
     }
+}
+
+/// Which takeover of a relay first moved an account by its standby policy.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum PolicyExport {
+    Current,
+    /// The relay has returned since.
+    Earlier,
 }
 
 /// A claim that the claimed home has not acknowledged.

@@ -7,7 +7,7 @@ use vireo_protocol::directory::Admission;
 use vireo_protocol::mirror::{
     LogPosition, MirrorAddress, MirrorKind, MirrorOperation, Segment, SegmentId, SegmentMirror,
 };
-use vireo_protocol::takeover::{RecordTail, TakeoverPhase};
+use vireo_protocol::takeover::{ExportProgress, RecordTail, SetExportConsent, TakeoverPhase};
 
 use crate::tests::{DESTINATION, HOME, TestDirectory, create_key};
 use crate::{Caller, ConnectionId, Leader, RequestError};
@@ -98,20 +98,81 @@ fn only_the_named_process_of_a_mirror_records_a_tail() {
     }
 }
 
+#[test]
+fn relay_that_a_register_names_becomes_the_exporter_only_with_its_consent() {
+    for (consent, has_tail, is_exporter) in [
+        (None, false, false),
+        (Some(true), false, true),
+        (None, true, true),
+        (Some(false), true, false),
+    ] {
+        let (mut directory, relay) = (TestDirectory::with_claim(), get_id(HOME));
+        // The register does not name the caller yet.
+        directory.set_consent(DESTINATION, true);
+        directory.append_segment(1, 1).unwrap();
+        consent.inspect(|&has_consent| directory.set_consent(DESTINATION, has_consent));
+        if has_tail {
+            let request = RecordTail { relay, segment: SegmentId(1), boot_id: 7, tail: None };
+            directory.begin_transaction().record_tail(get_id(DESTINATION), &request).unwrap();
+        }
+        directory.run_for(20, &[DESTINATION]);
+        assert_eq!(directory.get_exporter().is_some(), is_exporter, "{consent:?}, {has_tail}");
+        assert_eq!(directory.begin_transaction().start_takeover(relay, None).is_ok(), is_exporter);
+    }
+}
+
+#[test]
+fn mirror_with_the_latest_renewal_exports_and_keeps_that_role_through_a_short_silence() {
+    let (mut directory, home) = (TestDirectory::with_claim(), get_id(HOME));
+    directory.append_segment_on(1, &[9, DESTINATION]).unwrap();
+    directory.set_consent(9, true);
+    directory.set_consent(DESTINATION, true);
+    directory.run_for(5, &[9, DESTINATION]);
+    directory.run_for(1, &[DESTINATION]);
+    let id = directory.begin_transaction().start_takeover(home, None).unwrap().to_id();
+    let progress = ExportProgress::Sealed(LogPosition::default());
+    directory.begin_transaction().report_export(get_id(DESTINATION), id, progress).unwrap();
+    for expected_seed in [DESTINATION, 9] {
+        directory.run_for(10, &[9]);
+        assert_eq!(directory.get_exporter(), Some(get_id(expected_seed)));
+    }
+}
+
 impl TestDirectory {
     fn with_mirror() -> Self {
         let mut directory = Self::with_claim();
         directory.append_segment(1, 1).unwrap();
+        directory.set_consent(DESTINATION, true);
         directory
     }
 
+    fn set_consent(&mut self, seed: u8, has_consent: bool) {
+        let request = SetExportConsent { relay: get_id(HOME), has_consent };
+        self.begin_transaction().set_export_consent(get_id(seed), &request).unwrap();
+    }
+
+    fn get_exporter(&mut self) -> Option<RelayId> {
+        self.begin_transaction().read_takeover(get_id(HOME)).unwrap().exporter
+    }
+
     fn append_segment(&mut self, epoch: u64, quorum: usize) -> Result<TakeoverPhase, RequestError> {
-        let address = MirrorAddress {
-            kind: MirrorKind::Relay,
-            key: get_id(DESTINATION),
-            address: String::new(),
+        self.append_segment_on(epoch, &vec![DESTINATION; quorum])
+    }
+
+    fn append_segment_on(
+        &mut self,
+        epoch: u64,
+        seeds: &[u8],
+    ) -> Result<TakeoverPhase, RequestError> {
+        let create_mirror = |&seed| SegmentMirror {
+            address: MirrorAddress {
+                kind: MirrorKind::Relay,
+                key: get_id(seed),
+                address: String::new(),
+            },
+            boot_id: 7,
         };
-        let mirrors = vec![SegmentMirror { address, boot_id: 7 }; quorum];
+        let (mirrors, quorum) = (seeds.iter().map(create_mirror).collect(), seeds.len());
         let (id, base) = (SegmentId(epoch.into()), LogPosition::default());
         let segment = Segment { id, epoch, writer_id: 1, base, mirrors, quorum };
         let operation = MirrorOperation::Append {

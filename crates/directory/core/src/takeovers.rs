@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use vireo_protocol::RelayId;
 use vireo_protocol::directory::{Admission, Change, MAX_RELAY_COUNT};
-use vireo_protocol::mirror::{MirrorKind, MirrorRegister};
+use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::takeover::{Loss, Takeover, TakeoverNotice, TakeoverPhase};
 use vireo_state::{ReadError, ScanLimit};
 
-use crate::rows::{DEPOSITS, EXPORTS, MIRROR_REGISTERS, RELAYS, TAKEOVERS};
+use crate::rows::{
+    DEPOSITS, EXPORTS, MIRROR_REGISTERS, POLICY_EXPORTS, PolicyExport, RELAYS, TAKEOVERS,
+};
 use crate::{RequestError, Transaction};
 
 impl Transaction<'_> {
@@ -31,9 +33,10 @@ impl Transaction<'_> {
                 continue;
             }
             let (mut takeover, register) = (self.read_takeover(relay)?, self.read_mirrors(relay)?);
-            if takeover.exporter.is_some_and(|exporter| !self.is_renewing(exporter))
+            let timeout = if takeover.base.is_some() { EXPORTER_TIMEOUT } else { RENEWAL_TIMEOUT };
+            if takeover.exporter.is_some_and(|exporter| !self.has_renewed_within(exporter, timeout))
                 && takeover.phase != TakeoverPhase::Complete
-                && let Some(replacement) = self.choose_exporter(&register)?
+                && let Some(replacement) = self.choose_exporter(relay, &register)?
             {
                 self.assign_exporter(takeover, register, replacement)?;
                 continue;
@@ -51,7 +54,7 @@ impl Transaction<'_> {
             };
             if Duration::from_millis(takeover.silence_ms) >= delay
                 && self.has_deposited_key(relay, &register)?
-                && let Some(exporter) = self.choose_exporter(&register)?
+                && let Some(exporter) = self.choose_exporter(relay, &register)?
             {
                 started.push(self.assign_exporter(takeover, register, exporter)?);
             }
@@ -59,13 +62,15 @@ impl Transaction<'_> {
         Ok(started)
     }
 
-    /// Takes a silent `relay` over at once, or gives its takeover to another `exporter`.
+    /// Takes a silent `relay` over at once, or gives its takeover to another `exporter`. The
+    /// takeover then does not count as repeated.
     pub fn start_takeover(
         &mut self,
         relay: RelayId,
         exporter: Option<RelayId>,
     ) -> Result<Takeover, RequestError> {
         let (takeover, register) = (self.read_takeover(relay)?, self.read_mirrors(relay)?);
+        POLICY_EXPORTS.join(&relay.0).delete(self.state);
         let exporter = exporter.or(takeover.exporter.filter(|&current| self.is_renewing(current)));
         if exporter.is_some() && exporter == takeover.exporter {
             return Ok(takeover);
@@ -77,7 +82,9 @@ impl Transaction<'_> {
         let exporter = match exporter {
             Some(exporter) if self.can_export(exporter)? => exporter,
             Some(exporter) => return Err(RequestError::ExporterNotRunning(exporter)),
-            None => self.choose_exporter(&register)?.ok_or(RequestError::NoExporter(relay))?,
+            None => {
+                self.choose_exporter(relay, &register)?.ok_or(RequestError::NoExporter(relay))?
+            }
         };
         Ok(self.assign_exporter(takeover, register, exporter)?)
     }
@@ -144,8 +151,27 @@ impl Transaction<'_> {
         if previous.exporter.is_some() {
             let takeover = self.start_epoch(&previous)?;
             self.write_takeover(&Takeover { phase, ..takeover });
+            let key = POLICY_EXPORTS.join(&relay.0);
+            if key.read(self.state)?.is_some() {
+                key.write(self.state, &PolicyExport::Earlier);
+            }
         }
         Ok(())
+    }
+
+    /// Records that the takeover of `relay` has moved an account by its standby policy.
+    pub(crate) fn record_policy_export(&mut self, relay: RelayId) -> Result<(), ReadError> {
+        let key = POLICY_EXPORTS.join(&relay.0);
+        if key.read(self.state)?.is_none() {
+            key.write(self.state, &PolicyExport::Current);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `relay` has used up its one drain, from which it could otherwise return again
+    /// and again to place more accounts on invite-only relays.
+    pub fn is_takeover_repeated(&mut self, relay: RelayId) -> Result<bool, ReadError> {
+        Ok(POLICY_EXPORTS.join(&relay.0).read(self.state)? == Some(PolicyExport::Earlier))
     }
 
     /// Returns the takeover of `relay`, which may be inactive.
@@ -208,24 +234,7 @@ impl Transaction<'_> {
         Ok(Takeover { epoch: previous.epoch + 1, ..Takeover::new(previous.relay) })
     }
 
-    /// Only a relay that the source has chosen as its mirror gets its keys without a command.
-    fn choose_exporter(&mut self, register: &MirrorRegister) -> Result<Option<RelayId>, ReadError> {
-        for mirror in register.segments.iter().rev().flat_map(|segment| &segment.mirrors) {
-            if mirror.address.kind == MirrorKind::Relay && self.can_export(mirror.address.key)? {
-                return Ok(Some(mirror.address.key));
-            }
-        }
-        Ok(None)
-    }
-
-    fn can_export(&mut self, relay: RelayId) -> Result<bool, ReadError> {
-        Ok(self.leader.renewal_times.contains_key(&relay)
-            && self.is_renewing(relay)
-            && self.get_admission(relay)? == Some(Admission::Admitted)
-            && self.read_takeover(relay)?.exporter.is_none())
-    }
-
-    fn has_deposited_key(
+    pub(crate) fn has_deposited_key(
         &mut self,
         relay: RelayId,
         register: &MirrorRegister,
@@ -247,12 +256,18 @@ impl Transaction<'_> {
     }
 
     /// At the start of a term, every relay counts as renewing.
-    fn is_renewing(&self, relay: RelayId) -> bool {
+    pub(crate) fn is_renewing(&self, relay: RelayId) -> bool {
+        self.has_renewed_within(relay, RENEWAL_TIMEOUT)
+    }
+
+    fn has_renewed_within(&self, relay: RelayId, timeout: Duration) -> bool {
         let renewal_time = self.leader.renewal_times.get(&relay).copied().unwrap_or_default();
-        self.host.read_term_clock() < renewal_time + RENEWAL_TIMEOUT
+        self.host.read_term_clock() < renewal_time + timeout
     }
 }
 
 /// A relay is silent once it has missed two renewals.
 const RENEWAL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A replacement repeats the restore, so an export that has begun outlasts a short interruption.
+const EXPORTER_TIMEOUT: Duration = Duration::from_secs(15);
 const RELAY_LIMIT: ScanLimit = ScanLimit::from_row_count(MAX_RELAY_COUNT);

@@ -127,6 +127,8 @@ impl Service {
             ApplyExportOperations => apply_export_operations,
             FinishReturn => finish_return,
             RecordTail => record_tail,
+            SetExportConsent => set_export_consent,
+            IsTakeoverRepeated => is_takeover_repeated,
         }
     }
 

@@ -132,6 +132,28 @@ impl Service {
             .await
     }
 
+    pub async fn set_export_consent(
+        &self,
+        caller: Caller,
+        request: SetExportConsent,
+    ) -> Result<(), ApiError> {
+        self.run_on_leader(Lazy, move |transaction| {
+            transaction.set_export_consent(caller.relay, &request)
+        })
+        .await
+    }
+
+    pub async fn is_takeover_repeated(
+        &self,
+        _: Caller,
+        IsTakeoverRepeated(relay): IsTakeoverRepeated,
+    ) -> Result<bool, ApiError> {
+        self.run_on_leader(Immediate, move |transaction| {
+            Ok(transaction.is_takeover_repeated(relay)?)
+        })
+        .await
+    }
+
     /// Decides who can read deposited keys: the holders of the federation's key. That excludes
     /// backups of the store, but not read replicas, because all nodes have that key.
     fn derive_deposit_cipher(&self) -> Cipher {
@@ -140,4 +162,5 @@ impl Service {
 }
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// Also bounds the time for which a takeover waits for an exporter that has stopped.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(5);

@@ -10,6 +10,7 @@ use tokio_util::codec::Framed;
 use vireo_protocol::RelayId;
 use vireo_protocol::mirror::{
     Block, MAX_BLOCK_BYTES, MAX_MIRROR_FRAME_BYTES, MirrorRefusal, MirrorRequest, MirrorResponse,
+    SegmentHandle,
 };
 use vireo_reliability::ProgressReporter;
 use vireo_transport::{Arrival, FrameCodec, MonitoredStream, ServerStream};
@@ -24,6 +25,7 @@ pub(crate) struct Connection<'a> {
     pub upload: Option<Upload<'a>>,
     /// If the client is the exporter of `source`: the epoch to which its takeover raised the register.
     pub export_epoch: Option<u64>,
+    admitted_handle: Option<SegmentHandle>,
 }
 
 pub(crate) async fn serve_connection(
@@ -37,7 +39,14 @@ pub(crate) async fn serve_connection(
     *socket = MonitoredStream::new(TcpStream::from_std(descriptor.into())?);
     let monitor = socket.monitor().clone();
     let frames = Framed::new(stream, FrameCodec::new(MAX_MIRROR_FRAME_BYTES));
-    let mut connection = Connection { service, source, frames, upload: None, export_epoch: None };
+    let mut connection = Connection {
+        service,
+        source,
+        frames,
+        upload: None,
+        export_epoch: None,
+        admitted_handle: None,
+    };
     let mut reporter = ProgressReporter::default();
     loop {
         match monitor.wait_for_arrival(connection.frames.next()).await {
@@ -61,7 +70,8 @@ impl Connection<'_> {
             && let Some(MirrorRequest::Append { handle, sequence: next_sequence, blocks }) =
                 next_request.take_if(|request| matches!(request, MirrorRequest::Append { .. }))
         {
-            result = self.admit_blocks(&blocks).and_then(|block_bytes| {
+            result = self.admit_handle(handle).await;
+            result = result.and_then(|()| self.admit_blocks(&blocks)).and_then(|block_bytes| {
                 self.service.disk.borrow_mut().append_blocks(self.source, handle, &blocks)?;
                 (sequence, byte_count) = (Some(next_sequence), byte_count + block_bytes);
                 append_count += 1;
@@ -72,7 +82,7 @@ impl Connection<'_> {
             }
         }
         if let Some(sequence) = sequence {
-            if byte_count > 0 && self.service.connections.borrow().len() > 1 {
+            if byte_count > 0 && self.service.clients.borrow().len() > 1 {
                 // Lets the other sources add their appends to this sync.
                 tokio::task::yield_now().await;
             }
@@ -96,6 +106,12 @@ impl Connection<'_> {
         let list_segments = || {
             MirrorResponse::Segments(service.disk.borrow().rules.catalog().list_segments(source))
         };
+        if let MirrorRequest::WritePart { handle, .. }
+        | MirrorRequest::FinishPart { handle, .. }
+        | MirrorRequest::Trim { handle, .. } = request
+        {
+            self.admit_handle(handle).await?;
+        }
         match request {
             MirrorRequest::Append { .. } => unreachable!("answer_batch handles appends"),
             MirrorRequest::GetOffer => {
@@ -111,15 +127,27 @@ impl Connection<'_> {
             MirrorRequest::FinishPart { handle, label } => self.finish_part(handle, label).await?,
             MirrorRequest::Read(segment, range) => self.send_range(segment, range).await?,
             MirrorRequest::Trim { handle, segment, through_index, part_ids } => {
+                service.check_admission(source).await?;
                 let rules = &mut service.disk.borrow_mut().rules;
                 rules.trim_segment(source, handle, segment, through_index, part_ids)?;
                 service.record_activity(source);
             }
             MirrorRequest::ReportDamage(segment) => {
+                service.check_admission(source).await?;
                 service.disk.borrow_mut().rules.mark_damaged((source, segment));
             }
         }
         Ok(MirrorResponse::Done)
+    }
+
+    /// Checks, once for each segment, that the source may open it.
+    async fn admit_handle(&mut self, handle: SegmentHandle) -> Result<(), MirrorRefusal> {
+        if self.admitted_handle != Some(handle) {
+            self.service.check_epoch(self.source, handle).await?;
+            self.service.acquire_slot(self.source)?;
+            self.admitted_handle = Some(handle);
+        }
+        Ok(())
     }
 
     /// Returns the approximate stored size of `blocks`, if the source may store them.

@@ -4,11 +4,13 @@
 //! thread and files, so it works while its node is starting, restoring or overloaded, and a failure
 //! of its files restarts only the mirror.
 
+mod admission;
 mod block_file;
 mod config;
 mod connection;
 mod disk;
 mod maintenance;
+mod quota;
 mod service;
 pub mod standalone;
 mod takeover;

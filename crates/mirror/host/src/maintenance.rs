@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
+use vireo_protocol::RelayId;
 use vireo_protocol::directory::Consistency;
 
 use crate::service::Service;
@@ -18,7 +19,7 @@ pub(crate) const MAX_JOURNAL_BYTES: u64 = 8 << 20;
 pub(crate) async fn run_maintenance(service: &Service) -> anyhow::Result<Infallible> {
     tokio::select! {
         result = maintain_files(service) => result,
-        never = delete_unlisted_segments(service) => Ok(never),
+        never = poll_registers(service) => Ok(never),
         never = check_files(service) => Ok(never),
         never = record_silent_tails(service) => Ok(never),
     }
@@ -43,26 +44,37 @@ async fn maintain_files(service: &Service) -> anyhow::Result<Infallible> {
     }
 }
 
-/// Reads each source's register at intervals that grow with the time since its last activity.
-async fn delete_unlisted_segments(service: &Service) -> Infallible {
-    let mut read_times = HashMap::new();
+/// Reads each source's register at intervals that grow with the time since its last activity, and
+/// deletes what it no longer lists.
+async fn poll_registers(service: &Service) -> Infallible {
+    let (mut read_times, mut reported_epochs) = (HashMap::new(), HashMap::new());
     loop {
         sleep(MIN_REGISTER_INTERVAL).await;
         let sources = service.disk.borrow().rules.catalog().list_sources();
-        read_times.retain(|source, _| sources.binary_search(source).is_ok());
+        let is_source = |relay: &RelayId| sources.binary_search(relay).is_ok();
+        read_times.retain(|relay, _| is_source(relay));
+        reported_epochs.retain(|relay, _| is_source(relay));
         service
-            .activity_times
+            .clients
             .borrow_mut()
-            .retain(|source, _| sources.binary_search(source).is_ok());
+            .retain(|relay, client| is_source(relay) || !client.connections.is_empty());
         for source in sources {
             let now = Instant::now();
-            let active_at = *service.activity_times.borrow_mut().entry(source).or_insert(now);
-            let interval = ((now - active_at) / 2).min(MAX_REGISTER_INTERVAL);
+            let interval = service.update_client(source, |client| {
+                let is_connected = !client.connections.is_empty();
+                let limit = if is_connected { MAX_REVOCATION_DELAY } else { MAX_REGISTER_INTERVAL };
+                ((now - client.active_at) / 2).min(limit)
+            });
             if read_times.get(&source).is_none_or(|&read_at| now - read_at >= interval)
-                && let Some((_, register)) = service.read_register(source, Consistency::Stale).await
+                && let Some(register) = service.read_register(source, Consistency::Stale).await
             {
                 read_times.insert(source, now);
                 service.disk.borrow_mut().rules.delete_unlisted(source, &register);
+                if reported_epochs.get(&source) != Some(&register.epoch)
+                    && service.report_export_consent(source, &register).await.is_some()
+                {
+                    reported_epochs.insert(source, register.epoch);
+                }
             }
         }
     }
@@ -90,6 +102,8 @@ async fn check_files(service: &Service) -> Infallible {
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_REGISTER_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REGISTER_INTERVAL: Duration = Duration::from_mins(5);
+/// The longest interval for a connected source, which a revocation disconnects.
+const MAX_REVOCATION_DELAY: Duration = Duration::from_secs(5);
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The check takes about a five-hundredth of a core and of the disk's time.
 const CHECK_PAUSE_FACTOR: u32 = 500;

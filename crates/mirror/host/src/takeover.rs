@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use vireo_protocol::RelayId;
-use vireo_protocol::directory::{Consistency, ReadRelay, TypedRequest};
-use vireo_protocol::mirror::{MirrorRefusal, MirrorRequest};
-use vireo_protocol::takeover::{ReadTakeover, RecordTail};
+use vireo_protocol::directory::{Consistency, ReadRelay};
+use vireo_protocol::mirror::{MirrorKind, MirrorRefusal, MirrorRegister, MirrorRequest};
+use vireo_protocol::takeover::{ReadTakeover, RecordTail, SetExportConsent};
 
 use crate::connection::Connection;
 use crate::service::Service;
@@ -22,6 +22,8 @@ impl Connection<'_> {
             format!("the directory does not confirm the client as the exporter of {relay}");
         self.export_epoch = Some(takeover.ok_or(MirrorRefusal::Invalid(detail))?.register_epoch);
         self.source = relay;
+        // A revocation that preceded the takeover takes effect before the exporter reads.
+        self.service.read_register(relay, Consistency::Linearizable).await;
         Ok(())
     }
 
@@ -79,10 +81,31 @@ impl Service {
         false
     }
 
+    /// Tells the directory whether this relay would export `source`, if it stores a segment that
+    /// `register` lists. Returns `None` if it must be repeated.
+    pub async fn report_export_consent(
+        &self,
+        source: RelayId,
+        register: &MirrorRegister,
+    ) -> Option<()> {
+        let options = &self.shared.options;
+        let is_stored = |id| self.disk.borrow().rules.catalog().get_epoch((source, id)).is_some();
+        if options.kind != MirrorKind::Relay
+            || !register.segments.iter().any(|segment| is_stored(segment.id))
+        {
+            return Some(());
+        }
+        self.call_directory(SetExportConsent {
+            relay: source,
+            has_consent: (options.is_allowed)(source),
+        })
+        .await
+    }
+
     /// Returns `None` if it must be repeated. A source needs the directory to continue after the
     /// seal, so nothing is sealed during an outage of the directory.
     async fn record_tail(&self, source: RelayId) -> Option<()> {
-        let (_, register) = self.read_register(source, Consistency::Linearizable).await?;
+        let register = self.read_register(source, Consistency::Linearizable).await?;
         self.get_silence_start(source)?;
         let boot_id = self.disk.borrow().rules.boot_id();
         let Some(segment) = register.segments.last() else { return Some(()) };
@@ -100,18 +123,11 @@ impl Service {
     }
 
     fn get_silence_start(&self, source: RelayId) -> Option<Instant> {
-        let time = self.activity_times.borrow().get(&source).copied()?;
-        let is_connected = self.connections.borrow().contains_key(&source);
-        (!is_connected && time.elapsed() >= SILENCE_TIMEOUT).then_some(time)
-    }
-
-    async fn call_directory<R>(&self, request: R) -> Option<R::Output>
-    where
-        R: TypedRequest<Output: Send> + Send + 'static,
-    {
-        let directory = self.shared.options.directory.clone();
-        let call = async move { directory.execute_request(request).await };
-        self.shared.runtime.spawn(call).await.ok()?.ok()
+        self.update_client(source, |client| {
+            let is_silent =
+                client.connections.is_empty() && client.active_at.elapsed() >= SILENCE_TIMEOUT;
+            is_silent.then_some(client.active_at)
+        })
     }
 }
 

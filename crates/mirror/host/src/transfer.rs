@@ -8,10 +8,10 @@ use std::time::Duration;
 use futures_util::SinkExt;
 use tokio::task::spawn_blocking;
 use vireo_mirror_rules::{FileExtent, SegmentKey};
-use vireo_protocol::Blob;
 use vireo_protocol::mirror::{
     Block, MirrorRefusal, MirrorResponse, ReadRange, SegmentHandle, SegmentId, StoredPart,
 };
+use vireo_protocol::{Blob, RelayId};
 
 use crate::block_file::{BlockReader, FILE_PREFIX, encode_block, get_file_path};
 use crate::connection::Connection;
@@ -20,6 +20,7 @@ use crate::service::Service;
 /// An incomplete part. Dropping it releases its quota, and its file unless it was finished.
 pub(crate) struct Upload<'a> {
     service: &'a Service,
+    source: RelayId,
     extent: FileExtent,
     output: Arc<File>,
     is_finished: bool,
@@ -27,7 +28,9 @@ pub(crate) struct Upload<'a> {
 
 impl Drop for Upload<'_> {
     fn drop(&mut self) {
-        self.service.upload_bytes.update(|total| total - self.extent.byte_count);
+        let mut sizes = self.service.upload_bytes.borrow_mut();
+        sizes.entry(self.source).and_modify(|total| *total -= self.extent.byte_count);
+        sizes.retain(|_, total| *total > 0);
         if !self.is_finished {
             self.service.disk.borrow_mut().abandon_file(self.extent.file);
         }
@@ -46,7 +49,7 @@ impl<'a> Connection<'a> {
         blocks.into_iter().for_each(|block| encode_block(&block, &mut bytes));
         let (offset, byte_count) = (upload.extent.byte_count, bytes.len() as u64);
         upload.extent.byte_count += byte_count;
-        self.service.upload_bytes.update(|total| total + byte_count);
+        *self.service.upload_bytes.borrow_mut().entry(upload.source).or_default() += byte_count;
         let is_sync_due =
             (offset + byte_count) / SYNC_INTERVAL_BYTES > offset / SYNC_INTERVAL_BYTES;
         let output = upload.output.clone();
@@ -77,11 +80,11 @@ impl<'a> Connection<'a> {
             return Ok(upload);
         }
         let service = self.service;
-        service.check_quota(self.source, 0)?;
         let file = service.disk.borrow_mut().rules.allocate_file(self.source, handle)?;
         let output = Arc::new(File::create(get_file_path(&service.directory, file))?);
         Ok(Upload {
             service,
+            source: self.source,
             extent: FileExtent { file, byte_count: 0 },
             output,
             is_finished: false,

@@ -132,10 +132,14 @@ impl Catalog {
         self.stored_bytes
     }
 
-    /// Returns the size of the files of `source`.
-    pub fn sum_source_bytes(&self, source: RelayId) -> u64 {
-        let files = self.iterate_source(source).flat_map(|(_, segment)| segment.iterate_files());
-        files.map(|extent| extent.byte_count).sum()
+    /// Returns the epoch of the segment `key`, if it is stored.
+    pub fn get_epoch(&self, key: SegmentKey) -> Option<u64> {
+        self.segments.get(&key).map(|segment| segment.epoch)
+    }
+
+    /// Returns the highest epoch of a segment of `source`.
+    pub fn find_last_epoch(&self, source: RelayId) -> Option<u64> {
+        self.iterate_source(source).map(|(_, segment)| segment.epoch).max()
     }
 
     /// Returns the sources that have a segment, in ascending order.

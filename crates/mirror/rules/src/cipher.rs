@@ -40,6 +40,8 @@ pub enum IntegrityError {
     Changed(u64),
     #[error("record {0} is missing or out of order")]
     Missing(u64),
+    #[error("record {0} is longer than the {MAX_EXPORT_RECORD_BYTES} bytes that an exporter reads")]
+    TooLong(u64),
 }
 
 impl ChainKey {
@@ -184,6 +186,13 @@ impl RecordDecoder {
         {
             return Err(IntegrityError::Missing(self.next_index));
         }
+        // A source reads whatever it has written, but an exporter does not trust the source.
+        if !self.cipher.is_source
+            && (plaintext.len() > MAX_BLOCK_BYTES
+                || self.headers.len() >= MAX_EXPORT_RECORD_BYTES / MAX_BLOCK_BYTES)
+        {
+            return Err(IntegrityError::TooLong(self.next_index));
+        }
         self.payload.extend_from_slice(plaintext);
         self.headers.push(header);
         self.previous_hash = Some(header.hash);
@@ -208,6 +217,8 @@ fn encode_position(header: &BlockHeader) -> [u8; 29] {
     bytes
 }
 
+/// Twice the requests that a partition can queue, and so add to one commit.
+const MAX_EXPORT_RECORD_BYTES: usize = 64 << 20;
 /// No log reaches this index, so a value cannot be presented as a record, nor a record as a value.
 const VALUE_PREDECESSOR: LogPosition = LogPosition { index: u64::MAX - 2, hash: 0 };
 
@@ -272,6 +283,22 @@ mod tests {
         records[0].payload = vec![8; 100].into();
         let forged_blocks = cipher.encrypt_record(&records[0]).collect();
         assert_eq!(decode_blocks(1, forged_blocks), Err(IntegrityError::Changed(1)));
+    }
+
+    #[test]
+    fn exporter_refuses_a_record_above_its_limit() {
+        let source_cipher = create_cipher(1);
+        let key = source_cipher.to_deposited_key();
+        let cipher = Cipher::from_deposited_key(&key, &SecretKey::from_seed([2; 32])).unwrap();
+        let mut decoder = RecordDecoder::new(cipher, 1);
+        // The blocks are empty, so only their headers take memory.
+        let create_header =
+            |number| BlockHeader { index: 1, number, is_last: false, previous_hash: 0, hash: 0 };
+        let record =
+            Record { payload: Bytes::new(), headers: (0..257).map(create_header).collect() };
+        let results: Vec<_> =
+            source_cipher.encrypt_record(&record).map(|block| decoder.add_block(block)).collect();
+        assert_eq!(results[255..], [Ok(None), Err(IntegrityError::TooLong(1))]);
     }
 
     #[test]

@@ -20,13 +20,19 @@ pub struct Mirror {
     catalog: Catalog,
     /// One entry for each admitted relay at most. A restart seals everything, so it is not stored.
     sealed_epochs: BTreeMap<RelayId, u64>,
+    /// The size of each source that has a file.
+    source_bytes: BTreeMap<RelayId, u64>,
     changes: Vec<(SegmentKey, Change, FileEffect)>,
 }
 
 impl Mirror {
     /// Starts a mirror. `boot_id` must differ from that of every earlier start.
     pub fn new(boot_id: u64, catalog: Catalog) -> Self {
-        Self { boot_id, catalog, sealed_epochs: BTreeMap::new(), changes: Vec::new() }
+        let mut source_bytes = BTreeMap::new();
+        for ((source, _), extent) in catalog.iterate_files().filter(|file| file.1.byte_count > 0) {
+            *source_bytes.entry(source).or_default() += extent.byte_count;
+        }
+        Self { boot_id, catalog, sealed_epochs: BTreeMap::new(), source_bytes, changes: Vec::new() }
     }
 
     /// Returns the id of this start.
@@ -37,6 +43,11 @@ impl Mirror {
     /// Returns the metadata, including the changes that are not yet taken.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    /// Returns the size of the files of each source, unless that is 0.
+    pub fn source_bytes(&self) -> &BTreeMap<RelayId, u64> {
+        &self.source_bytes
     }
 
     /// Returns the changes since the last call.
@@ -55,10 +66,14 @@ impl Mirror {
             return Err(MirrorRefusal::Sealed);
         }
         let key = (source, handle.id);
-        if !self.catalog.segments.contains_key(&key) {
-            if self.catalog.iterate_source(source).count() >= MAX_STORED_SEGMENT_COUNT {
-                return Err(MirrorRefusal::Full);
-            }
+        let stored_epoch = self.catalog.get_epoch(key);
+        if stored_epoch.is_none()
+            && self.catalog.iterate_source(source).count() >= MAX_STORED_SEGMENT_COUNT
+        {
+            return Err(MirrorRefusal::Full);
+        }
+        // A source may open a segment again with a later epoch, if it has not proposed it yet.
+        if stored_epoch < Some(handle.epoch) {
             self.record_change(key, Change::Create { epoch: handle.epoch });
         }
         Ok(key)
@@ -149,10 +164,10 @@ impl Mirror {
     }
 
     /// Deletes the segments that `register`, which may be out of date, can never list again.
-    /// An empty one is deleted earlier, because a write creates it again.
+    /// An empty one stays for as long: its absence would look like the loss of this disk.
     pub fn delete_unlisted(&mut self, source: RelayId, register: &MirrorRegister) {
         let segments = self.catalog.iterate_source(source).filter(|(id, stored)| {
-            (stored.epoch <= register.epoch || stored.iterate_files().next().is_none())
+            stored.epoch <= register.epoch
                 && register.segments.iter().all(|segment| segment.id != *id)
         });
         for id in segments.map(|(id, _)| id).collect::<Vec<_>>() {
@@ -161,7 +176,13 @@ impl Mirror {
     }
 
     fn record_change(&mut self, key: SegmentKey, change: Change) {
+        let source_bytes = self.source_bytes.entry(key.0).or_default();
+        let other_bytes = self.catalog.stored_bytes() - *source_bytes;
         let effect = self.catalog.apply_change(key, &change);
+        *source_bytes = self.catalog.stored_bytes() - other_bytes;
+        if *source_bytes == 0 {
+            self.source_bytes.remove(&key.0);
+        }
         self.changes.push((key, change, effect));
     }
 }
@@ -170,3 +191,21 @@ impl Mirror {
 const MAX_STORED_SEGMENT_COUNT: usize = 2 * MAX_SEGMENT_COUNT;
 /// Keeps a source's list of segments within one frame. It admits over 2,500 parts.
 const MAX_PART_LIST_BYTES: usize = 768 << 10;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn empty_segment_stays_until_the_register_has_reached_its_latest_epoch() {
+        let (mut mirror, source) = (Mirror::new(1, Catalog::default()), RelayId([2; 32]));
+        for epoch in [4, 5, 3] {
+            let handle = SegmentHandle { id: SegmentId(6), epoch, boot_id: 1 };
+            mirror.open_segment(source, handle).unwrap();
+        }
+        for (epoch, is_stored) in [(3, true), (4, true), (5, false)] {
+            mirror.delete_unlisted(source, &MirrorRegister { epoch, segments: Vec::new() });
+            assert_eq!(mirror.catalog().has_source(source), is_stored, "epoch {epoch}");
+        }
+    }
+}

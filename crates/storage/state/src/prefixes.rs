@@ -95,6 +95,10 @@ pub mod directory {
         DEPOSITS = Queues, *b"k";
         /// By the id of an exporter: the relays that it exports.
         EXPORTS = Queues, *b"e";
+        /// By relay id: whether each of its mirrors agrees to be its exporter.
+        EXPORT_CONSENTS = Queues, *b"E";
+        /// By relay id, once a takeover has moved one of its accounts by a standby policy.
+        POLICY_EXPORTS = Queues, *b"T";
         /// By relay id: the boots of its stale copies.
         WITHDRAWN_BOOTS = Queues, *b"w";
     }

@@ -8,7 +8,7 @@ use vireo_core::{AdminQuery, Config, Input, LinkState, RuntimeStatus};
 use vireo_protocol::mirror::{
     LogPosition, MirrorAddress, MirrorKind, MirrorOperation, Segment, SegmentId, SegmentMirror,
 };
-use vireo_protocol::takeover::{ExportProgress, TakeoverPhase};
+use vireo_protocol::takeover::{ExportProgress, SetExportConsent, TakeoverPhase};
 use vireo_protocol::{AccountId, AccountRequest, FlowId, MessageKey, Submit};
 
 use super::TakeoverCondition;
@@ -229,6 +229,11 @@ impl World {
         });
         if result.expect("the segment is valid").register.segments[0].id == id {
             (self.mirror_epoch, self.is_sealed) = (epoch + 1, false);
+            let consent = SetExportConsent { relay: create_relay_id(0), has_consent: true };
+            let result = self.run_transaction(|transaction| {
+                transaction.set_export_consent(create_relay_id(EXPORTER), &consent)
+            });
+            result.expect("the directory's state is in memory");
         }
     }
 

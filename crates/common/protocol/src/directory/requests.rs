@@ -85,6 +85,8 @@ define_requests! {
     FinishReturn -> (),
     RecordTail -> (),
     @Receiving,
+    SetExportConsent -> (),
+    IsTakeoverRepeated -> bool,
 }
 
 impl Request {

@@ -123,6 +123,11 @@ impl AdmissionConfig {
     pub fn admits_drain_from(&self, source: RelayId) -> bool {
         (self.drains && self.moves != AdmissionPolicy::Closed) || self.moves_from.contains(&source)
     }
+
+    /// Returns whether the accounts of `source` may move here without an invite, outside a drain too.
+    pub fn admits_all_moves_from(&self, source: RelayId) -> bool {
+        self.moves == AdmissionPolicy::Open || self.moves_from.contains(&source)
+    }
 }
 
 impl Default for AdmissionConfig {

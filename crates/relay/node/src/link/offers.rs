@@ -38,9 +38,19 @@ impl Leader {
         }
         let leader = self.clone();
         self.spawn_task(async move {
-            if leader.relay.descriptors.confirm_offer_source(peer, home).await {
-                leader.send_input(Input::Peer { peer: home, message }, Completion::Permit(permit));
+            let (descriptors, admission) =
+                (&leader.relay.descriptors, &leader.relay.config.admission);
+            if !descriptors.confirm_offer_source(peer, home).await {
+                return;
             }
+            // A drain closes its relay, but a relay can return from a takeover and gain new accounts.
+            if peer != home
+                && !admission.admits_all_moves_from(home)
+                && descriptors.may_be_repeated_takeover(home).await
+            {
+                return leader.send_frame(peer, LinkFrame::OfferRefused(OfferRefusal::NotAdmitted));
+            }
+            leader.send_input(Input::Peer { peer: home, message }, Completion::Permit(permit));
         });
     }
 }
