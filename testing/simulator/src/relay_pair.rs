@@ -144,9 +144,10 @@ const MAX_STEPS_PER_INSTANT: usize = 1000;
 
 #[cfg(test)]
 mod tests {
-    use vireo_protocol::ErrorCode;
+    use vireo_protocol::{ErrorCode, PeerMessage, Pull, PullReply, PullResult};
 
     use super::*;
+    use crate::node::Effect;
 
     const SECOND: Duration = Duration::from_secs(1);
 
@@ -160,6 +161,42 @@ mod tests {
         (node.runtime.now, node.runtime.uptime) =
             (START_TIME + 3 * DELIVERY_WINDOW, Duration::ZERO);
         assert_collection_is_postponed(&mut pair, key);
+    }
+
+    /// Relay 0 hosts the account, and exports a store of relay 1 that claims it too.
+    #[test]
+    fn exporter_releases_no_account_whose_home_is_another_relay() {
+        let (mut pair, account) = (RelayPair::new(), ACCOUNTS[0]);
+        let register = pair.registers.get(account).unwrap();
+        let node = &mut pair.nodes[0];
+        (node.config.relay, node.config.exporter) = (create_relay_id(1), Some(create_relay_id(0)));
+        node.disk.sync();
+        node.restart_process(1);
+        let peer = create_relay_id(2);
+        let pull_chunks = |node: &mut Node| {
+            let (route, mut batch) = (sign_record(register.route.move_to(peer)), Batch::default());
+            for chunk_index in 0..3 {
+                let message = PeerMessage::Pull(Pull { route, transfer_id: 1, chunk_index });
+                node.handle_input(&Input::Peer { peer, message }, &mut batch);
+                node.handle_input(
+                    &Input::Register { account, register: Some(register) },
+                    &mut batch,
+                );
+            }
+            let get_chunk = |effect: Effect| match effect.output {
+                Output::Send {
+                    message:
+                        PeerMessage::PullReply(PullReply { result: PullResult::Chunk(chunk), .. }),
+                    ..
+                } => Some(chunk),
+                _ => None,
+            };
+            batch.effects.into_iter().filter_map(get_chunk).collect::<Vec<_>>()
+        };
+        let releases: Vec<_> = pull_chunks(node).iter().map(|chunk| chunk.release).collect();
+        assert_eq!(releases, [None]);
+        node.handle_input(&Input::Departure(register.route), &mut Batch::default());
+        assert_eq!(pull_chunks(node), []);
     }
 
     #[test]

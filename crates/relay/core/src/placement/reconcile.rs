@@ -76,7 +76,11 @@ impl PlacementHandler<'_> {
 
     /// Within one incarnation, only the exporter can have released the account, with all its data.
     pub fn handle_departure(&mut self, mut entry: AccountEntry, route: CommittedRoute) -> Result {
-        let Some(hosting) = entry.hosting.filter(|hosting| route.rank() > hosting.route.rank())
+        // An exporter does not trust the routes in the store that it runs.
+        let config = self.transaction.config;
+        let is_foreign = config.exporter.is_some() && route.home != config.relay;
+        let Some(hosting) =
+            entry.hosting.filter(|hosting| is_foreign || route.rank() > hosting.route.rank())
         else {
             return Ok(());
         };
@@ -226,8 +230,11 @@ impl PlacementHandler<'_> {
                 Some(fence_epoch) if register.fence_epoch > fence_epoch => {
                     self.unfence_account(entry)
                 }
-                Some(_) => Ok(()),
-                None => self.fence_account(entry, register.fence_epoch),
+                // An exporter's release would also be valid for an account that it hosts itself.
+                None if route.home == self.transaction.config.relay => {
+                    self.fence_account(entry, register.fence_epoch)
+                }
+                _ => Ok(()),
             }
         } else if entry
             .pending

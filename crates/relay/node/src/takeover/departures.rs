@@ -12,11 +12,16 @@ use crate::partition::Completion;
 
 /// The partitions of a returning relay or of an export.
 pub(super) trait DepartureHost: DrainHost {
+    /// Whether another relay has written the store, whose routes may then be forged.
+    const IS_EXPORT: bool = true;
+
     /// Queues an [`Input::Departure`] ahead of all later queries.
     fn send_departure(&self, route: CommittedRoute) -> impl Future<Output = ()> + Send;
 }
 
 impl DepartureHost for LeaderDrainHost<'_> {
+    const IS_EXPORT: bool = false;
+
     async fn send_departure(&self, route: CommittedRoute) {
         self.0.send_input(Input::Departure(route), Completion::None);
     }
@@ -36,8 +41,8 @@ pub(super) async fn commit_departures(
     Ok(try_join_all(scans).await?.into_iter().sum())
 }
 
-async fn scan_partition(
-    host: &impl DepartureHost,
+async fn scan_partition<H: DepartureHost>(
+    host: &H,
     index: usize,
     home: RelayId,
     directory: &DirectoryClient,
@@ -54,7 +59,9 @@ async fn scan_partition(
         let routes = directory.read_routes(&accounts, Consistency::Linearizable).await?;
         let mut departures = Vec::new();
         for (summary, route) in page.iter().zip(routes) {
-            departures.extend(route.filter(|route| summary.is_superseded_by(home, route)));
+            departures.extend(route.filter(|route| {
+                summary.is_superseded_by(home, route) || (H::IS_EXPORT && route.home != home)
+            }));
         }
         // A page is listed again until it is current, because damage makes a departure fail.
         if departures.is_empty() {

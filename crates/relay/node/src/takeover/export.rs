@@ -68,6 +68,11 @@ impl Leader {
     }
 
     async fn try_export(self: &Arc<Self>, id: TakeoverId) -> anyhow::Result<()> {
+        ensure!(
+            !self.relay.config.peers.blocklist.contains(&id.relay),
+            "the relay is in the exporter's peers.blocklist; name another with `vireo directory \
+             take-over --exporter`"
+        );
         tokio::fs::create_dir_all(self.get_export_directory()).await?;
         let directory = TempDir::new_in(self.get_export_directory())?;
         let wait_for_full_disk = async {
