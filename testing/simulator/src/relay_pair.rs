@@ -163,6 +163,16 @@ mod tests {
         assert_collection_is_postponed(&mut pair, key);
     }
 
+    #[test]
+    fn time_without_a_lease_does_not_count_towards_the_grace_period() {
+        let mut pair = RelayPair::new();
+        let key = pair.send_message(ACCOUNTS[0], ACCOUNTS[1]);
+        pair.nodes[0].runtime.has_lease = false;
+        pair.run_for(3 * DELIVERY_WINDOW);
+        pair.nodes[0].runtime.has_lease = true;
+        assert_collection_is_postponed(&mut pair, key);
+    }
+
     /// Relay 0 hosts the account, and exports a store of relay 1 that claims it too.
     #[test]
     fn exporter_releases_no_account_whose_home_is_another_relay() {

@@ -30,6 +30,8 @@ pub struct Partition {
     /// The claimed route version of each account whose entry could not be read when its claim
     /// arrived. Each lease renewal repeats the claim until it is stored.
     unrecorded_claims: BTreeMap<AccountId, u64>,
+    /// The uptime of the last call during which the relay could not answer a submit.
+    unavailable_at: Duration,
     /// Empty between calls; kept for its capacity.
     deferred: DeferredChanges,
 }
@@ -63,6 +65,7 @@ impl Partition {
             slots,
             machines,
             unrecorded_claims: BTreeMap::new(),
+            unavailable_at: Duration::ZERO,
             deferred: DeferredChanges::default(),
         }
     }
@@ -117,6 +120,9 @@ impl Partition {
         run: impl FnOnce(&mut StateMachines, &mut Transaction<'_>) -> T,
     ) -> T {
         self.deferred.written_keys = self.machines.transfers.has_exports().then(Vec::new);
+        if !(context.runtime.has_lease && context.runtime.is_clock_trusted) {
+            self.unavailable_at = context.runtime.uptime;
+        }
         let mut transaction = Transaction {
             config: &self.config,
             slots: self.slots.clone(),
@@ -126,6 +132,7 @@ impl Partition {
                 .machines
                 .lookups
                 .has_recent_failure(context.runtime.uptime),
+            service_duration: context.runtime.uptime.saturating_sub(self.unavailable_at),
             state: context.state,
             host: context.host,
             outputs: context.outputs,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
@@ -20,6 +21,8 @@ pub(crate) struct Transaction<'a> {
     pub unrecorded_claims: &'a BTreeMap<AccountId, u64>,
     /// Whether a lookup would probably time out.
     pub is_directory_unreachable: bool,
+    /// For how long the relay has served without interruption.
+    pub service_duration: Duration,
     pub state: &'a mut dyn State,
     pub host: &'a mut dyn Host,
     pub outputs: &'a mut Vec<Output>,
@@ -48,6 +51,7 @@ impl Transaction<'_> {
             runtime: self.runtime,
             unrecorded_claims: self.unrecorded_claims,
             is_directory_unreachable: self.is_directory_unreachable,
+            service_duration: self.service_duration,
             state: self.state,
             host: self.host,
             outputs: self.outputs,

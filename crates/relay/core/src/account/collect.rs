@@ -48,8 +48,8 @@ impl AccountTransaction<'_> {
         retirements: &mut Retirements,
         progress: TimerProgress,
     ) -> Result {
-        let Transaction { config, runtime, .. } = self.transaction;
-        let delay = config.retry_grace_period().saturating_sub(runtime.uptime);
+        let Transaction { config, runtime, service_duration, .. } = self.transaction;
+        let delay = config.retry_grace_period().saturating_sub(service_duration);
         if runtime.now + delay > runtime.now {
             self.arm_timer(TimerKind::Collect, runtime.now + delay);
             return Ok(());
