@@ -1,6 +1,7 @@
 //! With default settings, a saved message survives the loss of any one disk.
 
 mod damage;
+mod guards;
 mod placement;
 mod restore;
 mod switching;

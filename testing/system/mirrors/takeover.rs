@@ -191,7 +191,7 @@ async fn kill_relay(federation: &TestFederation, relay_index: usize) -> ActiveFa
 }
 
 /// Creates an account on relay 0 with the default standby policy.
-async fn create_movable_account(federation: &TestFederation) -> TestAccount {
+pub(super) async fn create_movable_account(federation: &TestFederation) -> TestAccount {
     let account = federation.create_account(0).await;
     let preferences = StandbyPreferences { preferred_homes: Vec::new(), any_relay: true };
     let policy = StandbyPolicy::sign(
@@ -204,7 +204,7 @@ async fn create_movable_account(federation: &TestFederation) -> TestAccount {
     account
 }
 
-async fn wait_for_departure(federation: &TestFederation, account: &TestAccount) {
+pub(super) async fn wait_for_departure(federation: &TestFederation, account: &TestAccount) {
     wait_until(async || {
         federation.look_up_route(account.id).await.unwrap().home != federation.get_relay(0).id
     })
@@ -221,7 +221,10 @@ async fn start_takeover(federation: &TestFederation) {
     wait_until(async || run_relay_command(federation, &["take-over"]).await.is_success).await;
 }
 
-async fn wait_for_takeover(federation: &TestFederation, condition: impl Fn(&Value) -> bool) {
+pub(super) async fn wait_for_takeover(
+    federation: &TestFederation,
+    condition: impl Fn(&Value) -> bool,
+) {
     wait_until(async || list_takeovers(federation).await.iter().any(&condition)).await;
 }
 
@@ -230,7 +233,10 @@ async fn list_takeovers(federation: &TestFederation) -> Vec<Value> {
 }
 
 /// Runs a `vireo directory` command that names relay 0.
-async fn run_relay_command(federation: &TestFederation, arguments: &[&str]) -> CliOutput {
+pub(super) async fn run_relay_command(
+    federation: &TestFederation,
+    arguments: &[&str],
+) -> CliOutput {
     let relay = federation.get_relay(0).id.to_string();
     run_directory_command(federation, &[arguments, &[&relay]].concat()).await
 }
@@ -240,6 +246,6 @@ async fn run_directory_command(federation: &TestFederation, arguments: &[&str]) 
     run_cli(&[&["directory"], arguments, &["--config", config]].concat(), "").await
 }
 
-fn set_short_delay(spec: &mut TestbedSpec) {
+pub(super) fn set_short_delay(spec: &mut TestbedSpec) {
     spec.cluster.directory_config_overrides = toml::toml! { takeover_delay = "3s" };
 }
