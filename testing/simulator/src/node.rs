@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use vireo_core::{
-    AccountState, AccountSummary, AdminQuery, AdminResponse, Config, Context, Host, Input,
-    LinkState, Mutant, Output, Partition, Reachability, Rule, RuntimeStatus, TrafficClass,
+    AccountState, AccountSummary, AdminQuery, AdminResponse, CacheMiss, Config, Context, Host,
+    Input, InputQueue, LinkState, Mutant, Output, ParkedInputs, Partition, Reachability, Rule,
+    RuntimeStatus, TrafficClass,
 };
 use vireo_link::Link;
 use vireo_protocol::{
@@ -28,8 +29,7 @@ pub struct Node {
     pub unreadable_ranges: Vec<KeyRange>,
     pub cache_misses: CacheMisses,
     pub shared: SharedState,
-    /// The inputs that missed the cache, and the later inputs of their accounts.
-    parked_inputs: Vec<Input>,
+    parked_inputs: ParkedInputs<()>,
     partitions: Vec<Partition>,
 }
 
@@ -119,7 +119,7 @@ impl Node {
             unreadable_ranges: Vec::new(),
             cache_misses: CacheMisses::default(),
             shared,
-            parked_inputs: Vec::new(),
+            parked_inputs: ParkedInputs::default(),
             partitions: Vec::new(),
         };
         node.restart_process(partition_count);
@@ -130,33 +130,52 @@ impl Node {
     pub fn restart_process(&mut self, partition_count: usize) {
         self.disk.drop_unsynced_writes();
         self.shared.clear_route_cache();
-        self.parked_inputs.clear();
+        self.parked_inputs = ParkedInputs::default();
         let create_partition = |index| Partition::new(self.config.clone(), index, partition_count);
         self.partitions = (0..partition_count).map(create_partition).collect();
     }
 
     pub fn handle_input(&mut self, input: &Input, batch: &mut Batch) {
-        // A claim must take effect before the lease that carried it.
-        let is_same_account = |parked: &Input| parked.account() == input.account();
-        if !matches!(input, Input::Claim(_)) && self.parked_inputs.iter().any(is_same_account) {
-            return self.parked_inputs.push(input.clone());
+        self.handle_inputs(std::slice::from_ref(input), batch);
+    }
+
+    /// Handles `inputs` in the order of the production queue.
+    pub fn handle_inputs(&mut self, inputs: &[Input], batch: &mut Batch) {
+        let mut queue = InputQueue::default();
+        for input in inputs {
+            queue.push_input(input.clone(), (), self.runtime.uptime).expect("the queue has room");
         }
-        self.apply_input(input, batch);
+        while queue.count_inputs() > 0 {
+            for input in queue.take_batch().0 {
+                self.apply_or_park_input(Verified::assume(input), batch);
+            }
+        }
     }
 
     /// Repeats the work that cache misses have parked.
     pub fn finish_load(&mut self, batch: &mut Batch) {
         if std::mem::take(&mut self.cache_misses.needs_load) {
             self.partitions.iter_mut().for_each(Partition::resume_parked_work);
-            for input in std::mem::take(&mut self.parked_inputs) {
-                self.handle_input(&input, batch);
+            for (input, ()) in self.parked_inputs.take_inputs() {
+                self.apply_or_park_input(input, batch);
             }
         }
     }
 
+    fn apply_or_park_input(&mut self, input: Verified<Input>, batch: &mut Batch) {
+        if self.shared.mutant == Some(Mutant::BarrierOvertakesClaims)
+            && matches!(*input, Input::Barrier { .. })
+        {
+            return self.apply_input(&input, batch).expect("a barrier reads nothing");
+        }
+        let mut parked_inputs = std::mem::take(&mut self.parked_inputs);
+        parked_inputs.handle_input(input, (), |input| self.apply_input(input, batch));
+        self.parked_inputs = parked_inputs;
+    }
+
     /// Panics if a handler that misses the cache has any effect.
-    fn apply_input(&mut self, input: &Input, batch: &mut Batch) {
-        let request = match input {
+    fn apply_input(&mut self, input: &Verified<Input>, batch: &mut Batch) -> Result<(), CacheMiss> {
+        let request = match &**input {
             Input::Request { account, device, request, .. } => {
                 Some((*account, *device, request.clone()))
             }
@@ -167,19 +186,18 @@ impl Node {
             .filter(|index| target_index.is_none_or(|target| target == *index))
         {
             let snapshot = self.cache_misses.seed.map(|_| self.take_snapshot(index, batch));
-            let verified_input = Verified::assume(input.clone());
             let result = self.call_partition(index, &request, batch, |partition, context| {
-                partition.handle(context, &verified_input)
+                partition.handle(context, input)
             });
-            if result.is_err() {
-                assert!(
-                    matches!(input, Input::Claim(_))
-                        || snapshot == Some(self.take_snapshot(index, batch)),
-                    "{input:?} had an effect although it missed the cache"
-                );
-                self.parked_inputs.push(input.clone());
-            }
+            assert!(
+                result.is_ok()
+                    || matches!(**input, Input::Claim(_))
+                    || snapshot == Some(self.take_snapshot(index, batch)),
+                "{input:?} had an effect although it missed the cache"
+            );
+            result?;
         }
+        Ok(())
     }
 
     fn take_snapshot(&self, index: usize, batch: &Batch) -> impl PartialEq + use<> {
@@ -248,7 +266,8 @@ impl Node {
 
     pub fn run_query(&mut self, input: &Input) -> Vec<Output> {
         let mut batch = Batch::default();
-        self.apply_input(input, &mut batch);
+        self.apply_input(&Verified::assume(input.clone()), &mut batch)
+            .expect("every row is cached");
         batch.effects.into_iter().map(|effect| effect.output).collect()
     }
 

@@ -27,7 +27,9 @@ fn every_mutant_is_caught() {
     };
     for &mutant in Mutant::ALL {
         let expected_properties: &[Property] = match mutant {
-            Mutant::UnfenceOnTimeout | Mutant::TrustUnconfirmedSender => &[SingleHome],
+            Mutant::UnfenceOnTimeout
+            | Mutant::BarrierOvertakesClaims
+            | Mutant::TrustUnconfirmedSender => &[SingleHome],
             Mutant::CacheUncommittedRoute => &[Liveness, ExactlyOnce],
             Mutant::MoveOmitsKeyRecords => &[LosslessMove, Idempotency],
             Mutant::ExportWithoutOffer | Mutant::HopOutranksOwnRoute => &[AccountControl],
@@ -46,8 +48,9 @@ fn every_mutant_is_caught() {
 #[test]
 #[cfg(not(debug_assertions))]
 fn a_release_build_contains_no_mutant() {
-    // The simulated runtime, not the core, applies `ReplyBeforeSync`.
-    for &mutant in Mutant::ALL.iter().filter(|mutant| **mutant != Mutant::ReplyBeforeSync) {
+    // The simulated runtime, not the core, applies these.
+    let runtime_mutants = [Mutant::ReplyBeforeSync, Mutant::BarrierOvertakesClaims];
+    for &mutant in Mutant::ALL.iter().filter(|mutant| !runtime_mutants.contains(mutant)) {
         let options = Options { mutant: Some(mutant), ..Options::default() };
         assert_eq!(find_violation(0..500, options, &[Property::ExactlyOnce]), None);
         assert!(

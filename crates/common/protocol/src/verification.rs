@@ -77,7 +77,7 @@ pub fn verify_batch<T: Verify>(
 }
 
 /// A value whose signatures are valid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Verified<T>(T);
 
 impl<T> Verified<T> {

@@ -15,7 +15,7 @@ use crate::sender::{Scheduler, handle_retire};
 use crate::store::Timer;
 use crate::timer::{TimerKind, TimerProgress, TimerQueues};
 use crate::transaction::Transaction;
-use crate::{Input, LookupResult, Output, Result, RuntimeStatus};
+use crate::{AdminResponse, Input, LookupResult, Output, Result, RuntimeStatus};
 
 /// The volatile state of each component of a partition. A crash loses it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -89,6 +89,11 @@ impl StateMachines {
                 self.transfers.with_placement(transaction, route.account, |handler, entry| {
                     handler.handle_departure(entry, route)
                 })
+            }
+            Input::Barrier { request_id } => {
+                let result = Ok(AdminResponse::Barrier);
+                transaction.outputs.push(Output::AdminReply { request_id, result });
+                Ok(())
             }
             Input::LinkChanged(peer) => {
                 self.scheduler.restart_peer(peer);

@@ -74,6 +74,12 @@ pub enum Input {
     Claim(Signed<Route>),
     /// The directory has a route that may have been committed while this relay was taken over.
     Departure(CommittedRoute),
+    /// Answered with [`crate::AdminResponse::Barrier`] after every earlier `Claim` and `Departure` of
+    /// the partition has been handled. They are therefore durable when the answer is released.
+    Barrier {
+        /// Echoed in [`Output::AdminReply`].
+        request_id: RequestId,
+    },
     /// For every partition: messages to or from the peer may have been lost, or its link has become
     /// unreachable. Also serves as "retry now".
     LinkChanged(RelayId),
@@ -122,7 +128,7 @@ impl Input {
             Self::Claim(route) => Some(route.account),
             Self::Departure(route) => Some(route.account),
             Self::Admin { query, .. } => query.account(),
-            Self::LinkChanged(_) | Self::CreditAvailable(_) => None,
+            Self::LinkChanged(_) | Self::CreditAvailable(_) | Self::Barrier { .. } => None,
         }
     }
 
@@ -175,6 +181,7 @@ impl Verify for Input {
             | Self::LookedUp { .. }
             | Self::LinkChanged(_)
             | Self::CreditAvailable(_)
+            | Self::Barrier { .. }
             | Self::Admin { .. } => {}
         }
     }

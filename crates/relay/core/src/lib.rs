@@ -3,7 +3,8 @@
 //!
 //! A relay runs one or more [`Partition`]s. The runtime of each repeats these steps:
 //!
-//! 1. Verify the waiting [`Input`]s and pass each to [`Partition::handle`].
+//! 1. Take a batch from its [`InputQueue`], verify it, and pass each [`Input`] through
+//!    [`ParkedInputs`] to [`Partition::handle`].
 //! 2. Call [`Partition::poll`].
 //! 3. Commit the writes of both as one atomic batch.
 //! 4. Once that batch and all earlier ones are durable, act on the [`Output`]s in order.
@@ -21,6 +22,7 @@ mod mutant;
 mod output;
 mod partition;
 mod placement;
+mod queue;
 mod recipient;
 mod rule;
 mod sender;
@@ -37,6 +39,7 @@ pub use lookup::REFRESH_LOOKUP_ID;
 pub use mutant::Mutant;
 pub use output::Output;
 pub use partition::{CacheMiss, Context, Partition, SLOT_COUNT, get_partition_index};
+pub use queue::{InputQueue, ParkedInputs};
 pub use rule::Rule;
 
 /// The result of a handler, which fails only if stored data is unreadable.

@@ -47,6 +47,8 @@ pub enum Mutant {
     TrustUnconfirmedSender,
     /// Outputs are released before their batch is durable. The simulated runtime applies this one.
     ReplyBeforeSync,
+    /// A barrier bypasses the parked inputs. The simulated runtime applies this one too.
+    BarrierOvertakesClaims,
 }
 
 impl Mutant {

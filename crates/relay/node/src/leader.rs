@@ -6,18 +6,20 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::api::{Invites, Reply};
 use futures_util::future::try_join_all;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
-use vireo_core::{AdminQuery, AdminResponse, Input, RequestId, Statistics};
+use vireo_core::{AdminQuery, AdminResponse, Input, Partition, RequestId, Statistics};
 use vireo_protocol::{AccountId, ApiError, RegisterOperation, Route, Signed};
 use vireo_storage::CommitQueue;
 
 use crate::Relay;
 use crate::drain::run_drain;
 use crate::link::Links;
-use crate::partition::{Completion, InputQueue, release_batches, run_partition};
+use crate::partition::{
+    Completion, ServingRole, SharedQueue, release_batches, run_partition, wait_for_barriers,
+};
 use crate::relay::create_not_leader_error;
 use crate::takeover::Exports;
 
@@ -28,7 +30,7 @@ pub struct Leader {
     pub(crate) commit_queue: CommitQueue,
     pub(crate) invites: Arc<Invites>,
     pub(crate) exports: Exports,
-    pub(crate) input_queues: Vec<InputQueue>,
+    pub(crate) input_queues: Vec<SharedQueue>,
     lookups: mpsc::Sender<(u64, AccountId)>,
     operations: mpsc::Sender<RegisterOperation>,
     next_request_id: AtomicU64,
@@ -51,7 +53,7 @@ impl Leader {
             commit_queue: commit_queue.clone(),
             exports: Exports::default(),
             invites: Arc::new(Invites::new(commit_queue.create_writer())),
-            input_queues: (0..relay.partition_count).map(|_| InputQueue::default()).collect(),
+            input_queues: (0..relay.partition_count).map(|_| SharedQueue::default()).collect(),
             relay,
             lookups,
             operations,
@@ -65,12 +67,14 @@ impl Leader {
         for index in 0..leader.input_queues.len() {
             // The congestion limit of the writer bounds this channel.
             let (sender, receiver) = mpsc::unbounded_channel();
-            tasks.spawn(leader.bind_task(run_partition(
-                leader.clone(),
-                index,
-                commit_queue.create_writer(),
-                sender,
-            )));
+            let partition =
+                Partition::new(leader.relay.core_config.clone(), index, leader.partition_count());
+            let (role, writer) =
+                (ServingRole::new(leader.clone(), sender), commit_queue.create_writer());
+            let owner = leader.clone();
+            tasks.spawn(leader.bind_task(async move {
+                run_partition(partition, role, &owner.input_queues[index], writer).await
+            }));
             tasks.spawn(leader.bind_task(release_batches(leader.clone(), receiver)));
         }
         tasks.spawn(leader.bind_task(leader.clone().send_lookups(lookup_receiver)));
@@ -86,7 +90,7 @@ impl Leader {
 
     pub(crate) async fn stop_tasks(&self) {
         self.ending.cancel();
-        self.input_queues.iter().for_each(InputQueue::close);
+        self.input_queues.iter().for_each(SharedQueue::close);
         self.tracker.close();
         self.tracker.wait().await;
     }
@@ -134,19 +138,15 @@ impl Leader {
         self.input_queues.len()
     }
 
-    /// Runs `query` in partition `index`, and returns once everything before it is durable.
+    /// Runs `query` in partition `index`, and returns once the state that it has read is durable.
     pub async fn query_partition(
         &self,
         index: usize,
         query: AdminQuery,
     ) -> Result<AdminResponse, ApiError> {
-        let (request_id, (sender, receiver)) =
-            (self.next_request_id.fetch_add(1, Relaxed), oneshot::channel());
-        self.input_queues[index].push_input(
-            Input::Admin { request_id, query },
-            Completion::AdminReply(request_id, sender),
-        );
-        receiver.await.map_err(|_| create_not_leader_error())?
+        let answer =
+            self.input_queues[index].execute_query(|request_id| Input::Admin { request_id, query });
+        answer.await.ok_or_else(create_not_leader_error)?
     }
 
     /// Returns the totals of all partitions.
@@ -160,7 +160,7 @@ impl Leader {
     pub(crate) async fn record_claims(&self, claims: Vec<Signed<Route>>) -> bool {
         *self.relay.last_claims.write() = claims;
         self.send_claims();
-        self.collect_statistics().await.is_ok()
+        wait_for_barriers(&self.input_queues).await
     }
 
     fn send_claims(&self) {

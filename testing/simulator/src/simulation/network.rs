@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
-use vireo_core::{Input, LookupResult, Output, RequestId};
+use vireo_core::{AdminResponse, Input, LookupResult, Output, RequestId};
 use vireo_directory_core::ConnectionId;
 use vireo_lease::RenewalRequest;
 use vireo_link::Link;
@@ -65,6 +65,9 @@ impl Simulation {
                     self.update_link(relay, get_relay_index(peer), |link, now| {
                         link.send_frame(now, LinkFrame::Message(message))
                     })
+                }
+                Output::AdminReply { request_id, result: Ok(AdminResponse::Barrier) } => {
+                    self.handle_barrier(relay, request_id)?
                 }
                 Output::Connect(peer) => self.update_link(relay, get_relay_index(peer), Link::open),
                 Output::LookUp { lookup_id, account } => {

@@ -87,7 +87,7 @@ impl Simulation {
         }
         relay.node.cache_misses.seed = has_cache_misses.then(|| self.random.random());
         relay.node.finish_load(&mut relay.batch);
-        inputs.iter().for_each(|input| relay.node.handle_input(input, &mut relay.batch));
+        relay.node.handle_inputs(inputs, &mut relay.batch);
         let delay = relay.node.poll_partitions(&mut relay.batch).max(MIN_POLL_INTERVAL);
         let delay = if relay.node.cache_misses.needs_load { delay.min(LOAD_DELAY) } else { delay };
         relay.node.cache_misses.seed = None;

@@ -1,18 +1,20 @@
 //! The simulated runtime of a relay's production lease rules.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vireo_core::Input;
+use vireo_core::{Input, RequestId};
 use vireo_directory_core::ConnectionId;
 use vireo_lease::{
     History, Host, LeaseClock, LeaseGrant, LeaseHolder, RenewalAction, RenewalRequest,
 };
 use vireo_protocol::directory::Renewal;
-use vireo_protocol::{Receipt, Signed, Timestamp};
+use vireo_protocol::{Receipt, Route, Signed, Timestamp};
 
+use super::faults::FaultKind;
 use super::network::{Endpoint, Payload};
 use super::{Event, Simulation};
-use crate::checker::CheckResult;
+use crate::checker::{CheckResult, ensure};
 use crate::fixtures::{START_TIME, sign_record};
 use crate::node::Node;
 
@@ -23,8 +25,9 @@ pub struct ProcessLease {
     holder: LeaseHolder,
     history: History,
     durable_receipt: Option<Signed<Receipt>>,
-    /// A lease whose claims wait for the disk.
-    pending_grant: Option<LeaseGrant>,
+    /// The leases that wait for the barrier after their claims, by its request id.
+    pending_grants: BTreeMap<RequestId, (LeaseGrant, Vec<Signed<Route>>)>,
+    barrier_count: u64,
 }
 
 impl ProcessLease {
@@ -37,7 +40,8 @@ impl ProcessLease {
             history: History::start_boot(&mut node.disk, node.config.relay, false, process_id)
                 .expect("the disk is the relay's own"),
             durable_receipt: None,
-            pending_grant: None,
+            pending_grants: BTreeMap::new(),
+            barrier_count: 0,
         }
     }
 }
@@ -74,25 +78,49 @@ impl Simulation {
             Ok(RenewalAction::Wait) => {}
             Ok(RenewalAction::RenewNow) => self.request_renewal(index),
             Ok(RenewalAction::Accept { claims, grant }) => {
-                self.run_relay(index, &Vec::from_iter(claims.iter().copied().map(Input::Claim)))?;
-                let relay = &mut self.relays[index];
-                if !claims.is_empty() && relay.node.disk.has_unsynced_writes() {
-                    relay.lease.pending_grant = grant;
-                } else if let Some(grant) = grant {
-                    relay.lease.clock.extend_lease(grant);
+                if claims.is_empty() {
+                    grant.into_iter().for_each(|grant| clock.extend_lease(grant));
+                    return self.run_relay(index, &[]);
                 }
+                relay.lease.barrier_count += 1;
+                let request_id = relay.lease.barrier_count;
+                let mut inputs = Vec::from_iter(claims.iter().copied().map(Input::Claim));
+                inputs.push(Input::Barrier { request_id });
+                relay.lease.pending_grants.extend(grant.map(|grant| (request_id, (grant, claims))));
+                self.run_relay(index, &inputs)?;
             }
             result => panic!("relay {index} is the only copy and is current, but got {result:?}"),
         }
         Ok(())
     }
 
-    /// Uses the receipt and the lease that the sync of the relay's disk has made safe.
+    /// Extends the lease, which the next term inherits. Its claims must therefore be durable, unless
+    /// damage has prevented that.
+    pub(super) fn handle_barrier(&mut self, index: usize, request_id: RequestId) -> CheckResult {
+        let relay = &mut self.relays[index];
+        let Some((grant, claims)) = relay.lease.pending_grants.remove(&request_id) else {
+            return Ok(());
+        };
+        relay.lease.clock.extend_lease(grant);
+        if self.profile.fault_kinds.contains(&FaultKind::ReadErrors) {
+            return Ok(());
+        }
+        let mut next_term = relay.node.clone();
+        next_term.restart_process(1);
+        for claim in claims {
+            let route = next_term.get_served_route(claim.account);
+            ensure!(
+                route.is_none_or(|route| route.version >= claim.version),
+                SingleHome,
+                "the next term would serve {route:?} under the lease that carried its claim"
+            );
+        }
+        Ok(())
+    }
+
+    /// Uses the receipt that the sync of the relay's disk has made safe.
     pub(super) fn handle_lease_sync(&mut self, index: usize) {
         let lease = &mut self.relays[index].lease;
-        if let Some(grant) = lease.pending_grant.take() {
-            lease.clock.extend_lease(grant);
-        }
         if lease.durable_receipt.replace(sign_record(lease.history.get_receipt())).is_none() {
             self.request_renewal(index);
         }

@@ -78,6 +78,8 @@ impl AdminQuery {
 /// The result of an [`AdminQuery`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum AdminResponse {
+    /// The answer to [`crate::Input::Barrier`].
+    Barrier,
     /// The totals of a partition.
     Statistics(Statistics),
     /// Accounts.

@@ -4,27 +4,19 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use crate::api::Reply;
 use tokio::sync::mpsc::UnboundedReceiver;
 use vireo_core::Output;
 use vireo_protocol::{Event, Timestamp};
 
+use super::Batch;
 use super::held_outputs::Reservation;
-use super::input_queue::AdminReply;
 use crate::Leader;
-use crate::link::Permit;
 use crate::relay::create_no_lease_error;
 
-/// The outputs of one commit, and what waits for them.
-#[derive(Default)]
-pub(crate) struct Batch {
-    pub(super) outputs: Vec<Output>,
-    /// One for each `Output::Reply`, in order.
-    pub(super) replies: Vec<Option<Reply>>,
-    /// One for each `Output::AdminReply`, in order.
-    pub(super) admin_replies: Vec<Option<AdminReply>>,
-    pub(super) permits: Vec<Permit>,
-    pub(super) reservation: Option<Reservation>,
+/// A batch that waits for its commit.
+pub(crate) struct CommittedBatch {
+    pub(super) batch: Batch,
+    pub(super) _reservation: Reservation,
     /// When the batch was committed, if it was urgent.
     pub(super) committed_at: Option<Instant>,
     pub(super) had_lease: bool,
@@ -32,17 +24,17 @@ pub(crate) struct Batch {
 
 pub(crate) async fn release_batches(
     leader: Arc<Leader>,
-    mut durable_batches: UnboundedReceiver<Batch>,
+    mut durable_batches: UnboundedReceiver<CommittedBatch>,
 ) {
-    while let Some(batch) = durable_batches.recv().await {
-        if let Some(committed_at) = batch.committed_at {
+    while let Some(committed) = durable_batches.recv().await {
+        if let Some(committed_at) = committed.committed_at {
             leader.relay.metrics.commit_duration.observe(committed_at.elapsed().as_secs_f64());
         }
         // The process may have been paused past the end of its lease.
-        if !batch.had_lease || leader.relay.lease.is_valid() {
-            release_batch(&leader, batch);
+        if !committed.had_lease || leader.relay.lease.is_valid() {
+            release_batch(&leader, committed.batch);
         } else {
-            discard_batch(&leader, batch);
+            discard_batch(&leader, committed.batch);
         }
     }
 }

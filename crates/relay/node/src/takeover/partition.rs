@@ -4,19 +4,19 @@
 //! registers are all the state that an export has.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use vireo_core::{
-    AdminQuery, AdminResponse, Config, Context, Host, Input, LinkState, Output, Partition,
-    Reachability, Rule, RuntimeStatus, Statistics, TrafficClass,
+    AdminQuery, AdminResponse, Config, Host, Input, LinkState, Output, Partition, Reachability,
+    Rule, RuntimeStatus, Statistics, TrafficClass,
 };
 use vireo_protocol::directory::MAX_OPERATION_COUNT;
 use vireo_protocol::takeover::{ApplyExportOperations, TakeoverId};
 use vireo_protocol::{
-    AccountId, ApiError, CommittedRoute, ErrorCode, RegisterOperation, RelayId, Release, Route,
-    RouteRank, Signed, Timestamp, verify_batch,
+    AccountId, ApiError, ErrorCode, FederationId, RegisterOperation, RelayId, Release, Route,
+    RouteRank, Signed, Timestamp,
 };
 use vireo_storage::{CommitQueue, Urgency, Writer};
 
@@ -25,16 +25,15 @@ use crate::Leader;
 use crate::directory::process_batches;
 use crate::drain::DrainHost;
 use crate::leader::sum_statistics;
+use crate::partition::{Batch, Completion, Role, SharedQueue, run_partition};
 
 /// The queues of one export.
 pub(super) struct ExportPartitions {
     leader: Arc<Leader>,
     id: TakeoverId,
-    inputs: Vec<mpsc::Sender<QueuedInput>>,
+    inputs: Vec<SharedQueue>,
     operations: mpsc::Sender<RegisterOperation>,
 }
-
-type QueuedInput = (Input, Option<oneshot::Sender<Result<AdminResponse, ApiError>>>);
 
 impl ExportPartitions {
     /// Returns the partitions and their tasks.
@@ -43,111 +42,31 @@ impl ExportPartitions {
         id: TakeoverId,
         commit_queue: &CommitQueue,
     ) -> (Arc<Self>, JoinSet<()>) {
-        let (inputs, receivers): (_, Vec<_>) =
-            (0..leader.partition_count()).map(|_| mpsc::channel(MAX_QUEUED_INPUT_COUNT)).unzip();
+        let (relay, partition_count) = (&leader.relay, leader.partition_count());
+        let config =
+            Config { relay: id.relay, exporter: Some(relay.id), ..relay.core_config.clone() };
+        let inputs = (0..partition_count).map(|_| SharedQueue::default()).collect();
         let (operations, operation_receiver) = mpsc::channel(MAX_QUEUED_OPERATION_COUNT);
         let partitions = Arc::new(Self { leader, id, inputs, operations });
         let mut tasks = JoinSet::new();
-        for (index, receiver) in receivers.into_iter().enumerate() {
-            tasks.spawn(partitions.clone().run_partition(
-                index,
-                receiver,
-                commit_queue.create_writer(),
-            ));
+        for index in 0..partition_count {
+            let partition = Partition::new(config.clone(), index, partition_count);
+            let (partitions, writer) = (partitions.clone(), commit_queue.create_writer());
+            tasks.spawn(async move {
+                run_partition(partition, ExportRole(&partitions), &partitions.inputs[index], writer)
+                    .await
+            });
         }
         tasks.spawn(partitions.clone().send_operations(operation_receiver));
         (partitions, tasks)
     }
 
-    /// A full queue drops `input`, which its sender repeats.
+    /// A full queue drops `input`. The destination repeats a pull, and the partition an operation.
     pub fn try_send_input(&self, input: Input) {
-        let _ = self.select_queue(&input).try_send((input, None));
-    }
-
-    async fn send_input(&self, input: Input) {
-        // A closed queue fails the next query.
-        let _ = self.select_queue(&input).send((input, None)).await;
-    }
-
-    fn select_queue(&self, input: &Input) -> &mpsc::Sender<QueuedInput> {
         let index = input.get_partition_index(self.inputs.len());
-        &self.inputs[index.expect("the input concerns one account")]
-    }
-
-    async fn run_partition(
-        self: Arc<Self>,
-        index: usize,
-        mut receiver: mpsc::Receiver<QueuedInput>,
-        mut writer: Writer,
-    ) {
-        let (relay, start_time) = (&self.leader.relay, Instant::now());
-        let config =
-            Config { relay: self.id.relay, exporter: Some(relay.id), ..relay.core_config.clone() };
-        let mut partition = Partition::new(config, index, self.inputs.len());
-        let mut delay = Duration::ZERO;
-        loop {
-            let mut batch = Vec::new();
-            let _ =
-                tokio::time::timeout(delay, receiver.recv_many(&mut batch, MAX_BATCH_LENGTH)).await;
-            delay = self.process_batch(&mut partition, &mut writer, start_time.elapsed(), batch);
-            if !writer.is_congested() {
-                if writer.uncommitted_bytes() > 0 {
-                    writer.commit_with(Urgency::Lazy, drop);
-                }
-            } else if writer.commit(Urgency::Immediate).await.is_err() {
-                return;
-            }
-            tokio::task::yield_now().await;
-        }
-    }
-
-    /// Returns the delay after which the partition has work even without input.
-    fn process_batch(
-        &self,
-        partition: &mut Partition,
-        writer: &mut Writer,
-        uptime: Duration,
-        batch: Vec<QueuedInput>,
-    ) -> Duration {
-        let (inputs, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-        let inputs = verify_batch(self.leader.relay.federation, inputs, &|_| false);
-        let mut context = Context {
-            state: writer,
-            host: &mut ExportHost(&self.leader),
-            runtime: RuntimeStatus::for_export(Timestamp::now(), uptime),
-            outputs: &mut Vec::new(),
-        };
-        for (input, reply) in inputs.into_iter().zip(replies) {
-            if let Ok(input) = input {
-                partition.handle(&mut context, &input).expect("the writer's reads block");
-                self.release_outputs(context.outputs, reply);
-            }
-        }
-        let delay = partition.poll(&mut context);
-        self.release_outputs(context.outputs, None);
-        delay
-    }
-
-    fn release_outputs(
-        &self,
-        outputs: &mut Vec<Output>,
-        mut reply: Option<oneshot::Sender<Result<AdminResponse, ApiError>>>,
-    ) {
-        for output in outputs.drain(..) {
-            match output {
-                Output::AdminReply { result, .. } => {
-                    if let Some(reply) = reply.take() {
-                        let _ = reply.send(result);
-                    }
-                }
-                Output::Send { peer, message } => self.leader.send_peer_message(peer, message),
-                // The partition repeats an operation that a full queue drops.
-                Output::Directory(operation) => drop(self.operations.try_send(operation)),
-                Output::Damage(error) => {
-                    tracing::error!(relay = %self.id.relay, %error, "an export has read damaged data")
-                }
-                _ => {}
-            }
+        let queue = &self.inputs[index.expect("the input concerns one account")];
+        if queue.count_inputs() < MAX_QUEUED_INPUT_COUNT {
+            queue.push_input(input, Completion::None);
         }
     }
 
@@ -160,15 +79,16 @@ impl ExportPartitions {
         let results = self.leader.relay.directory.execute_request(request).await;
         for (operation, result) in operations.iter().zip(results.unwrap_or_default()) {
             if let Ok(register) = result {
-                self.send_input(Input::Register { account: operation.account(), register }).await;
+                self.try_send_input(Input::Register { account: operation.account(), register });
             }
         }
     }
 }
 
 impl DepartureHost for ExportPartitions {
-    async fn send_departure(&self, route: CommittedRoute) {
-        self.send_input(Input::Departure(route)).await;
+    async fn send_departure(&self, route: vireo_protocol::CommittedRoute) {
+        let index = vireo_core::get_partition_index(route.account, self.inputs.len());
+        self.inputs[index].push_input(Input::Departure(route), Completion::None);
     }
 }
 
@@ -182,9 +102,11 @@ impl DrainHost for ExportPartitions {
         index: usize,
         query: AdminQuery,
     ) -> Result<AdminResponse, ApiError> {
-        let (reply, result) = oneshot::channel();
-        let _ = self.inputs[index].send((Input::Admin { request_id: 0, query }, Some(reply))).await;
-        result.await.map_err(|_| ApiError::new(ErrorCode::Unavailable, "the export has stopped"))?
+        let answer =
+            self.inputs[index].execute_query(|request_id| Input::Admin { request_id, query });
+        answer
+            .await
+            .ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the export has stopped"))?
     }
 
     async fn collect_statistics(&self) -> Result<Statistics, ApiError> {
@@ -206,9 +128,50 @@ impl DrainHost for ExportPartitions {
 }
 
 /// Signs with the exporter's key. An export transmits no message, so it needs no route or credit.
-struct ExportHost<'a>(&'a Leader);
+struct ExportRole<'a>(&'a ExportPartitions);
 
-impl Host for ExportHost<'_> {
+impl Role for ExportRole<'_> {
+    fn federation(&self) -> FederationId {
+        self.0.leader.relay.federation
+    }
+
+    fn is_known_route(&self, _: &Route) -> bool {
+        false
+    }
+
+    fn read_status(&mut self, uptime: Duration) -> RuntimeStatus {
+        RuntimeStatus::for_export(Timestamp::now(), uptime)
+    }
+
+    fn commit_batch(&mut self, writer: &mut Writer, batch: Batch) {
+        if writer.uncommitted_bytes() > 0 {
+            writer.commit_with(Urgency::Lazy, drop);
+        }
+        let mut replies = batch.admin_replies.into_iter();
+        for output in batch.outputs {
+            match output {
+                Output::AdminReply { result, .. } => {
+                    if let Some(reply) = replies.next().flatten() {
+                        let _ = reply.send(result);
+                    }
+                }
+                Output::Send { peer, message } => self.0.leader.send_peer_message(peer, message),
+                // The partition repeats an operation that a full queue drops.
+                Output::Directory(operation) => drop(self.0.operations.try_send(operation)),
+                Output::Damage(error) => {
+                    tracing::error!(relay = %self.0.id.relay, %error, "an export has read damaged data")
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn is_congested(&self) -> bool {
+        false
+    }
+}
+
+impl Host for ExportRole<'_> {
     fn get_route(&mut self, _: AccountId) -> Option<Route> {
         None
     }
@@ -222,15 +185,15 @@ impl Host for ExportHost<'_> {
     }
 
     fn is_known_relay(&mut self, relay: RelayId) -> bool {
-        self.0.relay.descriptors.contains_relay(relay)
+        self.0.leader.relay.descriptors.contains_relay(relay)
     }
 
     fn get_link_state(&mut self, peer: RelayId) -> LinkState {
-        self.0.links.get_peer(peer).get_link_state()
+        self.0.leader.links.get_peer(peer).get_link_state()
     }
 
     fn get_transit_time(&mut self, peer: RelayId) -> Duration {
-        self.0.links.get_peer(peer).get_transit_time()
+        self.0.leader.links.get_peer(peer).get_transit_time()
     }
 
     fn has_credit(&mut self, _: RelayId, _: TrafficClass) -> bool {
@@ -248,14 +211,13 @@ impl Host for ExportHost<'_> {
     }
 
     fn sign_release(&mut self, release: Release) -> Signed<Release> {
-        self.0.relay.key.sign(self.0.relay.federation, release)
+        self.0.leader.relay.key.sign(self.0.leader.relay.federation, release)
     }
 
     fn record_rule(&mut self, rule: Rule) {
-        self.0.relay.metrics.rules[rule as usize].inc();
+        self.0.leader.relay.metrics.rules[rule as usize].inc();
     }
 }
 
-const MAX_QUEUED_INPUT_COUNT: usize = 4096;
+const MAX_QUEUED_INPUT_COUNT: usize = 8192;
 const MAX_QUEUED_OPERATION_COUNT: usize = 16_384;
-const MAX_BATCH_LENGTH: usize = 128;

@@ -1,0 +1,131 @@
+//! The partitions that serve the relay's own accounts: their status, and the urgency of their commits.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc::UnboundedSender;
+use vireo_core::{AdminResponse, Output, RuntimeStatus};
+use vireo_protocol::{FederationId, Route, Timestamp};
+use vireo_storage::{Urgency, Writer};
+
+use super::held_outputs::HeldOutputs;
+use super::release::{CommittedBatch, release_batch};
+use super::{Batch, Role};
+use crate::Leader;
+
+pub(crate) struct ServingRole {
+    pub(super) leader: Arc<Leader>,
+    /// The uptime until which an open relay does not read its directory record again.
+    next_closing_check_at: Duration,
+    /// As of the current batch.
+    has_lease: bool,
+    held_outputs: HeldOutputs,
+    durable_batches: UnboundedSender<CommittedBatch>,
+}
+
+impl ServingRole {
+    pub fn new(leader: Arc<Leader>, durable_batches: UnboundedSender<CommittedBatch>) -> Self {
+        Self {
+            leader,
+            next_closing_check_at: Duration::ZERO,
+            has_lease: false,
+            held_outputs: HeldOutputs::default(),
+            durable_batches,
+        }
+    }
+}
+
+impl Role for ServingRole {
+    fn federation(&self) -> FederationId {
+        self.leader.relay.federation
+    }
+
+    fn is_known_route(&self, route: &Route) -> bool {
+        self.leader.relay.routes.get_route(route.account) == Some(*route)
+    }
+
+    fn read_status(&mut self, uptime: Duration) -> RuntimeStatus {
+        let relay = &self.leader.relay;
+        let mut is_draining = relay.is_draining.load(Relaxed);
+        if is_draining || uptime >= self.next_closing_check_at {
+            is_draining = relay.is_closing();
+            self.next_closing_check_at =
+                if is_draining { uptime } else { uptime + CLOSING_CHECK_INTERVAL };
+        }
+        self.has_lease = relay.lease.is_valid();
+        RuntimeStatus {
+            now: Timestamp::now(),
+            uptime,
+            is_clock_trusted: relay.lease.is_clock_synchronized(),
+            has_lease: self.has_lease,
+            has_disk_space: relay.has_disk_space.load(Relaxed),
+            is_draining,
+            has_waiting_inputs: false,
+        }
+    }
+
+    /// A batch that nobody waits for shares the sync of a later one.
+    fn commit_batch(&mut self, writer: &mut Writer, mut batch: Batch) {
+        answer_queue_listings(&mut batch);
+        // These reveal no state, so they need not wait for the commit.
+        let is_early =
+            |output: &mut Output| matches!(output, Output::Connect(_) | Output::LookUp { .. });
+        let outputs: Vec<Output> = batch.outputs.extract_if(.., is_early).collect();
+        if !outputs.is_empty() {
+            release_batch(&self.leader, Batch { outputs, ..Batch::default() });
+        }
+        if writer.uncommitted_bytes() == 0 && batch.outputs.is_empty() {
+            return;
+        }
+        let is_lazy =
+            |output: &Output| matches!(output, Output::Reply { .. } | Output::Resolved { .. });
+        let is_urgent = batch.has_urgent_reply || !batch.outputs.iter().all(is_lazy);
+        if !is_urgent {
+            // These inputs caused no reply, so nothing of them stays in memory.
+            batch.permits.clear();
+        }
+        let batch = CommittedBatch {
+            _reservation: self.held_outputs.reserve_memory(&batch.outputs),
+            committed_at: is_urgent.then(Instant::now),
+            had_lease: self.has_lease,
+            batch,
+        };
+        let durable_batches = self.durable_batches.clone();
+        writer.commit_with(
+            if is_urgent { Urgency::Immediate } else { Urgency::Lazy },
+            move |result| {
+                // Either failure means that the term is ending. Dropping the batch answers `unavailable`.
+                let _ = result.map(|()| durable_batches.send(batch).is_ok());
+            },
+        );
+    }
+
+    fn is_congested(&self) -> bool {
+        self.held_outputs.is_full()
+    }
+}
+
+/// A listing of the queue confirms nothing, and must work while a full disk blocks commits.
+fn answer_queue_listings(batch: &mut Batch) {
+    if batch.admin_replies.is_empty() {
+        return;
+    }
+    let mut index = 0;
+    batch.outputs.retain(|output| match output {
+        Output::AdminReply { result: result @ Ok(AdminResponse::Queue { .. }), .. } => {
+            if let Some(reply) = batch.admin_replies.remove(index) {
+                let _ = reply.send(result.clone());
+            }
+            false
+        }
+        Output::AdminReply { .. } => {
+            index += 1;
+            true
+        }
+        _ => true,
+    });
+}
+
+/// The record is behind a lock that all partitions share, and the change feed lags by more.
+const CLOSING_CHECK_INTERVAL: Duration = Duration::from_millis(100);
