@@ -47,7 +47,7 @@ impl Leader {
         let (operations, operation_receiver) = mpsc::channel(MAX_QUEUED_DIRECTORY_REQUESTS);
         let (own_id, descriptors) = (relay.id, relay.descriptors.clone());
         let leader = Arc::new(Self {
-            links: Links::new(own_id, relay.partition_count, move |id| {
+            links: Links::new(own_id, relay.core_count, move |id| {
                 id == own_id || descriptors.get_cached(id).is_some()
             }),
             commit_queue: commit_queue.clone(),

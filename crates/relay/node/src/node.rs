@@ -20,8 +20,6 @@ use crate::relay::{create_no_lease_error, create_not_leader_error};
 use crate::{Leader, Relay, RelayConfig};
 
 /// Runs a node until `shutdown` is cancelled or the node fails.
-///
-/// It runs one partition for each worker thread of the runtime, up to 16.
 pub async fn run(config: RelayConfig, shutdown: CancellationToken) -> anyhow::Result<()> {
     let Some(result) = shutdown.run_until_cancelled(Relay::open(config)).await else {
         return Ok(());

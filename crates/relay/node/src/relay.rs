@@ -26,6 +26,8 @@ use crate::{Leader, RelayConfig};
 pub struct Relay {
     pub(crate) config: RelayConfig,
     pub(crate) core_config: vireo_core::Config,
+    /// The number of cores that the node may use, which sizes its caches and link credits.
+    pub(crate) core_count: usize,
     pub(crate) partition_count: usize,
     pub(crate) key: SecretKey,
     pub(crate) id: RelayId,
@@ -70,13 +72,14 @@ impl Relay {
         };
         let (replica, log) = open_replica(&config, options, MIGRATIONS, &directory).await?;
         let descriptors = DescriptorCache::new(directory.clone());
-        let partition_count =
-            tokio::runtime::Handle::current().metrics().num_workers().min(SLOT_COUNT);
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let relay = Self {
             core_config: config
                 .limits
                 .apply_to(vireo_core::Config::new(key.to_id(), federation.delivery_window())),
-            partition_count,
+            core_count,
+            // Only a power of two gives each partition the same number of slots.
+            partition_count: core_count.next_power_of_two().min(SLOT_COUNT),
             id: key.to_id(),
             federation: federation.id,
             mirroring: Mirroring::start(&config, &key, &replica, &directory, &descriptors)?,
@@ -85,7 +88,7 @@ impl Relay {
             last_claims: RwLock::default(),
             drain: Drain::default(),
             dialer: Dialer::new(Identity::from_seed(&key.to_seed()), config.peers.to_dial_policy()),
-            routes: RouteCache::new(partition_count),
+            routes: RouteCache::new(core_count.min(SLOT_COUNT)),
             sessions: Sessions::default(),
             metrics: Metrics::default(),
             descriptor: RwLock::default(),

@@ -21,8 +21,8 @@ struct CachedRoute {
 }
 
 impl RouteCache {
-    pub fn new(partition_count: usize) -> Self {
-        let routes = Cache::new(ROUTES_PER_PARTITION * partition_count);
+    pub fn new(core_count: usize) -> Self {
+        let routes = Cache::new(ROUTES_PER_CORE * core_count);
         Self { routes, reported_ranks: RwLock::default() }
     }
 
@@ -112,7 +112,7 @@ impl ReportedRanks {
 }
 
 /// About 20 MiB.
-const ROUTES_PER_PARTITION: usize = 131_072;
+const ROUTES_PER_CORE: usize = 131_072;
 /// Under 3 MiB, and 8 minutes of changes at 100 a second.
 const RANKS_PER_GENERATION: usize = 50_000;
 

@@ -67,7 +67,7 @@ pub(crate) async fn accept_connections(
 ) {
     let permits = Arc::new(Semaphore::new(connection_limit));
     let address_counts = Arc::new(DashMap::new());
-    let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
+    let worker_count = std::thread::available_parallelism().map_or(1, usize::from);
     let handshakes = Arc::new(HandshakeQueue::new(worker_count as u32));
     let queue = handshakes.clone();
     let _admissions =

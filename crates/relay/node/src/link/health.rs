@@ -62,7 +62,7 @@ impl Leader {
             let peers = self.links.list_peers();
             let (connected_peers, demands): (Vec<_>, Vec<_>) =
                 peers.iter().filter_map(|peer| Some((peer, self.check_link(peer)?))).unzip();
-            let windows = compute_windows(&demands, self.partition_count());
+            let windows = compute_windows(&demands, self.relay.core_count);
             for (peer, window_bytes) in connected_peers.into_iter().zip(windows) {
                 peer.update_link(&self, |link, _| link.set_window(window_bytes));
             }

@@ -15,7 +15,7 @@ use super::reachability::ReachabilityCache;
 pub(crate) struct Links {
     pub(super) reachability: ReachabilityCache,
     own_id: RelayId,
-    partition_count: usize,
+    core_count: usize,
     peers: RwLock<HashMap<RelayId, Arc<Peer>>>,
     is_known_relay: Box<dyn Fn(RelayId) -> bool + Send + Sync>,
 }
@@ -23,12 +23,12 @@ pub(crate) struct Links {
 impl Links {
     pub fn new(
         own_id: RelayId,
-        partition_count: usize,
+        core_count: usize,
         is_known_relay: impl Fn(RelayId) -> bool + Send + Sync + 'static,
     ) -> Self {
         Self {
             own_id,
-            partition_count,
+            core_count,
             peers: RwLock::default(),
             reachability: ReachabilityCache::default(),
             is_known_relay: Box::new(is_known_relay),
@@ -40,7 +40,7 @@ impl Links {
         if let Some(peer) = self.peers.read().get(&id) {
             return peer.clone();
         }
-        let window_bytes = get_min_window_bytes(self.partition_count);
+        let window_bytes = get_min_window_bytes(self.core_count);
         let mut link = Link::new(Duration::ZERO, self.own_id, id, window_bytes);
         let mut peers = self.peers.write();
         if peers.len() < MAX_UNKNOWN_PEERS || (self.is_known_relay)(id) {
