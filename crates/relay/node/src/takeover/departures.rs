@@ -4,26 +4,25 @@ use anyhow::ensure;
 use futures_util::future::try_join_all;
 use vireo_core::{AdminQuery, Input, MAX_ADMIN_ROWS};
 use vireo_directory_client::DirectoryClient;
+use vireo_protocol::RelayId;
 use vireo_protocol::directory::Consistency;
-use vireo_protocol::{CommittedRoute, RelayId};
 
 use crate::drain::{DrainHost, LeaderDrainHost};
-use crate::partition::Completion;
+use crate::partition::{Completion, SharedQueue, wait_for_barriers};
 
 /// The partitions of a returning relay or of an export.
 pub(super) trait DepartureHost: DrainHost {
     /// Whether another relay has written the store, whose routes may then be forged.
     const IS_EXPORT: bool = true;
 
-    /// Queues an [`Input::Departure`] ahead of all later queries.
-    fn send_departure(&self, route: CommittedRoute) -> impl Future<Output = ()> + Send;
+    fn get_input_queue(&self, index: usize) -> &SharedQueue;
 }
 
 impl DepartureHost for LeaderDrainHost<'_> {
     const IS_EXPORT: bool = false;
 
-    async fn send_departure(&self, route: CommittedRoute) {
-        self.0.send_input(Input::Departure(route), Completion::None);
+    fn get_input_queue(&self, index: usize) -> &SharedQueue {
+        &self.0.input_queues[index]
     }
 }
 
@@ -68,9 +67,14 @@ async fn scan_partition<H: DepartureHost>(
             after = Some(last_account);
         } else {
             ensure!(departures != sent_routes, "the rows of {} are damaged", departures[0].account);
-        }
-        for &route in &departures {
-            host.send_departure(route).await;
+            let queue = host.get_input_queue(index);
+            for &route in &departures {
+                queue.push_input(Input::Departure(route), Completion::None);
+            }
+            ensure!(
+                wait_for_barriers(std::slice::from_ref(queue)).await,
+                "partition {index} has stopped"
+            );
         }
         departed_count += departures.len();
         sent_routes = departures;

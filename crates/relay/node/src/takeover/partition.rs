@@ -86,9 +86,8 @@ impl ExportPartitions {
 }
 
 impl DepartureHost for ExportPartitions {
-    async fn send_departure(&self, route: vireo_protocol::CommittedRoute) {
-        let index = vireo_core::get_partition_index(route.account, self.inputs.len());
-        self.inputs[index].push_input(Input::Departure(route), Completion::None);
+    fn get_input_queue(&self, index: usize) -> &SharedQueue {
+        &self.inputs[index]
     }
 }
 
