@@ -13,11 +13,12 @@ use async_nats::{Client, ConnectOptions, HeaderMap, jetstream};
 use bytes::{Buf, Bytes};
 use futures_util::StreamExt;
 use serde_json::{Value, json};
-use tokio::process::{Child, Command};
+use tokio::process::Child;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use vireo_cluster::PortReservation;
 
+use crate::build_pinned_command;
 use crate::traffic::{ACCOUNT_COUNT, MESSAGE_ID_BYTES, System, Traffic};
 
 #[derive(Clone, Copy, Debug)]
@@ -77,10 +78,9 @@ impl Nats {
                     json!({"server_name": domain, "listen": address, "jetstream": store, "leafnodes": leaf})
                 ),
             )?;
-            let mut command = Command::new("taskset");
-            command.args(["--cpu-list", core_list]).arg(binary).arg("--config").arg(config_path);
-            nats.servers
-                .push(command.env("GOGC", "400").stderr(Stdio::null()).kill_on_drop(true).spawn()?);
+            let mut command = build_pinned_command(core_list, binary);
+            command.arg("--config").arg(config_path);
+            nats.servers.push(command.env("GOGC", "400").stderr(Stdio::null()).spawn()?);
             connect_to_server(address).await?;
         }
         // The leaf link, and below the source consumers, start asynchronously.

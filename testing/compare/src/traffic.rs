@@ -167,6 +167,11 @@ impl Traffic {
     }
 }
 
+/// Returns the index of the recipient that `payload` names.
+pub fn get_recipient(payload: &[u8]) -> usize {
+    (&payload[MESSAGE_ID_BYTES..]).get_u32() as usize
+}
+
 fn read_cpu_seconds(pids: &[u32]) -> Result<f64> {
     let mut tick_count = 0;
     for pid in pids {

@@ -29,14 +29,21 @@ impl Vireo {
         binary: &Path,
         directory: &Path,
         core_lists: &[String; 2],
+        has_mirrors: bool,
         traffic: &Arc<Traffic>,
     ) -> Result<Self> {
-        let cluster = Cluster::create(&ClusterSpec::new(binary, directory, 2))?;
+        let mut spec = ClusterSpec::new(binary, directory, 2);
+        if !has_mirrors {
+            spec.disable_mirrors();
+        }
+        let cluster = Cluster::create(&spec)?;
         for (relay, core_list) in cluster.relays().iter().zip(core_lists) {
             let wrapper = ["taskset", "--cpu-list", core_list].map(Into::into).into();
             relay.nodes[0].set_launch_options(LaunchOptions { wrapper, environment: Vec::new() });
         }
         cluster.start().await?;
+        // A directory node, which is each relay's first mirror, runs outside the relays' cores.
+        cluster.wait_until_mirrored().await?;
         let federation = Federation::new(cluster.federation().clone(), SessionOptions::default());
         let create_accounts = |relay: usize| {
             try_join_all(
