@@ -108,3 +108,17 @@ The proxy kept each connection attempt to a blocked node for 30 s, even after it
 all of them to the restarted node. 4,500 devices with a 0.6 s timeout thus added up to 7,500 descriptors a second. A real
 network drops those packets, so the proxy now closes such an attempt with its client. A proxy that still runs out ends the
 run with that error.
+
+## A proxy out of ports
+
+`restart.toml` filled its disk, and the proxy then ended with `Cannot assign requested address`. A model at a tenth of the size, in a network
+namespace with 2,823 ephemeral ports (64 relays, 4,000 messages/s), passed with enough disk and failed the same way with 700 MB. Two causes add up:
+
+- Nodes bind their source address with port 0, and Linux hands out the odd ports for that. `connect` never picks a port that any socket has bound,
+  on whatever address. In a test with 1,000 ports, 4,000 such sockets left 500 for one destination; in the model they held 1,405 of the 1,411 odd ports.
+- The proxy's connections to the failed large relay were short, and 1,403 of them in `TIME_WAIT` held the even ports.
+
+Wrong guess: that relays which redial a partitioned peer fill the whole range by themselves. No source address had more than 66 sockets in one state.
+
+`IP_BIND_ADDRESS_NO_PORT` in the nodes left all 1,000 ports in the test, but only doubles the limit, and no dependency offers it without `unsafe`. The proxy
+now falls back to one of 255 other loopback addresses. The model then reached its drain phase, with 1,466 such sockets to that relay at one point.

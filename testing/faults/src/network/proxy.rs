@@ -143,7 +143,7 @@ async fn forward_connection(
             result = wait_for_close(&client) => return result,
         }
     }
-    let mut server = TcpStream::connect(node_address).await?;
+    let mut server = connect_to_node(node_address).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let (client_reader, client_writer) = client.split();
@@ -153,6 +153,21 @@ async fn forward_connection(
         forward_stream(server_reader, client_writer, link.reverse(), &links),
     );
     Ok(())
+}
+
+/// Connects from 127.0.0.1, or from another loopback address once that has no free port.
+///
+/// `connect` uses no port that any socket has bound explicitly, and the nodes of a large federation
+/// bind half of the ephemeral range. A storm of short connections to one node fills the other half.
+async fn connect_to_node(node_address: SocketAddr) -> io::Result<TcpStream> {
+    match TcpStream::connect(node_address).await {
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+            let socket = TcpSocket::new_v4()?;
+            socket.bind(([127, 255, rand::random_range(0..255), 1], 0).into())?;
+            socket.connect(node_address).await
+        }
+        result => result,
+    }
 }
 
 /// Waits until the client has closed `stream`, and leaves its data unread.
