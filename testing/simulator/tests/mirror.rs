@@ -13,11 +13,10 @@ fn seeded_walks_lose_nothing_and_return_to_service() {
 
 #[test]
 fn removing_any_condition_gives_a_violation() {
-    for &condition in Condition::value_variants() {
-        // Very few seeds need the fence.
-        let first_seed = if condition == Condition::FenceBeforeRestore { 19_172 } else { 0 };
-        let has_violation = (first_seed..first_seed + 2000)
-            .any(|seed| run_mirror_seed(seed, Some(condition)).is_err());
+    // The fence has a scripted test in the library.
+    let conditions = Condition::value_variants().iter();
+    for &condition in conditions.filter(|&&item| item != Condition::FenceBeforeRestore) {
+        let has_violation = (0..2000).any(|seed| run_mirror_seed(seed, Some(condition)).is_err());
         assert!(has_violation, "no seed fails without {condition:?}");
     }
 }
@@ -32,6 +31,8 @@ fn exhaustive_search_finds_a_violation_only_without_a_condition() {
         segment_count: 1,
         mirror_restart_count: 1,
         snapshot_count: 0,
+        fence_count: 1,
+        store_fault_count: 0,
         takeover_count: 0,
         without: None,
     };

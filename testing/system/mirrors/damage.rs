@@ -3,12 +3,12 @@
 use std::fs;
 
 use toml::toml;
-use vireo_faults::{Fault, flip_bit_in_pattern};
+use vireo_faults::{Fault, Target, copy_directory, flip_bit_in_pattern};
 use vireo_mirror_source::SourceState;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{MessageLog, fetch_status, find_mirror, list_block_files, wait_for_status};
-use crate::support::{TIMEOUT, TestFederation, stop_node, wait_until};
+use crate::support::{TIMEOUT, TestAccount, TestFederation, stop_node, wait_until};
 
 #[tokio::test]
 async fn damaged_log_manifest_and_block_are_repaired_from_the_mirror() {
@@ -94,11 +94,48 @@ async fn truncated_or_forged_copy_is_refused() {
         edit_block_files(&federation, edit);
         federation.remove_fault(erasure).await.unwrap();
         let node = federation.get_node(0);
-        assert!(!node.wait_for_exit(TIMEOUT).await.unwrap().success());
-        let log = node.read_log_tail();
-        let error = log.lines().last().unwrap();
-        assert!(error.contains("cannot be restored") && error.contains(expected), "{log}");
+        wait_for_status(node, |status| {
+            let reason = status.check_committing().err().unwrap_or_default();
+            reason.contains("cannot be restored") && reason.contains(expected)
+        })
+        .await;
+        assert!(!node.is_ready().await);
     }
+}
+
+#[tokio::test]
+async fn start_waits_until_a_damaged_tail_that_only_the_mirror_has_is_declared_lost() {
+    let federation = TestFederation::start(2).await;
+    find_mirror(&federation).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    // These exceed the mirror's write buffer, so that its files have blocks to edit.
+    messages.save_messages(4, 60_000).await;
+    messages.assert_complete().await;
+    let MessageLog { account, texts, .. } = messages;
+    let (keys, route) =
+        ((account.account_key.clone(), account.device_key.clone()), account.route());
+    // Nobody may see the next commit, which stands for one that was never confirmed.
+    drop(account);
+    let outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    let backup = federation.root_directory().join("backup");
+    node.run_admin_command(&["backup", backup.to_str().unwrap()]).await.unwrap();
+    node.run_admin_command(&["invite", "create"]).await.unwrap();
+    let power_loss = federation.inject_relay_fault(Fault::PowerLoss, 0).await;
+    copy_directory(&backup, &node.data_directory).unwrap();
+    edit_block_files(&federation, truncate_file);
+    for fault in [outage, power_loss] {
+        federation.remove_fault(fault).await.unwrap();
+    }
+    wait_for_status(node, |status| {
+        let reason = status.check_committing().err().unwrap_or_default();
+        reason.contains("is damaged") && reason.contains("declare-lost")
+    })
+    .await;
+
+    node.run_admin_command(&["mirror", "declare-lost", "--yes"]).await.unwrap();
+    node.wait_until_ready(TIMEOUT).await.unwrap();
+    let account = TestAccount::log_in(&federation.client, keys.0, keys.1, route).await;
+    assert!(account.read_texts().await == texts, "the timeline has changed");
 }
 
 #[tokio::test]

@@ -3,15 +3,20 @@
 use std::fs;
 
 use toml::toml;
+use vireo_cluster::Node;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::{Fault, Target, copy_directory};
+use vireo_mirror_source::SourceStatus;
 use vireo_protocol::MessageStatus;
-use vireo_protocol::mirror::{MAX_SEGMENT_COUNT, MirrorKind, MirrorOperation, Segment, SegmentId};
+use vireo_protocol::mirror::{
+    MAX_SEGMENT_COUNT, MirrorKind, MirrorOperation, MirrorRegister, Segment, SegmentId,
+};
 
 use super::{
     MessageLog, fetch_status, find_mirror, is_protected_by, list_block_files, wait_for_status,
 };
-use crate::support::{TIMEOUT, TestFederation, generate_texts, stop_node, wait_until};
+use crate::rollback::configure_copy;
+use crate::support::{TIMEOUT, TestFederation, generate_texts, run_cli, stop_node, wait_until};
 
 #[tokio::test]
 async fn erased_relay_restores_timelines_outboxes_and_message_keys() {
@@ -126,12 +131,82 @@ async fn relay_that_is_erased_together_with_its_mirror_serves_nothing() {
 }
 
 #[tokio::test]
+async fn copy_with_mirrors_disabled_is_refused_and_changes_nothing() {
+    let federation = TestFederation::start(1).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    stop_node(node).await;
+    let copy = node.root_directory.join("copy");
+    copy_directory(&node.data_directory, &copy).unwrap();
+    node.update_config(toml! { mirror.enabled = false }).unwrap();
+    let (config_path, _ports) = configure_copy(node, &copy);
+    node.update_config(toml! { mirror.enabled = true }).unwrap();
+    // The first refusal must not commit anything that lets the second start pass.
+    for _ in 0..2 {
+        let arguments = ["relay", "run", "--config", config_path.to_str().unwrap()];
+        let detail = run_cli(&arguments, "").await.expect_error("failed");
+        assert!(detail.contains("mirror.discard_copies"), "{detail}");
+    }
+    node.start().unwrap();
+    messages.assert_complete().await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn empty_disk_gets_no_advice_to_declare_its_only_mirror_lost_and_survives_that_command() {
+    let federation = TestFederation::start(2).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    find_mirror(&federation).await;
+    let directory = create_directory_client(&federation);
+    wait_until(async || {
+        let result = directory.apply_mirror_operation(MirrorOperation::Read).await;
+        result.unwrap().register.segments.len() == 1
+    })
+    .await;
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    federation.remove_fault(erasure).await.unwrap();
+    let is_waiting = |status: &SourceStatus| {
+        status.check_committing().is_err_and(|reason| reason.contains("have the only copy"))
+    };
+    let reason = wait_for_status(node, is_waiting).await.wait_reason.unwrap();
+    assert!(!reason.contains("declare-lost") && !reason.contains("recovery"), "{reason}");
+
+    node.run_admin_command(&["mirror", "declare-lost", "--yes"]).await.unwrap();
+    federation.remove_fault(outage).await.unwrap();
+    messages.assert_complete().await;
+}
+
+#[tokio::test]
+async fn declared_loss_of_the_last_segment_leaves_the_mirrors_earlier_segments_usable() {
+    let federation = TestFederation::start(2).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    find_mirror(&federation).await;
+    let directory = create_directory_client(&federation);
+    let mut segments = stop_gracefully(node, &directory).await.segments;
+    let stop_segment = segments.pop().unwrap();
+    let (id, epoch) = (SegmentId(rand::random()), stop_segment.epoch + 1);
+    let segment = Segment { id, epoch, base: stop_segment.base, ..segments.pop().unwrap() };
+    let operation = MirrorOperation::Append { segment, is_self_contained: false, key: None };
+    directory.apply_mirror_operation(operation).await.unwrap();
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    node.start().unwrap();
+    wait_for_status(node, |status| {
+        status.check_committing().is_err_and(|reason| reason.contains("declare-lost"))
+    })
+    .await;
+    node.run_admin_command(&["mirror", "declare-lost", "--yes"]).await.unwrap();
+    messages.assert_complete().await;
+}
+
+#[tokio::test]
 async fn relay_without_mirrors_releases_its_copy_and_gets_a_new_one_when_they_are_enabled() {
     let federation = TestFederation::start(2).await;
     find_mirror(&federation).await;
     let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
     for enabled in [false, true] {
-        node.update_config(toml! { mirror.enabled = enabled }).unwrap();
+        let discard_copies = !enabled;
+        let config = toml! { mirror = { enabled = enabled, discard_copies = discard_copies } };
+        node.update_config(config).unwrap();
         federation.restart_relay(Fault::ProcessKill, 0).await;
         messages.assert_complete().await;
         wait_until(async || list_block_files(federation.get_node(1)).is_empty() != enabled).await;
@@ -200,24 +275,10 @@ async fn rolled_back_directory_does_not_roll_back_the_relay() {
 async fn start_replaces_a_full_register_with_a_checkpoint() {
     let federation = TestFederation::start(1).await;
     let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
-    let options = ClientOptions {
-        key: federation.get_relay(0).key.clone(),
-        timeout: TIMEOUT,
-        ..ClientOptions::default()
-    };
-    let directory = DirectoryClient::new(federation.cluster().federation().clone(), options);
+    let directory = create_directory_client(&federation);
     let apply =
         async |operation| directory.apply_mirror_operation(operation).await.unwrap().register;
-    // On a busy machine, a stop may end before it has appended its segment.
-    let mut register = loop {
-        stop_node(node).await;
-        let register = apply(MirrorOperation::Read).await;
-        if register.segments.last().unwrap().mirrors.is_empty() {
-            break register;
-        }
-        node.start().unwrap();
-        node.wait_until_ready(TIMEOUT).await.unwrap();
-    };
+    let mut register = stop_gracefully(node, &directory).await;
     while register.segments.len() < MAX_SEGMENT_COUNT {
         let (id, epoch) = (SegmentId(rand::random()), register.epoch + 1);
         let segment = Segment { id, epoch, ..register.segments.pop().unwrap() };
@@ -228,4 +289,25 @@ async fn start_replaces_a_full_register_with_a_checkpoint() {
     messages.assert_complete().await;
     assert!(apply(MirrorOperation::Read).await.segments[0].epoch > register.epoch);
     messages.assert_survives_erasure(&federation).await;
+}
+
+/// Returns a client with the key of relay 0.
+fn create_directory_client(federation: &TestFederation) -> DirectoryClient {
+    let key = federation.get_relay(0).key.clone();
+    let options = ClientOptions { key, timeout: TIMEOUT, ..ClientOptions::default() };
+    DirectoryClient::new(federation.cluster().federation().clone(), options)
+}
+
+/// Returns the register, whose last segment has no mirrors. On a busy machine, a stop may end
+/// before it has appended that, and is repeated.
+async fn stop_gracefully(node: &Node, directory: &DirectoryClient) -> MirrorRegister {
+    loop {
+        stop_node(node).await;
+        let result = directory.apply_mirror_operation(MirrorOperation::Read).await.unwrap();
+        if result.register.segments.last().unwrap().mirrors.is_empty() {
+            return result.register;
+        }
+        node.start().unwrap();
+        node.wait_until_ready(TIMEOUT).await.unwrap();
+    }
 }

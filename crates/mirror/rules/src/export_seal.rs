@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use vireo_protocol::mirror::{LogPosition, Segment};
 
-use crate::{LocalLog, Startup};
+use crate::sealed_tails::{SealedTails, choose_log};
 
 /// Collects the answers to an exporter's seals of the register's last segment.
 ///
@@ -13,8 +13,7 @@ use crate::{LocalLog, Startup};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ExportSeal {
     segment: Segment,
-    startup: Startup,
-    sealed_indexes: BTreeSet<usize>,
+    tails: SealedTails,
     /// The mirrors that were sealed before their first restart.
     witness_indexes: BTreeSet<usize>,
 }
@@ -22,9 +21,8 @@ pub struct ExportSeal {
 impl ExportSeal {
     /// Starts from `segment` and the tails that its mirrors have recorded at the directory.
     pub fn new(segment: Segment, recorded_tails: &[(usize, Option<LogPosition>)]) -> Self {
-        let (sealed_indexes, witness_indexes) = Default::default();
-        let startup = Startup::new(segment.clone());
-        let mut seal = Self { segment, startup, sealed_indexes, witness_indexes };
+        let (tails, witness_indexes) = Default::default();
+        let mut seal = Self { segment, tails, witness_indexes };
         for &(index, tail) in recorded_tails {
             seal.handle_sealed(index, Some(seal.segment.mirrors[index].boot_id), tail);
         }
@@ -36,8 +34,7 @@ impl ExportSeal {
         if self.witness_indexes.contains(&index) {
             return;
         }
-        self.startup.handle_sealed(index, tail);
-        self.sealed_indexes.insert(index);
+        self.tails.insert(index, tail);
         if boot_id == Some(self.segment.mirrors[index].boot_id) {
             self.witness_indexes.insert(index);
         }
@@ -50,8 +47,8 @@ impl ExportSeal {
         let is_certain = mirrors.is_empty()
             || is_disk_lost
             || self.witness_indexes.len() >= required_count
-            || self.sealed_indexes.len() > required_count;
-        let adoption = self.startup.choose_log(LocalLog::default())?;
+            || self.tails.len() > required_count;
+        let adoption = choose_log(&self.segment, &self.tails, None)?;
         is_certain.then_some(adoption.mirrored)
     }
 }

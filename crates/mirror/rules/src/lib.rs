@@ -9,6 +9,7 @@ mod coverage;
 mod export_seal;
 mod mirror;
 mod register;
+mod sealed_tails;
 mod source;
 mod startup;
 
@@ -18,5 +19,6 @@ pub use coverage::{Coverage, LogRange, Part, PartLabel, SegmentCopy, Trim};
 pub use export_seal::ExportSeal;
 pub use mirror::Mirror;
 pub use register::{InvalidSegment, apply_operation};
+pub use sealed_tails::{Adoption, LocalLog, create_writer_id};
 pub use source::{RegisterOutcome, Source};
-pub use startup::{Adoption, LocalLog, Startup, create_writer_id};
+pub use startup::{LocalState, StartStep, Startup};

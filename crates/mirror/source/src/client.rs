@@ -24,6 +24,8 @@ pub(crate) enum MirrorError {
     Unreachable(String),
     #[error("it does not answer")]
     Silent,
+    #[error("it answers too slowly")]
+    Slow,
     #[error("it has fallen too far behind the other mirrors")]
     Lagging,
     #[error("{0}")]
@@ -59,6 +61,7 @@ pub(crate) struct RequestWriter(FramedWrite<WriteHalf<ClientStream>, FrameCodec<
 pub(crate) struct ResponseReader {
     frames: FramedRead<ReadHalf<ClientStream>, FrameCodec<MirrorResponse>>,
     monitor: ArrivalMonitor,
+    response_timeout: Duration,
 }
 
 impl MirrorSource {
@@ -82,7 +85,7 @@ impl MirrorSource {
                 writer,
                 FrameCodec::new(MAX_MIRROR_FRAME_BYTES),
             )),
-            responses: ResponseReader { frames, monitor },
+            responses: ResponseReader { frames, monitor, response_timeout: RESPONSE_TIMEOUT },
         };
         if let Some(export) = &self.export {
             connection.call(MirrorRequest::Export(export.relay)).await?;
@@ -140,14 +143,23 @@ impl RequestWriter {
 }
 
 impl ResponseReader {
-    /// Returns the next response, however long it takes while the mirror shows progress.
+    /// Sets the time in which each response must be complete, whatever progress the mirror shows.
+    pub fn set_timeout(&mut self, response_timeout: Duration) {
+        self.response_timeout = response_timeout;
+    }
+
+    /// Returns the next response.
     pub async fn receive(&mut self) -> Result<MirrorResponse, MirrorError> {
-        loop {
-            let arrival = timeout(STALL_TIMEOUT, self.receive_arrival()).await;
-            if let Some(response) = arrival.map_err(|_| MirrorError::Silent)?? {
-                return Ok(response);
+        let response_timeout = self.response_timeout;
+        let receive = async {
+            loop {
+                let arrival = timeout(STALL_TIMEOUT, self.receive_arrival()).await;
+                if let Some(response) = arrival.map_err(|_| MirrorError::Silent)?? {
+                    return Ok(response);
+                }
             }
-        }
+        };
+        timeout(response_timeout, receive).await.unwrap_or(Err(MirrorError::Slow))
     }
 
     /// Returns the next response, or `None` for a sign of progress.
@@ -167,3 +179,5 @@ impl ResponseReader {
 
 /// No commit waits for an exchange with this timeout, so it allows for a slow disk.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// The time of the largest frame at 32 kbit/s.
+const RESPONSE_TIMEOUT: Duration = Duration::from_mins(5);

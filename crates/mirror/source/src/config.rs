@@ -12,6 +12,8 @@ use vireo_protocol::mirror::{MAX_MIRROR_ADDRESS_BYTES, MAX_MIRROR_COUNT};
 pub struct MirrorConfig {
     /// Whether a commit waits for a mirror. Without one, a lost disk loses saved messages.
     pub enabled: bool,
+    /// Confirms that a start with `enabled = false` deletes the copies on the relay's mirrors.
+    pub discard_copies: bool,
     /// The number of mirrors. With 2, the relay saves through the failure of one even while the
     /// directory is down. The default is 1, because 2 doubles the cost and a start after a crash
     /// needs both. See `journal/mirrors.md`.
@@ -41,6 +43,7 @@ impl Default for MirrorConfig {
     fn default() -> Self {
         Self {
             enabled: true,
+            discard_copies: false,
             count: 1,
             quorum: 1,
             failure_domain: None,
@@ -54,7 +57,11 @@ impl MirrorConfig {
     /// Returns an error that names the first invalid key.
     pub fn validate_values(&self) -> Result<(), String> {
         let Self { count, quorum, check_interval, .. } = *self;
-        if !(1..=MAX_MIRROR_COUNT).contains(&count) {
+        if self.enabled && self.discard_copies {
+            return Err("key `mirror.discard_copies` is true, expected only with \
+                        `mirror.enabled = false`"
+                .into());
+        } else if !(1..=MAX_MIRROR_COUNT).contains(&count) {
             return Err(format!("key `mirror.count` is {count}, expected 1 to {MAX_MIRROR_COUNT}"));
         } else if !(1..=count).contains(&quorum) {
             return Err(format!("key `mirror.quorum` is {quorum}, expected 1 to `mirror.count`"));

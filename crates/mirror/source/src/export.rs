@@ -14,8 +14,9 @@ use vireo_protocol::takeover::{ExportAssignment, ExportProgress, ReportExport};
 use vireo_protocol::{Blob, RelayId};
 
 use crate::client::MirrorError;
-use crate::start::{Start, StartError};
-use crate::{MirrorSource, SourceError, SourceOptions};
+use crate::local::StoreHandle;
+use crate::restore::{RestoreError, Restorer};
+use crate::{MirrorSource, SourceOptions};
 
 /// What a [`MirrorSource`] needs to read the data of another relay.
 pub(crate) struct ExportAccess {
@@ -33,7 +34,6 @@ pub async fn restore_export(
     let mut source = Arc::into_inner(MirrorSource::new(options)).expect("the source is not shared");
     let keys = deposit.keys.iter().cloned().collect();
     source.export = Some(ExportAccess { relay: takeover.relay, keys });
-    source.progress.lock().lost_mirrors.extend(takeover.lost_mirrors.clone());
     let base = match takeover.base {
         Some(base) => base,
         None => {
@@ -43,15 +43,16 @@ pub async fn restore_export(
         }
     };
     let adoption = Adoption { base, mirrored: base, writer_id: 0 };
-    match Start::open(&source, &()).await?.restore_store(register, None, adoption).await {
-        Ok(()) => Ok(()),
-        Err(StartError::Wait(_)) if !source.progress.lock().silent_mirrors.is_empty() => {
-            Err(create_silence_error(&source.progress.lock().silent_mirrors))
+    let mut register = register.clone();
+    for segment in &mut register.segments {
+        segment.mirrors.retain(|mirror| !takeover.lost_mirrors.contains(&mirror.address));
+    }
+    let mut store = StoreHandle::open(source.options.database.clone()).await?;
+    match Restorer::new(&source).restore_store(&mut store, &register, None, adoption).await {
+        Err(RestoreError::Unreachable(failures)) => {
+            Err(create_silence_error(&Vec::from_iter(failures.into_iter().map(|item| item.0))))
         }
-        Err(StartError::Wait(reason) | StartError::Fatal(SourceError::Unrestorable(reason))) => {
-            bail!(reason)
-        }
-        Err(StartError::Fatal(error)) => Err(error.into()),
+        result => Ok(result?),
     }
 }
 
@@ -71,6 +72,10 @@ impl MirrorSource {
         let mut seal = ExportSeal::new(segment.clone(), &assignment.deposit.tails);
         let mut answers = FuturesUnordered::new();
         for (index, mirror) in segment.mirrors.iter().enumerate() {
+            if assignment.takeover.lost_mirrors.contains(&mirror.address) {
+                seal.handle_sealed(index, None, None);
+                continue;
+            }
             answers.push(async move { (index, self.seal_mirror(segment, &mirror.address).await) });
         }
         let mut silent_mirrors = Vec::new();
@@ -79,7 +84,9 @@ impl MirrorSource {
                 return Ok(base);
             }
             match answers.next().await {
-                Some((index, Ok((boot_id, tail)))) => seal.handle_sealed(index, boot_id, tail),
+                Some((index, Ok((boot_id, tail)))) => {
+                    seal.handle_sealed(index, Some(boot_id), tail)
+                }
                 Some((index, Err(_))) => {
                     silent_mirrors.push(segment.mirrors[index].address.clone())
                 }
@@ -100,10 +107,7 @@ impl MirrorSource {
         &self,
         segment: &Segment,
         mirror: &MirrorAddress,
-    ) -> Result<(Option<u64>, Option<LogPosition>), MirrorError> {
-        if self.progress.lock().lost_mirrors.contains(mirror) {
-            return Ok((None, None));
-        }
+    ) -> Result<(u64, Option<LogPosition>), MirrorError> {
         let mut connection = self.connect(mirror).await?;
         let MirrorResponse::Offer(offer) = connection.call(MirrorRequest::GetOffer).await? else {
             return Err(MirrorError::UnexpectedResponse);
@@ -111,7 +115,7 @@ impl MirrorSource {
         let summaries =
             connection.fetch_segments(MirrorRequest::Seal { epoch: segment.epoch }).await?;
         let summary = summaries.iter().find(|summary| summary.id == segment.id);
-        Ok((Some(offer.boot_id), summary.and_then(|summary| summary.tail)))
+        Ok((offer.boot_id, summary.and_then(|summary| summary.tail)))
     }
 }
 

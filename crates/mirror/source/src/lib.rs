@@ -8,11 +8,13 @@ mod backfill;
 mod client;
 mod config;
 mod export;
+mod first_segment;
 mod link;
 mod local;
 mod pipeline;
 mod placement;
 mod restore;
+mod seal;
 mod serve;
 mod start;
 mod status;
@@ -28,9 +30,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use vireo_directory_client::{DescriptorCache, DirectoryClient, DirectoryError};
 use vireo_mirror_rules::{ChainKey, Cipher};
-use vireo_protocol::mirror::{
-    MirrorAddress, MirrorKind, MirrorOperation, MirrorOperationResult, Segment,
-};
+use vireo_protocol::mirror::{MirrorKind, MirrorOperation, MirrorOperationResult, Segment};
 use vireo_protocol::{ErrorCode, Receipt, RelayId, SecretKey, Signed};
 use vireo_reliability::Backoff;
 use vireo_storage::{CommitQueue, Database, StoreError};
@@ -40,6 +40,7 @@ pub use crate::config::{MirrorConfig, StandaloneMirror};
 use crate::export::ExportAccess;
 pub use crate::export::restore_export;
 use crate::placement::Placement;
+use crate::seal::AwaitedMirrors;
 use crate::status::Progress;
 pub use crate::status::{MirrorHealth, SourceState, SourceStatus};
 
@@ -50,6 +51,8 @@ pub struct MirrorSource {
     chain_key: ChainKey,
     placement: Mutex<Placement>,
     progress: Mutex<Progress>,
+    /// Notifies its receivers when the operator declares a loss.
+    awaited_mirrors: watch::Sender<AwaitedMirrors>,
     /// Notified when a link fails or recovers.
     link_changed: Notify,
     /// When the mirrors' copies were last read back, or a random earlier time.
@@ -108,11 +111,12 @@ pub enum SourceError {
     #[error("the relay is decommissioned")]
     Decommissioned,
     #[error(
-        "the data directory is empty, old or damaged, and cannot be restored: {0}. Check that \
-         data_directory is spelled correctly, mounted and the newest copy. Only if the newest data \
-         is permanently lost, follow docs/recovery.md"
+        "mirror.enabled is false, but mirrors hold a copy of this relay. This start would delete \
+         that, and make every other data directory of the relay unusable; nothing was changed. A \
+         test copy must not run with the relay's key. To serve from this disk alone, also set \
+         mirror.discard_copies = true"
     )]
-    Unrestorable(String),
+    StillMirrored,
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]
@@ -129,6 +133,7 @@ impl MirrorSource {
             chain_key: ChainKey::derive(&options.key),
             placement: Mutex::new(Placement::new(&options.own_address, &options.config)),
             progress: Mutex::default(),
+            awaited_mirrors: watch::Sender::default(),
             link_changed: Notify::new(),
             takeover_epoch: watch::Sender::new(0),
             export: None,
@@ -147,9 +152,10 @@ impl MirrorSource {
     ) -> Result<(), SourceError> {
         let run_writers = async {
             let mut restart_count = 0;
-            while let Some(writer) = stop.run_until_cancelled(self.start_writer(node)).await {
+            while let Some(result) = stop.run_until_cancelled(self.start_writer(node)).await {
+                let (writer, log) = result?;
                 let repair_at = Instant::now() + REPAIR_BACKOFF.compute_delay(restart_count);
-                match self.serve(writer?, node, stop, repair_at).await {
+                match self.serve(writer, log, node, stop, repair_at).await {
                     Ok(()) => restart_count += 1,
                     Err(SourceError::TakenOver) => tracing::warn!(
                         "the relay is taken over; it starts again to keep the remaining accounts"
@@ -169,14 +175,6 @@ impl MirrorSource {
     /// Ends the writer, if it started before a takeover raised the register to `register_epoch`.
     pub fn handle_takeover(&self, register_epoch: u64) {
         self.takeover_epoch.send_modify(|epoch| *epoch = register_epoch.max(*epoch));
-    }
-
-    /// Stops waiting for the mirrors without which a start cannot continue, and returns them.
-    pub fn declare_silent_mirrors_lost(&self) -> Vec<MirrorAddress> {
-        let mut progress = self.progress.lock();
-        let silent_mirrors = std::mem::take(&mut progress.silent_mirrors);
-        progress.lost_mirrors.extend(silent_mirrors.clone());
-        silent_mirrors
     }
 
     /// A directory node must not hold both a segment and its key.

@@ -5,6 +5,7 @@
 //! of an unmirrored store.
 
 use std::collections::VecDeque;
+use std::ops::Deref;
 
 use bytes::Bytes;
 use vireo_mirror_rules::{ChainKey, LocalLog, Record};
@@ -13,11 +14,46 @@ use vireo_protocol::mirror::LogPosition;
 use vireo_state::{Key, prefixes};
 use vireo_storage::{CommitLog, Database, StoreError, append_put};
 
+use crate::run_blocking;
+
 /// The index, the hash and the writer. Arrays give the row a constant length.
 type Head = ([u8; 8], [u8; 16], [u8; 8]);
 const HEAD: Key<Head> = Key::new(prefixes::relay::MIRROR_HEAD);
 
-/// The store during a start.
+/// A [`LocalStore`] that async code can lend to a blocking task.
+pub(crate) struct StoreHandle(Option<LocalStore>);
+
+impl StoreHandle {
+    pub async fn open(database: Database) -> Result<Self, StoreError> {
+        Ok(Self(Some(run_blocking(|| LocalStore::open(database)).await?)))
+    }
+
+    /// If the future is dropped, the handle must be dropped too.
+    pub async fn run_blocking<T: Send + 'static>(
+        &mut self,
+        operation: impl FnOnce(&mut LocalStore) -> T + Send + 'static,
+    ) -> T {
+        let mut store = self.0.take().expect(HANDLE_INVARIANT);
+        let (result, store) = run_blocking(move || (operation(&mut store), store)).await;
+        self.0 = Some(store);
+        result
+    }
+
+    pub fn into_log(self) -> Result<CommitLog, StoreError> {
+        self.0.expect(HANDLE_INVARIANT).log
+    }
+}
+
+impl Deref for StoreHandle {
+    type Target = LocalStore;
+
+    fn deref(&self) -> &LocalStore {
+        self.0.as_ref().expect(HANDLE_INVARIANT)
+    }
+}
+
+/// The store during a start. It changes by logged commits or by an atomic replacement, so a crash
+/// leaves the state of one commit.
 pub(crate) struct LocalStore {
     pub database: Database,
     /// After an error, such as damage, the database holds the commits before it.
@@ -28,7 +64,7 @@ pub(crate) struct LocalStore {
 
 impl LocalStore {
     /// Replays the log into `database`. Blocks.
-    pub fn open(database: Database) -> Result<Self, StoreError> {
+    fn open(database: Database) -> Result<Self, StoreError> {
         let (mut recent_payloads, mut byte_count) = (VecDeque::new(), 0);
         let log = CommitLog::open(&database, |payload| {
             byte_count += payload.len();
@@ -43,17 +79,22 @@ impl LocalStore {
         }
     }
 
-    /// Returns the end of the log, or `None` if its last commit was not mirrored or is unreadable.
-    pub fn read_tail(&self) -> Option<LocalLog> {
-        let applied_index = self.database.applied_index();
-        if applied_index == 0 {
-            return Some(LocalLog::default());
-        }
-        let (index, hash, writer_id) = HEAD.read(&mut self.database.reader()).ok()??;
+    /// Returns the last commit that has a position in the hash chain, or `None` if that is unreadable
+    /// or the rows are not those of any one commit.
+    pub fn read_head(&self) -> Option<LocalLog> {
+        let (index, hash, writer_id) =
+            HEAD.read(&mut self.database.reader()).ok()?.unwrap_or_default();
         let tail =
             LogPosition { index: u64::from_le_bytes(index), hash: u128::from_le_bytes(hash) };
         let writer_id = u64::from_le_bytes(writer_id);
-        (tail.index == applied_index).then_some(LocalLog { tail, writer_id })
+        (tail.index <= self.database.applied_index() && !self.database.has_partial_checkpoint())
+            .then_some(LocalLog { tail, writer_id })
+    }
+
+    /// Returns false for an empty store.
+    pub fn is_last_commit_mirrored(&self) -> bool {
+        let index = self.database.applied_index();
+        index > 0 && self.read_head().is_none_or(|head| head.tail.index == index)
     }
 
     /// Returns the records from after `start` to the end of the log, which is `tail`, if the log
@@ -78,9 +119,14 @@ impl LocalStore {
         (position == tail).then_some(records)
     }
 
-    /// Starts a hash chain after commits that were not mirrored, and returns its end. Blocks.
-    pub fn start_chain(&mut self) -> Result<LogPosition, StoreError> {
-        let tail = LogPosition { index: self.database.applied_index() + 1, hash: rand::random() };
+    /// Returns the end of the hash chain, after starting one if the last commit is in none. Blocks.
+    pub fn continue_chain(&mut self) -> Result<LogPosition, StoreError> {
+        self.log.as_ref().map_err(Clone::clone)?;
+        let applied_index = self.database.applied_index();
+        if let Some(head) = self.read_head().filter(|head| head.tail.index == applied_index) {
+            return Ok(head.tail);
+        }
+        let tail = LogPosition { index: applied_index + 1, hash: rand::random() };
         self.commit_payload(&add_head(&[], LocalLog { tail, writer_id: 0 }))?;
         Ok(tail)
     }
@@ -91,18 +137,31 @@ impl LocalStore {
         self.database.apply(index, payload, Bytes::new())
     }
 
-    /// Runs `update`, which changes the database without logging, between two checkpoints. Blocks.
-    pub fn update_without_log(
+    /// Starts a new log after the applied commits, if the old one is damaged beyond them. Blocks.
+    pub fn replace_damaged_log(&mut self) -> Result<(), StoreError> {
+        if self.log.is_ok() { Ok(()) } else { self.replace_log(|_| Ok(())) }
+    }
+
+    /// Atomically replaces the store with the state at `head` that `batches` give. Blocks.
+    pub fn replace_state(
         &mut self,
-        update: impl FnOnce(&Database) -> Result<(), StoreError>,
+        head: LocalLog,
+        batches: impl Iterator<Item = Result<Bytes, StoreError>>,
+    ) -> Result<(), StoreError> {
+        let batches = batches.chain([Ok(add_head(&[], head))]);
+        self.replace_log(|database| database.install_batches(head.tail.index, batches))
+    }
+
+    fn replace_log(
+        &mut self,
+        install: impl FnOnce(&Database) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         self.recent_payloads.clear();
         self.log = Err(StoreError::InvalidSnapshot("a restore has removed the log".into()));
         CommitLog::remove(&self.database)?;
-        let result = update(&self.database);
-        self.database.write_checkpoint()?;
-        self.log = Ok(CommitLog::open(&self.database, drop)?);
-        result
+        let result = install(&self.database);
+        self.log = CommitLog::open(&self.database, drop);
+        result.and(self.log.as_ref().map(drop).map_err(Clone::clone))
     }
 }
 
@@ -115,6 +174,7 @@ pub(crate) fn add_head(payload: &[u8], LocalLog { tail, writer_id }: LocalLog) -
     batch.into()
 }
 
+const HANDLE_INVARIANT: &str = "run_blocking returns the store, unless the handle is dropped";
 /// Above the unconfirmed commits that the commit queue admits. If the mirrors lack more than these,
 /// a start sends a checkpoint instead.
 const MAX_RECENT_BYTES: usize = 32 << 20;

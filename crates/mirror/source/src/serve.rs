@@ -14,7 +14,7 @@ use vireo_protocol::mirror::{
     MAX_SEGMENT_COUNT, MirrorAddress, MirrorOperation, MirrorRefusal, MirrorRegister, SegmentId,
 };
 use vireo_reliability::Backoff;
-use vireo_storage::{CommitError, Urgency};
+use vireo_storage::{CommitError, CommitLog, Urgency};
 
 use crate::client::MirrorError;
 use crate::link::{Link, LinkState};
@@ -55,11 +55,12 @@ impl MirrorSource {
     pub(crate) async fn serve(
         self: &Arc<Self>,
         writer: Writer,
+        log: CommitLog,
         node: &impl SourceNode,
         stop: &CancellationToken,
         repair_at: Instant,
     ) -> Result<(), SourceError> {
-        let Writer { log, rules, register, mirrors } = writer;
+        let Writer { rules, register, mirrors } = writer;
         let database = self.options.database.clone();
         let threads = Pipeline::start(&database, log, rules, self.chain_key.clone())?;
         let queue = threads.pipeline.queue.clone();

@@ -99,10 +99,6 @@ pub(crate) struct Progress {
     /// Without `mirrors`, and with `Copying` for as long as `links` decide the state.
     pub status: SourceStatus,
     pub links: Vec<Arc<Link>>,
-    /// The mirrors for which a start is waiting.
-    pub silent_mirrors: Vec<MirrorAddress>,
-    /// Those for which the operator has told it not to wait.
-    pub lost_mirrors: Vec<MirrorAddress>,
 }
 
 impl MirrorSource {

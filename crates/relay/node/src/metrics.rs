@@ -95,7 +95,10 @@ impl Relay {
         let mut registry = create_registry();
         self.metrics.register(&mut registry);
         self.mirroring.host.register_metrics(&mut registry);
-        self.mirroring.source.iter().for_each(|source| source.register_metrics(&mut registry));
+        if let Some(source) = self.mirroring.source.as_ref().filter(|_| self.config.mirror.enabled)
+        {
+            source.register_metrics(&mut registry);
+        }
         let mut register_gauge = |name, help, get_value: fn(&Self) -> f64| {
             let relay = self.clone();
             register_gauge_fn(&mut registry, name, help, move || get_value(&relay));

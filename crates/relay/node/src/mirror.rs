@@ -5,29 +5,31 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
+use tokio::task::spawn_blocking;
 use vireo_directory_client::{DescriptorCache, DirectoryClient};
 use vireo_lease::LeaseError;
 use vireo_mirror_host::{HostOptions, MirrorHost};
 use vireo_mirror_source::{
-    MirrorSource, SourceError, SourceNode, SourceOptions, SourceStatus, clear_register, has_mirror,
+    MirrorSource, SourceError, SourceNode, SourceOptions, SourceState, SourceStatus,
+    clear_register, has_mirror,
 };
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 use vireo_protocol::{ApiError, ErrorCode, Receipt, SecretKey, Signed};
 use vireo_replication::{ExternalLog, Replica, ReplicaOptions, ReplicationError};
 use vireo_state::Migration;
-use vireo_storage::{CommitQueue, Database, StoreError};
+use vireo_storage::{CommitQueue, Database, Store, StoreError};
 
 use crate::api::Problem;
 use crate::{Relay, RelayConfig};
 
 /// Both roles of a node.
 pub(crate) struct Mirroring {
-    /// `None` if the node has started replicated, or with `mirror.enabled = false`.
+    /// `None` if the node has started replicated.
     pub source: Option<Arc<MirrorSource>>,
     pub host: MirrorHost,
 }
 
-/// Opens the store, with an external log if it is mirrored. A mirrored store that is too damaged to
+/// Opens the store, with an external log on a single node. A mirrored store that is too damaged to
 /// open is replaced by an empty one, which the start then restores.
 pub(crate) async fn open_replica(
     config: &RelayConfig,
@@ -35,12 +37,12 @@ pub(crate) async fn open_replica(
     migrations: &'static [Migration],
     directory: &DirectoryClient,
 ) -> anyhow::Result<(Replica, Option<ExternalLog>)> {
-    if !config.is_mirrored() {
+    if config.replication.is_some() {
         return Ok((Replica::open_with_migrations(options, migrations).await?, None));
     }
     let (replica, log) = match Replica::open_with_external_log(options.clone(), migrations).await {
         Err(ReplicationError::Store(error @ StoreError::Damaged { .. }))
-            if has_mirror(directory).await? =>
+            if config.mirror.enabled && has_mirror(directory).await? =>
         {
             tracing::error!(%error, "the store is kept in the subdirectory `damaged` until it is restored from its mirror");
             Database::move_damaged_files(&config.data_directory)?;
@@ -49,12 +51,6 @@ pub(crate) async fn open_replica(
         result => result?,
     };
     Ok((replica, Some(log)))
-}
-
-impl RelayConfig {
-    fn is_mirrored(&self) -> bool {
-        self.mirror.enabled && self.replication.is_none()
-    }
 }
 
 impl Mirroring {
@@ -66,7 +62,7 @@ impl Mirroring {
         descriptors: &DescriptorCache,
     ) -> anyhow::Result<Self> {
         let blocklist = config.peers.blocklist.clone();
-        let source = config.is_mirrored().then(|| {
+        let source = config.replication.is_none().then(|| {
             MirrorSource::new(SourceOptions {
                 config: config.mirror.clone(),
                 key: key.clone(),
@@ -99,12 +95,23 @@ impl Relay {
         log: Option<ExternalLog>,
     ) -> anyhow::Result<()> {
         if let Some((source, log)) = self.mirroring.source.as_ref().zip(log) {
-            let result =
-                source.run(&MirroredRelay { relay: &self, log: &log }, log.stop_token()).await;
-            result.map_err(|error| self.convert_source_error(error))?;
-            // No seal can stop a group, so it needs a lease that was granted outside a takeover.
-            self.lease.end_lease();
+            let node = MirroredRelay { relay: &self, log: &log };
+            if self.config.mirror.enabled {
+                let result = source.run(&node, log.stop_token()).await;
+                result.map_err(|error| self.convert_source_error(error))?;
+                // No seal can stop a group, so it needs a lease that was granted outside a takeover.
+                self.lease.end_lease();
+            } else {
+                tokio::select! {
+                    result = node.run_unmirrored(source) => result?,
+                    Err(error) = self.release_mirrors() => return Err(error),
+                }
+            }
         }
+        self.release_mirrors().await
+    }
+
+    async fn release_mirrors(&self) -> anyhow::Result<()> {
         if self.replica.wait_for_term().await.is_ok() {
             // The lease proves that this store is not older than the mirrors' copy.
             self.lease.wait_until_valid().await;
@@ -118,7 +125,8 @@ impl Relay {
     /// Returns `None` unless commits wait for a mirror.
     pub(crate) fn get_mirror_status(&self) -> Option<SourceStatus> {
         let is_replicated = self.replica.subscribe_status().borrow().is_replicated;
-        self.mirroring.source.as_ref().filter(|_| !is_replicated).map(|source| source.get_status())
+        let status = self.mirroring.source.as_ref().filter(|_| !is_replicated)?.get_status();
+        (self.config.mirror.enabled || status.state != SourceState::Stopped).then_some(status)
     }
 
     fn convert_source_error(&self, error: SourceError) -> anyhow::Error {
@@ -138,6 +146,21 @@ impl Relay {
 struct MirroredRelay<'a> {
     relay: &'a Relay,
     log: &'a ExternalLog,
+}
+
+impl MirroredRelay<'_> {
+    /// Commits to the local log alone, until the replica stops that.
+    async fn run_unmirrored(&self, source: &MirrorSource) -> anyhow::Result<()> {
+        let stop = self.log.stop_token();
+        let Some(log) = stop.run_until_cancelled(source.open_unmirrored_log(self)).await else {
+            return Ok(());
+        };
+        let log = log.map_err(|error| self.relay.convert_source_error(error))?;
+        let store = Store::from_log(self.relay.replica.database().clone(), log)?;
+        stop.run_until_cancelled(self.start_term(store.commit_queue())).await.transpose()?;
+        stop.cancelled().await;
+        Ok(spawn_blocking(|| store.into_database().map(drop)).await??)
+    }
 }
 
 impl SourceNode for MirroredRelay<'_> {
@@ -175,7 +198,7 @@ async fn declare_mirrors_lost(
     relay: State<Arc<Relay>>,
 ) -> Result<Json<Vec<MirrorAddress>>, Problem> {
     let mirrors =
-        relay.mirroring.source.as_ref().map(|source| source.declare_silent_mirrors_lost());
+        relay.mirroring.source.as_ref().map(|source| source.declare_awaited_mirrors_lost());
     let error =
         ApiError::new(ErrorCode::InvalidRequest, "the relay's start is not waiting for a mirror");
     Ok(Json(mirrors.filter(|mirrors| !mirrors.is_empty()).ok_or(error)?))

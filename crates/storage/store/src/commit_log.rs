@@ -17,8 +17,9 @@ impl CommitLog {
     /// to `visit`. After an error, `database` holds the commits before the one that failed.
     pub fn open(database: &Database, mut visit: impl FnMut(Bytes)) -> Result<Self, StoreError> {
         let applied_index = database.applied_index();
+        let directory = database.shared.directory.join(LOG_DIRECTORY_NAME);
         let log = Log::open(
-            &database.shared.directory.join(LOG_DIRECTORY_NAME),
+            &directory,
             database.shared.budget.log_bytes / 8,
             database.last_checkpoint().index + 1,
             |location, payload| {
@@ -29,6 +30,10 @@ impl CommitLog {
                 Ok(())
             },
         )?;
+        if database.has_partial_checkpoint() {
+            let detail = "the log lacks commits of an interrupted checkpoint";
+            return Err(StoreError::from_damage(&directory, detail));
+        }
         Ok(Self { log, database: database.clone() })
     }
 
@@ -44,6 +49,8 @@ impl CommitLog {
     /// after whichever checkpoint is then the last.
     pub fn remove(database: &Database) -> Result<(), StoreError> {
         database.write_checkpoint()?;
-        remove_durably(&database.shared.directory.join(LOG_DIRECTORY_NAME))
+        // The directory may be a mount point. Any newest segments that a crash leaves are a log.
+        let files = Log::list_files(&database.shared.directory.join(LOG_DIRECTORY_NAME))?;
+        files.iter().try_for_each(|path| remove_durably(path))
     }
 }

@@ -12,6 +12,7 @@ mod database;
 mod directory_lock;
 mod engine;
 mod error;
+mod file_tree;
 mod files;
 mod log;
 mod memtable;
@@ -31,6 +32,7 @@ pub use database::{
 };
 pub use directory_lock::DirectoryLock;
 pub use error::{CommitError, StoreError};
+pub use file_tree::{move_tree, remove_tree};
 pub use files::{
     create_directory, get_available_bytes, list_numbered_entries, read_checked_file,
     remove_durably, write_checked_file,

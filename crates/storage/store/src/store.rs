@@ -19,6 +19,11 @@ impl Store {
     pub fn open(directory: &Path, config: &StoreConfig) -> Result<Self, StoreError> {
         let database = Database::open(directory, config)?;
         let log = CommitLog::open(&database, drop)?;
+        Self::from_log(database, log)
+    }
+
+    /// Continues `log`, all of whose commits `database` has applied.
+    pub fn from_log(database: Database, log: CommitLog) -> Result<Self, StoreError> {
         let commit_queue = CommitQueue::new(&database);
         let log_thread = database.shared.spawn_thread("commit-log", {
             let (database, commit_queue) = (database.clone(), commit_queue.clone());

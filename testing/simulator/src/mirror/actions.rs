@@ -1,7 +1,7 @@
 //! The steps of the simulated system. One that is not possible changes nothing.
 
 use vireo_mirror_rules::{
-    Adoption, Catalog, Coverage, LocalLog, Mirror, PartLabel, RegisterOutcome, Source, Startup,
+    Adoption, Catalog, Coverage, LocalLog, Mirror, PartLabel, RegisterOutcome, Source,
     apply_operation,
 };
 use vireo_protocol::encode;
@@ -11,8 +11,8 @@ use vireo_protocol::mirror::{
 
 use super::Condition;
 use super::world::{
-    Disk, Entry, Process, RELAY, Transmission, World, Writer, create_handle, create_header,
-    get_node_index,
+    Disk, Entry, LocalDisk, Process, RELAY, Transmission, World, Writer, create_handle,
+    create_header, get_node_index,
 };
 
 /// `mirrors` is a bit set of nodes, `mirror` is a node, and `slot` indexes a segment's mirrors.
@@ -55,6 +55,10 @@ pub(super) enum Action {
         machine: usize,
         slot: usize,
     },
+    Restore {
+        machine: usize,
+        is_partial: bool,
+    },
     Adopt {
         machine: usize,
         mirrors: u8,
@@ -87,6 +91,10 @@ pub(super) enum Action {
         disk: Disk,
         is_erased: bool,
     },
+    /// Makes the position of the owner's store unreadable.
+    DamageStore,
+    /// A start with `mirror.enabled = false` of a release that does not read the register first.
+    CommitUnmirrored,
 }
 
 impl Action {
@@ -115,6 +123,8 @@ impl Action {
             Self::TakeOver => (19, 2),
             Self::SealForExport { .. } => (20, 16),
             Self::RecordTail { .. } => (21, 1),
+            Self::Restore { .. } => (22, 32),
+            Self::DamageStore | Self::CommitUnmirrored => (23, 1),
         }
     }
 }
@@ -145,6 +155,9 @@ impl World {
             }
         }
         self.add_export_actions(&mut actions);
+        if self.bounds.store_fault_count > 0 {
+            actions.extend([Action::DamageStore, Action::CommitUnmirrored]);
+        }
         let mut disks = vec![Disk::Relay];
         for mirror in 0..self.mirrors.len() {
             actions
@@ -169,15 +182,7 @@ impl World {
             Process::Down => {
                 return actions.extend(has_segments.then_some(Action::Start { machine }));
             }
-            Process::Sealing(register, startup) => {
-                let slots = 0..register.segments.last().map_or(0, |last| last.mirrors.len());
-                actions.extend(slots.map(|slot| Action::Seal { machine, slot }));
-                for mirrors in mirror_sets.filter(|_| has_segments && startup.is_sealed()) {
-                    let adopt =
-                        |copies_checkpoint| Action::Adopt { machine, mirrors, copies_checkpoint };
-                    actions.extend([false, true].map(adopt));
-                }
-            }
+            Process::Starting(_) => _ = self.add_start_actions(machine, mirror_sets, actions),
             Process::Running(writer) => {
                 if writer.register.epoch < self.register.epoch {
                     actions.extend(
@@ -230,8 +235,9 @@ impl World {
                 let writer = self.get_writer(machine)?;
                 let (entry, writer_id) = (*writer.entries.get(writer.synced_count)?, writer.id);
                 writer.synced_count += 1;
-                if entry.tail != self.machines[machine].disk.tail {
-                    self.machines[machine].disk = LocalLog { tail: entry.tail, writer_id };
+                if entry.tail != self.machines[machine].disk.log?.tail {
+                    self.machines[machine].disk =
+                        LocalDisk::new(LocalLog { tail: entry.tail, writer_id });
                 }
                 self.update_source(machine, |source| source.handle_local_sync(entry.sequence))?;
             }
@@ -262,6 +268,7 @@ impl World {
             Action::Crash { machine } => self.machines[machine].process = Process::Down,
             Action::Start { machine } => self.start_process(machine)?,
             Action::Seal { machine, slot } => self.seal_mirror(machine, slot)?,
+            Action::Restore { machine, is_partial } => self.restore_store(machine, is_partial)?,
             Action::Adopt { machine, mirrors, copies_checkpoint } => {
                 self.adopt_log(machine, mirrors, copies_checkpoint)?;
             }
@@ -290,6 +297,14 @@ impl World {
                 }
             }
             Action::RollBack { disk, is_erased } => self.roll_back_disk(disk, is_erased)?,
+            Action::DamageStore => {
+                self.fail_relay_disk()?.log = None;
+                self.bounds.store_fault_count -= 1;
+            }
+            Action::CommitUnmirrored => {
+                self.fail_relay_disk()?.has_unmirrored_commits = true;
+                self.bounds.store_fault_count -= 1;
+            }
         }
         Some(())
     }
@@ -349,7 +364,12 @@ impl World {
         Some(())
     }
 
-    fn propose_segment(&mut self, machine: usize, mask: u8, is_self_contained: bool) -> Option<()> {
+    pub fn propose_segment(
+        &mut self,
+        machine: usize,
+        mask: u8,
+        is_self_contained: bool,
+    ) -> Option<()> {
         let (id, mirrors) = (SegmentId(self.transmissions.len() as u128), self.list_mirrors(mask));
         let quorum = mirrors.len().min(self.bounds.quorum.into());
         let is_unsuspended = self.lacks(Condition::SuspendDuringProposal);
@@ -358,6 +378,11 @@ impl World {
         let segment = writer.source.propose_segment(id, mirrors, quorum)?;
         (writer.proposal, writer.unsuspended_source) = (Some(id), previous_source);
         self.bounds.segment_count = self.bounds.segment_count.saturating_sub(1);
+        for mirror in &segment.mirrors {
+            // A mirror refuses only a proposal that the register has already passed.
+            let rules = &mut self.mirrors[get_node_index(mirror)].rules;
+            let _ = rules.open_segment(RELAY, create_handle(&segment, mirror));
+        }
         self.transmissions.push(Transmission {
             acknowledged_counts: vec![0; segment.mirrors.len()],
             entries: Vec::new(),
@@ -399,94 +424,6 @@ impl World {
             _ => self.machines[machine].process = Process::Down,
         }
         Some(())
-    }
-
-    /// A start on the machine that is not the owner counts as a start from an old disk.
-    fn start_process(&mut self, machine: usize) -> Option<()> {
-        if machine != self.get_owner() {
-            self.add_fault(Disk::Relay)?;
-        }
-        let mut segment = self.get_last_segment().clone();
-        if self.lacks(Condition::SealQuorum) {
-            segment.quorum = segment.mirrors.len();
-        }
-        self.machines[machine].process =
-            Process::Sealing(self.register.clone(), Startup::new(segment));
-        Some(())
-    }
-
-    fn seal_mirror(&mut self, machine: usize, slot: usize) -> Option<()> {
-        let Process::Sealing(register, _) = &self.machines[machine].process else { return None };
-        let segment = register.segments.last()?;
-        let (mirror, epoch) = (get_node_index(&segment.mirrors[slot]), segment.epoch);
-        let tail = self.get_mirror_tail(mirror, segment.id);
-        if !self.lacks(Condition::Seal) {
-            self.mirrors[mirror].rules.seal_segments(RELAY, epoch);
-        }
-        let Process::Sealing(_, startup) = &mut self.machines[machine].process else { return None };
-        startup.handle_sealed(slot, tail);
-        Some(())
-    }
-
-    /// Chooses the log, restores it, copies what is on the local disk only, and proposes it.
-    fn adopt_log(&mut self, machine: usize, mask: u8, copies_checkpoint: bool) -> Option<()> {
-        let Process::Sealing(register, startup) = &self.machines[machine].process else {
-            return None;
-        };
-        let mut local = self.machines[machine].disk;
-        if self.lacks(Condition::AdoptLocalLog) {
-            local.writer_id = 0;
-        } else if self.lacks(Condition::SameWriterTail) {
-            local.writer_id = register.segments.last()?.writer_id;
-        }
-        let mut adoption = startup.choose_log(local)?;
-        if self.lacks(Condition::BaseHash) && local.tail.index == adoption.mirrored.index {
-            adoption = Adoption { base: local.tail, mirrored: local.tail, ..adoption };
-        }
-        let (id, base) = (SegmentId(self.transmissions.len() as u128), adoption.base);
-        if copies_checkpoint && base == adoption.mirrored {
-            return None;
-        }
-        let writer_id = id.0 as u64 + 1;
-        let mut epoch = register.epoch;
-        if adoption.needs_restore(local) {
-            if startup.is_in_segment(local) && !self.lacks(Condition::FenceBeforeRestore) {
-                if apply_operation(&mut self.register, MirrorOperation::RaiseEpoch { epoch })
-                    .ok()?
-                {
-                    (self.export_seal, self.recorded_tails) = Default::default();
-                }
-                let is_last = self.register.segments.last() == register.segments.last();
-                epoch = is_last.then_some(self.register.epoch)?;
-            }
-            self.can_restore(register, local.tail, base).then_some(())?;
-            let writer_id = if self.lacks(Condition::RestoredTailWriter) {
-                writer_id
-            } else {
-                adoption.writer_id
-            };
-            self.machines[machine].disk = LocalLog { tail: base, writer_id };
-        }
-        let mut source = Source::new(writer_id, epoch, adoption);
-        if source.next_epoch() <= self.register.epoch {
-            // Its proposal could not be registered.
-            return self.try_action(Action::Crash { machine });
-        }
-        for mirror in self.list_mirrors(mask) {
-            let handle = SegmentHandle { id, epoch: source.next_epoch(), boot_id: mirror.boot_id };
-            let is_skipped = self.lacks(Condition::BaseOnTwoDisks);
-            let rules = &mut self.mirrors[get_node_index(&mirror)].rules;
-            if copies_checkpoint {
-                upload_checkpoint(rules, handle, base)?;
-            } else if !is_skipped {
-                for index in adoption.mirrored.index + 1..=base.index {
-                    rules.append_block(RELAY, handle, create_header(base, index), 1).ok()?;
-                }
-            }
-        }
-        source.handle_base_copied();
-        self.machines[machine].process = Process::Running(Writer::new(writer_id, source, adoption));
-        self.propose_segment(machine, mask, copies_checkpoint)
     }
 
     fn backfill_mirror(&mut self, machine: usize, slot: usize) -> Option<()> {
@@ -537,11 +474,8 @@ impl World {
     fn roll_back_disk(&mut self, disk: Disk, is_erased: bool) -> Option<()> {
         match disk {
             Disk::Relay => {
-                let owner = self.get_owner();
-                (self.machines[owner].process == Process::Down).then_some(())?;
-                self.add_fault(disk)?;
-                self.machines[owner].disk =
-                    if is_erased { LocalLog::default() } else { self.relay_snapshot };
+                *self.fail_relay_disk()? =
+                    if is_erased { LocalDisk::default() } else { self.relay_snapshot };
             }
             Disk::Mirror(mirror) => {
                 self.add_fault(disk)?;
@@ -552,13 +486,25 @@ impl World {
         Some(())
     }
 
-    fn add_fault(&mut self, disk: Disk) -> Option<()> {
+    /// Returns the disk of the stopped owner, which becomes the faulty one.
+    fn fail_relay_disk(&mut self) -> Option<&mut LocalDisk> {
+        let owner = self.get_owner();
+        (self.machines[owner].process == Process::Down).then_some(())?;
+        self.add_fault(Disk::Relay)?;
+        Some(&mut self.machines[owner].disk)
+    }
+
+    pub fn add_fault(&mut self, disk: Disk) -> Option<()> {
         (*self.faulty_disk.get_or_insert(disk) == disk).then_some(())
     }
 }
 
 /// Adds one part that covers every key. Its label's `tail` records the state that it holds.
-fn upload_checkpoint(mirror: &mut Mirror, handle: SegmentHandle, state: LogPosition) -> Option<()> {
+pub(super) fn upload_checkpoint(
+    mirror: &mut Mirror,
+    handle: SegmentHandle,
+    state: LogPosition,
+) -> Option<()> {
     let label = PartLabel { index: state.index, tail: state, ..PartLabel::default() };
     let id = mirror.allocate_file(RELAY, handle).ok()?;
     mirror

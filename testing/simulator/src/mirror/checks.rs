@@ -21,7 +21,8 @@ impl World {
     }
 
     pub fn check_durability(&self) -> Result<(), &'static str> {
-        let (disk, last) = (self.machines[self.get_owner()].disk, self.get_last_segment());
+        let disk = self.machines[self.get_owner()].disk.log.unwrap_or_default();
+        let last = self.get_last_segment();
         // A store cannot undo commits, so a tail that no start adopts makes the whole disk useless.
         let is_usable = disk.writer_id == last.writer_id || disk.tail.index <= last.base.index;
         let local = if is_usable { disk.tail } else { LogPosition::default() };
@@ -62,7 +63,7 @@ impl World {
     pub fn is_repaired(&self) -> bool {
         let (last, owner) = (self.get_last_segment(), self.get_owner());
         matches!(&self.machines[owner].process, Process::Running(writer) if writer.register.epoch == self.register.epoch)
-            && !matches!(&self.machines[1 - owner].process, Process::Sealing(register, _) if register.epoch >= last.epoch)
+            && !matches!(&self.machines[1 - owner].process, Process::Starting(startup) if startup.register().epoch >= last.epoch)
             && last.mirrors.iter().all(|mirror| {
                 let index = get_node_index(mirror);
                 let copies = self.list_copies(&self.register, [index]);
@@ -79,21 +80,24 @@ impl World {
         let mirrors = (1 << self.bounds.segment_mirror_count) - 1;
         let old_records = (1 << self.record_count) - 1;
         (self.bounds.entry_count, self.bounds.segment_count) = (u8::MAX, u8::MAX);
+        self.bounds.fence_count = u8::MAX;
         for round in 0..MAX_RECOVERY_ROUND_COUNT {
             let owner = self.get_owner();
             self.apply_action(Action::Crash { machine: 1 - owner });
             // A timeout: a writer switches its mirrors, and a start reads the register again.
             let is_timeout = round % TIMEOUT_ROUND_COUNT == 0;
-            let is_sealing = matches!(self.machines[owner].process, Process::Sealing(..));
+            let is_starting = matches!(self.machines[owner].process, Process::Starting(_));
             for action in self.list_actions() {
                 let is_taken = match action {
                     Action::Write { is_barrier, .. } => round % 4 == 0 && !is_barrier,
                     Action::Switch { mirrors: set, .. } => is_timeout && set == mirrors,
-                    Action::Crash { .. } => is_timeout && is_sealing,
+                    Action::Crash { .. } => is_timeout && is_starting,
                     Action::Start { machine } => machine == owner,
                     Action::RestartMirror { .. }
                     | Action::TakeSnapshot(_)
                     | Action::TakeOver
+                    | Action::DamageStore
+                    | Action::CommitUnmirrored
                     | Action::RecordTail { .. }
                     | Action::RollBack { .. } => false,
                     _ => true,

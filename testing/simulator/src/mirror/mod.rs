@@ -7,6 +7,7 @@
 mod actions;
 mod checks;
 mod export;
+mod start;
 mod world;
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
@@ -40,6 +41,12 @@ pub struct MirrorBounds {
     /// Copies of a disk, to which it can be rolled back. Any disk can also be erased.
     #[arg(long, default_value_t = 0)]
     pub snapshot_count: u8,
+    /// Raises of the epoch before a restore.
+    #[arg(long, default_value_t = 1)]
+    pub fence_count: u8,
+    /// Stores that lose their position, or get commits without mirrors.
+    #[arg(long, default_value_t = 0)]
+    pub store_fault_count: u8,
     /// Takeovers, before which mirrors can record their tails.
     #[arg(long, default_value_t = 0)]
     pub takeover_count: u8,
@@ -78,6 +85,8 @@ pub enum Condition {
     FenceBeforeRestore,
     /// Restored records count as those of the last segment's writer.
     RestoredTailWriter,
+    /// A start clears the register only if the store contains the sealed log.
+    ProofBeforeClear,
     /// Older segments are dropped only after the backfill.
     BackfillBeforeDrop,
     /// A mirror deletes a segment only once the register has reached its epoch.
@@ -99,12 +108,9 @@ pub fn run_mirror_seed(seed: u64, without: Option<Condition>) -> Result<(), Stri
         mirror_count: random.random_range(segment_mirror_count..=3),
         segment_mirror_count,
         quorum: random.random_range(1..=segment_mirror_count),
-        entry_count: 40,
-        segment_count: 20,
-        mirror_restart_count: 10,
-        snapshot_count: 20,
         takeover_count: if seed % 4 == 3 { 3 } else { 0 },
         without,
+        ..WALK_BOUNDS
     });
     // Each seed favors other kinds of actions, so that some seeds delay one kind for long.
     let factors: [u32; 32] = std::array::from_fn(|_| 1 << random.random_range(0..5));
@@ -177,3 +183,56 @@ fn format_trace(bounds: MirrorBounds, trace: &[Action], violation: &str) -> Stri
 
 const PROPERTY_NAME: &str = "safety";
 const WALK_STEP_COUNT: usize = 300;
+const WALK_BOUNDS: MirrorBounds = MirrorBounds {
+    mirror_count: 1,
+    segment_mirror_count: 1,
+    quorum: 1,
+    entry_count: 40,
+    segment_count: 20,
+    mirror_restart_count: 10,
+    snapshot_count: 20,
+    fence_count: 40,
+    store_fault_count: 10,
+    takeover_count: 0,
+    without: None,
+};
+
+#[cfg(test)]
+mod tests {
+    use super::actions::Action::*;
+    use super::world::Disk;
+    use super::*;
+
+    /// Too few walks reach this order of events.
+    #[test]
+    fn fence_voids_a_delayed_proposal_of_the_log_that_a_restore_extends() {
+        let (machine, slot, disk) = (0, 0, Disk::Mirror(0));
+        let actions = [
+            Write { machine, is_barrier: false },
+            Write { machine, is_barrier: false },
+            SyncLocal { machine },
+            DeliverAppend { segment: 0, slot },
+            DeliverAppend { segment: 0, slot },
+            Crash { machine },
+            // The first start does not see the second record, and the second start does.
+            TakeSnapshot(disk),
+            RollBack { disk, is_erased: true },
+            Start { machine },
+            Seal { machine, slot },
+            Adopt { machine, mirrors: 1, copies_checkpoint: true },
+            Crash { machine },
+            RollBack { disk, is_erased: false },
+            Start { machine },
+            Seal { machine, slot },
+            Restore { machine, is_partial: false },
+            DeliverProposal { segment: 1 },
+        ];
+        let find_violation = |without| {
+            let mut world = World::new(MirrorBounds { without, ..WALK_BOUNDS });
+            actions.into_iter().for_each(|action| world.apply_action(action));
+            world.violation
+        };
+        assert_eq!(find_violation(None), None);
+        assert!(find_violation(Some(Condition::FenceBeforeRestore)).is_some());
+    }
+}

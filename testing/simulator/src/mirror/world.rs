@@ -22,7 +22,7 @@ pub(super) struct World {
     pub stale_register: MirrorRegister,
     pub mirrors: Vec<MirrorNode>,
     pub machines: [Machine; 2],
-    pub relay_snapshot: LocalLog,
+    pub relay_snapshot: LocalDisk,
     /// Indexed by segment id.
     pub transmissions: Vec<Transmission>,
     /// Present from a takeover until the next segment.
@@ -50,15 +50,34 @@ pub(super) struct MirrorNode {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Machine {
-    pub disk: LocalLog,
+    pub disk: LocalDisk,
     pub process: Process,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct LocalDisk {
+    /// `None` if it is unreadable.
+    pub log: Option<LocalLog>,
+    pub has_unmirrored_commits: bool,
+}
+
+impl LocalDisk {
+    pub fn new(log: LocalLog) -> Self {
+        Self { log: Some(log), has_unmirrored_commits: false }
+    }
+}
+
+impl Default for LocalDisk {
+    fn default() -> Self {
+        Self::new(LocalLog::default())
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) enum Process {
     #[default]
     Down,
-    Sealing(MirrorRegister, Startup),
+    Starting(Startup),
     Running(Writer),
 }
 
@@ -106,7 +125,7 @@ impl World {
             stale_register: MirrorRegister::default(),
             mirrors: vec![mirror; bounds.mirror_count.into()],
             machines: Default::default(),
-            relay_snapshot: LocalLog::default(),
+            relay_snapshot: LocalDisk::default(),
             transmissions: Vec::new(),
             export_seal: None,
             recorded_tails: Vec::new(),

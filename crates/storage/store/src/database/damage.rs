@@ -1,13 +1,15 @@
 //! What a node that can replace its store from elsewhere does about damage.
 
-use std::path::Path;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 
 use vireo_state::Keyspace;
 
 use super::manifest::{ENGINE_PREFIX, FILE_NAME};
 use crate::commit_log::LOG_DIRECTORY_NAME;
-use crate::files::{list_numbered_entries, rename_durably, sync_parent};
-use crate::{Database, DirectoryLock, StoreError, create_directory, remove_durably};
+use crate::file_tree::contains_file;
+use crate::files::{list_numbered_entries, sync_parent};
+use crate::{Database, DirectoryLock, Log, StoreError, create_directory, move_tree, remove_tree};
 
 impl Database {
     /// Returns whether a read or a compaction has found damage since the state was last replaced.
@@ -16,27 +18,58 @@ impl Database {
         Keyspace::ALL.into_iter().any(|keyspace| engine.get_tree(keyspace).has_found_damage())
     }
 
+    /// Returns whether an interrupted checkpoint has written rows of commits that are not applied
+    /// again yet. Until they are, the rows are not those of any one commit.
+    pub fn has_partial_checkpoint(&self) -> bool {
+        let progress = self.shared.progress.lock();
+        progress.applied.index < progress.manifest.max_written_index
+    }
+
     /// Moves the store in `directory`, which cannot be opened, to its subdirectory `damaged`. The
-    /// next [`Self::open`] creates an empty one. After a crash it finds an older store or damage.
+    /// next [`Self::open`] creates an empty one. After a crash it finds damage again.
     pub fn move_damaged_files(directory: &Path) -> Result<(), StoreError> {
         let _lock = DirectoryLock::acquire(directory)?;
-        let destination = directory.join(DAMAGED_DIRECTORY_NAME);
+        let (manifest, destination) =
+            (directory.join(FILE_NAME), directory.join(DAMAGED_DIRECTORY_NAME));
         create_directory(&destination)?;
-        let mut names = vec![LOG_DIRECTORY_NAME.to_owned()];
-        let generations = list_numbered_entries(directory, ENGINE_PREFIX)?;
-        names.extend(generations.iter().map(|generation| format!("{ENGINE_PREFIX}{generation}")));
-        names.push(FILE_NAME.to_owned());
-        for name in names.iter().filter(|name| directory.join(name).exists()) {
-            remove_durably(&destination.join(name))?;
-            rename_durably(&directory.join(name), &destination.join(name))?;
+        // An unreadable manifest has nothing to keep.
+        if let Some(content) = fs::read(&manifest).ok().filter(|content| !content.is_empty()) {
+            write_durably(&destination.join(FILE_NAME), &content)?;
         }
-        sync_parent(&destination)
+        // An empty manifest is damage, so no start opens a part of the store.
+        write_durably(&manifest, &[])?;
+        let log_files = Log::list_files(&directory.join(LOG_DIRECTORY_NAME))?;
+        for path in log_files.into_iter().chain(list_generations(directory, 0)?) {
+            let name = path.strip_prefix(directory).expect("the path is in the directory");
+            move_tree(&path, &destination.join(name))?;
+        }
+        remove_tree(&manifest)
     }
 
     /// Removes what [`Self::move_damaged_files`] has kept.
     pub fn remove_damaged_files(&self) -> Result<(), StoreError> {
-        remove_durably(&self.shared.directory.join(DAMAGED_DIRECTORY_NAME))
+        remove_tree(&self.shared.directory.join(DAMAGED_DIRECTORY_NAME))
     }
+}
+
+/// Returns whether `directory` has tables that a new store would remove as another generation's.
+pub(super) fn has_later_generation(directory: &Path) -> Result<bool, StoreError> {
+    let generations = list_generations(directory, 1)?;
+    generations.iter().try_fold(false, |found, path| Ok(found || contains_file(path)?))
+}
+
+fn list_generations(directory: &Path, first_generation: u64) -> Result<Vec<PathBuf>, StoreError> {
+    let generations = list_numbered_entries(directory, ENGINE_PREFIX)?.into_iter();
+    let generations = generations.filter(|&generation| generation >= first_generation);
+    Ok(generations
+        .map(|generation| directory.join(format!("{ENGINE_PREFIX}{generation}")))
+        .collect())
+}
+
+fn write_durably(path: &Path, content: &[u8]) -> Result<(), StoreError> {
+    let result = fs::write(path, content).and_then(|()| File::open(path)?.sync_all());
+    result.map_err(StoreError::from_io("write", path))?;
+    sync_parent(path)
 }
 
 const DAMAGED_DIRECTORY_NAME: &str = "damaged";

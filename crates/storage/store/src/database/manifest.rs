@@ -1,13 +1,12 @@
 //! The file that names the format version and the last complete checkpoint.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::files::list_numbered_entries;
-use crate::{StoreError, read_checked_file, write_checked_file};
+use crate::{StoreError, read_checked_file, remove_tree, write_checked_file};
 
 /// The version of the data directory's layout and encodings that this release writes.
 pub const FORMAT_VERSION: u32 = 3;
@@ -59,8 +58,7 @@ impl Manifest {
     pub fn remove_other_generations(&self, directory: &Path) -> Result<(), StoreError> {
         for generation in list_numbered_entries(directory, ENGINE_PREFIX)? {
             if generation != self.generation {
-                let path = get_generation_path(directory, generation);
-                fs::remove_dir_all(&path).map_err(StoreError::from_io("remove", &path))?;
+                remove_tree(&get_generation_path(directory, generation))?;
             }
         }
         Ok(())

@@ -26,6 +26,8 @@ use crate::files::{create_directory, get_available_bytes};
 use crate::log::get_encoded_length;
 use crate::{DirectoryLock, StoreConfig, StoreError};
 
+const MISSING_MANIFEST: &str = "file `manifest` is missing";
+
 /// The state that results from the commits of a log.
 ///
 /// It has no log of its own: after `open`, the caller applies every commit above
@@ -76,12 +78,14 @@ impl Database {
         if !is_new {
             Engine::verify_table_lists(&engine_path)?;
             manifest.remove_other_generations(directory)?;
+        } else if damage::has_later_generation(directory)? {
+            return Err(StoreError::from_damage(directory, MISSING_MANIFEST));
         }
         let budget = config.compute_budget();
         let engine = Engine::open(&engine_path, budget)?;
         let has_rows = |keyspace| engine.get_tree(keyspace).get_disk_bytes() > 0;
         if is_new && Keyspace::ALL.into_iter().any(has_rows) {
-            return Err(StoreError::from_damage(directory, "file `manifest` is missing"));
+            return Err(StoreError::from_damage(directory, MISSING_MANIFEST));
         }
         // An earlier release must refuse the directory before it holds anything in this format.
         if format_version < FORMAT_VERSION {

@@ -89,6 +89,16 @@ impl Log {
         Ok(log)
     }
 
+    /// Returns the files of the log in `directory`, if there is one, oldest first.
+    pub(crate) fn list_files(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
+        if !directory.is_dir() {
+            return Ok(Vec::new());
+        }
+        let reader = LogReader { directory: directory.to_owned() };
+        let segments = list_numbered_entries(directory, SEGMENT_PREFIX)?.into_iter();
+        Ok(segments.map(|segment| reader.get_segment_path(segment)).collect())
+    }
+
     /// Appends a record and makes it durable with one fdatasync.
     ///
     /// After an error other than a full disk, the caller must stop using the log.

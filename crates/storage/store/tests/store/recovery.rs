@@ -7,7 +7,8 @@ use bytes::Bytes;
 use vireo_state::Keyspace::{MessageKeys, Queues, Records};
 use vireo_state::State;
 use vireo_storage::{
-    FORMAT_VERSION, Store, StoreError, Urgency, read_checked_file, write_checked_file,
+    CommitLog, Database, FORMAT_VERSION, Store, StoreError, Urgency, read_checked_file,
+    write_checked_file,
 };
 
 use crate::support::{
@@ -106,6 +107,57 @@ fn missing_manifest_is_refused_untouched() {
     assert!(matches!(error, StoreError::Damaged { .. }), "{error}");
 }
 
+#[test]
+fn missing_manifest_of_a_replaced_store_is_refused_untouched() {
+    let (root, store) = create_store();
+    put_row(&store, Records, b"key", b"value");
+    let directory = root.path().join("backup");
+    store.database().write_backup(&directory).unwrap();
+    fs::remove_file(directory.join("manifest")).unwrap();
+    let expected_files = read_files(&directory);
+    assert!(matches!(Store::open(&directory, &CONFIG), Err(StoreError::Damaged { .. })));
+    assert!(read_files(&directory) == expected_files);
+}
+
+#[test]
+fn interrupted_checkpoint_without_its_log_is_damage() {
+    let (directory, store) = create_store();
+    put_row(&store, Records, b"key", b"value");
+    put_row(&store, Queues, b"key", b"value");
+    let queue_tables = directory.path().join("tables-0/queues/tables");
+    fs::remove_dir(&queue_tables).unwrap();
+    store.database().write_checkpoint().unwrap_err();
+    drop(store);
+    fs::create_dir(&queue_tables).unwrap();
+    fs::remove_dir_all(directory.path().join("log")).unwrap();
+    assert!(matches!(Store::open(directory.path(), &CONFIG), Err(StoreError::Damaged { .. })));
+}
+
+#[test]
+fn log_directory_on_another_volume_stays_when_the_log_or_the_store_is_replaced() {
+    let (directory, volume) =
+        (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let (directory, log_path) = (directory.path(), directory.path().join("log"));
+    std::os::unix::fs::symlink(&volume, &log_path).unwrap();
+    fs::write(log_path.join("unrelated"), "").unwrap();
+    let expected_files = read_files(volume.path());
+    let write_store = || {
+        let store = Store::open(directory, &CONFIG).unwrap();
+        put_row(&store, Records, b"key", b"value");
+        assert!(read_files(volume.path()) != expected_files);
+        store.into_database().unwrap()
+    };
+    CommitLog::remove(&write_store()).unwrap();
+    assert!(log_path.is_symlink() && read_files(volume.path()) == expected_files);
+
+    drop(write_store());
+    Database::move_damaged_files(directory).unwrap();
+    assert!(log_path.is_symlink() && read_files(volume.path()) == expected_files);
+    let count_rows =
+        |path: &Path| read_all_rows(Store::open(path, &CONFIG).unwrap().database()).unwrap().len();
+    assert_eq!((count_rows(directory), count_rows(&directory.join("damaged"))), (0, 1));
+}
+
 /// Returns the error from opening a store after `modify_manifest`, and checks that no file changes.
 fn open_modified_store(modify_manifest: impl FnOnce(&Path)) -> StoreError {
     let (directory, store) = create_store();
@@ -128,7 +180,7 @@ fn directory_is_released_while_another_thread_starts_child_processes() {
         }
     });
     while !spawner.is_finished() {
-        vireo_storage::Database::open(directory.path(), &CONFIG).unwrap();
+        Database::open(directory.path(), &CONFIG).unwrap();
     }
     spawner.join().unwrap();
 }

@@ -1,0 +1,136 @@
+//! The end of a start: puts the adopted log on two disks, and registers the writer's first segment.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use vireo_mirror_rules::{Cipher, Record, RegisterOutcome, Source};
+use vireo_protocol::mirror::{
+    MAX_SEGMENT_COUNT, MirrorAddress, MirrorKind, MirrorRegister, SegmentId,
+};
+use vireo_reliability::Backoff;
+
+use crate::client::MirrorError;
+use crate::start::{REGISTER_CHANGED, StartError, Writer};
+use crate::survey::OpenMirror;
+use crate::transfer::encrypt_frames;
+use crate::{MirrorSource, run_blocking};
+
+/// The attempts of one start to register a segment.
+pub(crate) struct FirstSegment<'a> {
+    source: &'a MirrorSource,
+    /// The candidates that opened a segment but did not take the base, the latest last.
+    failed_mirrors: Vec<MirrorAddress>,
+    copy_failure_count: u32,
+    /// The epoch and id of a segment that too few mirrors have opened. Repeated attempts reuse it,
+    /// so that they leave one empty segment on a mirror.
+    empty_segment: Option<(u64, SegmentId)>,
+}
+
+impl<'a> FirstSegment<'a> {
+    pub fn new(source: &'a MirrorSource) -> Self {
+        Self { source, failed_mirrors: Vec::new(), copy_failure_count: 0, empty_segment: None }
+    }
+
+    /// Appends the first segment of `rules`. Its mirrors first get `records`, which are on the local
+    /// disk only, or a checkpoint if the log no longer has those or `register` is full.
+    pub async fn register_segment(
+        &mut self,
+        mut rules: Source,
+        register: &MirrorRegister,
+        records: Option<Vec<Record>>,
+    ) -> Result<Writer, StartError> {
+        let (source, epoch) = (self.source, rules.next_epoch());
+        self.empty_segment.take_if(|segment| segment.0 != epoch);
+        let (_, id) = *self.empty_segment.get_or_insert((epoch, SegmentId(rand::random())));
+        let records = records.filter(|_| register.segments.len() < MAX_SEGMENT_COUNT);
+        let opening = source.open_mirrors(id, epoch, self.list_candidates(register), OPEN_DELAY);
+        let mut mirrors = opening.await.map_err(StartError::Wait)?;
+        self.empty_segment = None;
+        let copies = mirrors.iter_mut().map(|mirror| async {
+            let result = self.copy_base(mirror, records.as_deref()).await;
+            result.map_err(|error| (mirror.address.clone(), error))
+        });
+        let copies = try_join_all(copies);
+        if let Err((mirror, error)) = copies.await {
+            return Err(self.record_copy_failure(mirror, error));
+        }
+        rules.handle_base_copied();
+        let segment_mirrors = mirrors.iter().map(OpenMirror::to_segment_mirror).collect();
+        let segment = rules.propose_segment(id, segment_mirrors, source.options.config.quorum);
+        let segment = segment.expect("the base is copied, and nothing else is proposed");
+        let operation = source.create_append(segment, records.is_none());
+        let register = source.call_directory(operation).await?.register;
+        match rules.handle_register(&register) {
+            RegisterOutcome::Activated => Ok(Writer { rules, register, mirrors }),
+            _ => Err(StartError::Wait(REGISTER_CHANGED.into())),
+        }
+    }
+
+    fn record_copy_failure(&mut self, mirror: MirrorAddress, error: MirrorError) -> StartError {
+        if let MirrorError::Store(error) = error {
+            return error.into();
+        }
+        let reason = format!("cannot copy the last commits to {mirror}: {error}");
+        self.failed_mirrors.retain(|failed| *failed != mirror);
+        self.failed_mirrors.push(mirror);
+        self.copy_failure_count += 1;
+        StartError::Wait(reason)
+    }
+
+    /// The previous mirrors come first, because they need no backfill, unless they have just failed.
+    fn list_candidates(&self, register: &MirrorRegister) -> Vec<MirrorAddress> {
+        let options = &self.source.options;
+        let segment = register.segments.iter().rfind(|segment| !segment.mirrors.is_empty());
+        let previous = segment.into_iter().flat_map(|segment| &segment.mirrors);
+        let mut candidates: Vec<_> = previous.map(|mirror| mirror.address.clone()).collect();
+        candidates.retain(|mirror| match mirror.kind {
+            MirrorKind::Standalone => {
+                options.config.standalone.iter().any(|item| item.address == mirror.address)
+            }
+            _ => !options.blocklist.contains(&mirror.key),
+        });
+        self.source.update_candidates();
+        let mut others = self.source.placement.lock().list_replacements(&candidates);
+        others.retain(|other| !candidates.contains(other));
+        candidates.extend(others);
+        candidates.sort_by_key(|mirror| self.failed_mirrors.iter().position(|item| item == mirror));
+        candidates
+    }
+
+    async fn copy_base(
+        &self,
+        mirror: &mut OpenMirror,
+        records: Option<&[Record]>,
+    ) -> Result<(), MirrorError> {
+        let OpenMirror { connection, handle, .. } = mirror;
+        connection.responses.set_timeout(COPY_BACKOFF.compute_delay(self.copy_failure_count));
+        match records {
+            Some([]) => {}
+            Some(records) => {
+                for blocks in
+                    encrypt_frames(&Cipher::derive(&self.source.options.key, handle.id), records)
+                {
+                    connection.append_blocks(*handle, blocks).await?;
+                }
+            }
+            None => {
+                self.source.set_wait_reason(format!(
+                    "the relay is copying its store to {}",
+                    mirror.address
+                ));
+                let database = self.source.options.database.clone();
+                run_blocking(move || database.write_checkpoint()).await?;
+                let mut next_key = Some(Vec::new());
+                while let Some(start_key) = next_key {
+                    next_key = self.source.upload_part(connection, *handle, start_key).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Longer than in a switch, because any mirror but the previous one needs a backfill.
+const OPEN_DELAY: Duration = Duration::from_secs(1);
+/// The timeout for one frame of the base. It doubles, because the slow link may be this relay's.
+const COPY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_mins(10));
