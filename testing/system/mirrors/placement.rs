@@ -112,3 +112,24 @@ async fn relay_that_outgrows_its_mirror_never_exceeds_the_quota_and_moves_on() {
     messages.assert_survives_erasure(&federation).await;
     wait_until(async || list_block_files(host).is_empty()).await;
 }
+
+#[tokio::test]
+async fn directory_node_does_not_replace_one_of_two_mirrors() {
+    let federation = TestFederation::start_with(3, |spec| {
+        spec.cluster.relays[0].config_overrides = toml! { mirror.count = 2 };
+    })
+    .await;
+    let (node, stopped_relay) = (federation.get_node(0), federation.get_relay(2).id);
+    wait_for_status(node, |status| {
+        status.mirrors.len() == 2 && is_protected_by(status, MirrorKind::Relay)
+    })
+    .await;
+    let _fault = federation.inject_relay_fault(Fault::ProcessKill, 2).await;
+    let status = wait_for_status(node, |status| {
+        status.mirrors.iter().all(|mirror| mirror.address.key != stopped_relay)
+    })
+    .await;
+    let kind = status.mirrors[0].address.kind;
+    assert!(status.mirrors.iter().all(|mirror| mirror.address.kind == kind), "{status:?}");
+    wait_for_status(node, |status| is_protected_by(status, MirrorKind::Relay)).await;
+}

@@ -1,5 +1,7 @@
 //! Configuration, key and federation files of relay and directory nodes.
 
+mod machine;
+
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::num::NonZeroU16;
@@ -10,6 +12,8 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{FederationId, FederationInfo, SecretKey};
+
+pub use crate::machine::read_machine_tags;
 
 /// Reads the TOML file at `path`. An error names the key and the line.
 pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {

@@ -8,7 +8,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::takeover::TakeoverPhase;
-use crate::{Blob, Receipt, RelayId, Signed};
+use crate::{Blob, Digest, Receipt, RelayId, Signed};
 
 /// The ALPN identifier of the mirror protocol.
 pub const MIRROR_PROTOCOL: &[u8] = b"vireo-mirror/2";
@@ -249,6 +249,8 @@ pub enum MirrorRequest {
     /// From that relay's exporter: makes the relay the connection's source, for seals and reads
     /// only. Answered with `Done`.
     Export(RelayId),
+    /// Answered with `MachineTags`. A mirror of an earlier release closes the connection.
+    GetMachineTags,
 }
 
 /// The records that a [`MirrorRequest::Read`] returns.
@@ -287,6 +289,21 @@ pub enum MirrorResponse {
     Segments(Vec<SegmentSummary>),
     /// Consecutive blocks of a read.
     Blocks(Vec<Block>),
+    /// The mirror's machine.
+    MachineTags(MachineTags),
+}
+
+/// Digests of a machine's id and of its kernel's boot id, each absent if it is unreadable. They are
+/// specific to one source and one mirror, so they show only whether those two share a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineTags(pub [Option<Digest>; 2]);
+
+impl MachineTags {
+    /// Returns `None` if the two have no kind of id in common.
+    pub fn is_same_machine(&self, other: &Self) -> Option<bool> {
+        let results = self.0.iter().zip(other.0).filter_map(|(own, other)| Some((*own)? == other?));
+        results.reduce(|first, second| first && second)
+    }
 }
 
 /// A mirror's state as it concerns one source.

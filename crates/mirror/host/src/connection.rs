@@ -7,6 +7,7 @@ use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tokio_util::codec::Framed;
+use vireo_config::read_machine_tags;
 use vireo_protocol::RelayId;
 use vireo_protocol::mirror::{
     Block, MAX_BLOCK_BYTES, MAX_MIRROR_FRAME_BYTES, MirrorRefusal, MirrorRequest, MirrorResponse,
@@ -116,6 +117,10 @@ impl Connection<'_> {
             MirrorRequest::Append { .. } => unreachable!("answer_batch handles appends"),
             MirrorRequest::GetOffer => {
                 return Ok(MirrorResponse::Offer(service.create_offer(source)));
+            }
+            MirrorRequest::GetMachineTags => {
+                let tags = read_machine_tags(source, service.shared.options.key.to_id());
+                return Ok(MirrorResponse::MachineTags(tags));
             }
             MirrorRequest::Export(relay) => self.start_export(relay).await?,
             MirrorRequest::ListSegments => return Ok(list_segments()),

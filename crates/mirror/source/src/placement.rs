@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -13,6 +14,7 @@ use crate::MirrorConfig;
 pub(crate) struct Placement {
     own_host: String,
     failure_domain: Option<String>,
+    quorum: usize,
     /// The size of the relay's store.
     pub store_bytes: u64,
     candidates: HashMap<MirrorAddress, Candidate>,
@@ -23,6 +25,8 @@ struct Candidate {
     offer: Option<MirrorOffer>,
     /// Close to the minimum of the samples, so that load does not look like distance.
     round_trip: Option<Duration>,
+    /// `None` until a probe has succeeded.
+    is_on_own_machine: Option<bool>,
     failure_count: u32,
     next_probe_at: Option<Instant>,
 }
@@ -32,8 +36,9 @@ struct Candidate {
 struct Rank {
     is_unusable: bool,
     is_nearly_full: bool,
+    /// One disk may then hold both copies.
+    may_be_on_own_machine: bool,
     kind: MirrorKind,
-    is_on_own_host: bool,
     /// Doubles with the round trip.
     distance: u32,
     is_new: bool,
@@ -46,6 +51,7 @@ impl Placement {
         Self {
             own_host: get_host(own_address).to_owned(),
             failure_domain: config.failure_domain.clone(),
+            quorum: config.quorum,
             store_bytes: 0,
             candidates: HashMap::new(),
         }
@@ -65,22 +71,31 @@ impl Placement {
         }
     }
 
-    pub fn record_offer(
-        &mut self,
-        address: &MirrorAddress,
-        offer: MirrorOffer,
-        sample: Duration,
-        now: Instant,
-    ) {
+    pub fn record_offer(&mut self, address: &MirrorAddress, offer: MirrorOffer, sample: Duration) {
         let candidate = self.candidates.entry(address.clone()).or_default();
         let round_trip =
             candidate.round_trip.map_or(sample, |known| sample.min(known + known / 64));
-        *candidate = Candidate {
-            offer: Some(offer),
-            round_trip: Some(round_trip),
-            failure_count: 0,
-            next_probe_at: Some(now + PROBE_INTERVAL),
-        };
+        (candidate.offer, candidate.round_trip) = (Some(offer), Some(round_trip));
+        candidate.failure_count = 0;
+    }
+
+    /// Records a successful probe. If it could not compare the machines, the addresses decide.
+    pub fn record_probe(
+        &mut self,
+        address: &MirrorAddress,
+        is_same_machine: Option<bool>,
+        now: Instant,
+    ) {
+        let is_local_address = get_host(&address.address) == self.own_host
+            || address.address.parse().is_ok_and(|socket: SocketAddr| socket.ip().is_loopback());
+        let candidate = self.candidates.entry(address.clone()).or_default();
+        candidate.is_on_own_machine = is_same_machine.or(Some(is_local_address));
+        candidate.next_probe_at = Some(now + PROBE_INTERVAL);
+    }
+
+    /// Returns `None` until a probe has succeeded.
+    pub fn is_on_own_machine(&self, address: &MirrorAddress) -> Option<bool> {
+        self.candidates.get(address)?.is_on_own_machine
     }
 
     pub fn record_failure(&mut self, address: &MirrorAddress, now: Instant) {
@@ -117,7 +132,9 @@ impl Placement {
         let mut due: Vec<_> =
             candidates.filter(|(_, candidate)| candidate.next_probe_at <= Some(now)).collect();
         due.sort_by_key(|(address, candidate)| {
-            (address.kind == MirrorKind::Relay, candidate.next_probe_at)
+            let is_used_without_probe =
+                candidate.offer.is_some() && candidate.is_on_own_machine.is_none();
+            (address.kind == MirrorKind::Relay, !is_used_without_probe, candidate.next_probe_at)
         });
         due.into_iter().map(|(address, _)| address.clone()).collect()
     }
@@ -129,14 +146,18 @@ impl Placement {
             self.rank_candidates(working_mirrors).into_iter().map(|(address, _)| address.clone());
         let (directory_nodes, mut others): (Vec<_>, Vec<_>) =
             ranked.partition(|address| address.kind == MirrorKind::Directory);
-        let index = others.len().min(working_mirrors.len() + 2);
+        let is_directory_remote = directory_nodes.first().is_some_and(|node| self.is_remote(node));
+        let is_local = |address| self.is_on_own_machine(address) == Some(true);
+        let earlier =
+            others.iter().take_while(|address| !(is_directory_remote && is_local(address)));
+        let index = earlier.count().min(working_mirrors.len() + 2);
         others.truncate(MAX_ATTEMPT_COUNT);
         others.splice(index..index, directory_nodes.into_iter().take(MAX_ATTEMPT_COUNT));
         others
     }
 
-    /// Returns the best `count` mirrors that are known to work. The `working_mirrors` stay unless
-    /// another is clearly better.
+    /// Returns the best set of at most `count` mirrors that are known to work. The `working_mirrors`
+    /// stay unless others are clearly better.
     pub fn select_best(
         &self,
         working_mirrors: &[MirrorAddress],
@@ -149,16 +170,23 @@ impl Placement {
                     && !rank.is_nearly_full
                     && self.candidates[address].offer.is_some())
         });
-        let best: Vec<_> = usable.take(count).map(|(address, _)| address.clone()).collect();
-        // The key of a segment with a directory node is not deposited, so no exporter could read
-        // the copy that another mirror starts in it. The relay leaves all directory nodes at once.
-        let is_directory = |address: &MirrorAddress| address.kind == MirrorKind::Directory;
-        let is_on_directory =
-            working_mirrors.len() == count && working_mirrors.iter().all(is_directory);
-        if is_on_directory && best.iter().any(is_directory) && !best.iter().all(is_directory) {
-            return working_mirrors.to_vec();
+        let mut groups = [Vec::new(), Vec::new()];
+        usable.for_each(|(address, rank)| groups[get_group_index(address)].push((address, rank)));
+        let group = groups.into_iter().min_by_key(|group| {
+            let quorum_rank = group.get(self.quorum - 1).map(|&(_, rank)| rank);
+            (quorum_rank.is_none(), quorum_rank)
+        });
+        let mut best: Vec<_> =
+            group.into_iter().flatten().take(count).map(|(address, _)| address.clone()).collect();
+        // A mirror on this machine answers first, and so would confirm most commits.
+        if best.iter().filter(|address| self.is_remote(address)).count() >= self.quorum {
+            best.retain(|address| self.is_on_own_machine(address) != Some(true));
         }
         best
+    }
+
+    fn is_remote(&self, address: &MirrorAddress) -> bool {
+        self.is_on_own_machine(address) == Some(false)
     }
 
     fn rank_candidates(&self, working_mirrors: &[MirrorAddress]) -> Vec<(&MirrorAddress, Rank)> {
@@ -171,8 +199,8 @@ impl Placement {
                 is_unusable: is_new && (candidate.failure_count > 0 || is_refused),
                 is_nearly_full: is_refused
                     || offer.is_some_and(|offer| offer.available_bytes < offer.stored_bytes / 8),
+                may_be_on_own_machine: candidate.is_on_own_machine.unwrap_or(is_new),
                 kind: address.kind,
-                is_on_own_host: get_host(&address.address) == self.own_host,
                 distance: (round_trip.as_micros() / NEAR_ROUND_TRIP.as_micros())
                     .checked_ilog2()
                     .map_or(0, |log| log + 1),
@@ -188,6 +216,12 @@ impl Placement {
         ranked.sort_by_key(|&(_, rank)| rank);
         ranked
     }
+}
+
+/// The mirrors of a segment belong to one group: 1 for directory nodes, and 0 for all others. The key
+/// of a segment with a directory node is not deposited, so no exporter could read the other copies.
+pub(crate) fn get_group_index(address: &MirrorAddress) -> usize {
+    usize::from(address.kind == MirrorKind::Directory)
 }
 
 fn get_host(address: &str) -> &str {
@@ -218,12 +252,8 @@ mod tests {
         let address = MirrorAddress { kind, key: RelayId([0; 32]), address: address.to_owned() };
         let mut offer = MirrorOffer { available_bytes: 1 << 40, ..MirrorOffer::default() };
         edit(&mut offer);
-        placement.record_offer(
-            &address,
-            offer,
-            Duration::from_millis(round_trip_ms),
-            Instant::now(),
-        );
+        placement.record_offer(&address, offer, Duration::from_millis(round_trip_ms));
+        placement.record_probe(&address, None, Instant::now());
         address
     }
 
@@ -242,17 +272,49 @@ mod tests {
         });
         let failed = add_candidate(placement, MirrorKind::Relay, "failed:1", 1, |_| {});
         placement.record_failure(&failed, Instant::now());
+        add_candidate(placement, MirrorKind::Relay, "own:2", 1, |_| {});
+        add_candidate(placement, MirrorKind::Directory, "directory:1", 1, |_| {});
         let expected = [
             (MirrorKind::Standalone, "standalone:1", 90),
             (MirrorKind::Relay, "near:1", 10),
             (MirrorKind::Relay, "far:1", 80),
-            (MirrorKind::Relay, "own:2", 1),
-            (MirrorKind::Directory, "directory:1", 1),
         ]
         .map(|(kind, address, round_trip_ms)| {
             add_candidate(placement, kind, address, round_trip_ms, |_| {})
         });
         assert_eq!(placement.select_best(&[], 10), expected);
+    }
+
+    #[test]
+    fn directory_node_on_another_machine_is_preferred_to_any_mirror_on_this_one() {
+        for kind in [MirrorKind::Relay, MirrorKind::Standalone] {
+            let placement = &mut Placement::new("own:1", &MirrorConfig::default());
+            let local = [add_candidate(placement, kind, "alias:1", 0, |_| {})];
+            let node = [add_candidate(placement, MirrorKind::Directory, "own:2", 80, |_| {})];
+            placement.record_probe(&local[0], Some(true), Instant::now());
+            for (is_node_local, expected) in [(true, &local), (false, &node)] {
+                placement.record_probe(&node[0], Some(is_node_local), Instant::now());
+                assert_eq!(placement.select_best(&local, 1), expected);
+                assert_eq!(placement.list_replacements(&[])[..1], *expected);
+            }
+        }
+    }
+
+    #[test]
+    fn directory_nodes_are_selected_only_together_and_only_without_a_quorum_of_others() {
+        for quorum in [1, 2] {
+            let config = MirrorConfig { quorum, ..MirrorConfig::default() };
+            let placement = &mut Placement::new("own:1", &config);
+            let mirrors = [
+                add_candidate(placement, MirrorKind::Relay, "peer:1", 1, |_| {}),
+                add_candidate(placement, MirrorKind::Directory, "near:1", 1, |_| {}),
+                add_candidate(placement, MirrorKind::Directory, "far:1", 80, |_| {}),
+            ];
+            let expected = if quorum == 1 { &mirrors[..1] } else { &mirrors[1..] };
+            for working_mirrors in [&[], &mirrors[..1], &mirrors[..2], &mirrors[1..]] {
+                assert_eq!(placement.select_best(working_mirrors, 2), expected);
+            }
+        }
     }
 
     #[test]

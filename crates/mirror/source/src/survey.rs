@@ -7,6 +7,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
+use vireo_config::read_machine_tags;
 use vireo_protocol::RelayId;
 use vireo_protocol::mirror::{
     MAX_MIRROR_ADDRESS_BYTES, MirrorAddress, MirrorKind, MirrorOffer, MirrorRequest,
@@ -15,7 +16,7 @@ use vireo_protocol::mirror::{
 
 use crate::client::{Connection, MirrorError};
 use crate::config::MAX_LABEL_BYTES;
-use crate::placement::MAX_CANDIDATE_COUNT;
+use crate::placement::{MAX_CANDIDATE_COUNT, get_group_index};
 use crate::{MirrorSource, SourceOptions};
 
 /// A mirror that has synced the creation of a segment.
@@ -41,6 +42,9 @@ impl MirrorSource {
             let links = self.list_links();
             let preferred = links.iter().filter(|link| link.address.kind != MirrorKind::Directory);
             let is_searching = preferred.count() < self.options.config.count;
+            let has_local_mirror = links
+                .iter()
+                .any(|link| self.placement.lock().is_on_own_machine(&link.address) == Some(true));
             let is_credit_due = credited_at.elapsed() >= PROBE_CREDIT_INTERVAL;
             if is_credit_due {
                 (credit_count, credited_at) =
@@ -53,7 +57,7 @@ impl MirrorSource {
             due.truncate(MAX_PROBE_COUNT);
             due.retain(|address| match address.kind {
                 MirrorKind::Standalone => true,
-                MirrorKind::Directory => is_searching,
+                MirrorKind::Directory => is_searching || has_local_mirror,
                 MirrorKind::Relay => {
                     credit_count.checked_sub(1).map(|count| credit_count = count).is_some()
                         || is_searching
@@ -97,8 +101,9 @@ impl MirrorSource {
         });
     }
 
-    /// Creates segment `id` on the first of `candidates` that answer: `mirror.count` of them if
-    /// possible, and at least `mirror.quorum`. After each silence of `delay`, one more is asked.
+    /// Creates segment `id` on the first of `candidates` that answer: `mirror.count` of
+    /// [one group](get_group_index) if possible, and at least `mirror.quorum`. After each silence of
+    /// `delay`, one more is asked.
     pub(crate) async fn open_mirrors(
         &self,
         id: SegmentId,
@@ -108,36 +113,42 @@ impl MirrorSource {
     ) -> Result<Vec<OpenMirror>, String> {
         let (count, quorum) = (self.options.config.count, self.options.config.quorum);
         let (mut candidates, mut attempts) = (candidates.into_iter(), FuturesUnordered::new());
-        let (mut opened, mut errors, mut start_count) =
-            (Vec::<OpenMirror>::new(), Vec::new(), count);
-        while opened.len() < count {
-            for address in candidates.by_ref().take(start_count) {
+        let mut groups = [Vec::<OpenMirror>::new(), Vec::new()];
+        let (mut errors, mut start_count) = (Vec::new(), count);
+        let select_group =
+            |groups: &[Vec<_>; 2]| groups.iter().position(|group| group.len() >= quorum);
+        while select_group(&groups).is_none_or(|index| groups[index].len() < count) {
+            let is_useful = |address: &MirrorAddress| {
+                select_group(&groups).is_none_or(|index| get_group_index(address) <= index)
+            };
+            for address in candidates.by_ref().filter(is_useful).take(start_count) {
                 attempts
                     .push(async move { (self.open_mirror(&address, id, epoch).await, address) });
             }
             start_count = 1;
             match timeout(delay, attempts.next()).await {
-                // One process may have two addresses.
-                Ok(Some((Ok(mirror), _)))
-                    if opened.iter().any(|other| other.handle == mirror.handle) => {}
-                Ok(Some((Ok(mirror), _))) => {
-                    opened.push(mirror);
-                    start_count = 0;
+                Ok(Some((Ok(mirror), address))) => {
+                    let group = &mut groups[get_group_index(&address)];
+                    // One process may have two addresses.
+                    if group.iter().all(|other| other.handle != mirror.handle) {
+                        group.push(mirror);
+                    }
+                    let index = select_group(&groups).unwrap_or(get_group_index(&address));
+                    start_count = count.saturating_sub(groups[index].len() + attempts.len());
                 }
                 Ok(Some((Err(error), address))) => {
                     self.placement.lock().record_failure(&address, Instant::now());
                     errors.push(format!("{address}: {error}"));
                 }
                 Ok(None) => break,
-                Err(_) if opened.len() >= quorum => break,
+                Err(_) if select_group(&groups).is_some() => break,
                 Err(_) => {}
             }
         }
-        if opened.len() < quorum {
-            errors.sort();
-            return Err(format!("no mirror is available; {}", errors.join("; ")));
-        }
-        Ok(opened)
+        errors.sort();
+        let index = select_group(&groups)
+            .ok_or_else(|| format!("no mirror is available; {}", errors.join("; ")))?;
+        Ok(std::mem::take(&mut groups[index]))
     }
 
     /// Asks for the mirror's offer, and records it with the round trip.
@@ -154,8 +165,7 @@ impl MirrorSource {
                     .as_ref()
                     .is_none_or(|label| label.len() <= MAX_LABEL_BYTES) =>
             {
-                let now = Instant::now();
-                self.placement.lock().record_offer(address, offer.clone(), now - sent_at, now);
+                self.placement.lock().record_offer(address, offer.clone(), sent_at.elapsed());
                 Ok(offer)
             }
             _ => Err(MirrorError::UnexpectedResponse),
@@ -183,6 +193,13 @@ impl MirrorSource {
             for _ in 0..PROBE_SAMPLE_COUNT {
                 self.fetch_offer(&mut connection, address).await?;
             }
+            let is_same_machine = match connection.call(MirrorRequest::GetMachineTags).await {
+                Ok(MirrorResponse::MachineTags(tags)) => {
+                    tags.is_same_machine(&read_machine_tags(self.options.key.to_id(), address.key))
+                }
+                _ => None,
+            };
+            self.placement.lock().record_probe(address, is_same_machine, Instant::now());
             Ok::<_, MirrorError>(())
         };
         if !matches!(timeout(PROBE_TIMEOUT, probe).await, Ok(Ok(()))) {
