@@ -46,3 +46,6 @@ allows that, but the device loses an outcome that the relay still knew. Collecti
 
 In both remaining failures a partition followed the restart and outlasted the wait, which counts uptime and not the time in which the
 relay could answer. An account that moves more often than the wait is not collected until it stops.
+
+The wait now starts when the relay last lacked a lease or a trusted clock. With the default lease of a day, every outage that is longer
+than the window ends in that state, whatever its cause.

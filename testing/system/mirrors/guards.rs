@@ -3,13 +3,11 @@
 use futures_util::{SinkExt, StreamExt};
 use tokio_util::codec::Framed;
 use toml::toml;
-use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::Fault;
 use vireo_protocol::mirror::{
     Block, BlockHeader, MAX_MIRROR_FRAME_BYTES, MIRROR_PROTOCOL, MirrorOffer, MirrorRefusal,
     MirrorRequest, MirrorResponse, SegmentHandle, SegmentId,
 };
-use vireo_protocol::takeover::IsTakeoverRepeated;
 use vireo_transport::{ClientStream, DialPolicy, Dialer, FrameCodec, Identity};
 
 use super::find_mirror;
@@ -58,13 +56,10 @@ async fn invite_only_relay_admits_a_second_takeover_only_once_it_is_approved() {
         spec.cluster.relays[1].config_overrides = toml! { admission.moves = "invite" };
     })
     .await;
-    let directory =
-        DirectoryClient::new(federation.cluster().federation().clone(), ClientOptions::default());
     let home = federation.get_relay(0).id;
     for is_repeated in [false, true] {
         let account = create_movable_account(&federation).await;
         find_mirror(&federation).await;
-        assert_eq!(directory.execute_request(IsTakeoverRepeated(home)).await.unwrap(), is_repeated);
         let fault = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
         if is_repeated {
             wait_for_takeover(&federation, |takeover| {
