@@ -1,6 +1,7 @@
 """Each source of certificates, against Pebble, nginx and OpenSSL."""
 
 import json
+import socket
 import ssl
 from http.client import HTTPSConnection
 
@@ -35,6 +36,16 @@ def fetch_certificate(port):
         return ssl.get_server_certificate(("localhost", port))
     except OSError:
         return None
+
+
+def fetch_session(context, port, session):
+    """Returns the TLS session of a new connection, and whether it has resumed `session`."""
+    connection = socket.create_connection(("localhost", port))
+    with context.wrap_socket(connection, server_hostname="localhost", session=session) as stream:
+        # Tickets arrive after the handshake.
+        stream.sendall(b"GET /v1/info HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        stream.recv()
+        return stream.session, stream.session_reused
 
 
 def get_tls_finding(relay):
@@ -91,8 +102,13 @@ def test_renewed_certificate_files_are_served_without_a_restart(federation):
         federation, "--certificate-file=relay.pem", "--private-key-file=relay.key"
     ).start()
     assert fetch_certificate(relay.port) == first
+    context = ssl.create_default_context(cadata=first)
+    session, _ = fetch_session(context, relay.port, None)
+    assert fetch_session(context, relay.port, session)[1]
     second = create_certificate(federation, "relay")
     wait_until(lambda: fetch_certificate(relay.port) == second)
+    context.load_verify_locations(cadata=second)
+    assert not fetch_session(context, relay.port, session)[1]
     assert_delivery(relay)
 
 

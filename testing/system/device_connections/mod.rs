@@ -104,6 +104,21 @@ async fn commands_reach_relay_and_directory_through_the_proxy_unless_exempt() {
     }
 }
 
+/// Such a URL accepts any key, so a proxy could answer with another relay.
+#[tokio::test]
+async fn loopback_url_without_a_relay_id_bypasses_the_proxy() {
+    let federation = TestFederation::start(1).await;
+    let proxy = TunnelProxy::start(100_000_000, Duration::ZERO).await;
+    let relay = federation.get_relay(0);
+    for (url, tunnel_count) in [(relay.url.clone(), 0), (format!("{}#{}", relay.url, relay.id), 1)]
+    {
+        let options =
+            SessionOptions { proxy: ProxyRules::new(&proxy.url, ""), ..Default::default() };
+        apply_timeout(Federation::discover(&url.parse().unwrap(), options)).await.unwrap();
+        assert_eq!(count_relay_tunnels(&federation, &proxy), tunnel_count, "{url}");
+    }
+}
+
 async fn create_proxied_account(
     federation: &TestFederation,
     proxy: &TunnelProxy,

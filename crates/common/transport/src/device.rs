@@ -31,17 +31,23 @@ pub fn build_device_server_config(resolver: Arc<dyn ResolvesServerCert>) -> Serv
     start_server_config().with_no_client_auth().with_cert_resolver(resolver)
 }
 
-pub(crate) fn is_trusted_key(
-    key: Option<PublicKey>,
-    expected_key: Option<PublicKey>,
-    server_name: &ServerName<'_>,
-) -> bool {
+/// Returns whether [`build_device_client_config`] accepts any key from `server_name`. Such a
+/// connection must not pass through a proxy, which would choose the server.
+pub fn accepts_any_key(expected_key: Option<PublicKey>, server_name: &ServerName<'_>) -> bool {
     let is_loopback = match server_name {
         ServerName::IpAddress(address) => IpAddr::from(*address).is_loopback(),
         ServerName::DnsName(name) => name.as_ref().eq_ignore_ascii_case("localhost"),
         _ => false,
     };
-    key.is_some_and(|key| expected_key.map_or(is_loopback, |expected| key == expected))
+    is_loopback && expected_key.is_none()
+}
+
+pub(crate) fn is_trusted_key(
+    key: Option<PublicKey>,
+    expected_key: Option<PublicKey>,
+    server_name: &ServerName<'_>,
+) -> bool {
+    key.is_some() && (key == expected_key || accepts_any_key(expected_key, server_name))
 }
 
 pub(crate) fn verify_web_pki(

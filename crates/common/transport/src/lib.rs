@@ -16,7 +16,7 @@ mod socket;
 mod verifier;
 
 pub use arrival::{Arrival, ArrivalMonitor, MonitoredStream};
-pub use device::{build_device_client_config, build_device_server_config};
+pub use device::{accepts_any_key, build_device_client_config, build_device_server_config};
 pub use dialer::{ClientStream, DialError, DialPolicy, Dialer, is_private_address};
 pub use frame::{FrameCodec, FrameError};
 pub use identity::{Identity, PublicKey, get_peer_key};

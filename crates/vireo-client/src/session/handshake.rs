@@ -18,7 +18,9 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{WebSocketStream, client_async_with_config, tungstenite};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{LEADER_HEADER, RelayId, WAIT_FOR_LEADERSHIP_HEADER};
-use vireo_transport::{Arrival, ArrivalMonitor, MonitoredStream, build_device_client_config};
+use vireo_transport::{
+    Arrival, ArrivalMonitor, MonitoredStream, accepts_any_key, build_device_client_config,
+};
 
 use super::{RelayUrl, SessionOptions};
 
@@ -42,7 +44,9 @@ pub(super) async fn open_stream(
     stall_timeout: Duration,
 ) -> io::Result<(Stream, boot_time::Instant)> {
     let target = url.to_address();
-    let tunnel = options.proxy.select_tunnel(&target)?;
+    let server_name = ServerName::try_from(url.host_name().to_owned()).map_err(io::Error::other)?;
+    let is_authenticated = !accepts_any_key(url.relay.map(|relay| relay.0), &server_name);
+    let tunnel = options.proxy.select_tunnel(&target)?.filter(|_| is_authenticated);
     let address = tunnel.as_ref().map_or(target, |tunnel| tunnel.get_proxy_address());
     let connection = timeout(stall_timeout, connect_host(&address, options)).await;
     let connection = connection.unwrap_or_else(|_| Err(create_stall_error(stall_timeout)));
@@ -54,7 +58,6 @@ pub(super) async fn open_stream(
     if let Some(tunnel) = tunnel {
         run_step(arrivals, stall_timeout, Box::pin(tunnel.open(&mut stream))).await??;
     }
-    let server_name = ServerName::try_from(url.host_name().to_owned()).map_err(io::Error::other)?;
     let tls_handshake = TlsConnector::from(get_tls_config(url.relay)).connect(server_name, stream);
     let stream =
         run_step(arrivals, stall_timeout, tls_handshake).await?.map_err(explain_tls_error)?;
@@ -155,15 +158,21 @@ async fn connect_tcp(address: SocketAddr, options: &SessionOptions) -> io::Resul
 
 /// Shares one configuration for each relay, so that its connections resume TLS sessions.
 fn get_tls_config(relay: Option<RelayId>) -> Arc<ClientConfig> {
-    static CONFIGS: LazyLock<Cache<Option<RelayId>, Arc<ClientConfig>>> =
+    type CachedConfig = (Arc<ClientConfig>, boot_time::Instant);
+    static CONFIGS: LazyLock<Cache<Option<RelayId>, CachedConfig>> =
         LazyLock::new(|| Cache::new(MAX_CACHED_RELAYS));
-    CONFIGS.get(&relay).unwrap_or_else(|| {
-        let config = Arc::new(build_device_client_config(relay.map(|relay| relay.0)));
-        CONFIGS.insert(relay, config.clone());
-        config
-    })
+    if let Some((config, created_at)) = CONFIGS.get(&relay)
+        && created_at.elapsed() < MAX_RESUMPTION_PERIOD
+    {
+        return config;
+    }
+    let config = Arc::new(build_device_client_config(relay.map(|relay| relay.0)));
+    CONFIGS.insert(relay, (config.clone(), boot_time::Instant::now()));
+    config
 }
 
+/// Each resumption yields new tickets, so only this makes a client verify a certificate again.
+const MAX_RESUMPTION_PERIOD: Duration = Duration::from_hours(7 * 24);
 /// Maximum number of relays whose descriptor and TLS configuration are cached.
 pub(super) const MAX_CACHED_RELAYS: usize = 4096;
 const READ_BUFFER_BYTES: usize = 8 * 1024;

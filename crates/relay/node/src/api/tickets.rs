@@ -2,6 +2,8 @@
 //!
 //! A resumed TLS 1.3 session still exchanges ephemeral keys, so a ticket key decrypts no recorded
 //! traffic. The keys are random, so a deleted one cannot be derived again.
+//!
+//! Whoever has a ticket key can impersonate the relay, so a new certificate replaces all keys.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -11,15 +13,42 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use rustls::server::ProducesTickets;
+use rustls::server::{ClientHello, ProducesTickets, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use serde::{Deserialize, Serialize};
 use vireo_protocol::{Timestamp, decode, encode};
 
 pub(crate) struct TicketKeys {
     path: PathBuf,
+    state: RwLock<KeyFile>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct KeyFile {
     /// By the index of their rotation interval since the Unix epoch. The last one encrypts.
-    keys: RwLock<BTreeMap<u64, [u8; 32]>>,
+    keys: BTreeMap<u64, [u8; 32]>,
+    /// The DER encoding of the certificate that the keys are used with.
+    certificate: Vec<u8>,
+}
+
+/// Tells `keys` the certificate of each handshake, which rustls selects before it reads a ticket.
+#[derive(Debug)]
+pub(crate) struct TicketKeyResolver {
+    pub(crate) resolver: Arc<dyn ResolvesServerCert>,
+    pub(crate) keys: Arc<TicketKeys>,
+}
+
+impl ResolvesServerCert for TicketKeyResolver {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let is_acme_challenge = rustls_acme::is_tls_alpn_challenge(&hello);
+        let certificate = self.resolver.resolve(hello)?;
+        if !is_acme_challenge {
+            self.keys.set_certificate(certificate.cert.first()?, Timestamp::now());
+        }
+        Some(certificate)
+    }
 }
 
 impl TicketKeys {
@@ -27,8 +56,8 @@ impl TicketKeys {
     pub(crate) fn load(data_directory: &Path, now: Timestamp) -> Self {
         let path = data_directory.join(FILE_NAME);
         let stored = std::fs::read(&path).ok().and_then(|bytes| decode(&bytes).ok());
-        let keys = Self { path, keys: RwLock::new(stored.unwrap_or_default()) };
-        keys.rotate_keys(now);
+        let keys = Self { path, state: RwLock::new(stored.unwrap_or_default()) };
+        keys.rotate_keys(None, now);
         keys
     }
 
@@ -36,21 +65,32 @@ impl TicketKeys {
         loop {
             tokio::time::sleep(ROTATION_CHECK_INTERVAL).await;
             let keys = self.clone();
-            let _ = tokio::task::spawn_blocking(move || keys.rotate_keys(Timestamp::now())).await;
+            let rotate = move || keys.rotate_keys(None, Timestamp::now());
+            let _ = tokio::task::spawn_blocking(rotate).await;
         }
     }
 
-    fn rotate_keys(&self, now: Timestamp) {
+    fn set_certificate(&self, certificate: &[u8], now: Timestamp) {
+        if self.state.read().certificate != certificate {
+            self.rotate_keys(Some(certificate), now);
+        }
+    }
+
+    fn rotate_keys(&self, certificate: Option<&[u8]>, now: Timestamp) {
         let current_index = now.0 / ROTATION_INTERVAL.as_millis() as u64;
         let valid_indexes = current_index.saturating_sub(RETIRED_KEY_COUNT)..=current_index;
-        let mut keys = self.keys.read().clone();
-        keys.retain(|index, _| valid_indexes.contains(index));
-        keys.entry(current_index).or_insert_with(rand::random);
-        if keys != *self.keys.read() {
-            if let Err(error) = self.write_file(&encode(&keys)) {
+        let current = self.state.upgradable_read();
+        let mut next = match certificate.filter(|certificate| *certificate != current.certificate) {
+            Some(certificate) => KeyFile { keys: BTreeMap::new(), certificate: certificate.into() },
+            None => current.clone(),
+        };
+        next.keys.retain(|index, _| valid_indexes.contains(index));
+        next.keys.entry(current_index).or_insert_with(rand::random);
+        if next != *current {
+            if let Err(error) = self.write_file(&encode(&next)) {
                 tracing::warn!(%error, path = ?self.path, "cannot store the TLS ticket keys");
             }
-            *self.keys.write() = keys;
+            *RwLockUpgradableReadGuard::upgrade(current) = next;
         }
     }
 
@@ -72,7 +112,7 @@ impl ProducesTickets for TicketKeys {
     }
 
     fn encrypt(&self, plaintext: &[u8]) -> Option<Vec<u8>> {
-        let cipher = create_cipher(self.keys.read().last_key_value()?.1);
+        let cipher = create_cipher(self.state.read().keys.last_key_value()?.1);
         let (nonce_bytes, mut ticket) = (rand::random(), plaintext.to_vec());
         let nonce = Nonce::assume_unique_for_key(nonce_bytes);
         cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut ticket).ok()?;
@@ -82,7 +122,7 @@ impl ProducesTickets for TicketKeys {
 
     fn decrypt(&self, ticket: &[u8]) -> Option<Vec<u8>> {
         let (ciphertext, nonce_bytes) = ticket.split_last_chunk::<NONCE_LEN>()?;
-        self.keys.read().values().rev().find_map(|key| {
+        self.state.read().keys.values().rev().find_map(|key| {
             let (nonce, mut bytes) =
                 (Nonce::assume_unique_for_key(*nonce_bytes), ciphertext.to_vec());
             Some(create_cipher(key).open_in_place(nonce, Aad::empty(), &mut bytes).ok()?.to_vec())
@@ -119,6 +159,21 @@ mod tests {
         for (day, is_valid) in [(10, true), (12, true), (13, false), (10, false)] {
             assert_eq!(load(day).decrypt(&ticket), is_valid.then(|| b"session".to_vec()), "{day}");
         }
+    }
+
+    #[test]
+    fn only_another_certificate_replaces_the_keys() {
+        let directory = tempfile::tempdir().unwrap();
+        let load = |certificate: &str| {
+            let keys = TicketKeys::load(directory.path(), Timestamp(0));
+            keys.set_certificate(certificate.as_bytes(), Timestamp(0));
+            keys
+        };
+        let first_keys = load("first");
+        let ticket = first_keys.encrypt(b"session").unwrap();
+        assert!(load("first").decrypt(&ticket).is_some());
+        assert_eq!(first_keys.decrypt(&load("second").encrypt(b"session").unwrap()), None);
+        assert_eq!((load("second").decrypt(&ticket), load("first").decrypt(&ticket)), (None, None));
     }
 
     #[test]

@@ -20,7 +20,7 @@ use vireo_transport::{Identity, build_device_client_config, build_device_server_
 
 use crate::api::ServerOptions;
 use crate::api::config::{AcmeConfig, CertificateFiles, TlsConfig};
-use crate::api::tickets::TicketKeys;
+use crate::api::tickets::{TicketKeyResolver, TicketKeys};
 
 /// Returns `None` behind a reverse proxy. The renewal and rotation tasks are added to `tasks`.
 pub(crate) fn build_server_config(
@@ -42,10 +42,11 @@ pub(crate) fn build_server_config(
             start_acme_client(acme, &config.url, tasks)?
         }
     };
-    let mut server_config = build_device_server_config(resolver);
-    server_config.alpn_protocols = alpn_protocols;
     let ticket_keys = Arc::new(TicketKeys::load(data_directory, Timestamp::now()));
     tasks.spawn(ticket_keys.clone().rotate_periodically());
+    let resolver = Arc::new(TicketKeyResolver { resolver, keys: ticket_keys.clone() });
+    let mut server_config = build_device_server_config(resolver);
+    server_config.alpn_protocols = alpn_protocols;
     server_config.ticketer = ticket_keys;
     // A client uses a ticket once, also in an attempt that fails.
     server_config.send_tls13_tickets = 2;
