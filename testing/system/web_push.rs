@@ -45,6 +45,10 @@ impl PushService {
         }
     }
 
+    pub fn has_wake_ups(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
     pub fn discard_wake_ups(&mut self) {
         while self.requests.try_recv().is_ok() {}
     }

@@ -40,7 +40,8 @@ pub enum EntryKind {
         /// The cause.
         reason: ExpiryReason,
     },
-    /// A message from this account was transmitted to a home that was then lost.
+    /// A message from this account may or may not have been delivered: a home was lost, or has
+    /// dropped the outcome.
     Unknown {
         /// The message's recipient.
         recipient: AccountId,
@@ -78,7 +79,7 @@ pub enum EntryKind {
         key: MessageKey,
         /// Its id in the sending device's outbox; `None` if a recovery has lost the first report.
         outbox_id: Option<u64>,
-        /// The refusal. With `key_too_old`, an earlier attempt may have been delivered.
+        /// The refusal.
         reason: ErrorCode,
     },
     /// A device of `recipient` cannot read a delivered message, and no resend follows. Both
@@ -102,6 +103,14 @@ pub enum EntryKind {
         added: Vec<DeviceId>,
         /// The devices that were revoked or replaced.
         removed: Vec<DeviceId>,
+    },
+    /// This device's conversations may lack messages that `device` of this account has sent: this
+    /// profile was restored from a backup, or the home had no space for the copies.
+    SentMessagesMissing {
+        /// The sending device, which may be this one.
+        device: DeviceId,
+        /// The key of the first missing copy, whose timestamp locates the gap.
+        key: MessageKey,
     },
 }
 
@@ -143,7 +152,7 @@ pub enum SentStatus {
     Delivered,
     /// The message will never be delivered.
     Expired(ExpiryReason),
-    /// The outcome was lost with a relay, or the home dropped it before this device asked.
+    /// The outcome was lost with a relay, or the home dropped it and the timeline does not imply it.
     Unknown,
     /// The home refused the message.
     Refused(ErrorCode),

@@ -9,21 +9,21 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
-use vireo_protocol::{AccountId, ErrorCode, MessageKey, MessageStatus};
+use vireo_protocol::{AccountId, Cursor, ErrorCode, MessageKey, MessageStatus};
 use vireo_reliability::Backoff;
 
 use crate::client::Context;
-use crate::profile::sent::list_pending_messages;
-use crate::{Client, Error, Result};
+use crate::profile::sent::{list_pending_messages, load_status, qualify_failure};
+use crate::{Client, Error, Result, SentStatus};
 
 impl Client {
     /// Asks the home for the status of a saved message.
     pub async fn get_status(&self, key: MessageKey) -> Result<MessageStatus> {
         let status = self.context.session.get_status(key).await?;
         if status.is_resolved() {
-            self.context.outcomes.queue_for_storage(key, Some(status));
+            self.context.outcomes.queue_for_storage(key, Outcome::Known(status));
         }
-        Ok(status)
+        self.qualify_expiry(key, status).await
     }
 
     /// Asks the home for the outcomes that the profile lacks, and stores them. Also checks whether
@@ -45,7 +45,12 @@ impl Client {
                 sleep(delay).await;
             }
             loop {
-                let status = self.get_status(key).await?;
+                let status = match self.get_status(key).await {
+                    Err(error) if error.is_refusal(ErrorCode::KeyTooOld) => {
+                        self.load_outcome(key).await?.ok_or(error)?
+                    }
+                    result => result?,
+                };
                 if status.is_resolved() {
                     return Ok(status);
                 }
@@ -55,9 +60,36 @@ impl Client {
         };
         tokio::select! {
             biased;
-            Some(status) = self.context.outcomes.wait_for_push(key) => Ok(status),
+            Some(status) = self.context.outcomes.wait_for_push(key) => {
+                self.qualify_expiry(key, status).await
+            }
             result = poll => result,
         }
+    }
+
+    /// Returns `Unknown` for an expiry if an earlier attempt may have delivered the message.
+    async fn qualify_expiry(
+        &self,
+        key: MessageKey,
+        status: MessageStatus,
+    ) -> Result<MessageStatus> {
+        let qualify = move |database: &_| qualify_failure(database, key, status.into());
+        let is_indefinite = matches!(status, MessageStatus::Expired(_))
+            && self.context.profile.read(qualify).await? == SentStatus::Unknown;
+        Ok(if is_indefinite { MessageStatus::Unknown } else { status })
+    }
+
+    /// Returns the definite outcome that the profile has for `key`.
+    async fn load_outcome(&self, key: MessageKey) -> Result<Option<MessageStatus>> {
+        self.context.poll_outcomes().await?;
+        self.enqueue(Vec::new()).await?;
+        Ok(match self.context.profile.read(move |database| load_status(database, key)).await? {
+            Some(SentStatus::Delivered | SentStatus::Unreadable(_)) => {
+                Some(MessageStatus::Delivered)
+            }
+            Some(SentStatus::Expired(reason)) => Some(MessageStatus::Expired(reason)),
+            _ => None,
+        })
     }
 }
 
@@ -67,7 +99,7 @@ impl Context {
         mut resolutions: mpsc::Receiver<(MessageKey, MessageStatus)>,
     ) {
         while let Some((key, status)) = resolutions.recv().await {
-            self.outcomes.queue_for_storage(key, Some(status));
+            self.outcomes.queue_for_storage(key, Outcome::Known(status));
             let mut waiters = self.outcomes.waiters.lock();
             match waiters.remove(&key) {
                 Some(waiter) => drop(waiter.send(status)),
@@ -96,7 +128,7 @@ impl Context {
         }
     }
 
-    /// Passes the outcomes of this device's pending messages to the outbox, which stores them.
+    /// Passes the outcomes of the account's pending messages to the outbox, which stores them.
     pub async fn poll_outcomes(&self) -> Result<()> {
         let mut after = (AccountId([0; 32]), MessageKey::MIN);
         loop {
@@ -106,34 +138,47 @@ impl Context {
                 return Ok(());
             }
             let results = join_all(page.iter().map(|(_, key)| self.session.get_status(*key))).await;
+            let mut dropped_keys = Vec::new();
             for ((recipient, key), result) in page.into_iter().zip(results) {
                 after = (recipient, key);
                 match result {
                     Ok(status) if status.is_resolved() => {
-                        self.outcomes.queue_for_storage(key, Some(status))
+                        self.outcomes.queue_for_storage(key, Outcome::Known(status))
                     }
                     // The messages of a flow are resolved in order.
                     Ok(_) => after = (recipient, MessageKey::MAX),
-                    Err(error) if error.is_refusal(ErrorCode::KeyTooOld) => {
-                        self.outcomes.queue_for_storage(key, None)
-                    }
+                    Err(error) if error.is_refusal(ErrorCode::KeyTooOld) => dropped_keys.push(key),
                     // A former home saved it.
                     Err(error) if error.is_refusal(ErrorCode::NotFound) => {
-                        self.outcomes.queue_for_storage(key, Some(MessageStatus::Unknown))
+                        self.outcomes.queue_for_storage(key, Outcome::Known(MessageStatus::Unknown))
                     }
                     Err(error) => return Err(error),
+                }
+            }
+            if !dropped_keys.is_empty() {
+                let info = self.session.get_account().await?;
+                let timeline_end =
+                    Cursor { incarnation: info.route.incarnation, position: info.last_position };
+                for key in dropped_keys {
+                    self.outcomes.queue_for_storage(key, Outcome::Dropped { timeline_end });
                 }
             }
         }
     }
 }
 
-/// A message's final status; `None` if the home no longer knows it.
-pub(crate) type Outcome = (MessageKey, Option<MessageStatus>);
+/// What the home says about a message that is no longer pending.
+pub(crate) enum Outcome {
+    Known(MessageStatus),
+    /// The home has dropped the status. An entry for a failure is not after `timeline_end`.
+    Dropped {
+        timeline_end: Cursor,
+    },
+}
 
 pub(crate) struct Outcomes {
     /// Emptied by each transaction of the outbox.
-    unstored: Mutex<Vec<Outcome>>,
+    unstored: Mutex<Vec<(MessageKey, Outcome)>>,
     recent: Cache<MessageKey, MessageStatus>,
     /// One entry for each key that a caller waits for.
     waiters: Mutex<HashMap<MessageKey, watch::Sender<MessageStatus>>>,
@@ -148,15 +193,15 @@ impl Outcomes {
         }
     }
 
-    pub fn take_unstored(&self) -> Vec<Outcome> {
+    pub fn take_unstored(&self) -> Vec<(MessageKey, Outcome)> {
         std::mem::take(&mut self.unstored.lock())
     }
 
     /// An outcome over the limit is fetched again by a later poll.
-    fn queue_for_storage(&self, key: MessageKey, status: Option<MessageStatus>) {
+    fn queue_for_storage(&self, key: MessageKey, outcome: Outcome) {
         let mut unstored = self.unstored.lock();
         if unstored.len() < MAX_RECENT_OUTCOMES {
-            unstored.push((key, status));
+            unstored.push((key, outcome));
         }
     }
 

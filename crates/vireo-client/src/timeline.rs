@@ -93,6 +93,9 @@ impl Client {
     }
 
     /// Deletes the stored entries up to `through` permanently, and returns their number.
+    ///
+    /// Also deletes the messages that were sent before that entry arrived. A cursor beyond the last
+    /// stored entry deletes all sent messages.
     pub async fn delete_history(&self, through: Cursor) -> Result<usize> {
         self.context.profile.erase(move |database| delete_entries(database, through)).await
     }

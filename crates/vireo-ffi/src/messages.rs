@@ -56,6 +56,9 @@ pub(crate) struct ConversationMessage {
     reason: Option<ExpiryReason>,
     /// The cause of the status `Refused` or `Unreadable`.
     detail: Option<String>,
+    /// Set while the message is queued in the outbox. Its `key` is then provisional.
+    #[uniffi(default = None)]
+    outbox_id: Option<u64>,
 }
 
 impl From<client::ConversationMessage> for ConversationMessage {
@@ -79,6 +82,7 @@ impl From<client::ConversationMessage> for ConversationMessage {
             }
         });
         Self {
+            outbox_id: message.get_outbox_id(),
             sender: message.sender.to_string(),
             device: message.device.to_string(),
             key: message.key.to_string(),

@@ -133,6 +133,7 @@ pub(crate) enum EntryKind {
     RepairFailed,
     Control,
     DevicesChanged,
+    SentMessagesMissing,
 }
 
 /// One position of the timeline.
@@ -147,7 +148,7 @@ pub(crate) struct Entry {
     message: Option<Message>,
     /// The message from this account, for the kinds `Expired` and `Unknown`.
     outcome: Option<Outcome>,
-    /// That message's recipient, the linked device, why a message is unreadable or failed, or the first
+    /// That message's recipient, the linked or sending device, why a message is unreadable or failed, or the first
     /// dropped position.
     detail: Option<String>,
     /// The sender of the message that the entry concerns. It is unverified for `Unreadable`.
@@ -186,6 +187,7 @@ impl From<client::Entry> for Entry {
             client::EntryKind::RepairFailed { sender, recipient, key, .. } => {
                 (Some(sender), Some(recipient), Some(key))
             }
+            client::EntryKind::SentMessagesMissing { key, .. } => (None, None, Some(key)),
             _ => (None, None, None),
         };
         let (mut added_devices, mut removed_devices) = (Vec::new(), Vec::new());
@@ -223,6 +225,9 @@ impl From<client::Entry> for Entry {
             client::EntryKind::DevicesChanged { added, removed } => {
                 (added_devices, removed_devices) = (added, removed);
                 (EntryKind::DevicesChanged, None)
+            }
+            client::EntryKind::SentMessagesMissing { device, .. } => {
+                (EntryKind::SentMessagesMissing, Some(device.to_string()))
             }
             client::EntryKind::Control => (EntryKind::Control, None),
         };

@@ -1,14 +1,33 @@
 //! Each device shows the sent and the received messages of a conversation.
 
+use axum::http::StatusCode;
 use serde_json::json;
-use vireo_client::{AccountId, Client, ExpiryReason, SentStatus};
+use vireo_client::{AccountId, Client, DeviceId, Draft, EntryKind, ExpiryReason, SentStatus};
+use vireo_faults::Fault;
 
 use super::devices::link_device;
 use super::repair::start_conversation;
-use super::{read_texts, send_text};
+use super::{read_entries, read_texts, send_text};
 use crate::support::{TestFederation, wait_until};
+use crate::web_push::PushService;
 
 const DELIVERED: Option<SentStatus> = Some(SentStatus::Delivered);
+
+/// Returns the stored conversation with `contact`, oldest first, reading one page for each message.
+pub(super) async fn list_texts(client: &Client, contact: AccountId) -> Vec<String> {
+    let (mut texts, mut before) = (Vec::new(), None);
+    while let Some(message) = client.read_conversation(contact, before, 1).await.unwrap().pop() {
+        before = Some(message.key);
+        texts.insert(0, String::from_utf8(message.content.into()).unwrap());
+    }
+    texts
+}
+
+/// Counts the entries that report missing messages of `sender`.
+async fn count_gaps(client: &Client, sender: DeviceId) -> usize {
+    let is_gap = |kind: &EntryKind| matches!(kind, EntryKind::SentMessagesMissing { device, .. } if *device == sender);
+    read_entries(client).await.into_iter().filter(is_gap).count()
+}
 
 /// Waits until the newest messages with `contact` are `expected`, reading them one page each.
 async fn wait_for_newest(
@@ -18,6 +37,7 @@ async fn wait_for_newest(
 ) {
     wait_until(async || {
         client.synchronize().await.unwrap();
+        client.refresh_outcomes().await.unwrap();
         let mut before = None;
         for (text, status) in expected {
             match &client.read_conversation(contact, before, 1).await.unwrap()[..] {
@@ -77,4 +97,138 @@ async fn restored_device_gets_the_copies_that_it_cannot_decrypt() {
     drop(laptop);
     let laptop = federation.open_client("laptop backup").await;
     wait_for_newest(&laptop, bob.account(), &[("second", DELIVERED)]).await;
+}
+
+#[tokio::test]
+async fn answer_follows_its_question_although_the_clock_of_one_home_is_fast() {
+    let federation = TestFederation::start(2).await;
+    let _offset = federation.inject_relay_fault(Fault::ClockOffset { offset_ms: 240_000 }, 0).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let texts = ["question 1", "answer 1", "question 2", "answer 2"];
+    let directions = [(&alice, &bob), (&bob, &alice)].into_iter().cycle();
+    for (text, (sender, recipient)) in texts.into_iter().zip(directions) {
+        send_text(sender, recipient.account(), text).await;
+        recipient.synchronize().await.unwrap();
+    }
+    assert_eq!(list_texts(&alice, bob.account()).await[2..], texts);
+    assert_eq!(list_texts(&bob, alice.account()).await[2..], texts);
+}
+
+#[tokio::test]
+async fn messages_that_were_enqueued_offline_are_listed_as_pending() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    drop(alice);
+    let alice = federation.open_client("alice").await;
+    let drafts = ["first", "second"].map(|text| Draft::new(bob.account(), text));
+    alice.enqueue(drafts.into()).await.unwrap();
+    let expected = ["before", "before", "first", "second"];
+    assert_eq!(list_texts(&alice, bob.account()).await, expected);
+    let page = alice.read_conversation(bob.account(), None, 2).await.unwrap();
+    assert!(page.iter().all(|message| message.status == Some(SentStatus::Pending)));
+    federation.remove_fault(outage).await.unwrap();
+    wait_for_newest(&alice, bob.account(), &[("second", DELIVERED)]).await;
+    assert_eq!(list_texts(&alice, bob.account()).await, expected);
+}
+
+#[tokio::test]
+async fn each_device_learns_the_outcome_alone_also_after_the_home_has_dropped_it() {
+    let window = std::time::Duration::from_secs(8);
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.delivery_window = window;
+        spec.cluster.disable_mirrors();
+    })
+    .await;
+    let (phone, bob) = start_conversation(&federation).await;
+    let laptop = link_device(&federation, &phone, "laptop", false).await;
+    drop(link_device(&federation, &phone, "tablet", false).await);
+    let pause = federation.inject_relay_fault(Fault::ProcessPause, 1).await;
+    let key = phone.send(Draft::new(bob.account(), "text")).await.unwrap().key;
+    wait_for_newest(&laptop, bob.account(), &[("text", Some(SentStatus::Pending))]).await;
+    drop(phone);
+    federation.remove_fault(pause).await.unwrap();
+    wait_for_newest(&laptop, bob.account(), &[("text", DELIVERED)]).await;
+
+    let session = federation.start_device_session("laptop");
+    wait_until(async || session.get_status(key).await.is_err()).await;
+    for name in ["tablet", "alice"] {
+        let device = federation.open_client(name).await;
+        wait_for_newest(&device, bob.account(), &[("text", DELIVERED)]).await;
+    }
+}
+
+#[tokio::test]
+async fn successful_repeat_by_a_restored_device_replaces_the_failure_on_the_others() {
+    let federation = TestFederation::start(2).await;
+    let (phone, bob) = start_conversation(&federation).await;
+    let laptop = link_device(&federation, &phone, "laptop", false).await;
+    federation.back_up_profile("alice", "backup");
+    let draft = Draft::new(bob.account(), "text").with_key("key");
+    bob.set_blocked(phone.account(), true).await.unwrap();
+    phone.send(draft.clone()).await.unwrap();
+    let blocked = Some(SentStatus::Expired(ExpiryReason::SenderBlocked));
+    wait_for_newest(&laptop, bob.account(), &[("text", blocked)]).await;
+    bob.set_blocked(phone.account(), false).await.unwrap();
+    drop(phone);
+
+    let phone = federation.open_client("backup").await;
+    phone.send(draft).await.unwrap();
+    for device in [&phone, &laptop] {
+        wait_for_newest(device, bob.account(), &[("text", DELIVERED)]).await;
+    }
+    assert!(count_gaps(&phone, phone.device()).await > 0);
+    assert_eq!(count_gaps(&laptop, phone.device()).await, 0);
+}
+
+#[tokio::test]
+async fn copy_of_a_sent_message_wakes_no_device_and_a_note_to_self_does() {
+    let federation = TestFederation::start(1).await;
+    let phone = federation.create_client("alice", 0).await;
+    let bob = federation.create_client("bob", 0).await;
+    let laptop = link_device(&federation, &phone, "laptop", false).await;
+    let subscribe = async |client: &Client| {
+        let service = PushService::listen(StatusCode::CREATED).await;
+        client.set_push_subscription(Some(service.to_subscription())).await.unwrap();
+        service
+    };
+    let mut service = subscribe(&phone).await;
+    send_text(&phone, bob.account(), "from the phone").await;
+    wait_for_newest(&laptop, bob.account(), &[("from the phone", DELIVERED)]).await;
+    // A wake-up for the copies would precede this one.
+    let mut control_service = subscribe(&bob).await;
+    send_text(&bob, bob.account(), "note").await;
+    control_service.receive_wake_up().await;
+    assert!(!service.has_wake_ups());
+    send_text(&bob, phone.account(), "reply").await;
+    service.receive_wake_up().await;
+}
+
+#[tokio::test]
+async fn unread_copies_block_neither_sending_nor_receiving() {
+    let federation = TestFederation::start_with(1, |spec| {
+        spec.cluster.relays[0].config_overrides = toml::toml! {
+            [limits]
+            max_timeline_bytes = 3_000_000
+            max_outbox_bytes = 500_000
+        };
+    })
+    .await;
+    let notifier = federation.create_client("alice", 0).await;
+    let bob = federation.create_client("bob", 0).await;
+    drop(link_device(&federation, &notifier, "laptop", false).await);
+    drop(notifier);
+    let notifier = federation.open_client("alice").await;
+    for _ in 0..20 {
+        send_text(&notifier, bob.account(), &"x".repeat(240_000)).await;
+        bob.synchronize().await.unwrap();
+    }
+    notifier.clone().close().await.unwrap();
+    send_text(&bob, notifier.account(), "reply").await;
+
+    let laptop = federation.open_client("laptop").await;
+    // The reply may separate the last copy from the others.
+    assert!((1..=2).contains(&count_gaps(&laptop, notifier.device()).await));
+    send_text(&notifier, bob.account(), "copied").await;
+    wait_for_newest(&laptop, bob.account(), &[("copied", DELIVERED)]).await;
 }

@@ -2,10 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::Duration;
 
-use vireo_client::Draft;
+use rustix::fs::inotify;
+use vireo_client::{Cursor, Draft};
 
-use crate::support::{TestFederation, apply_timeout};
+use super::conversation::list_texts;
+use super::repair::start_conversation;
+use super::send_text;
+use crate::support::{BINARY, TestFederation, apply_timeout, wait_until};
 
 const MARKER: &str = "secret#";
 
@@ -54,4 +59,68 @@ async fn deleted_history_leaves_no_sent_or_received_plaintext_and_the_profile_sh
             );
         }
     }
+}
+
+#[tokio::test]
+async fn deletion_keeps_the_messages_sent_after_the_entry_whether_or_not_it_was_read_by_then() {
+    let federation = TestFederation::start(1).await;
+    let bob = federation.create_client("bob", 0).await;
+    let started_at = std::time::Instant::now();
+    let alice = federation.create_client("alice", 0).await;
+    // An upper bound of the error in the client's reading of the home's clock.
+    let clock_error = started_at.elapsed() + Duration::from_millis(5);
+    for (received, sent, is_read) in [("1", "2", true), ("3", "4", false), ("5", "6", false)] {
+        send_text(&bob, alice.account(), received).await;
+        if is_read {
+            alice.synchronize().await.unwrap();
+        } else {
+            tokio::time::sleep(clock_error).await;
+        }
+        send_text(&alice, bob.account(), sent).await;
+    }
+    alice.synchronize().await.unwrap();
+    for (position, expected) in [(1, "23456"), (2, "456"), (3, "6"), (3, "6"), (u64::MAX, "")] {
+        alice.delete_history(Cursor { incarnation: 1, position }).await.unwrap();
+        assert_eq!(list_texts(&alice, bob.account()).await.concat(), expected);
+    }
+}
+
+#[tokio::test]
+async fn deletion_that_waits_for_a_reader_does_not_block_sending() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let path = federation.get_profile_path("alice").join("profile.sqlite");
+    let reader = rusqlite::Connection::open(path).unwrap();
+    reader.execute_batch("BEGIN").unwrap();
+    reader.query_row("SELECT count(*) FROM history", [], |_| Ok(())).unwrap();
+    let cursor = alice.get_history_cursor().await.unwrap();
+    let send = async {
+        wait_until(async || alice.read_history(None).await.unwrap().is_empty()).await;
+        send_text(&alice, bob.account(), "first").await;
+        send_text(&alice, bob.account(), "second").await;
+        reader.execute_batch("COMMIT").unwrap();
+    };
+    tokio::join!(alice.delete_history(cursor), send).0.unwrap();
+}
+
+#[tokio::test]
+async fn migration_of_a_large_profile_creates_no_file_outside_it() {
+    let (profile, temporary) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let path = profile.path().join("profile.sqlite");
+    let fixture =
+        include_bytes!("../../../crates/vireo-client/tests/fixtures/profile-2/profile.sqlite");
+    std::fs::write(&path, fixture).unwrap();
+    let sql = "INSERT INTO properties VALUES ('padding', randomblob(8000000))";
+    rusqlite::Connection::open(&path).unwrap().execute(sql, []).unwrap();
+    // SQLite's temporary files have no name.
+    let events = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&events, temporary.path(), inotify::WatchFlags::MODIFY).unwrap();
+    let mut command = tokio::process::Command::new(BINARY);
+    command.env("VIREO_PROFILE", profile.path()).env("SQLITE_TMPDIR", temporary.path());
+    // An unusable proxy prevents connections to the addresses in the fixture.
+    command.envs([("HTTPS_PROXY", "ftp://none.test"), ("NO_PROXY", "none.test")]);
+    let output = apply_timeout(command.args(["contact", "list"]).output()).await.unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("self"), "{output:?}");
+    assert_eq!(rustix::io::ioctl_fionread(&events), Ok(0), "a temporary file was written");
+    assert!(scan_profile(profile.path()).0 < 9_000_000, "a copy of the database remains");
 }

@@ -1,6 +1,6 @@
 //! A delivered message that is lost with the recipient's home or device is sent again or reported.
 
-use vireo_client::{Client, Draft, EntryKind, MessageKey, MessageStatus, RepairFailure};
+use vireo_client::{Client, Cursor, Draft, EntryKind, MessageKey, MessageStatus, RepairFailure};
 
 use super::repair::{
     list_unreadable_keys, send_unreadable_text, start_conversation, wait_for_repair_failure,
@@ -62,7 +62,8 @@ async fn lost_message_that_the_sender_has_deleted_is_reported_to_both() {
         tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
     let key = deliver_text(&alice, &bob, "lost").await;
     alice.refresh_outcomes().await.unwrap();
-    alice.delete_history(alice.synchronize().await.unwrap()).await.unwrap();
+    let end = alice.synchronize().await.unwrap();
+    alice.delete_history(Cursor { position: end.position + 1, ..end }).await.unwrap();
     apply_timeout(bob.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
     // The message carries the new device list.
     send_text(&bob, alice.account(), "recovered").await;

@@ -2,7 +2,7 @@
 
 use futures_util::{StreamExt, stream};
 use serde_json::json;
-use vireo_client::{AccountId, Client, Draft, EntryKind, Error, ErrorCode, MAX_CONTENT_BYTES};
+use vireo_client::{AccountId, Client, Draft, EntryKind, Error, MAX_CONTENT_BYTES};
 use vireo_faults::{ActiveFault, Fault};
 
 use super::repair::{start_conversation, wait_for_texts};
@@ -50,7 +50,7 @@ async fn recovery_sends_the_unsaved_messages_and_reports_the_saved_one() {
 }
 
 #[tokio::test]
-async fn message_with_a_key_that_is_too_old_becomes_an_entry() {
+async fn message_with_a_key_that_is_too_old_is_reported_as_unknown() {
     let federation =
         TestFederation::start_with(2, |spec| spec.cluster.delivery_window = SHORT_PERIOD).await;
     let (alice, bob) = start_conversation(&federation).await;
@@ -66,8 +66,8 @@ async fn message_with_a_key_that_is_too_old_becomes_an_entry() {
     wait_until(async || other.get_status(key).await.is_err()).await;
 
     let alice = federation.open_client("alice").await;
-    let (key, outbox_id) = (listed.key.unwrap(), Some(listed.id));
-    let report = EntryKind::SendFailed { recipient, key, outbox_id, reason: ErrorCode::KeyTooOld };
+    // The home cannot tell whether it has saved and delivered the message before.
+    let report = EntryKind::Unknown { recipient, key: listed.key.unwrap() };
     wait_until(async || read_entries(&alice).await.contains(&report)).await;
 }
 

@@ -34,6 +34,14 @@ pub struct Message {
 }
 
 impl Message {
+    /// Returns whether this holds copies of sent messages for the sender's other devices: it is
+    /// addressed to its sender, and its ciphertext starts with the byte 3 and that account's id.
+    pub fn is_sent_copy(&self) -> bool {
+        let FlowId { sender, recipient, .. } = self.flow;
+        sender == recipient
+            && matches!(&self.ciphertext[..], [3, rest @ ..] if rest.starts_with(&sender.0))
+    }
+
     /// Returns the content digest, which is the message's leaf in a Merkle tree.
     pub fn compute_digest(&self) -> Digest {
         let FlowId { sender, device, recipient } = self.flow;

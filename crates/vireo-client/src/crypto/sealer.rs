@@ -131,6 +131,11 @@ impl<'a> Sealer<'a> {
             .map(|stored| stored.key))
     }
 
+    /// Makes all further keys exceed `key`.
+    pub fn raise_last_key(&mut self, key: MessageKey) {
+        self.last_key = self.last_key.max(key);
+    }
+
     /// Assigns the next key and encrypts `content` for those of `devices` with a selected session.
     /// A notice stays unencrypted.
     pub fn encrypt_row(

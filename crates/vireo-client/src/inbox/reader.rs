@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use rusqlite::Connection;
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{Cursor, Event, InvalidSignature, Message, MessageKey, Timestamp, decode};
 
 use super::flows::IncomingFlows;
@@ -11,7 +12,7 @@ use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
 use crate::devices::compute_incarnation;
 use crate::profile::history::load_cursor;
-use crate::profile::outbox::queue_notice;
+use crate::profile::outbox::{JOB_RETENTION, find_job, queue_notice};
 use crate::profile::scan_cursor::load_scanned_cursor;
 use crate::profile::sent::{SentRecord, store_copied_record};
 use crate::repair::Repairs;
@@ -121,7 +122,7 @@ impl<'a> EntryReader<'a> {
             Purpose::Notice => self.open_notice(peer, &payload),
             Purpose::Copies => {
                 let content = self.opener.decrypt_content(message, &payload, identity_key);
-                self.open_copies(peer, message.key, content)
+                self.open_copies(peer, message.key, &payload, content)
             }
             Purpose::Message => {
                 match (self.opener.decrypt_content(message, &payload, identity_key), header) {
@@ -246,20 +247,33 @@ impl<'a> EntryReader<'a> {
         &self,
         Peer { account, device }: Peer,
         key: MessageKey,
+        payload: &Payload,
         content: Result<Bytes, OpenError>,
     ) -> Result<EntryKind, OpenError> {
-        match content {
+        let is_missing = match content {
             Err(error @ OpenError::Profile(_)) => return Err(error),
-            _ if device == self.recipient.device => {}
+            // A restored profile does not know the copies that it has sent since the backup.
+            _ if device == self.recipient.device => {
+                self.to_repairs().now < key.timestamp() + (JOB_RETENTION - MAX_CLOCK_SKEW)
+                    && find_job(self.database, key)?.is_none()
+            }
             Ok(content) => {
                 for record in
                     decode::<Vec<SentRecord>>(&content).map_err(create_unreadable_error)?
                 {
                     store_copied_record(self.database, &record, device, self.cursor)?;
                 }
+                false
             }
-            Err(_) => queue_notice(self.database, account, Notice::CopyRequest { device, key })?,
-        }
-        Ok(EntryKind::Control)
+            Err(_) => {
+                queue_notice(self.database, account, Notice::CopyRequest { device, key })?;
+                payload.wrapped_keys.iter().any(|wrapped| wrapped.device == self.recipient.device)
+            }
+        };
+        Ok(if is_missing {
+            EntryKind::SentMessagesMissing { device, key }
+        } else {
+            EntryKind::Control
+        })
     }
 }

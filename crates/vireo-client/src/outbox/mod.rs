@@ -4,6 +4,7 @@
 //! idempotent, so the order holds with no lock between processes.
 
 mod budget;
+mod causal_order;
 pub(crate) mod copies;
 mod future_keys;
 pub(crate) mod key_fetch;
@@ -21,15 +22,17 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
-use vireo_protocol::{AccountId, DeviceList, MessageKey, Signed};
+use vireo_protocol::{AccountId, Cursor, DeviceList, MessageKey, Signed, Timestamp};
 
 use self::budget::{Budget, compute_cost};
 use self::key_fetch::{FetchedKeys, KeyFetch, fetch_keys};
 use self::sealing::KeyState;
 use self::transaction::{Input, Output, run_transaction};
 use crate::client::Context;
+use crate::entry::START_CURSOR;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::{RowId, SubmitResult};
+use crate::profile::sent::Anchor;
 use crate::session::{Submission, SubmitCallback};
 use crate::{Draft, Error, Result, Saved};
 
@@ -188,6 +191,7 @@ impl Outbox {
             drafts: requests.iter_mut().flat_map(|request| request.drafts.drain(..)).collect(),
             polled_rows,
             sender: self.context.get_sender(),
+            anchor: self.get_anchor(),
             submitted_through: self.submitted_through,
             budget: self.budget.clone(),
         };
@@ -206,6 +210,15 @@ impl Outbox {
         }
         self.apply_output(result?, waiters);
         Ok(())
+    }
+
+    fn get_anchor(&self) -> Anchor {
+        let state = self.context.session.state().borrow();
+        let cursor = state.login.as_ref().map_or(START_CURSOR, |login| Cursor {
+            incarnation: login.route.incarnation,
+            position: login.last_position,
+        });
+        Anchor { cursor, time: state.get_min_relay_time().unwrap_or(Timestamp(0)) }
     }
 
     /// Returns the login's device list once, so that the first copies already go to a new device.

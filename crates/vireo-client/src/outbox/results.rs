@@ -10,7 +10,9 @@ use crate::crypto::opener::Recipient;
 use crate::crypto::payload::Notice;
 use crate::crypto::ratchets::Peer;
 use crate::profile::outbox::{self as table, Job, RowId, SubmitResult};
-use crate::profile::sent::{SentRecord, erase_deleted_records, load_record, raise_status};
+use crate::profile::sent::{
+    SentRecord, erase_deleted_records, load_record, qualify_failure, raise_status,
+};
 use crate::profile::sql::Statements;
 use crate::repair::responder::ResendKind;
 use crate::repair::{MAX_RESEND_AGE, Repairs};
@@ -42,15 +44,14 @@ impl<'a> Results<'a> {
         }
     }
 
-    /// Stores the outcome of a saved message. `None` means that the home no longer knows it.
-    pub fn store_outcome(&mut self, key: MessageKey, status: Option<MessageStatus>) -> Result<()> {
-        if !raise_status(self.database, key, status.map_or(SentStatus::Unknown, SentStatus::from))?
-        {
+    /// Stores the outcome of a saved message. Only the device that has sent it tells the others.
+    pub fn store_outcome(&mut self, key: MessageKey, status: MessageStatus) -> Result<()> {
+        if !raise_status(self.database, key, status.into())? {
             return Ok(());
         }
         self.changed_keys.entry(key).or_insert(false);
-        // The home appends no entry for a message that a former home of this account has lost.
-        if status == Some(MessageStatus::Unknown)
+        // The timeline has no entry if a former home has lost the message, or if it is in a gap.
+        if status == MessageStatus::Unknown
             && let Some(record) = load_record(self.database, key, false)?
         {
             self.report_failure(record.recipient, key, None, SentStatus::Unknown)?;
@@ -96,10 +97,13 @@ impl<'a> Results<'a> {
         }
         tracing::warn!(%key, %error, "the home refused a message");
         let (status, result) = match error.code {
-            ErrorCode::StaleIncarnation => {
+            ErrorCode::StaleIncarnation | ErrorCode::KeyTooOld => {
                 (SentStatus::Unknown, Ok(Saved { key, status: MessageStatus::Unknown }))
             }
-            code => (SentStatus::Refused(code), Err(error)),
+            code if is_definite_refusal(code) => {
+                (qualify_failure(database, key, SentStatus::Refused(code))?, Err(error))
+            }
+            _ => (SentStatus::Unknown, Err(error)),
         };
         self.report_failure(recipient, key, Some(id as u64), status)?;
         self.finish_row(id, key, result, status)
@@ -143,4 +147,18 @@ impl<'a> Results<'a> {
         self.finished.push((id, result.map_err(Error::from)));
         Ok(())
     }
+}
+
+/// Returns whether `code` proves that no earlier submit of the same envelope was saved.
+fn is_definite_refusal(code: ErrorCode) -> bool {
+    matches!(
+        code,
+        ErrorCode::AccountClosed
+            | ErrorCode::InvalidRequest
+            | ErrorCode::InvalidSignature
+            | ErrorCode::KeyConflict
+            | ErrorCode::KeyInFuture
+            | ErrorCode::KeyOutOfOrder
+            | ErrorCode::TooLarge
+    )
 }

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, Cursor, Device, KeyQuery, encode};
+use vireo_protocol::{AccountId, Device, KeyQuery, encode};
 
 use super::budget::{Budget, MAX_BATCH_BYTES, compute_cost};
+use super::causal_order::find_preceding_key;
 use super::key_fetch::{FetchedKeys, KeyFetch};
 use super::transaction::Output;
 use crate::crypto::payload::Purpose;
@@ -19,7 +20,7 @@ use crate::profile::device_lists::{
 };
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::{self as table, Job, QueuedRow};
-use crate::profile::sent::{SentRecord, store_own_record};
+use crate::profile::sent::{Anchor, SentRecord, store_own_record};
 use crate::profile::sql::Statements;
 use crate::repair::recipients::record_recipient;
 use crate::repair::responder::queue_failure_report;
@@ -39,6 +40,7 @@ pub(super) struct KeyState {
 pub(super) fn seal_queued_rows(
     database: &Connection,
     sender: &Sender,
+    mut anchor: Anchor,
     keys: &mut KeyState,
     budget: &Budget,
     output: &mut Output,
@@ -53,7 +55,8 @@ pub(super) fn seal_queued_rows(
     recipients.shuffle(&mut rand::rng());
     recipients.sort_by_cached_key(|recipient| budget.get_cost(*recipient));
     let sealer = Sealer::new(database, sender)?;
-    let mut batch = Batch { database, sender, sealer, keys, cursor: load_cursor(database)? };
+    anchor.cursor = anchor.cursor.max(load_cursor(database)?);
+    let mut batch = Batch { database, sender, sealer, keys, anchor };
     let mut free_bytes = budget.get_free_bytes().min(MAX_BATCH_BYTES);
     for (index, &recipient) in recipients.iter().enumerate() {
         let share = free_bytes.div_ceil(recipients.len() - index);
@@ -75,7 +78,7 @@ struct Batch<'a> {
     sender: &'a Sender,
     sealer: Sealer<'a>,
     keys: &'a mut KeyState,
-    cursor: Cursor,
+    anchor: Anchor,
 }
 
 /// A recipient's active devices.
@@ -94,6 +97,7 @@ impl Batch<'_> {
         account: AccountId,
         allowance: usize,
     ) -> Result<(usize, Option<KeyFetch>)> {
+        self.sealer.raise_last_key(find_preceding_key(self.database, self.sender, account)?);
         let (mut cost, mut last_id, mut resolved) = (0, 0, None);
         while cost < allowance
             && let Some(row) = table::load_queued_row(self.database, account, last_id)?
@@ -168,7 +172,7 @@ impl Batch<'_> {
         }
         let (status, content) = (SentStatus::Pending, Some(content.into()));
         let record = SentRecord { id, key, recipient, status, content };
-        store_own_record(self.database, &record, self.cursor)?;
+        store_own_record(self.database, &record, self.anchor)?;
         if let Some(addressee_key) = addressee_key {
             let sql = "UPDATE sent SET addressee_key = ? WHERE message_id = ?";
             self.database.execute_cached(sql, (addressee_key.0, id.0))?;

@@ -13,7 +13,9 @@ use crate::crypto::payload::MessageId;
 use crate::crypto::sealer::Sender;
 use crate::outcomes::Outcome;
 use crate::profile::device_lists::store_device_list;
+use crate::profile::dropped_outcomes::{record_dropped_outcome, take_derived_outcomes};
 use crate::profile::outbox::{self as table, RowId, SubmitResult};
+use crate::profile::sent::Anchor;
 use crate::profile::sql::Encoded;
 use crate::repair::Repairs;
 use crate::{Draft, Result, Saved};
@@ -25,12 +27,14 @@ pub(super) struct Input {
     /// The account's verified device list, after a login.
     pub own_devices: Option<Signed<DeviceList>>,
     pub results: Vec<(RowId, MessageKey, SubmitResult)>,
-    pub outcomes: Vec<Outcome>,
+    pub outcomes: Vec<(MessageKey, Outcome)>,
     pub drafts: Vec<Draft>,
     /// Rows that another process may have finished.
     pub polled_rows: Vec<RowId>,
     /// `None` while disconnected or checking for a restore.
     pub sender: Option<Sender>,
+    /// What the login implies about the home's timeline.
+    pub anchor: Anchor,
     /// This process has submitted every sealed row up to this key.
     pub submitted_through: MessageKey,
     pub budget: Budget,
@@ -71,7 +75,7 @@ pub(super) fn run_transaction(
     // The rows of other processes count against the budget before more are sealed.
     load_sealed_rows(database, &mut input, &mut output)?;
     if lower_future_last_key(database, sender.now)? {
-        seal_queued_rows(database, &sender, keys, &input.budget, &mut output)?;
+        seal_queued_rows(database, &sender, input.anchor, keys, &input.budget, &mut output)?;
         load_sealed_rows(database, &mut input, &mut output)?;
     }
     Ok(output)
@@ -86,7 +90,15 @@ fn store_results(
     for (id, key, result) in input.results.drain(..) {
         results.store_answer(id, key, result)?;
     }
-    for (key, status) in input.outcomes.drain(..) {
+    for (key, outcome) in input.outcomes.drain(..) {
+        match outcome {
+            Outcome::Known(status) => results.store_outcome(key, status)?,
+            Outcome::Dropped { timeline_end } => {
+                record_dropped_outcome(database, key, timeline_end)?
+            }
+        }
+    }
+    for (key, status) in take_derived_outcomes(database)? {
         results.store_outcome(key, status)?;
     }
     // Waiting for the home to refuse these rows would let later ones overtake them.

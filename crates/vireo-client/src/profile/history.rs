@@ -1,8 +1,9 @@
 //! The local copy of the timeline.
 
 use rusqlite::Connection;
-use vireo_protocol::Cursor;
+use vireo_protocol::{Cursor, Timestamp};
 
+use super::dropped_outcomes::record_entry;
 use super::sent::delete_records;
 use super::sql::{Encoded, Statements};
 use crate::entry::START_CURSOR;
@@ -32,7 +33,7 @@ pub(crate) fn store_cursor(database: &Connection, cursor: Cursor) -> Result<()> 
 pub(crate) fn insert_entry(database: &Connection, entry: &Entry) -> Result<()> {
     let parameters = (entry.cursor.incarnation, entry.cursor.position, Encoded(entry));
     database.execute_cached("INSERT INTO history VALUES (?, ?, ?)", parameters)?;
-    Ok(())
+    record_entry(database, entry)
 }
 
 /// Loads one page of the entries after `after`.
@@ -58,14 +59,25 @@ pub(crate) fn load_entries(database: &Connection, after: Cursor) -> Result<Vec<E
 }
 
 pub(crate) fn delete_entries(database: &Connection, through: Cursor) -> Result<usize> {
-    delete_records(database, through)?;
+    delete_records(database, through, find_append_time(database, through)?)?;
     let sql = "DELETE FROM history_senders WHERE (incarnation, position) <= (?, ?)";
     database.execute_cached(sql, convert_to_parameters(through))?;
     let sql = "DELETE FROM history WHERE (incarnation, position) <= (?, ?)";
     database.execute_cached(sql, convert_to_parameters(through))
 }
 
-pub(super) fn convert_to_parameters(cursor: Cursor) -> [i64; 2] {
+/// Returns the time of the last stored entry up to `through`. A later cursor follows every time.
+fn find_append_time(database: &Connection, through: Cursor) -> Result<Timestamp> {
+    if through > load_cursor(database)? {
+        return Ok(Timestamp(u64::MAX));
+    }
+    let sql = "SELECT entry FROM history WHERE (incarnation, position) <= (?, ?)
+               ORDER BY incarnation DESC, position DESC LIMIT 1";
+    let entry: Option<Entry> = database.query_value(sql, convert_to_parameters(through))?;
+    Ok(entry.map_or(Timestamp(0), |entry| entry.appended_at))
+}
+
+fn convert_to_parameters(cursor: Cursor) -> [i64; 2] {
     [cursor.incarnation, cursor.position].map(|value| value.try_into().unwrap_or(i64::MAX))
 }
 

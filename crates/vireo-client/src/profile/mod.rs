@@ -6,6 +6,7 @@
 pub(crate) mod addressees;
 pub(crate) mod contacts;
 pub(crate) mod device_lists;
+pub(crate) mod dropped_outcomes;
 mod erasure;
 mod files;
 #[cfg(test)]
@@ -50,9 +51,9 @@ impl Profile {
             })?;
             let writer = open_connection(&path)?;
             initialize_schema(&writer, &path)?;
-            erasure::enable_shrinking(&writer)?;
-            // The cache holds one batch of the outbox. A rebuild would not fit a temporary store in memory.
-            writer.execute_batch("PRAGMA cache_size = -16384; PRAGMA temp_store = MEMORY")?;
+            erasure::enable_shrinking(&writer, &path)?;
+            // The cache holds one batch of the outbox.
+            writer.execute_batch("PRAGMA cache_size = -16384")?;
             let reader = Arc::new(Mutex::new(open_connection(&path)?));
             Ok(Self { directory, writer: Arc::new(Mutex::new(writer)), reader })
         })
@@ -102,6 +103,8 @@ fn open_connection(path: &Path) -> Result<Connection> {
     let connection = Connection::open(path)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     connection.set_prepared_statement_cache_capacity(MAX_CACHED_STATEMENTS);
+    // A temporary file would hold plaintext outside the profile.
+    connection.execute_batch("PRAGMA temp_store = MEMORY")?;
     // Without `fullfsync`, a commit on an Apple system stays in the drive's cache.
     connection.execute_batch(
         "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON",

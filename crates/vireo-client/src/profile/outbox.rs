@@ -139,8 +139,11 @@ pub(crate) fn insert_queued_row(
     message_id: MessageId,
     content: &[u8],
 ) -> Result<()> {
-    let sql = "INSERT INTO outbox_queued VALUES (?, ?, ?, ?, NULL)";
-    database.execute_cached(sql, (id, recipient.0, content, message_id.0))?;
+    #[expect(clippy::disallowed_methods, reason = "it is only displayed, and must work offline")]
+    let queued_at = Timestamp::now();
+    let sql = "INSERT INTO outbox_queued (id, recipient, content, message_id, queued_at)
+               VALUES (?, ?, ?, ?, ?)";
+    database.execute_cached(sql, (id, recipient.0, content, message_id.0, queued_at.0))?;
     Ok(())
 }
 
@@ -276,4 +279,4 @@ fn derive_message_id(database: &Connection, input: &[u8]) -> Result<MessageId> {
 /// How long a result stays for another process that waits for it.
 const RESULT_RETENTION: Duration = Duration::from_hours(24);
 /// How long the expiry of a job, or a request to repeat it, is recognized.
-const JOB_RETENTION: Duration = Duration::from_hours(30 * 24);
+pub(crate) const JOB_RETENTION: Duration = Duration::from_hours(30 * 24);

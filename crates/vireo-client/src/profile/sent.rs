@@ -4,7 +4,7 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, Blob, Cursor, DeviceId, MessageKey, Timestamp};
 
-use super::history::convert_to_parameters;
+use super::dropped_outcomes::take_early_failure;
 use super::sql::{Encoded, Statements};
 use crate::crypto::payload::MessageId;
 use crate::repair::MAX_RESEND_AGE;
@@ -21,30 +21,64 @@ pub(crate) struct SentRecord {
     pub content: Option<Blob>,
 }
 
+/// What is known to precede a sent message in the account's timeline.
+#[derive(Clone, Copy)]
+pub(crate) struct Anchor {
+    /// The entries up to this one were appended earlier.
+    pub cursor: Cursor,
+    /// So were those with an earlier time on the home's clock.
+    pub time: Timestamp,
+}
+
+impl From<Cursor> for Anchor {
+    fn from(cursor: Cursor) -> Self {
+        Self { cursor, time: Timestamp(0) }
+    }
+}
+
 /// Stores a message that this device has sealed, or sealed again.
 pub(crate) fn store_own_record(
     database: &Connection,
     record: &SentRecord,
-    cursor: Cursor,
+    anchor: impl Into<Anchor>,
 ) -> Result<()> {
-    if !insert_record(database, record, None, cursor)? {
+    if !insert_record(database, record, None, anchor.into())? {
         let sql = "UPDATE sent SET key = ? WHERE message_id = ?";
         database.execute_cached(sql, (record.key.0, record.id.0))?;
     }
     Ok(())
 }
 
-/// Stores the copy of a message that `device` of this account has sent, or its new status.
+/// Stores the copy of a message that `device` of this account has sent, or its new status. The copy
+/// is the entry at `cursor`.
 pub(crate) fn store_copied_record(
     database: &Connection,
     record: &SentRecord,
     device: DeviceId,
     cursor: Cursor,
 ) -> Result<()> {
-    insert_record(database, record, Some(device), cursor)?;
-    // A restored profile may have sent the message again under another key.
-    if let Some(key) = find_key(database, record.recipient, record.id)? {
-        raise_status(database, key, record.status)?;
+    let previous = Cursor { position: cursor.position.saturating_sub(1), ..cursor };
+    insert_record(database, record, Some(device), previous.into())?;
+    let Some(mut key) = find_key(database, record.recipient, record.id)? else { return Ok(()) };
+    // A restored or recovered profile may have sent the message again under another key.
+    if key != record.key {
+        let stored = load_status(database, key)?.unwrap_or(SentStatus::Pending);
+        if !is_delivered(stored) && (record.key > key || is_delivered(record.status)) {
+            let undecided_key = (!is_definite_failure(stored)).then_some(key.0);
+            database.execute_cached(
+                "UPDATE sent SET key = ?, status = x'00', is_reported = 0,
+                 addressee_key = coalesce(addressee_key, ?) WHERE message_id = ?",
+                (record.key.0, undecided_key, record.id.0),
+            )?;
+            key = record.key;
+        } else if !is_delivered(record.status) {
+            return Ok(());
+        }
+    }
+    raise_status(database, key, record.status)?;
+    if let Some(status) = take_early_failure(database, key)? {
+        raise_status(database, key, status)?;
+        mark_reported(database, key)?;
     }
     Ok(())
 }
@@ -54,16 +88,17 @@ fn insert_record(
     database: &Connection,
     record: &SentRecord,
     device: Option<DeviceId>,
-    cursor: Cursor,
+    Anchor { cursor: Cursor { incarnation, position }, time }: Anchor,
 ) -> Result<bool> {
     let SentRecord { id, key, recipient, status, content: Some(content) } = record else {
         return Ok(false);
     };
     let device = device.map(|device| device.0);
     let row_count = database.execute_cached(
-        "INSERT OR IGNORE INTO sent (message_id, key, recipient, device, status, incarnation, position)
-         VALUES (?, ?, ?, ?, ?, ?, ?)",
-        (id.0, key.0, recipient.0, device, Encoded(status), cursor.incarnation, cursor.position),
+        "INSERT OR IGNORE INTO sent
+         (message_id, key, recipient, device, status, incarnation, position, sent_after)
+         VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+        (id.0, key.0, recipient.0, device, Encoded(status), incarnation, position, time.0),
     )?;
     let sql = "INSERT INTO sent_contents VALUES (?, ?)";
     Ok(row_count > 0
@@ -96,17 +131,35 @@ pub(crate) fn load_record(
     }))
 }
 
-/// Stores `status` unless the stored one is at least as definite, and returns whether it changed.
+pub(crate) fn load_status(database: &Connection, key: MessageKey) -> Result<Option<SentStatus>> {
+    database.query_value("SELECT status FROM sent WHERE key = ?", [key.0])
+}
+
+/// Returns `Unknown` for a failure of `key` if an earlier attempt may have delivered the message.
+pub(crate) fn qualify_failure(
+    database: &Connection,
+    key: MessageKey,
+    status: SentStatus,
+) -> Result<SentStatus> {
+    let sql = "SELECT 1 FROM sent WHERE key = ? AND addressee_key IS NOT NULL";
+    let is_indefinite =
+        is_definite_failure(status) && database.prepare_cached(sql)?.exists([key.0])?;
+    Ok(if is_indefinite { SentStatus::Unknown } else { status })
+}
+
+/// Stores `status` unless the stored one takes precedence, and returns whether that has changed a
+/// message of this device.
 pub(crate) fn raise_status(
     database: &Connection,
     key: MessageKey,
     status: SentStatus,
 ) -> Result<bool> {
-    let sql = "SELECT id, status FROM sent WHERE key = ?";
-    match database.query_rows::<(i64, Encoded<SentStatus>)>(sql, [key.0])?.pop() {
-        Some((id, Encoded(stored))) if get_precedence(stored) < get_precedence(status) => {
+    let status = qualify_failure(database, key, status)?;
+    let sql = "SELECT id, status, device IS NULL FROM sent WHERE key = ?";
+    match database.query_rows::<(i64, Encoded<SentStatus>, bool)>(sql, [key.0])?.pop() {
+        Some((id, Encoded(stored), is_own)) if get_precedence(stored) < get_precedence(status) => {
             let sql = "UPDATE sent SET status = ? WHERE id = ?";
-            Ok(database.execute_cached(sql, (Encoded(status), id))? > 0)
+            Ok(database.execute_cached(sql, (Encoded(status), id))? > 0 && is_own)
         }
         _ => Ok(false),
     }
@@ -120,14 +173,14 @@ pub(crate) fn mark_reported(database: &Connection, key: MessageKey) -> Result<bo
     Ok(!is_reported)
 }
 
-/// Lists one page of this device's saved messages without an outcome, by recipient and key.
+/// Lists one page of the account's saved messages without an outcome, by recipient and key.
 pub(crate) fn list_pending_messages(
     database: &Connection,
     (recipient, key): (AccountId, MessageKey),
 ) -> Result<Vec<(AccountId, MessageKey)>> {
     let rows = database.query_rows(
         "SELECT recipient, key FROM sent INDEXED BY sent_pending
-         WHERE status = x'00' AND device IS NULL AND (recipient, key) > (?, ?)
+         WHERE status = x'00' AND (recipient, key) > (?, ?)
          AND key NOT IN (SELECT key FROM outbox_sealed) ORDER BY recipient, key LIMIT ?",
         (recipient.0, key.0, MAX_PAGE_ROWS),
     )?;
@@ -147,13 +200,24 @@ pub(crate) fn list_unreported_failures(
     Ok(rows.into_iter().map(decode_row).collect())
 }
 
-/// Deletes the messages that were stored before the history had an entry after `through`.
-pub(crate) fn delete_records(database: &Connection, through: Cursor) -> Result<()> {
-    database.execute_cached(
-        "UPDATE sent SET is_deleted = 1 WHERE NOT is_deleted AND id < coalesce(
-            (SELECT id FROM sent WHERE (incarnation, position) > (?, ?) ORDER BY id LIMIT 1), 1 << 62)",
-        convert_to_parameters(through),
-    )?;
+/// Deletes the messages that were sent before the entry at `through` was appended, at `appended_at`.
+pub(crate) fn delete_records(
+    database: &Connection,
+    through: Cursor,
+    appended_at: Timestamp,
+) -> Result<()> {
+    // Anchors increase with `id` among this device's messages, and among the copies.
+    for is_own in [true, false] {
+        let sql = "SELECT id, incarnation, position, sent_after FROM sent INDEXED BY sent_retained
+                   WHERE NOT is_deleted AND (device IS NULL) = ? ORDER BY id LIMIT 1";
+        while let Some((id, incarnation, position, sent_after)) =
+            database.query_rows::<(i64, _, _, _)>(sql, [is_own])?.pop()
+            && (Cursor { incarnation, position }) < through
+            && Timestamp(sent_after) <= appended_at
+        {
+            database.execute_cached("UPDATE sent SET is_deleted = 1 WHERE id = ?", [id])?;
+        }
+    }
     erase_deleted_records(database)
 }
 
@@ -180,15 +244,26 @@ pub(crate) fn delete_obsolete_records(database: &Connection, now: Timestamp) -> 
                AND id < coalesce((SELECT min(id) FROM sent WHERE NOT is_deleted), 1 << 62)
                AND (recipient, message_id) NOT IN (SELECT recipient, message_id FROM offers)";
     database.execute_cached(sql, [oldest_key.0])?;
+    database.execute_cached("DELETE FROM early_failures WHERE key < ?", [oldest_key.0])?;
     Ok(())
 }
 
+fn is_delivered(status: SentStatus) -> bool {
+    matches!(status, SentStatus::Delivered | SentStatus::Unreadable(_))
+}
+
+fn is_definite_failure(status: SentStatus) -> bool {
+    matches!(status, SentStatus::Expired(_) | SentStatus::Refused(_))
+}
+
+/// One delivered attempt outranks any number of failed ones.
 fn get_precedence(status: SentStatus) -> u8 {
     match status {
         SentStatus::Pending => 0,
         SentStatus::Unknown => 1,
-        SentStatus::Delivered => 2,
-        SentStatus::Expired(_) | SentStatus::Refused(_) | SentStatus::Unreadable(_) => 3,
+        SentStatus::Expired(_) | SentStatus::Refused(_) => 2,
+        SentStatus::Delivered => 3,
+        SentStatus::Unreadable(_) => 4,
     }
 }
 

@@ -11,7 +11,7 @@ use crate::device_changes::apply_changes;
 use crate::outbox::copies::update_status;
 use crate::profile::outbox::{Job, find_job, queue_notice, repeat_notices};
 use crate::profile::sent::{
-    find_key, list_unreported_failures, load_record, mark_reported, raise_status,
+    find_key, list_unreported_failures, load_record, mark_reported, qualify_failure, raise_status,
 };
 use crate::{EntryKind, RepairFailure, Result, SentStatus};
 
@@ -61,6 +61,9 @@ impl Repairs<'_> {
         let Some(job) = find_job(self.database, key)? else {
             if device == self.own.device {
                 update_status(self.database, self.own, key, status)?;
+            } else if recipient == self.own.account && status == SentStatus::Unknown {
+                // The home has discarded copies.
+                return Ok(EntryKind::SentMessagesMissing { device, key });
             } else {
                 raise_status(self.database, key, status)?;
             }
@@ -145,7 +148,7 @@ impl Repairs<'_> {
         outbox_id: Option<u64>,
         status: SentStatus,
     ) -> Result<EntryKind> {
-        let entry = match status {
+        let entry = match qualify_failure(self.database, key, status)? {
             SentStatus::Pending | SentStatus::Delivered => return Ok(EntryKind::Control),
             SentStatus::Expired(reason) => EntryKind::Expired { recipient, key, reason },
             SentStatus::Unknown => EntryKind::Unknown { recipient, key },

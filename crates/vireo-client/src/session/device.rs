@@ -86,6 +86,11 @@ impl SessionState {
     pub fn get_relay_time(&self) -> Option<Timestamp> {
         Some(self.clock?.get_time(boot_time::Instant::now()))
     }
+
+    /// Returns a time that the home's clock has certainly reached.
+    pub(crate) fn get_min_relay_time(&self) -> Option<Timestamp> {
+        Some(self.clock?.get_lower_bound(boot_time::Instant::now()))
+    }
 }
 
 /// An item of a subscription.

@@ -13,13 +13,15 @@ use vireo_protocol::Timestamp;
 pub(super) struct RelayClock {
     relay_time: Timestamp,
     requested_at: Instant,
+    response_time: Duration,
 }
 
 impl RelayClock {
     /// Returns `None` if the response took so long that a key could be refused as a future one,
     /// for example because the device was suspended in between.
     pub fn new(relay_time: Timestamp, requested_at: Instant, received_at: Instant) -> Option<Self> {
-        (received_at - requested_at <= MAX_LEAD).then_some(Self { relay_time, requested_at })
+        let response_time = received_at - requested_at;
+        (response_time <= MAX_LEAD).then_some(Self { relay_time, requested_at, response_time })
     }
 
     /// Adopts `reading`, which has just arrived, unless it only confirms a closer estimate.
@@ -33,11 +35,17 @@ impl RelayClock {
         let elapsed = now - self.requested_at;
         self.relay_time + (elapsed + elapsed / DRIFT_DIVISOR + ROUNDING_ERROR)
     }
+
+    /// Returns a time that the relay's clock has certainly reached.
+    pub fn get_lower_bound(&self, now: Instant) -> Timestamp {
+        let elapsed = (now - self.requested_at).saturating_sub(self.response_time);
+        self.relay_time + (elapsed - elapsed / DRIFT_DIVISOR)
+    }
 }
 
 /// Well below the 5 minutes by which a key may lead the relay's clock.
 const MAX_LEAD: Duration = Duration::from_secs(120);
-/// The device's oscillator is assumed to be at most 100 ppm slow.
+/// The device's oscillator is assumed to be at most 100 ppm off.
 const DRIFT_DIVISOR: u32 = 10_000;
 /// A timestamp is rounded down to milliseconds.
 const ROUNDING_ERROR: Duration = Duration::from_millis(1);
@@ -55,6 +63,7 @@ mod tests {
             let clock = RelayClock::new(request_time + read_delay, requested_at, received_at);
             let estimate = clock.unwrap().get_time(received_at);
             assert_eq!(estimate, request_time + response_time + read_delay + ROUNDING_ERROR);
+            assert_eq!(clock.unwrap().get_lower_bound(received_at), request_time + read_delay);
         }
     }
 

@@ -58,6 +58,9 @@ fn print_message(
         "sent_at_ms": key.timestamp(),
     });
     add_content_field(&mut value, content);
+    if let Some(outbox_id) = message.get_outbox_id() {
+        value["outbox_id"] = outbox_id.into();
+    }
     let mut author = contacts.format_account(*sender).to_string();
     if let Some(status) = *status {
         let (name, reason) = match status {

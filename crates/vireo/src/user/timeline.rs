@@ -78,7 +78,7 @@ pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {
         }
         EntryKind::Unknown { recipient, key } => {
             let recipient = contacts.format_account(*recipient);
-            format!("* the outcome of message {key} to {recipient} was lost with a relay")
+            format!("* the outcome of message {key} to {recipient} is unknown")
         }
         EntryKind::Reset if entry.cursor.incarnation > 1 && entry.cursor.position == 1 => {
             "* the account was recovered; earlier unread messages may be lost".to_owned()
@@ -104,6 +104,10 @@ pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {
             let added = added.iter().map(|device| format!("{device} was added"));
             let removed = removed.iter().map(|device| format!("{device} was removed"));
             format!("* {}", added.chain(removed).collect::<Vec<_>>().join("; "))
+        }
+        EntryKind::SentMessagesMissing { device, key } => {
+            let time = format_time(key.timestamp());
+            format!("* conversations here may lack messages that {device} sent around {time}")
         }
         EntryKind::Control => "* control message between devices".to_owned(),
     }
@@ -138,6 +142,9 @@ pub(super) fn convert_to_json(entry: &Entry) -> Value {
         }
         EntryKind::DevicesChanged { added, removed } => {
             json!({ "kind": "devices_changed", "added": added, "removed": removed })
+        }
+        EntryKind::SentMessagesMissing { device, key } => {
+            json!({ "kind": "sent_messages_missing", "device": device, "message_key": key })
         }
         EntryKind::Control => json!({ "kind": "control" }),
     };

@@ -1,9 +1,11 @@
 //! Timelines: append, read and acknowledge.
 
-use vireo_protocol::limits::{MAX_PAGE_ENTRIES, PAGE_BYTES};
+use vireo_protocol::limits::{
+    MAX_ACTIVE_DEVICES, MAX_CIPHERTEXT_BYTES, MAX_PAGE_ENTRIES, PAGE_BYTES,
+};
 use vireo_protocol::{
-    AccountId, AccountResponse, ApiError, Cursor, DeviceId, ErrorCode, Event, ReadTimeline,
-    TimelineEntry, TimelinePage,
+    AccountId, AccountResponse, ApiError, Cursor, DeviceId, ErrorCode, Event, FlowId, Message,
+    ReadTimeline, TimelineEntry, TimelinePage,
 };
 use vireo_state::{Keyspace, ReadError, ScanLimit};
 
@@ -97,8 +99,22 @@ impl Transaction<'_> {
 }
 
 impl AccountTransaction<'_> {
-    /// Appends `event` at the next position.
-    pub fn append_event(&mut self, event: Event) -> Result {
+    /// Appends `event` at the next position. A run of sent copies for which there is no space becomes
+    /// one `Unknown` entry.
+    pub fn append_event(&mut self, mut event: Event) -> Result {
+        let mut is_sent_copy = false;
+        if let Event::Message(envelope) = &event
+            && envelope.message.is_sent_copy()
+        {
+            is_sent_copy = true;
+            let Message { flow, key, .. } = envelope.message;
+            if !self.has_space_for_copies()? {
+                if self.has_reported_discard(flow)? {
+                    return Ok(());
+                }
+                event = Event::Unknown { flow, key };
+            }
+        }
         self.header.last_position += 1;
         self.header.timeline_bytes += get_event_bytes(&event);
         let entry = TimelineEntry {
@@ -109,12 +125,39 @@ impl AccountTransaction<'_> {
         };
         self.transaction.insert_row(&self.storage.timeline_key(entry.position), &entry);
         self.transaction.outputs.push(Output::Appended { account: self.id(), entry });
-        if self.header.has_push_subscriptions {
+        if self.header.has_push_subscriptions && !is_sent_copy {
             let subscriptions =
                 self.transaction.read_or_default(&self.storage.push_subscriptions_key())?;
             self.transaction.outputs.push(Output::Wake { account: self.id(), subscriptions });
         }
         Ok(())
+    }
+
+    /// Keeps unread copies below half of the quota, so that they never block messages.
+    fn has_space_for_copies(&mut self) -> Result<bool> {
+        let max_bytes = self.transaction.config.max_timeline_bytes / 2;
+        if self.header.timeline_bytes < max_bytes {
+            return Ok(true);
+        }
+        // Entries that any device has read are deleted on demand.
+        let (read_by_any, _) = self.read_acknowledged_positions()?;
+        let unread_count = self.header.last_position.saturating_sub(read_by_any);
+        Ok(unread_count < max_bytes / MAX_CIPHERTEXT_BYTES as u64)
+    }
+
+    /// Returns whether the timeline ends with unread reports of discarded copies, one of them for `flow`.
+    fn has_reported_discard(&mut self, flow: FlowId) -> Result<bool> {
+        let (read_by_any, _) = self.read_acknowledged_positions()?;
+        let positions = (read_by_any + 1..=self.header.last_position).rev();
+        for position in positions.take(MAX_ACTIVE_DEVICES) {
+            let entry = self.transaction.read_row(&self.storage.timeline_key(position));
+            match ignore_damage(entry)?.flatten().map(|entry| entry.event) {
+                Some(Event::Unknown { flow: reported, .. }) if reported == flow => return Ok(true),
+                Some(Event::Unknown { .. }) => {}
+                _ => break,
+            }
+        }
+        Ok(false)
     }
 
     pub(super) fn read_timeline(&mut self, device: DeviceId, read: ReadTimeline) -> RequestResult {

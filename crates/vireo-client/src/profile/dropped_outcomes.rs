@@ -1,0 +1,80 @@
+//! Derives the outcomes that the home has dropped from the timeline.
+//!
+//! The home appends an entry for each saved message that it does not deliver. So a message is
+//! delivered if the timeline has neither that entry nor a gap, from the send until the drop.
+
+use rusqlite::Connection;
+use vireo_protocol::{Cursor, MessageKey, MessageStatus};
+
+use super::history::load_cursor;
+use super::sent::raise_status;
+use super::sql::{Encoded, Statements};
+use crate::{Entry, EntryKind, Result, SentStatus};
+
+/// Records that the home had dropped the outcome of `key` when its timeline ended at `end`. The
+/// status is unknown until the history reaches `end`.
+pub(crate) fn record_dropped_outcome(
+    database: &Connection,
+    key: MessageKey,
+    end: Cursor,
+) -> Result<()> {
+    database.execute_cached(
+        "INSERT OR IGNORE INTO dropped_outcomes
+         SELECT ?, ?, key FROM sent WHERE key = ? AND status = x'00'",
+        (end.incarnation, end.position, key.0),
+    )?;
+    raise_status(database, key, SentStatus::Unknown).map(drop)
+}
+
+/// Returns the outcomes that the history now decides. Their messages are pending again, and the
+/// caller stores each outcome as if the home had reported it.
+pub(crate) fn take_derived_outcomes(
+    database: &Connection,
+) -> Result<Vec<(MessageKey, MessageStatus)>> {
+    let Cursor { incarnation, position } = load_cursor(database)?;
+    let rows = database.query_rows::<(Encoded<MessageKey>, bool, bool, u64)>(
+        "SELECT key, device IS NULL,
+         (last_gap.incarnation, last_gap.position) <= (sent.incarnation, sent.position), stored_at
+         FROM dropped_outcomes CROSS JOIN sent USING (key) CROSS JOIN last_gap
+         WHERE (dropped_outcomes.incarnation, dropped_outcomes.position) <= (?, ?)
+         AND status = ? AND NOT is_reported",
+        (incarnation, position, Encoded(SentStatus::Unknown)),
+    )?;
+    let sql = "DELETE FROM dropped_outcomes WHERE (incarnation, position) <= (?, ?)";
+    database.execute_cached(sql, (incarnation, position))?;
+    let mut outcomes = Vec::new();
+    for (Encoded(key), is_own, follows_gap, gap_time) in rows {
+        database.execute_cached("UPDATE sent SET status = x'00' WHERE key = ?", [key.0])?;
+        // The entry for a failure can precede the copy of its message.
+        let is_delivered = follows_gap && (is_own || gap_time < key.timestamp().0);
+        let status = if is_delivered { MessageStatus::Delivered } else { MessageStatus::Unknown };
+        outcomes.push((key, status));
+    }
+    Ok(outcomes)
+}
+
+/// Keeps what `entry` implies for outcomes, because the application may delete it.
+pub(super) fn record_entry(database: &Connection, entry: &Entry) -> Result<()> {
+    let (key, status) = match entry.kind {
+        EntryKind::Expired { key, reason, .. } => (key, SentStatus::Expired(reason)),
+        EntryKind::Unknown { key, .. } => (key, SentStatus::Unknown),
+        EntryKind::Reset | EntryKind::Dropped { .. } => {
+            let Entry { cursor: Cursor { incarnation, position }, appended_at, .. } = *entry;
+            let sql = "UPDATE last_gap SET incarnation = ?1, position = ?2, stored_at = ?3
+                       WHERE (incarnation, position) < (?1, ?2)";
+            return database.execute_cached(sql, (incarnation, position, appended_at.0)).map(drop);
+        }
+        _ => return Ok(()),
+    };
+    let sql = "REPLACE INTO early_failures SELECT ?1, ?2
+               WHERE NOT EXISTS (SELECT 1 FROM sent WHERE key = ?1)";
+    database.execute_cached(sql, (key.0, Encoded(status))).map(drop)
+}
+
+/// Removes and returns the failure that the timeline has reported before the copy of `key`.
+pub(super) fn take_early_failure(
+    database: &Connection,
+    key: MessageKey,
+) -> Result<Option<SentStatus>> {
+    database.query_value("DELETE FROM early_failures WHERE key = ? RETURNING status", [key.0])
+}
