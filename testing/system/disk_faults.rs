@@ -236,7 +236,7 @@ async fn random_bit_flip_in_a_relay_or_directory_node_never_returns_incorrect_da
 #[tokio::test]
 async fn random_bit_flip_in_a_mirrored_relay_is_repaired_and_never_returns_incorrect_data() {
     let federation = TestFederation::start(4).await;
-    let texts = generate_large_texts(3);
+    let (texts, mut repair_count) = (generate_large_texts(3), 0);
     for relay_index in 0..4 {
         let (account, node) =
             (federation.create_account(relay_index).await, federation.get_node(relay_index));
@@ -249,6 +249,7 @@ async fn random_bit_flip_in_a_mirrored_relay_is_repaired_and_never_returns_incor
         }
         let fault = Fault::BitFlip { seed: relay_index as u64 };
         let flip = federation.inject_relay_fault(fault, relay_index).await;
+        let log_offset = std::fs::read_to_string(node.log_path()).unwrap().len();
         federation.remove_fault(flip).await.unwrap();
         for (position, entry) in timeline.iter().enumerate() {
             wait_until(async || match account.read_page(position as u64).await {
@@ -260,5 +261,8 @@ async fn random_bit_flip_in_a_mirrored_relay_is_repaired_and_never_returns_incor
             })
             .await;
         }
+        let log = std::fs::read_to_string(node.log_path()).unwrap();
+        repair_count += usize::from(log[log_offset..].contains("restoring from the mirror"));
     }
+    assert!(repair_count > 0, "no flip hit live data");
 }

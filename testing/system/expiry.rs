@@ -110,14 +110,17 @@ async fn clock_step_past_the_deadline_expires_nothing() {
     let federation = TestFederation::start(2).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
     let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
-    alice.send_text(bob.id, "pending").await;
+    let key = alice.send_text(bob.id, "pending").await;
     let clock_step = federation
         .inject_relay_fault(Fault::ClockOffset { offset_ms: 30 * 24 * 3_600_000 }, 0)
         .await;
     let suspended = alice.submit_text(bob.id, None, "suspended");
     federation.wait_for_rule(0, "submit_suspended").await;
-    // Leaves time for the relay's timers to run on the wrong clock.
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    // The partition runs its due timers after each of these requests, on the wrong clock.
+    for _ in 0..10 {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        assert_eq!(alice.get_status(key).await, MessageStatus::Pending);
+    }
     federation.remove_fault(clock_step).await.unwrap();
     federation.remove_fault(outage).await.unwrap();
 

@@ -1,4 +1,5 @@
-//! Full-size transfers on slow links. They take minutes, so run them with `--ignored --nocapture`.
+//! Full-size transfers on slow links. They take minutes, so they need `--ignored`, and `.ci/run` runs
+//! them beside the other tests.
 
 use std::time::{Duration, Instant};
 

@@ -71,15 +71,21 @@ async fn removal_that_would_leave_no_quorum_is_refused() {
 
 #[tokio::test]
 async fn node_with_another_key_cannot_join() {
-    let mut group = Group::start_voters(3).await;
-    group.stop_nodes([2]).await;
-    group.erase_disk(2);
+    let mut group = Group::start_voters(5).await;
+    group.stop_nodes([3, 4]).await;
+    (3..5).for_each(|index| group.erase_disk(index));
     let members = group.get_status(0).members;
-    group.options[2].seed = [8; 32];
-    group.start_nodes([2]).await;
+    group.options[3].seed = [8; 32];
+    group.start_nodes([3]).await;
     tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(group.get_status(0).members, members);
-    assert_eq!(group.get_status(2).members, []);
+    // A node that differs only in its key joins, although it starts later.
+    group.start_nodes([4]).await;
+    group.verify_rows_when_ready(4).await;
+    let mut new_members = group.get_status(4).members;
+    new_members.retain(|member| !members.contains(member));
+    let addresses: Vec<_> = new_members.iter().map(|member| &member.address).collect();
+    assert_eq!(addresses, [group.get_address(4)]);
+    assert_eq!(group.get_status(3).members, []);
 }
 
 #[tokio::test]
