@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tokio::time::timeout;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 use vireo_protocol::{
-    AccountId, AccountSettings, ApiError, CommittedRoute, Device, DeviceList, InitialSettings,
-    RelayId, RouteRank, SecretKey, call,
+    AccountId, AccountSettings, ApiError, CommittedRoute, Cursor, Device, DeviceList, ErrorCode,
+    InitialSettings, MoveOrRecover, Placement, RelayId, Route, RouteRank, SecretKey, call,
 };
 
 use crate::account::{
@@ -18,7 +19,7 @@ use crate::profile::device_lists::{
     load_device_list, load_own_device_list, remove_reinstated_devices, store_device_list,
 };
 use crate::profile::history::load_cursor;
-use crate::profile::properties::Location;
+use crate::profile::properties::{Location, Property};
 use crate::session::{CONNECTION_ROUND_TRIP_COUNT, DeviceConfig, DeviceSession, Federation};
 use crate::settings::StoredSettings;
 use crate::standby::fetch_standby_policy;
@@ -30,9 +31,12 @@ impl Client {
     /// It keeps the devices and settings that the old home has or, if that does not answer within
     /// 5 s, those that this profile last knew. Check them with [`Client::list_devices`].
     ///
-    /// Messages that only the old home has are lost. If that home does not answer, the claim takes
-    /// effect when its lease ends. Repeating an interrupted call finishes the same recovery, unless
-    /// this device has read the new incarnation meanwhile.
+    /// If the old home is down, the new one waits for it or for its takeover, and then *moves* the
+    /// account, which loses nothing and keeps the incarnation. Only if neither happens before the
+    /// old home's lease ends, or if that home is running, are the messages that only it has lost.
+    ///
+    /// Repeating an interrupted call finishes the same recovery, unless this device has read the
+    /// timeline at the new home meanwhile.
     pub async fn recover_at(
         &self,
         relay_url: &str,
@@ -110,6 +114,8 @@ impl Claim<'_> {
         invite: Option<String>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<CommittedRoute> {
+        // Read first, because the session follows the account to its current home.
+        let known_home = self.profile.read(Location::load).await?.map(|location| location.home);
         let destination = discover_destination(self.federation, relay_url, on_progress).await?;
         let (current, is_recovered) = self
             .federation
@@ -128,7 +134,7 @@ impl Claim<'_> {
             return Ok(current);
         }
         let account = current.account;
-        let settings = self.collect_settings(current).await?;
+        let (settings, has_home_answered) = self.collect_settings(current).await?;
         let devices = match self.sole_device {
             Some(device) => vec![device],
             None => self.collect_devices(account).await?,
@@ -137,17 +143,91 @@ impl Claim<'_> {
         let devices =
             DeviceList { account, version: compute_first_version(route.incarnation), devices };
         let settings = InitialSettings { account, incarnation: route.incarnation, settings };
-        let request = call::recover_account(
-            self.federation.sign_initial_placement(self.account_key, route, devices),
-            invite,
-            self.account_key.sign(self.federation.id(), settings),
-        );
+        let settings = self.account_key.sign(self.federation.id(), settings);
+        let recovery = self.federation.sign_initial_placement(self.account_key, route, devices);
+        // After a hop that this device has not seen, the user means to leave an earlier home.
+        let has_unseen_hop = current.hop.is_some() && known_home != Some(current.home);
+        let delay = match self.sole_device {
+            // A move would keep the devices that the user replaces, and only they can read its messages.
+            Some(_) => Duration::ZERO,
+            None => {
+                self.choose_delay(current.home, has_home_answered && !has_unseen_hop, on_progress)
+                    .await?
+            }
+        };
+        if !delay.is_zero() {
+            let request = MoveOrRecover {
+                move_route: self
+                    .federation
+                    .sign_move(self.account_key, *current, destination)
+                    .route,
+                recovery: recovery.clone(),
+                settings: settings.clone(),
+                delay_ms: delay.as_millis() as u64,
+            };
+            if let Some(route) = self.try_move(request, invite.clone(), on_progress).await? {
+                return Ok(route);
+            }
+        }
+        let request = call::recover_account(recovery, invite, settings);
         self.federation.request_placement(route, request, on_progress).await
     }
 
+    /// Returns for how long to try a move from `home`.
+    async fn choose_delay(
+        &self,
+        home: RelayId,
+        is_home_rejected: bool,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<Duration> {
+        let fetch_delay = || {
+            let attempt = move || self.federation.fetch_claim_delay(home);
+            self.federation.options().retry_request(attempt, report_retries(on_progress))
+        };
+        match fetch_delay().await? {
+            delay if !is_home_rejected => Ok(delay.max(MIN_CLAIM_DELAY)),
+            Duration::ZERO => Ok(Duration::ZERO),
+            // The home answers this device, so its renewal may only be late.
+            _ => {
+                sleep(LATE_RENEWAL_DELAY).await;
+                fetch_delay().await
+            }
+        }
+    }
+
+    /// Returns the route of the completed move, or `None` if the recovery has to follow.
+    async fn try_move(
+        &self,
+        request: MoveOrRecover,
+        invite: Option<String>,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<Option<CommittedRoute>> {
+        let (route, delay) = (request.move_route, Duration::from_millis(request.delay_ms));
+        let store = self.profile.write(move |database| {
+            RecoveryMove { route: *route, cursor: load_cursor(database)? }.store(database)
+        });
+        store.await?;
+        let request = call::move_or_recover(request, invite.clone());
+        let mut result = self.federation.request_placement(*route, request, on_progress).await;
+        if result.as_ref().is_err_and(|error| error.is_refusal(ErrorCode::InvalidRequest)) {
+            // The destination's release lacks the request, so this call measures the delay.
+            let placement = Placement { route, initial_state: None };
+            let plain_move = self.federation.place_account(placement, invite, on_progress);
+            let Ok(plain_result) = timeout(delay, plain_move).await else { return Ok(None) };
+            result = plain_result;
+        }
+        match result {
+            Err(Error::Refused(ApiError {
+                code: ErrorCode::RouteConflict | ErrorCode::DataDamaged,
+                ..
+            })) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// Updates the profile's device list, settings and policy if the old home answers in time,
-    /// and returns the settings.
-    async fn collect_settings(&self, route: CommittedRoute) -> Result<AccountSettings> {
+    /// and returns the settings and whether it has answered.
+    async fn collect_settings(&self, route: CommittedRoute) -> Result<(AccountSettings, bool)> {
         let session =
             start_account_key_session(self.federation, self.account_key, route.home, route.rank());
         let stored = self.profile.read(StoredSettings::load_or_default).await?;
@@ -161,7 +241,9 @@ impl Claim<'_> {
                 fetch_standby_policy(&session, self.federation, self.profile, route.account);
             Ok(tokio::try_join!(stored.fetch_current(&session), policy)?.0)
         });
-        let mut merged = match fetch.await {
+        let result = fetch.await;
+        let has_answered = matches!(result, Ok(Ok(_)));
+        let mut merged = match result {
             Ok(Ok(fetched)) => stored.merge_into(fetched, self.device_key.to_id()),
             Ok(Err(error @ Error::Profile(_))) => return Err(error),
             _ => {
@@ -174,7 +256,7 @@ impl Claim<'_> {
         };
         let settings = merged.prepare_recovery();
         self.profile.write(move |database| merged.replace_if_unchanged(database, &stored)).await?;
-        Ok(settings)
+        Ok((settings, has_answered))
     }
 
     /// Returns the profile's list, without any device that is known to be reinstated.
@@ -193,11 +275,13 @@ impl Claim<'_> {
         Ok(list.devices)
     }
 
-    /// Returns whether `destination` serves this device an incarnation that it has not read yet.
-    /// Another claim would discard the messages of that incarnation.
+    /// Returns whether `destination` serves this device the result of a recovery, and the device
+    /// has read nothing since. Another claim would discard the messages there.
     async fn is_recovered_at(&self, destination: RelayId, route: CommittedRoute) -> Result<bool> {
         let cursor = self.profile.read(load_cursor).await?;
-        if route.home != destination || route.incarnation <= cursor.incarnation {
+        let has_moved = self.profile.read(RecoveryMove::load).await?
+            == Some(RecoveryMove { route: *route, cursor });
+        if route.home != destination || (route.incarnation <= cursor.incarnation && !has_moved) {
             return Ok(false);
         }
         match self.federation.probe_relay(destination, route.account, self.device_key).await {
@@ -207,5 +291,20 @@ impl Claim<'_> {
     }
 }
 
+/// The move that the last recovery tried, and the end of the history at that time.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct RecoveryMove {
+    route: Route,
+    cursor: Cursor,
+}
+
+impl Property for RecoveryMove {
+    const NAME: &'static str = "recovery_move";
+}
+
+/// Lets a home that renews its lease start a move.
+const MIN_CLAIM_DELAY: Duration = Duration::from_secs(5);
+/// Three renewal intervals.
+const LATE_RENEWAL_DELAY: Duration = Duration::from_secs(3);
 /// How long a recovery waits for the old home's device list and settings, except on a slow network.
 pub const OLD_HOME_TIMEOUT: Duration = Duration::from_secs(5);

@@ -2,8 +2,8 @@
 
 use crate::{
     AccountInfo, AccountRequest, AccountResponse, ApiError, ErrorCode, InitialSettings, KeyBundle,
-    KeyQuery, Login, MessageKey, MessageStatus, Placement, PlacementStatus, ReadTimeline,
-    RelayDescriptor, RelayId, Request, Response, SettingsPage, SettingsQuery, Signed,
+    KeyQuery, Login, MessageKey, MessageStatus, MoveOrRecover, Placement, PlacementStatus,
+    ReadTimeline, RelayDescriptor, RelayId, Request, Response, SettingsPage, SettingsQuery, Signed,
     StandbyPolicy, Submit, TimelinePage, Timestamp,
 };
 
@@ -101,6 +101,14 @@ pub fn recover_account(
 ) -> Call<PlacementStatus> {
     Call {
         request: Request::Recover { placement, invite, settings },
+        parse_response: Response::into_placement,
+    }
+}
+
+/// [`Request::MoveOrRecover`].
+pub fn move_or_recover(request: MoveOrRecover, invite: Option<String>) -> Call<PlacementStatus> {
+    Call {
+        request: Request::MoveOrRecover { request: Box::new(request), invite },
         parse_response: Response::into_placement,
     }
 }

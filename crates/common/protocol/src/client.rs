@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountId, Blob, CommittedRoute, DeviceList, Envelope, KeyBundle, MessageKey, MessageStatus,
-    Prekey, RelayId, Route, SettingsPage, SettingsQuery, SignatureChecks, Signed, StandbyPolicy,
-    TimelinePage, Verify,
+    AccountId, Blob, CommittedRoute, DeviceList, Envelope, InitialSettings, KeyBundle, MessageKey,
+    MessageStatus, Prekey, RelayId, Route, SettingsPage, SettingsQuery, SignatureChecks, Signed,
+    StandbyPolicy, TimelinePage, Verify,
 };
 
 /// A request of a logged-in device to its account's home.
@@ -155,6 +155,28 @@ impl Verify for Placement {
             initial_state.devices.add_checks(checks);
             initial_state.standby_routes.add_checks(checks);
         }
+    }
+}
+
+/// A move that becomes a recovery if the current home is decommissioned, cannot read the account's
+/// data, or has not released it after `delay_ms`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MoveOrRecover {
+    /// The route of `recovery`, but with the current incarnation.
+    pub move_route: Signed<Route>,
+    /// The recovery.
+    pub recovery: Placement,
+    /// The settings with which the recovered account starts.
+    pub settings: Signed<InitialSettings>,
+    /// Counts from the first request. A copy that progresses gets up to an hour more.
+    pub delay_ms: u64,
+}
+
+impl Verify for MoveOrRecover {
+    fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
+        self.move_route.add_checks(checks);
+        self.recovery.add_checks(checks);
+        self.settings.add_checks(checks);
     }
 }
 

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::{
     AccountId, AccountRequest, AccountResponse, ApiError, Cursor, DeviceId, FederationInfo,
-    InitialSettings, KeyQuery, MessageKey, MessageStatus, Nonce, Placement, Receipt,
+    InitialSettings, KeyQuery, MessageKey, MessageStatus, MoveOrRecover, Nonce, Placement, Receipt,
     RelayDescriptor, RelayId, Signable, Signed, TimelineEntry, Timestamp,
 };
 
@@ -56,6 +56,14 @@ pub enum Request {
         invite: Option<String>,
         /// The account's settings.
         settings: Signed<InitialSettings>,
+    },
+    /// Like `Recover`, but tries a move first. Answered with the move's `Account(Placement)`, and
+    /// once the recovery has committed, with `route_conflict`.
+    MoveOrRecover {
+        /// The request.
+        request: Box<MoveOrRecover>,
+        /// An invite code, if the relay requires one.
+        invite: Option<String>,
     },
 }
 

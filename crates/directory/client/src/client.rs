@@ -239,9 +239,21 @@ impl DirectoryClient {
 
     /// Returns the number of accounts whose home is this relay. The directory reads every account.
     pub async fn count_accounts(&self) -> Result<u64, DirectoryError> {
+        self.sum_account_counts(|page| page).await
+    }
+
+    /// Like [`Self::count_accounts`], for any `relay`. Needs the federation's key.
+    pub async fn count_relay_accounts(&self, relay: RelayId) -> Result<u64, DirectoryError> {
+        self.sum_account_counts(|page| CountRelayAccounts(relay, page)).await
+    }
+
+    async fn sum_account_counts<R: TypedRequest<Output = AccountCountPage>>(
+        &self,
+        create_request: impl Fn(CountAccounts) -> R,
+    ) -> Result<u64, DirectoryError> {
         let (mut account_count, mut after) = (0, None);
         loop {
-            let page = self.execute_request(CountAccounts { after }).await?;
+            let page = self.execute_request(create_request(CountAccounts { after })).await?;
             account_count += page.account_count;
             after = page.cursor;
             if after.is_none() {

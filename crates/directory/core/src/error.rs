@@ -35,8 +35,8 @@ pub enum RequestError {
     )]
     NotSilent(RelayId),
     #[error(
-        "{0} has no mirror outside the directory, so its accounts cannot be exported; if it will \
-         never return, run `vireo directory declare-lost --with-mirrors`"
+        "{0} has no mirror outside the directory, so its accounts cannot be exported; a start \
+         of the relay with its key serves them again, from its disk or a directory node's mirror"
     )]
     NotExportable(RelayId),
     #[error("no running relay is a mirror of {0}; name a relay with `--exporter`")]

@@ -5,6 +5,7 @@
 //! lease granted *before* the claim has ended, however often the relay renews afterwards.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use vireo_protocol::directory::{Admission, ReceiptUpdate, Renewal};
 use vireo_protocol::{AccountId, RelayId, Route, Signed};
@@ -106,6 +107,12 @@ impl Transaction<'_> {
         Ok(self.read_term_clock_ms() > lease_end_ms
             || self.read_takeover(home)?.phase.is_sealed()
             || self.get_admission(home)? == Some(Admission::Decommissioned))
+    }
+
+    pub(crate) fn get_remaining_lease_time(&self, relay: RelayId) -> Duration {
+        let Leases { inherited_end_ms, ref end_times_ms, .. } = self.leader.leases;
+        let end_ms = end_times_ms.get(&relay).copied().unwrap_or(0).max(inherited_end_ms);
+        Duration::from_millis(end_ms.saturating_sub(self.read_term_clock_ms()))
     }
 
     /// Returns the duration of the lease in milliseconds.

@@ -3,6 +3,7 @@
 //! A node answers [`queries`] from its applied state. The leader runs each write as a
 //! [`Transaction`] of its [`Leader`]. The node and the simulator supply the state and the [`Host`].
 
+mod claim_delay;
 mod closing;
 mod error;
 mod exporters;

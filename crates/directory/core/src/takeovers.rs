@@ -41,25 +41,36 @@ impl Transaction<'_> {
                 self.assign_exporter(takeover, register, replacement)?;
                 continue;
             }
-            let Some(segment) = register.segments.last().filter(|_| takeover.exporter.is_none())
-            else {
+            if register.segments.is_empty() || takeover.exporter.is_some() {
                 continue;
-            };
+            }
             takeover.silence_ms += elapsed.as_millis() as u64;
             self.write_takeover(&takeover);
-            // After a graceful stop the operator is likely to return.
-            let delay = match segment.mirrors.is_empty() {
-                true => takeover_delay.max(self.leader.config.lease_duration * 3 / 4),
-                false => takeover_delay,
-            };
-            if Duration::from_millis(takeover.silence_ms) >= delay
-                && self.has_deposited_key(relay, &register)?
-                && let Some(exporter) = self.choose_exporter(relay, &register)?
+            if let Some((exporter, Duration::ZERO)) =
+                self.plan_takeover(&takeover, takeover_delay)?
             {
                 started.push(self.assign_exporter(takeover, register, exporter)?);
             }
         }
         Ok(started)
+    }
+
+    /// Returns the exporter of a silent relay and the time until its takeover, if one will start.
+    pub(crate) fn plan_takeover(
+        &mut self,
+        takeover: &Takeover,
+        mut takeover_delay: Duration,
+    ) -> Result<Option<(RelayId, Duration)>, ReadError> {
+        let register = self.read_mirrors(takeover.relay)?;
+        if !self.has_deposited_key(takeover.relay, &register)? {
+            return Ok(None);
+        }
+        // After a graceful stop the operator is likely to return.
+        if register.segments.last().is_some_and(|segment| segment.mirrors.is_empty()) {
+            takeover_delay = takeover_delay.max(self.leader.config.lease_duration * 3 / 4);
+        }
+        let delay = takeover_delay.saturating_sub(Duration::from_millis(takeover.silence_ms));
+        Ok(self.choose_exporter(takeover.relay, &register)?.map(|exporter| (exporter, delay)))
     }
 
     /// Takes a silent `relay` over at once, or gives its takeover to another `exporter`. The
@@ -234,7 +245,7 @@ impl Transaction<'_> {
         Ok(Takeover { epoch: previous.epoch + 1, ..Takeover::new(previous.relay) })
     }
 
-    pub(crate) fn has_deposited_key(
+    fn has_deposited_key(
         &mut self,
         relay: RelayId,
         register: &MirrorRegister,

@@ -16,3 +16,4 @@ mod takeover;
 
 pub use config::{DirectoryConfig, validate_duration};
 pub use node::{NodeError, run};
+pub use reachability::build_dial_policy;

@@ -11,7 +11,7 @@ use vireo_transport::{DialError, DialPolicy, Dialer, Identity};
 
 /// A relay chooses its addresses, so private ones are dialed only by a directory whose own
 /// `directory_address` is private.
-pub(crate) async fn build_dial_policy(directory_address: &str) -> DialPolicy {
+pub async fn build_dial_policy(directory_address: &str) -> DialPolicy {
     let own_addresses = DialPolicy::default().resolve_address(directory_address).await;
     let allow_private_addresses = matches!(own_addresses, Err(DialError::PrivateAddress { .. }));
     DialPolicy { allow_private_addresses, ..DialPolicy::default() }

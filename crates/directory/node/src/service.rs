@@ -107,6 +107,8 @@ impl Service {
             ListRelays => list_relays,
             ReadChanges => read_changes,
             CountAccounts => count_accounts,
+            CountRelayAccounts => count_relay_accounts,
+            ReadClaimDelay => read_claim_delay,
             ApplyOperations => apply_operations,
             PublishDescriptor => publish_descriptor,
             RenewLease => renew_lease,
@@ -210,6 +212,23 @@ impl Service {
         request: CountAccounts,
     ) -> Result<AccountCountPage, ApiError> {
         self.check_admission(relay).await?;
+        self.count_page(relay, request).await
+    }
+
+    async fn count_relay_accounts(
+        &self,
+        caller: Caller,
+        CountRelayAccounts(relay, request): CountRelayAccounts,
+    ) -> Result<AccountCountPage, ApiError> {
+        self.authorize_administrator(caller)?;
+        self.count_page(relay, request).await
+    }
+
+    async fn count_page(
+        &self,
+        relay: RelayId,
+        request: CountAccounts,
+    ) -> Result<AccountCountPage, ApiError> {
         let mut reader = self.open_reader(Consistency::Linearizable).await?;
         let count_accounts = move || queries::count_accounts(&mut reader, relay, request.after);
         run_work(usize::MAX, &self.scan_permits, count_accounts)

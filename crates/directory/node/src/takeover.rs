@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use vireo_directory_core::{Caller, Transaction};
 use vireo_mirror_rules::Cipher;
-use vireo_protocol::directory::{MAX_OPERATION_COUNT, OperationResult};
+use vireo_protocol::directory::{MAX_OPERATION_COUNT, OperationResult, ReadClaimDelay};
 use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, SegmentId};
 use vireo_protocol::takeover::*;
 use vireo_protocol::{ApiError, Blob};
@@ -69,6 +69,18 @@ impl Service {
     ) -> Result<Takeover, ApiError> {
         self.run_on_leader(Immediate, move |transaction| Ok(transaction.read_takeover(relay)?))
             .await
+    }
+
+    pub async fn read_claim_delay(
+        &self,
+        _: Caller,
+        ReadClaimDelay(home): ReadClaimDelay,
+    ) -> Result<u64, ApiError> {
+        let takeover_delay = self.config.takeover_delay;
+        self.run_on_leader(Immediate, move |transaction| {
+            Ok(transaction.compute_claim_delay(home, takeover_delay)?.as_millis() as u64)
+        })
+        .await
     }
 
     pub async fn start_takeover(

@@ -65,6 +65,12 @@ impl StateMachines {
                         settings.as_ref().map(|signed| &signed.record),
                     )
                 }),
+            Input::MoveOrRecover { request_id, ref request } => {
+                let account = request.move_route.account;
+                self.transfers.with_placement(transaction, account, |handler, entry| {
+                    handler.handle_move_or_recovery(entry, request_id, request)
+                })
+            }
             Input::GetKeys { request_id, ref query } => {
                 handle_key_query(transaction, request_id, query)
             }

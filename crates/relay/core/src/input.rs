@@ -2,8 +2,8 @@
 
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, CommittedRoute, DeviceId, ErrorCode, InitialSettings,
-    KeyQuery, PeerMessage, Placement, PullResult, Register, RelayId, Route, SignatureChecks,
-    Signed, Verdict, Verify,
+    KeyQuery, MoveOrRecover, PeerMessage, Placement, PullResult, Register, RelayId, Route,
+    SignatureChecks, Signed, Verdict, Verify,
 };
 
 use crate::partition::{SLOT_COUNT, get_slot, get_slot_owner};
@@ -38,6 +38,13 @@ pub enum Input {
         placement: Placement,
         /// The settings with which a recovered account starts.
         settings: Option<Box<Signed<InitialSettings>>>,
+    },
+    /// Like `Place`, for a move that may become a recovery.
+    MoveOrRecover {
+        /// Echoed in [`Output::Reply`].
+        request_id: RequestId,
+        /// The request.
+        request: Box<MoveOrRecover>,
     },
     /// A query for the keys of an account at this relay. For another account the reply is `moved`.
     GetKeys {
@@ -123,6 +130,7 @@ impl Input {
             | Self::LookedUp { account, .. }
             | Self::Register { account, .. } => Some(*account),
             Self::Place { placement, .. } => Some(placement.route.account),
+            Self::MoveOrRecover { request, .. } => Some(request.move_route.account),
             Self::GetKeys { query, .. } => Some(query.account),
             Self::Peer { message, .. } => Some(message.get_target_account()),
             Self::Claim(route) => Some(route.account),
@@ -139,6 +147,7 @@ impl Input {
         match *self {
             Self::Request { request_id, .. }
             | Self::Place { request_id, .. }
+            | Self::MoveOrRecover { request_id, .. }
             | Self::GetKeys { request_id, .. } => {
                 Some(Output::Reply { request_id, result: Err(error) })
             }
@@ -162,6 +171,7 @@ impl Verify for Input {
     fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
         match self {
             Self::Request { request, .. } => request.add_checks(checks),
+            Self::MoveOrRecover { request, .. } => request.add_checks(checks),
             Self::Place { placement, settings, .. } => {
                 placement.add_checks(checks);
                 settings.iter().for_each(|settings| settings.add_checks(checks));

@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 use vireo_core::{Input, RequestId};
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, InitialSettings, KeyBundle, KeyQuery,
-    Placement, Receipt, RelayInfo, Signed,
+    MoveOrRecover, Placement, Receipt, RelayInfo, Signed,
 };
 
 use crate::Relay;
@@ -84,6 +84,10 @@ impl Backend for Relay {
             placement,
             settings: settings.map(Box::new),
         });
+    }
+
+    fn send_move_or_recovery(&self, request: Box<MoveOrRecover>, reply: Reply) {
+        self.forward_request(reply, |request_id| Input::MoveOrRecover { request_id, request });
     }
 
     fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>> {

@@ -63,6 +63,8 @@ pub mod slot {
         TIMERS = Queues, [3];
         /// One row: the changes of the counters while their own row is unreadable.
         COUNTER_DELTAS = Records, [4];
+        /// By account id: the recovery that replaces a pending move.
+        DEFERRED_CLAIMS = Records, [16];
     }
 }
 

@@ -9,6 +9,7 @@ use quick_cache::sync::Cache;
 use tokio::time::timeout;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::call::{self, Call};
+use vireo_protocol::directory::ReadClaimDelay;
 use vireo_protocol::{
     AccountId, CommittedRoute, DeviceList, FederationId, FederationInfo, RelayDescriptor, RelayId,
     Signed, Timestamp, Verify,
@@ -130,6 +131,13 @@ impl Federation {
         let result =
             self.run_lookup("the directory", self.0.directory.look_up_route(account)).await?;
         result.map_err(|error| Error::Unreachable(error.to_string()))
+    }
+
+    /// Asks the directory for how long a recovery from `home` should try a move first.
+    pub(crate) async fn fetch_claim_delay(&self, home: RelayId) -> Result<Duration> {
+        let request = self.0.directory.execute_request(ReadClaimDelay(home));
+        let result = self.run_lookup("the directory", request).await?;
+        result.map(Duration::from_millis).map_err(|error| Error::Unreachable(error.to_string()))
     }
 
     pub(crate) fn verify_record<T: Verify>(&self, record: T) -> Result<T> {

@@ -25,7 +25,10 @@ pub(crate) enum Command {
     Show,
     /// Move the account and its messages to another relay
     Move(Destination),
-    /// Leave a home that is unreachable or refuses a move; messages that only it holds are lost
+    /// Leave a home that is unreachable or refuses a move
+    ///
+    /// If the home is down, the account moves with all its messages once the home returns or its
+    /// mirror takes over. Otherwise, and with --key-file, messages that only the home holds are lost.
     Recover {
         #[command(flatten)]
         destination: Destination,

@@ -9,7 +9,9 @@ use vireo_protocol::mirror::{
     LogPosition, MirrorAddress, MirrorKind, MirrorOperation, Segment, SegmentId, SegmentMirror,
 };
 use vireo_protocol::takeover::{ExportProgress, SetExportConsent, TakeoverPhase};
-use vireo_protocol::{AccountId, AccountRequest, FlowId, MessageKey, Submit};
+use vireo_protocol::{
+    AccountId, AccountRequest, FlowId, InitialSettings, MessageKey, MoveOrRecover, Submit,
+};
 
 use super::TakeoverCondition;
 use super::world::*;
@@ -24,6 +26,7 @@ pub(super) enum Action {
     DeliverAnswer,
     SubmitMessage,
     RequestPlacement,
+    RecoverFromSilentHome,
     SetPolicy,
     StopRenewals,
     SwitchMirrors,
@@ -34,13 +37,14 @@ pub(super) enum Action {
     RepeatDeparture,
 }
 
-pub(super) const ACTION_WEIGHTS: [(Action, u32); 14] = [
+pub(super) const ACTION_WEIGHTS: [(Action, u32); 15] = [
     (Action::AdvanceTime, 8),
     (Action::DeliverMessage, 48),
     (Action::DeliverOperation, 48),
     (Action::DeliverAnswer, 32),
     (Action::SubmitMessage, 6),
     (Action::RequestPlacement, 4),
+    (Action::RecoverFromSilentHome, 2),
     (Action::SetPolicy, 4),
     (Action::StopRenewals, 4),
     (Action::SwitchMirrors, 1),
@@ -70,6 +74,16 @@ impl World {
             Action::RequestPlacement => {
                 let input = self.create_placement(account, relay);
                 self.run_node(relay, Some(input));
+            }
+            Action::RecoverFromSilentHome => {
+                let mut delay = self.read_claim_delay(account)?;
+                // The last account's claim competes with its move.
+                if self.lacks(TakeoverCondition::ClaimDelay)
+                    || get_account_index(account) == ACCOUNT_COUNT - 1
+                {
+                    delay = Duration::ZERO;
+                }
+                self.request_move_or_recovery(account, relay, delay);
             }
             Action::SetPolicy => {
                 let route = self.read_register(account).route.route;
@@ -127,6 +141,25 @@ impl World {
                 false => create_move(route.move_to(home)),
             };
         Input::Place { request_id: 0, placement, settings: None }
+    }
+
+    /// Returns `None` unless the directory advises to wait for the home of `account`.
+    pub fn read_claim_delay(&mut self, account: AccountId) -> Option<Duration> {
+        let home = self.read_register(account).route.home;
+        self.run_transaction(|transaction| Ok(transaction.compute_claim_delay(home, TICK)?))
+            .filter(|delay| !delay.is_zero())
+    }
+
+    pub fn request_move_or_recovery(&mut self, account: AccountId, relay: usize, delay: Duration) {
+        let (route, home) = (self.read_register(account).route, create_relay_id(relay));
+        let (incarnation, settings) = (route.incarnation + 1, Default::default());
+        let request = Box::new(MoveOrRecover {
+            move_route: sign_record(route.move_to(home)),
+            recovery: create_initial_placement(route.recover_at(home)),
+            settings: sign_record(InitialSettings { account, incarnation, settings }),
+            delay_ms: delay.as_millis() as u64,
+        });
+        self.run_node(relay, Some(Input::MoveOrRecover { request_id: 0, request }));
     }
 
     /// Seals relay 0, or restarts the export. The sealed log may end with an unconfirmed request of

@@ -36,6 +36,8 @@ pub enum TakeoverCondition {
     SuspendLease,
     /// A departure spares copies of a later route.
     DepartureRank,
+    /// A recovery from a silent home waits for its return or its export.
+    ClaimDelay,
 }
 
 /// Runs the walk of `seed` under faults, then ends the faults and checks that every account is
@@ -63,10 +65,32 @@ const WALK_STEP_COUNT: usize = 1500;
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use vireo_core::Input;
 
     use super::*;
     use crate::fixtures::*;
+
+    #[test]
+    fn deferred_claim_outlasts_restarts_and_repeats_and_commits_without_an_export() {
+        let (mut world, account) =
+            (World::new(Xoshiro256PlusPlus::seed_from_u64(0), None), create_account_id(0));
+        assert_eq!(world.read_claim_delay(account), None);
+        (world.is_silent, world.is_sealed) = (true, true);
+        // The lease ends after 30 s, and a suspended placement is retried every 30 s.
+        for (second_count, expected_incarnation) in [(100, 1), (99, 1), (35, 2)] {
+            world.request_move_or_recovery(account, 2, Duration::from_secs(200));
+            world.restart_relay(2);
+            for _ in 0..second_count {
+                world.advance_time();
+                world.deliver_all_packets();
+            }
+            assert_eq!(world.read_register(account).route.incarnation, expected_incarnation);
+        }
+        let route = world.read_register(account).route.route;
+        assert_eq!(world.nodes[2].get_served_route(account), Some(route));
+    }
 
     #[test]
     fn renewal_that_an_export_overtakes_moves_the_account_back() {

@@ -87,6 +87,8 @@ define_requests! {
     @Receiving,
     SetExportConsent -> (),
     IsTakeoverRepeated -> bool,
+    CountRelayAccounts -> AccountCountPage,
+    ReadClaimDelay -> u64,
 }
 
 impl Request {
@@ -156,6 +158,15 @@ pub struct CountAccounts {
     /// The `cursor` of the previous page.
     pub after: Option<AccountId>,
 }
+
+/// From a holder of the federation's key: [`CountAccounts`] for any relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CountRelayAccounts(pub RelayId, pub CountAccounts);
+
+/// From any client: for how many milliseconds a recovery from this relay should try a move first,
+/// because the relay may return or be taken over. 0 if it renews its lease or is decommissioned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadClaimDelay(pub RelayId);
 
 /// From an admitted relay: applies the operations in order, with one result for each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

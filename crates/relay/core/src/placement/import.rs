@@ -22,6 +22,8 @@ pub(super) struct Import {
     pub source_rank: RouteRank,
     /// The outstanding request.
     pull: Pull,
+    /// When `pull` was first sent.
+    pulled_at: Duration,
     repeat_at: Duration,
     repeat_count: u32,
     digest: Digest,
@@ -69,6 +71,7 @@ impl PlacementHandler<'_> {
             source,
             source_rank,
             pull,
+            pulled_at: self.transaction.runtime.uptime,
             repeat_at: Duration::ZERO,
             repeat_count: 0,
             digest: INITIAL_DIGEST,
@@ -80,13 +83,26 @@ impl PlacementHandler<'_> {
         self.repeat_pull();
     }
 
-    /// Returns whether the account's import gets no reply, or waits behind imports that get none.
+    /// Returns whether the import has been repeated for about a minute without a reply.
     pub(super) fn is_import_stalled(&self) -> bool {
-        let is_stalled = |import: &Import| import.repeat_count >= STALLED_PULL_COUNT;
+        self.check_import(|import| import.repeat_count >= STALLED_PULL_COUNT)
+    }
+
+    /// Returns whether the import's next chunk is overdue.
+    pub(super) fn is_import_idle(&self) -> bool {
+        self.check_import(|import| {
+            let timeout =
+                if import.copied_bytes == 0 { FIRST_CHUNK_TIMEOUT } else { CHUNK_TIMEOUT };
+            self.transaction.runtime.uptime >= import.pulled_at + timeout
+        })
+    }
+
+    /// Returns whether `condition` holds for the account's import, or for all that it waits behind.
+    fn check_import(&self, condition: impl Fn(&Import) -> bool) -> bool {
         let imports = &self.transfers.imports;
         match &self.import {
-            Some(import) => is_stalled(import),
-            None => imports.len() >= MAX_IMPORTS && imports.values().all(is_stalled),
+            Some(import) => condition(import),
+            None => imports.len() >= MAX_IMPORTS && imports.values().all(condition),
         }
     }
 
@@ -152,6 +168,9 @@ impl PlacementHandler<'_> {
         match result {
             Ok(()) if pending.stage == Stage::Copy => {}
             Ok(()) => self.send_pending_operation(&entry),
+            Err(error) if error.code == ErrorCode::DataDamaged && self.deferred_claim.is_some() => {
+                self.start_deferred_claim(&mut entry)
+            }
             Err(error) => self.fail_placement(&mut entry, &error),
         }
         self.save_entry(&mut entry);
@@ -188,6 +207,7 @@ impl PlacementHandler<'_> {
         }
         let Some(release) = chunk.release else {
             import.pull.chunk_index += 1;
+            import.pulled_at = self.transaction.runtime.uptime;
             (import.repeat_at, import.repeat_count, import.estimated_bytes) =
                 (Duration::ZERO, 0, chunk.estimated_bytes);
             self.import = Some(import);
@@ -244,5 +264,7 @@ const MAX_IMPORTS: usize = 32;
 const MAX_IMPORT_BYTES: u64 = 64 << 30;
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PULL_INTERVAL: Duration = Duration::from_secs(8);
+const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 /// About a minute of unanswered pulls, which outlasts the fence at a running source.
 const STALLED_PULL_COUNT: u32 = 12;

@@ -2,6 +2,7 @@
 
 mod consistency;
 mod copy;
+mod deferred_claim;
 mod export;
 mod import;
 mod offer;
@@ -22,7 +23,8 @@ use self::import::Import;
 use self::offer::Offers;
 use self::request::describe_progress;
 pub(crate) use self::rows::add_row_checks;
-use crate::store::{AccountEntry, StorageId};
+use crate::damage::ignore_damage;
+use crate::store::{AccountEntry, DeferredClaim, StorageId, build_deferred_claim_key};
 use crate::transaction::Transaction;
 use crate::{Host, RequestId, Result};
 
@@ -53,6 +55,8 @@ pub(crate) struct PlacementHandler<'a> {
     cooldown_until: Option<Duration>,
     waiters: Vec<(RequestId, Route)>,
     export_failure: Option<(String, Duration)>,
+    /// The stored row, which belongs to the pending route.
+    deferred_claim: Option<DeferredClaim>,
 }
 
 impl Transfers {
@@ -68,6 +72,8 @@ impl Transfers {
         let entry = transaction.read_entry(account)?;
         // Only the hosted copy is exported, and no copy has the default id.
         let storage = entry.hosting.map(|hosting| hosting.storage).unwrap_or_default();
+        let read_claim = || ignore_damage(transaction.read_row(&build_deferred_claim_key(account)));
+        let deferred_claim = entry.pending.is_some().then(read_claim).transpose()?;
         let mut handler = PlacementHandler {
             transaction: transaction.reborrow(),
             transfers: self,
@@ -78,6 +84,7 @@ impl Transfers {
             cooldown_until: self.cooldowns.get(&account).copied(),
             waiters: self.waiters.get(&account).cloned().unwrap_or_default(),
             export_failure: self.export_failures.get(&account).cloned(),
+            deferred_claim: deferred_claim.flatten().flatten(),
         };
         let result = run(&mut handler, entry);
         let PlacementHandler {

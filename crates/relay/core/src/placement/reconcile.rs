@@ -163,6 +163,7 @@ impl PlacementHandler<'_> {
 
     /// Stores `entry`, with a `RetryPlacement` timer for as long as it waits for the register.
     pub(super) fn save_entry(&mut self, entry: &mut AccountEntry) {
+        self.discard_obsolete_claim(entry);
         let account = self.account;
         let create_timer = |due_at| Timer {
             kind: TimerKind::RetryPlacement,
@@ -301,6 +302,11 @@ impl PlacementHandler<'_> {
             // The directory may refuse every attempt, so only a new offer starts another.
             self.transaction.record_rule(Rule::ImportDiscarded);
             self.fail_placement(entry, &create_conflict_error(&requested, current));
+        } else if is_predecessor
+            && pending.stage == Stage::Copy
+            && self.is_deferred_claim_due(current.home)
+        {
+            self.start_deferred_claim(entry);
         } else if is_predecessor {
             // Both stages can still be aborted, and have not involved the current home.
             let is_starting =

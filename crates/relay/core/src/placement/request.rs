@@ -120,7 +120,7 @@ impl PlacementHandler<'_> {
         Err(ApiError::new(ErrorCode::NotAdmitted, detail).into())
     }
 
-    fn validate_placement(&self, placement: &Placement) -> Result<(), ApiError> {
+    pub(super) fn validate_placement(&self, placement: &Placement) -> Result<(), ApiError> {
         let route = &placement.route.record;
         let refuse_route = |detail: String| Err(ApiError::new(ErrorCode::InvalidRequest, detail));
         if route.home != self.transaction.config.relay {

@@ -54,7 +54,10 @@ impl<C> InputQueue<C> {
     /// that must be refused because of overload.
     pub fn push_input(&mut self, input: Input, completion: C, now: Duration) -> Result<(), C> {
         let queue = match &input {
-            Input::Request { .. } | Input::Place { .. } | Input::GetKeys { .. } => {
+            Input::Request { .. }
+            | Input::Place { .. }
+            | Input::MoveOrRecover { .. }
+            | Input::GetKeys { .. } => {
                 if self.is_overloaded(&input, now) {
                     return Err(completion);
                 }
@@ -139,6 +142,7 @@ fn get_request_bytes(input: &Input) -> usize {
         }
         Input::Request { request, .. } => encode(request).len(),
         Input::Place { placement, settings, .. } => encode(&(placement, settings)).len(),
+        Input::MoveOrRecover { request, .. } => encode(request).len(),
         Input::GetKeys { query, .. } => encode(query).len(),
         _ => 0,
     };

@@ -63,6 +63,15 @@ fn format_relay_rows() -> Vec<String> {
             Timer { kind: TimerKind::Collect, due_at: TIME, account: ACCOUNT, storage }.to_key(),
             Default::default(),
         ),
+        format_row(
+            "deferred_claim",
+            build_deferred_claim_key(ACCOUNT),
+            DeferredClaim {
+                route: Signed { record: route.route, signature: route.account_signature },
+                storage,
+                due_at: TIME,
+            },
+        ),
         format_row("entry", build_entry_key(ACCOUNT), entry),
     ];
     for stage in [

@@ -169,6 +169,10 @@ pub(crate) fn build_entry_key(account: AccountId) -> Key<AccountEntry> {
     build_entry_prefix(get_slot(account)).join(&account.0)
 }
 
+pub(crate) fn build_deferred_claim_key(account: AccountId) -> Key<DeferredClaim> {
+    Key::for_slot(get_slot(account), prefixes::slot::DEFERRED_CLAIMS).join(&account.0)
+}
+
 pub(crate) fn build_queue_prefix(slot: u8) -> Key<AccountId> {
     Key::for_slot(slot, prefixes::slot::PEER_QUEUES)
 }

@@ -56,6 +56,14 @@ pub(crate) enum Stage {
     Claim(Option<RelayId>),
 }
 
+/// A recovery that replaces the account's pending move at `due_at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DeferredClaim {
+    pub route: Signed<Route>,
+    pub storage: super::StorageId,
+    pub due_at: Timestamp,
+}
+
 /// Returns the number of the account's rows in `table`, if the header counts them.
 pub(crate) fn count_rows(header: &Header, table: Table) -> Option<u64> {
     match table {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, DeviceId, InitialSettings, KeyBundle, KeyQuery, Placement,
-    Receipt, RelayInfo, Signed,
+    AccountId, AccountRequest, ApiError, DeviceId, InitialSettings, KeyBundle, KeyQuery,
+    MoveOrRecover, Placement, Receipt, RelayInfo, Signed,
 };
 
 use crate::api::{Invites, Reply, Sessions};
@@ -43,6 +43,9 @@ pub trait Backend: Send + Sync + 'static {
         settings: Option<Signed<InitialSettings>>,
         reply: Reply,
     );
+
+    /// Queues an admitted move that may become a recovery.
+    fn send_move_or_recovery(&self, request: Box<MoveOrRecover>, reply: Reply);
 
     /// Gets an account's keys from its home.
     fn get_keys(&self, query: KeyQuery) -> BoxFuture<'_, Result<KeyBundle, ApiError>>;

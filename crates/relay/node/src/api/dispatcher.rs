@@ -190,6 +190,9 @@ async fn run_relay_request(service: &Service, request: Request) -> Result<Respon
                 service.place_account(placement, Some(settings), invite.as_deref()).await?;
             Response::Account(AccountResponse::Placement(status))
         }
+        Request::MoveOrRecover { request, invite } => {
+            Response::Account(service.move_or_recover(request, invite.as_deref()).await?)
+        }
         Request::GetRelay(relay) => Response::Relays(vec![service.get_descriptor(relay).await?]),
         Request::SampleRelays => Response::Relays(service.sample_relays().await),
         Request::GetTime => Response::Time(service.backend.get_info()?.time),

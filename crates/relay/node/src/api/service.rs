@@ -5,9 +5,9 @@ use std::sync::Arc;
 use vireo_directory_client::{DescriptorCache, DirectoryClient};
 use vireo_protocol::call::AccountCall;
 use vireo_protocol::{
-    AccountId, AccountRequest, ApiError, CommittedRoute, ErrorCode, FederationId, InitialSettings,
-    Placement, PlacementStatus, Receipt, RelayDescriptor, RelayId, Response, Signed, Verify,
-    check_standby_route_count,
+    AccountId, AccountRequest, AccountResponse, ApiError, CommittedRoute, ErrorCode, FederationId,
+    InitialSettings, MoveOrRecover, Placement, PlacementStatus, Receipt, RelayDescriptor, RelayId,
+    Response, Signed, Verify, check_standby_route_count,
 };
 
 use crate::api::login::{Authenticator, Caller};
@@ -77,14 +77,21 @@ impl Service {
         settings: Option<Signed<InitialSettings>>,
         invite: Option<&str>,
     ) -> Result<PlacementStatus, ApiError> {
-        if let Some(initial_state) = &placement.initial_state {
-            // Bounds the signatures to verify.
-            check_standby_route_count(&initial_state.standby_routes)?;
-        }
         self.check_admission(&placement, invite).await?;
         let (reply, response) = Reply::channel();
         self.backend.send_placement(placement, settings, reply);
         Ok(Response::Account(response.await?).into_placement()?)
+    }
+
+    pub(crate) async fn move_or_recover(
+        &self,
+        request: Box<MoveOrRecover>,
+        invite: Option<&str>,
+    ) -> Result<AccountResponse, ApiError> {
+        self.check_admission(&request.recovery, invite).await?;
+        let (reply, response) = Reply::channel();
+        self.backend.send_move_or_recovery(request, reply);
+        response.await
     }
 
     pub(crate) async fn get_route(&self, account: AccountId) -> Result<CommittedRoute, ApiError> {
@@ -140,6 +147,10 @@ impl Service {
         placement: &Placement,
         invite: Option<&str>,
     ) -> Result<(), ApiError> {
+        if let Some(initial_state) = &placement.initial_state {
+            // Bounds the signatures to verify.
+            check_standby_route_count(&initial_state.standby_routes)?;
+        }
         let route = placement.route.record;
         let (policy, subject) = match route.version {
             1 => (self.admission.registrations, "new accounts"),

@@ -1,0 +1,95 @@
+//! A recovery that starts only if a move, which loses nothing, does not complete in time.
+//!
+//! Both routes have the same version, so at most one commits. The directory sees the claim only
+//! once it has replaced the move, under the rule for any request: only a copy can be aborted.
+
+use std::time::Duration;
+
+use vireo_protocol::{ApiError, ErrorCode, MoveOrRecover, Placement, RelayId, Route};
+
+use super::PlacementHandler;
+use crate::account::{create_moving_error, validate_initial_settings};
+use crate::store::{AccountEntry, DeferredClaim, PendingRoute, Stage, build_deferred_claim_key};
+use crate::{RequestId, Result};
+
+impl PlacementHandler<'_> {
+    /// A repeated request can shorten the delay, but not extend it.
+    pub fn handle_move_or_recovery(
+        &mut self,
+        entry: AccountEntry,
+        request_id: RequestId,
+        request: &MoveOrRecover,
+    ) -> Result {
+        let MoveOrRecover { move_route, recovery, settings, delay_ms } = request;
+        let validity = validate_initial_settings(recovery, settings)
+            .and_then(|()| self.validate_placement(recovery))
+            .and_then(|()| validate_routes(move_route, &recovery.route));
+        if let Err(error) = validity {
+            self.transaction.send_reply(request_id, Err(error));
+            return Ok(());
+        }
+        let placement = Placement { route: *move_route, initial_state: None };
+        self.handle_placement(entry, request_id, &placement, None)?;
+        let pending = self.transaction.read_entry(self.account)?.pending;
+        let is_pending = pending.is_some_and(|pending| *pending.route == **move_route);
+        let Some(initial_state) = recovery.initial_state.as_ref().filter(|_| is_pending) else {
+            return Ok(());
+        };
+        let due_at = self.transaction.runtime.now + Duration::from_millis(*delay_ms).min(MAX_DELAY);
+        let storage = match self.deferred_claim {
+            Some(stored) if stored.due_at <= due_at => return Ok(()),
+            Some(stored) => stored.storage,
+            None => self.create_copy(initial_state, &settings.settings)?,
+        };
+        let claim = DeferredClaim { route: recovery.route, storage, due_at };
+        self.transaction.write_row(&build_deferred_claim_key(self.account), &claim);
+        Ok(())
+    }
+
+    /// Returns whether the move from `home` can no longer be expected to complete.
+    pub(super) fn is_deferred_claim_due(&mut self, home: RelayId) -> bool {
+        let Some(DeferredClaim { due_at, .. }) = self.deferred_claim else { return false };
+        let due_at = if self.is_import_idle() { due_at } else { due_at + MAX_COPY_EXTENSION };
+        let runtime = self.transaction.runtime;
+        (runtime.is_clock_trusted && runtime.now >= due_at)
+            || self.transaction.host.is_decommissioned(home)
+    }
+
+    /// Aborts the pending move, whose stage must be `Copy`, and starts the deferred claim.
+    pub(super) fn start_deferred_claim(&mut self, entry: &mut AccountEntry) {
+        let Some(DeferredClaim { route, storage, .. }) = self.deferred_claim.take() else { return };
+        self.transaction.delete_row(&build_deferred_claim_key(self.account));
+        self.fail_placement(entry, &create_moving_error());
+        let pending = PendingRoute { route, storage: Some(storage), stage: Stage::Claim(None) };
+        entry.pending = Some(Box::new(pending));
+        self.send_pending_operation(entry);
+    }
+
+    /// A deferred claim exists only while its move is pending.
+    pub(super) fn discard_obsolete_claim(&mut self, entry: &AccountEntry) {
+        let pending_route = entry.pending.as_ref().map(|pending| pending.route.record);
+        let is_obsolete =
+            |claim: &mut DeferredClaim| pending_route != Some(convert_to_move(&claim.route));
+        if let Some(claim) = self.deferred_claim.take_if(is_obsolete) {
+            self.transaction.delete_row(&build_deferred_claim_key(self.account));
+            self.schedule_deletion(claim.storage);
+        }
+    }
+}
+
+fn validate_routes(move_route: &Route, recovery: &Route) -> Result<(), ApiError> {
+    if *move_route == convert_to_move(recovery) {
+        return Ok(());
+    }
+    let detail = format!("move_route is {move_route:?}, expected {:?}", convert_to_move(recovery));
+    Err(ApiError::new(ErrorCode::InvalidRequest, detail))
+}
+
+fn convert_to_move(recovery: &Route) -> Route {
+    Route { incarnation: recovery.incarnation - 1, ..*recovery }
+}
+
+/// Bounds how long a source can postpone a recovery by sending slowly.
+const MAX_COPY_EXTENSION: Duration = Duration::from_hours(1);
+/// Above any practical lease, and far from an overflow of the due time.
+const MAX_DELAY: Duration = Duration::from_hours(365 * 24);
