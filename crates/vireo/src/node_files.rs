@@ -7,9 +7,13 @@ use anyhow::{Result, ensure};
 
 use crate::error::CodedError;
 
+/// The entry that the root of an empty ext4 volume has.
+pub(crate) const LOST_AND_FOUND: &str = "lost+found";
+
 /// Fails if `path` holds anything, so that no key is mixed with another node's files.
 pub(crate) fn check_output_directory(path: &Path) -> Result<()> {
-    let has_entries = path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    let mut entries = path.read_dir().into_iter().flatten().flatten();
+    let has_entries = entries.any(|entry| entry.file_name() != LOST_AND_FOUND);
     let detail = format!("--output-directory {} is not empty", path.display());
     ensure!(!has_entries, CodedError::new("already_exists", detail));
     Ok(())

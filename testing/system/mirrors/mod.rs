@@ -1,5 +1,6 @@
 //! With default settings, a saved message survives the loss of any one disk.
 
+mod commands;
 mod damage;
 mod guards;
 mod placement;

@@ -145,17 +145,23 @@ async fn export_without_one_of_two_mirrors_needs_both_declarations() {
 
 #[tokio::test]
 async fn relay_that_is_lost_with_its_mirrors_blocks_no_recovery_and_no_status() {
-    let federation =
-        start_federation(|spec| spec.cluster.delivery_window = Duration::from_secs(5)).await;
+    let federation = start_federation(|spec| {
+        spec.cluster.delivery_window = Duration::from_secs(5);
+        spec.cluster.relays[1].config_overrides = toml::toml! { mirror_host.max_relay_count = 0 };
+    })
+    .await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
-    let claim = alice.sign_claim(federation.get_relay(2).id).await;
+    let claim = alice.sign_claim(federation.get_relay(1).id).await;
     bob.deliver_text(alice.id, "delivered").await;
     let declaration = ["declare-lost", "--with-mirrors", "--yes"];
-    run_relay_command(&federation, &declaration).await.expect_error("failed");
+    run_relay_command(&federation, &[&declaration[..], &["--discard-accounts"]].concat())
+        .await
+        .expect_error("failed");
     let _partition = federation.inject_relay_fault(Fault::OutboundPartition, 0).await;
     let transmitted_key = bob.send_text(alice.id, "transmitted").await;
     wait_until(async || alice.read_texts().await.len() == 2).await;
     let _fault = kill_relay(&federation, 0).await;
+    let _mirror_fault = kill_relay(&federation, 2).await;
     wait_until(async || bob.get_status(transmitted_key).await == MessageStatus::Overdue).await;
 
     wait_until(async || run_relay_command(&federation, &declaration).await.is_success).await;
@@ -186,7 +192,7 @@ async fn start_federation(configure: impl FnOnce(&mut TestbedSpec)) -> TestFeder
     federation
 }
 
-async fn kill_relay(federation: &TestFederation, relay_index: usize) -> ActiveFault {
+pub(super) async fn kill_relay(federation: &TestFederation, relay_index: usize) -> ActiveFault {
     federation.inject_relay_fault(Fault::ProcessKill, relay_index).await
 }
 
@@ -217,7 +223,7 @@ async fn assert_single_home(federation: &TestFederation, account: &TestAccount) 
 }
 
 /// Repeats the command until the directory considers relay 0 silent.
-async fn start_takeover(federation: &TestFederation) {
+pub(super) async fn start_takeover(federation: &TestFederation) {
     wait_until(async || run_relay_command(federation, &["take-over"]).await.is_success).await;
 }
 

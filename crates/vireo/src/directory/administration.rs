@@ -17,6 +17,8 @@ use crate::output::Output;
 pub(super) struct Administrator {
     pub client: DirectoryClient,
     pub output: Output,
+    /// The address of the configured node.
+    pub address: String,
 }
 
 impl Administrator {
@@ -26,10 +28,10 @@ impl Administrator {
         let federation = FederationInfo {
             id: key.to_id(),
             delivery_window_ms: config.delivery_window_ms(),
-            directory_addresses: vec![config.address],
+            directory_addresses: vec![config.address.clone()],
         };
         let client = DirectoryClient::new(federation, ClientOptions { key, ..Default::default() });
-        Ok(Self { client, output })
+        Ok(Self { client, output, address: config.address })
     }
 
     pub async fn print_status(&self) -> Result<()> {

@@ -52,6 +52,9 @@ pub(crate) enum Command {
         /// Confirm that saved messages are lost if the declaration is false
         #[arg(long, required = true)]
         yes: bool,
+        /// With --with-mirrors: continue although a running mirror holds the relay's accounts
+        #[arg(long, conflicts_with_all = ["disk", "mirror"])]
+        discard_accounts: bool,
     },
     /// Write a federation file with the addresses of the current nodes
     Export {
@@ -104,8 +107,8 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
             connect(target.node)?.start_takeover(target.relay, exporter).await
         }
         Command::Takeovers(node) => connect(node)?.print_takeovers().await,
-        Command::DeclareLost { target, loss, yes: _ } => {
-            connect(target.node)?.declare_loss(target.relay, loss).await
+        Command::DeclareLost { target, loss, yes: _, discard_accounts } => {
+            connect(target.node)?.declare_loss(target.relay, loss, discard_accounts).await
         }
         Command::Export { file, node } => connect(node)?.export_federation(&file).await,
         Command::ForceBootstrap { node, yes: _ } => setup::force_bootstrap(&node.config, output),

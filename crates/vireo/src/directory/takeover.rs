@@ -1,15 +1,21 @@
 //! The commands for relays whose operator has vanished.
 
-use anyhow::Result;
-use futures_util::future::try_join_all;
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use futures_util::future::{join_all, try_join_all};
 use serde_json::json;
-use vireo_protocol::RelayId;
-use vireo_protocol::directory::Admission;
+use vireo_directory::build_dial_policy;
+use vireo_protocol::directory::{Admission, Consistency};
+use vireo_protocol::mirror::{MIRROR_PROTOCOL, MirrorAddress, MirrorKind};
 use vireo_protocol::takeover::{
     DeclareLoss, Loss, ReadTakeover, StartTakeover, Takeover, TakeoverPhase,
 };
+use vireo_protocol::{RelayId, SecretKey};
+use vireo_transport::{DialError, Dialer, Identity};
 
 use super::administration::Administrator;
+use crate::error::CodedError;
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
@@ -50,7 +56,15 @@ impl Administrator {
         takeovers.into_iter().try_for_each(|takeover| self.print_takeover(takeover))
     }
 
-    pub async fn declare_loss(&self, relay: RelayId, options: LossOptions) -> Result<()> {
+    pub async fn declare_loss(
+        &self,
+        relay: RelayId,
+        options: LossOptions,
+        discard_accounts: bool,
+    ) -> Result<()> {
+        if options.with_mirrors && !discard_accounts {
+            self.check_no_mirrored_accounts(relay).await?;
+        }
         let (loss, name, text) = match options {
             LossOptions { with_mirrors: true, .. } => (
                 Loss::RelayAndMirrors,
@@ -71,6 +85,57 @@ impl Administrator {
         };
         self.client.execute_request(DeclareLoss { relay, loss }).await?;
         self.output.print_result(&json!({ "relay": relay, "lost": name }), text)
+    }
+
+    /// Fails if `relay` has accounts, and a mirror that is running and not declared lost.
+    async fn check_no_mirrored_accounts(&self, relay: RelayId) -> Result<()> {
+        let register = self.client.read_mirror_register(relay, Consistency::Linearizable).await?;
+        let takeover = self.client.execute_request(ReadTakeover(relay)).await?;
+        let segments = register.into_iter().flat_map(|(_, register)| register.segments);
+        // An earlier mirror lacks the last commits, so no restore or export can use it alone.
+        let last_mirrors = segments.map(|segment| segment.mirrors).rfind(|list| !list.is_empty());
+        let mut mirrors =
+            Vec::from_iter(last_mirrors.into_iter().flatten().map(|mirror| mirror.address));
+        mirrors.retain(|mirror| !takeover.lost_mirrors.contains(mirror));
+        let probes = try_join_all(mirrors.iter().map(|mirror| self.may_be_running(mirror))).await?;
+        let Some((mirror, _)) = mirrors.iter().zip(probes).find(|&(_, is_running)| is_running)
+        else {
+            return Ok(());
+        };
+        let account_count = self.client.count_relay_accounts(relay).await?;
+        if account_count == 0 {
+            return Ok(());
+        }
+        let alternative = match mirror.kind {
+            _ if takeover.phase.is_taken_over() => {
+                "Wait until `vireo directory takeovers` shows that the takeover is complete"
+            }
+            MirrorKind::Directory => "A start of the relay with its key restores them from there",
+            _ => "Start the relay, or move the accounts with `vireo directory take-over`",
+        };
+        let detail = format!(
+            "{relay} is still the home of {account_count} account(s), and {mirror} is not lost; \
+             it would delete their unread and unsent messages. {alternative}. Only if that copy \
+             is unusable or not needed, repeat this command with --discard-accounts"
+        );
+        bail!(CodedError::new("accounts_remaining", detail))
+    }
+
+    /// Tries a TLS handshake at the registered address and at a relay's only published one. An
+    /// address that the directory may not dial counts as running.
+    async fn may_be_running(&self, mirror: &MirrorAddress) -> Result<bool> {
+        let descriptor = self.client.get_descriptor(mirror.key).await?;
+        let published = descriptor.iter().map(|descriptor| &descriptor.peer_addresses);
+        let addresses = published.filter(|addresses| addresses.len() == 1).flatten();
+        let identity = Identity::from_seed(&SecretKey::generate().to_seed());
+        let dialer = Dialer::new(identity, build_dial_policy(&self.address).await);
+        let attempts = BTreeSet::from_iter(addresses.chain([&mirror.address]))
+            .into_iter()
+            .map(|address| dialer.dial(address, &mirror.key.0, MIRROR_PROTOCOL));
+        let results = join_all(attempts).await;
+        Ok(results
+            .iter()
+            .any(|result| matches!(result, Ok(_) | Err(DialError::PrivateAddress { .. }))))
     }
 
     fn print_takeover(&self, takeover: Takeover) -> Result<()> {

@@ -1,20 +1,21 @@
 //! `vireo relay decommission` and `vireo relay reset`, which end the use of a relay's key.
 
 use std::fs::{self, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde_json::json;
 use vireo_config::{read_federation_file, read_key_file, write_key_file};
-use vireo_directory_client::{ClientOptions, DirectoryClient, DirectoryError};
-use vireo_protocol::directory::Consistency;
-use vireo_protocol::takeover::{ReadTakeover, TakeoverPhase};
-use vireo_protocol::{ErrorCode, RelayId, SecretKey};
+use vireo_directory_client::{ClientOptions, DirectoryClient};
+use vireo_protocol::directory::{Admission, Consistency};
+use vireo_protocol::mirror::MirrorRegister;
+use vireo_protocol::{RelayId, SecretKey};
 use vireo_relay::RelayConfig;
 use vireo_replication::{Bootstrap, request_bootstrap};
 
+use super::data_directory::{ReplacedFiles, lock_data_directory, sync_path};
+use super::dependents::{join_relay_ids, list_dependent_relays};
 use crate::error::CodedError;
 use crate::output::Output;
 
@@ -26,19 +27,20 @@ pub(crate) struct Options {
     /// Confirm that the key can never serve again
     #[arg(long, required = true)]
     yes: bool,
-    /// Continue although accounts remain, here or in a mirrored relay, which can lose their unread and unsent messages
+    /// Continue although this relay has accounts, which lose their unread and unsent messages
     #[arg(long)]
     discard_accounts: bool,
+    /// Continue although this relay may hold the only copy of that relay; repeat for each relay
+    #[arg(long, value_name = "RELAY")]
+    discard_copy_of: Vec<RelayId>,
 }
 
 pub(super) async fn decommission_relay(options: Options, output: Output) -> Result<()> {
     let config = RelayConfig::load(&options.config)?;
     let _lock = lock_data_directory(&config.data_directory)?;
-    if !options.discard_accounts {
-        check_no_accounts(&config).await?;
-        check_no_mirrored_relays(&config).await?;
-    }
-    let relay = decommission_key(&config, None).await?;
+    let (client, relay) = create_directory_client(&config)?;
+    check_losses(&client, relay, &config, &options).await?;
+    client.decommission_relay(None).await?;
     output.print_result(
         &json!({ "decommissioned": relay }),
         format_args!("{relay} has left the federation."),
@@ -48,124 +50,148 @@ pub(super) async fn decommission_relay(options: Options, output: Output) -> Resu
 /// Each step can be repeated, and the key file is replaced last, so an interrupted run resumes.
 pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> {
     let config = RelayConfig::load(&options.config)?;
-    let RelayConfig { key_file, data_directory, .. } = &config;
-    let lock = lock_data_directory(data_directory)?;
-    if !options.discard_accounts {
-        check_no_accounts(&config).await?;
-        check_no_mirrored_relays(&config).await?;
-    }
+    let lock = lock_data_directory(&config.data_directory)?;
+    let (client, old_relay) = create_directory_client(&config)?;
+    let key_file = &config.key_file.canonicalize()?;
     let new_key_file = key_file.with_added_extension("new");
-    if !new_key_file.exists() {
-        write_key_file(&new_key_file, &SecretKey::generate())?;
+    if read_key_file(&new_key_file).is_ok_and(|key| old_relay == key.to_id()) {
+        fs::remove_file(new_key_file)?;
+        let text = format!("An interrupted reset has already made the relay {old_relay}.");
+        return output.print_result(&json!({ "relay": old_relay }), text);
+    }
+    check_losses(&client, old_relay, &config, &options).await?;
+
+    // The steps that find a read-only volume precede the one that cannot be undone.
+    check_writable_volume(key_file)?;
+    let old_key_file = key_file.with_added_extension(&old_relay.to_string()[..SUFFIX_LENGTH]);
+    let keys = [(&new_key_file, SecretKey::generate()), (&old_key_file, read_key_file(key_file)?)];
+    let mut replaced = ReplacedFiles::create(&config, &options.config)?;
+    for (path, key) in keys {
+        if !path.exists() {
+            write_key_file(path, &key)?;
+        }
+        replaced.exclude_path(path);
     }
     let new_relay: RelayId = read_key_file(&new_key_file)?.to_id();
-    let old_relay = decommission_key(&config, Some(new_relay)).await?;
+    client.decommission_relay(Some(new_relay)).await?;
 
-    let suffix = &old_relay.to_string()[..SUFFIX_LENGTH];
-    let (old_data_directory, old_key_file) =
-        (data_directory.with_added_extension(suffix), key_file.with_added_extension(suffix));
-    if !old_data_directory.exists() && data_directory.read_dir()?.next().is_some() {
-        rename_durably(data_directory, &old_data_directory)
-            .context("empty the data directory and repeat the command")?;
-    }
+    let hint = "the old key is decommissioned; remove the cause and repeat the command";
+    replaced.move_files().context(hint)?;
     drop(lock);
     if config.replication.is_some() {
-        request_bootstrap(data_directory, Bootstrap::NewGroup)?;
+        request_bootstrap(&config.data_directory, Bootstrap::NewGroup).context(hint)?;
         output.print_note("On each other node of the relay, erase the data directory and install the new key file.");
     }
-    if !old_key_file.exists() {
-        write_key_file(&old_key_file, &read_key_file(key_file)?)?;
-    }
-    rename_durably(&new_key_file, key_file)?;
+    replace_file(&new_key_file, key_file).context(hint)?;
     output.print_result(
         &json!({ "relay": new_relay, "decommissioned": old_relay }),
         format_args!(
-            "{old_relay} is decommissioned; its files have the suffix .{suffix}.\n\
-             The relay is now {new_relay}.\nStart it, and tell its users to run `vireo account recover`."
+            "{old_relay} is decommissioned; its key is in {}, and its data in {}.\n\
+             The relay is now {new_relay}.\nStart it, and tell its users to run `vireo account recover`.",
+            old_key_file.display(),
+            replaced.get_path().display()
         ),
     )
 }
 
-/// Applies after a refused start too: a mistyped or unmounted `data_directory` looks like a lost one.
-async fn check_no_accounts(config: &RelayConfig) -> Result<()> {
-    let account_count = match create_directory_client(config)?.count_accounts().await {
-        Ok(0) => return Ok(()),
-        // An earlier run has decommissioned the key.
-        Err(DirectoryError::Refused(error)) if error.code == ErrorCode::Unauthorized => {
-            return Ok(());
-        }
-        result => result?,
-    };
-    let detail = format!(
-        "this relay is still the home of {account_count} account(s), which would lose their unread \
-         and unsent messages. Start the relay and run `vireo admin drain --wait`. If it does not \
-         start, check that data_directory {} is spelled correctly, mounted and the newest copy. Only \
-         if its data is permanently lost or not needed, repeat this command with --discard-accounts",
-        config.data_directory.display()
-    );
-    Err(CodedError::new("accounts_remaining", detail).into())
-}
-
-/// A running relay replaces a stopped mirror by itself. One that is down may have no other copy.
-async fn check_no_mirrored_relays(config: &RelayConfig) -> Result<()> {
-    let (client, start_time) = (create_directory_client(config)?, Instant::now());
-    let own_id: RelayId = read_key_file(&config.key_file)?.to_id();
-    for relay in client.list_relays().await?.into_iter().map(|record| record.relay) {
-        while let Some((_, register)) =
-            client.read_mirror_register(relay, Consistency::Linearizable).await?
-            && register
-                .segments
-                .iter()
-                .flat_map(|segment| &segment.mirrors)
-                .any(|mirror| mirror.address.key == own_id)
-            && client.execute_request(ReadTakeover(relay)).await?.phase != TakeoverPhase::Complete
-        {
-            if start_time.elapsed() > MIRROR_SWITCH_TIMEOUT {
-                let detail = format!(
-                    "this relay is still a mirror of {relay}, and may hold the only copy of its \
-                     messages. Start this relay until that one has another mirror or its takeover \
-                     is complete. Only if that copy is not needed, repeat this command with \
-                     --discard-accounts"
-                );
-                return Err(CodedError::new("mirrored_relays_remaining", detail).into());
-            }
-            tokio::time::sleep(Duration::from_millis(250)).await;
-        }
-    }
-    Ok(())
-}
-
-async fn decommission_key(config: &RelayConfig, successor: Option<RelayId>) -> Result<RelayId> {
-    create_directory_client(config)?.decommission_relay(successor).await?;
-    Ok(read_key_file(&config.key_file)?.to_id())
-}
-
-fn create_directory_client(config: &RelayConfig) -> Result<DirectoryClient> {
+/// Returns a client that acts as the relay, and the relay's id.
+pub(super) fn create_directory_client(config: &RelayConfig) -> Result<(DirectoryClient, RelayId)> {
     let key = read_key_file(&config.key_file)?;
+    let relay = key.to_id();
     let options =
         ClientOptions { key, source_address: config.peers.source_address, ..Default::default() };
-    Ok(DirectoryClient::new(read_federation_file(&config.federation_file)?, options))
+    Ok((DirectoryClient::new(read_federation_file(&config.federation_file)?, options), relay))
 }
 
-/// Takes the lock that a running node holds.
-fn lock_data_directory(path: &Path) -> Result<File> {
-    let directory = fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(path)
-        .and_then(|()| File::open(path));
-    let directory = directory.with_context(|| format!("cannot open {}", path.display()))?;
-    let detail = format!("a running relay uses {}; stop it first", path.display());
-    directory.try_lock().map_err(|_| CodedError::new("relay_running", detail))?;
-    Ok(directory)
+/// Fails with every loss that its own option has not waived, under the code of the first.
+async fn check_losses(
+    client: &DirectoryClient,
+    relay: RelayId,
+    config: &RelayConfig,
+    options: &Options,
+) -> Result<()> {
+    let register = match client.read_mirror_register(relay, Consistency::Linearizable).await? {
+        // An earlier run has decommissioned the key.
+        Some((Admission::Decommissioned, _)) => return Ok(()),
+        record => record.map(|(_, register)| register).unwrap_or_default(),
+    };
+    let mut losses = Vec::new();
+    if !options.discard_accounts
+        && let account_count @ 1.. = client.count_accounts().await?
+    {
+        let detail = describe_account_loss(account_count, &register, &config.data_directory);
+        losses.push(("accounts_remaining", detail));
+    }
+    let dependents = list_dependent_relays(client, relay, &options.discard_copy_of, true).await?;
+    if !dependents.is_empty() {
+        losses.push(("mirrored_relays_remaining", describe_copy_loss(&dependents)));
+    }
+    let (codes, details): (Vec<_>, Vec<_>) = losses.into_iter().unzip();
+    match codes.first() {
+        Some(&code) => bail!(CodedError::new(code, details.join(".\nAlso, "))),
+        None => Ok(()),
+    }
 }
 
-fn rename_durably(source: &Path, destination: &Path) -> Result<()> {
-    fs::rename(source, destination)
-        .and_then(|()| File::open(destination.with_file_name("."))?.sync_all())
-        .with_context(|| format!("cannot rename {} to {}", source.display(), destination.display()))
+/// Applies after a refused start too: a mistyped or unmounted `data_directory` looks like a lost one.
+fn describe_account_loss(
+    account_count: u64,
+    register: &MirrorRegister,
+    data_directory: &Path,
+) -> String {
+    let mirror = register.segments.iter().rev().find_map(|segment| segment.mirrors.first());
+    let restore_note = mirror.map(|mirror| {
+        format!("; with an old or empty disk, it restores itself from {}", mirror.address)
+    });
+    format!(
+        "this relay is still the home of {account_count} account(s), which would lose their unread \
+         and unsent messages. Start the relay{}. To leave the federation, then run `vireo admin \
+         drain --wait`. If it does not start, check that data_directory {} is spelled correctly, \
+         mounted and the newest copy. Only if every copy of its data is permanently lost or not \
+         needed, repeat this command with --discard-accounts",
+        restore_note.unwrap_or_default(),
+        data_directory.display()
+    )
 }
 
-const MIRROR_SWITCH_TIMEOUT: Duration = Duration::from_secs(10);
+fn describe_copy_loss(dependents: &[RelayId]) -> String {
+    format!(
+        "this relay is still a mirror of {}, and may hold the only copy of the messages there. \
+         Run this relay until each has another mirror or its takeover is complete; if it does not \
+         start, see docs/mirrors.md. Only if those copies are lost or not needed, repeat this \
+         command with --discard-copy-of {}",
+        join_relay_ids(dependents, " and "),
+        join_relay_ids(dependents, " --discard-copy-of ")
+    )
+}
+
+/// A file's own mode does not prevent its replacement, but a read-only mount of it does.
+fn check_writable_volume(key_file: &Path) -> Result<()> {
+    match File::options().write(true).open(key_file) {
+        Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => {
+            bail!("a reset replaces key_file {}, which is mounted read-only", key_file.display())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A `destination` that is a mount point is overwritten, in one write.
+fn replace_file(source: &Path, destination: &Path) -> Result<()> {
+    let overwrite_file = || -> io::Result<()> {
+        let (content, mut file) =
+            (fs::read(source)?, File::options().write(true).open(destination)?);
+        file.write_all(&content)?;
+        file.set_len(content.len() as u64)?;
+        file.sync_all()?;
+        fs::remove_file(source)
+    };
+    let result = match fs::rename(source, destination) {
+        Err(error) if error.kind() == ErrorKind::ResourceBusy => overwrite_file(),
+        result => result,
+    };
+    result.with_context(|| format!("cannot replace {}", destination.display()))?;
+    sync_path(&destination.with_file_name("."))
+}
+
 /// `relay1` and 40 bits of the id.
 const SUFFIX_LENGTH: usize = 14;

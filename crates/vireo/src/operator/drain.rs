@@ -10,6 +10,8 @@ use vireo_core::{AccountState, AccountSummary};
 use vireo_relay::drain::{DEFAULT_ACCOUNTS_PER_SECOND, DrainProgress, DrainRequest, DrainState};
 
 use super::accounts::visit_account_pages;
+use super::decommission::create_directory_client;
+use super::dependents::{join_relay_ids, list_dependent_relays};
 use super::node::Node;
 use crate::error::CodedError;
 
@@ -57,7 +59,31 @@ pub(super) async fn run_command(node: &Node, options: Options) -> Result<()> {
         print_remaining_accounts(node).await?;
         bail!(CodedError::new("drain_stalled", describe_progress(progress)));
     }
+    if progress.state == DrainState::Complete {
+        return print_completion(node, progress, options.wait).await;
+    }
     node.output.print_result(&progress, describe_progress(progress))
+}
+
+/// Suggests a decommission only if no other relay depends on this one's mirror.
+async fn print_completion(node: &Node, progress: DrainProgress, should_wait: bool) -> Result<()> {
+    let (client, relay) = create_directory_client(&node.config)?;
+    let dependents = list_dependent_relays(&client, relay, &[], should_wait).await;
+    let mut value = json!(progress);
+    value["mirrored_relays"] = json!(dependents.as_ref().ok());
+    let next_step = match dependents {
+        Ok(relays) if relays.is_empty() => "The relay can be stopped and decommissioned.".into(),
+        Ok(relays) => format!(
+            "Keep the relay running: it is still a mirror of {}, and may hold the only copy. \
+             `vireo admin drain --status` shows when that has ended.",
+            join_relay_ids(&relays, " and ")
+        ),
+        Err(error) => format!(
+            "Keep the relay running until `vireo admin drain --status` can tell whether other \
+             relays need its mirror: {error:#}"
+        ),
+    };
+    node.output.print_result(&value, format_args!("{} {next_step}", describe_progress(progress)))
 }
 
 async fn wait_for_drain(
@@ -93,9 +119,7 @@ fn describe_progress(progress: DrainProgress) -> String {
     };
     let counts = format!("{moved_count} moved, {remaining_count} remaining{note}");
     match (state, estimated_seconds) {
-        (DrainState::Complete, _) => {
-            format!("Drain complete: {counts}. The relay can be stopped and decommissioned.")
-        }
+        (DrainState::Complete, _) => format!("Drain complete: {counts}."),
         (DrainState::Stalled, _) => format!(
             "Drain stalled: {counts}. The relay keeps serving those accounts and offering them to other relays; \
              their users can run `vireo account move`. `vireo admin drain --list` shows them."

@@ -1,7 +1,10 @@
 //! Commands for the operator of a relay.
 
 mod accounts;
+mod backup;
+mod data_directory;
 mod decommission;
+mod dependents;
 mod doctor;
 mod drain;
 mod init;
@@ -144,6 +147,8 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
 pub(crate) enum RelayCommand {
     /// Write the key and the configuration of a new relay
     Init(init::Options),
+    /// Replace the store of a stopped node with a backup, and keep the copies of other relays
+    Restore(backup::Options),
     /// After a rollback, replace the relay's key and data so that its accounts can recover
     Reset(decommission::Options),
     /// Leave the federation permanently, after a drain
@@ -156,6 +161,7 @@ pub(crate) async fn run_relay_command(command: RelayCommand, context: &Context) 
         RelayCommand::Decommission(options) => {
             decommission::decommission_relay(options, context.output).await
         }
+        RelayCommand::Restore(options) => backup::restore_backup(options, context.output),
         RelayCommand::Init(options) => init::write_relay_files(options, context.output),
     }
 }
