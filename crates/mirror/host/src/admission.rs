@@ -134,9 +134,7 @@ impl Service {
     /// A restart forgets revocations, so a source can harm its older segments only once the
     /// directory has confirmed its admission.
     pub async fn check_admission(&self, source: RelayId) -> Result<(), MirrorRefusal> {
-        if self.get_registration(source).is_none() {
-            self.read_register(source, Consistency::Stale).await;
-        }
+        self.refresh_registration(source, self.get_registration(source).is_none()).await;
         match self.get_registration(source) {
             Some(Registration { is_admitted: true, .. }) => Ok(()),
             _ => Err(MirrorRefusal::Invalid(
@@ -152,12 +150,19 @@ impl Service {
             return permit.is_ok() && self.is_exporter(source).await;
         }
         let has_data = self.disk.borrow().rules.catalog().has_source(source);
-        let is_current = |known: Registration| known.read_at.elapsed() < MAX_REGISTRATION_AGE;
-        if permit.is_ok() && !self.get_registration(source).is_some_and(is_current) {
-            let duration = if has_data { DIRECTORY_TIMEOUT } else { Duration::MAX };
-            let _ = timeout(duration, self.read_register(source, Consistency::Stale)).await;
+        if permit.is_ok() {
+            self.refresh_registration(source, !has_data).await;
         }
         self.get_registration(source).map_or(has_data, |known| known.is_admitted)
+    }
+
+    /// Reads the register unless the last read is recent. Waits only briefly, unless `is_required`.
+    async fn refresh_registration(&self, relay: RelayId, is_required: bool) {
+        let age = self.get_registration(relay).map(|known| known.read_at.elapsed());
+        if age.is_none_or(|age| age >= MAX_REGISTRATION_AGE) {
+            let duration = if is_required { Duration::MAX } else { DIRECTORY_TIMEOUT };
+            let _ = timeout(duration, self.read_register(relay, Consistency::Stale)).await;
+        }
     }
 
     fn get_registration(&self, relay: RelayId) -> Option<Registration> {
