@@ -133,3 +133,14 @@ async fn directory_node_does_not_replace_one_of_two_mirrors() {
     assert!(status.mirrors.iter().all(|mirror| mirror.address.kind == kind), "{status:?}");
     wait_for_status(node, |status| is_protected_by(status, MirrorKind::Relay)).await;
 }
+
+#[tokio::test]
+async fn relay_restores_from_a_mirror_whose_disk_is_full() {
+    let federation = TestFederation::start(2).await;
+    find_mirror(&federation).await;
+    let mut messages = MessageLog::create(&federation).await;
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    let _full_disk = federation.inject_relay_fault(Fault::DiskFull, 1).await;
+    federation.remove_fault(erasure).await.unwrap();
+    messages.assert_complete().await;
+}

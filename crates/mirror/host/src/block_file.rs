@@ -1,7 +1,9 @@
 //! The format of a mirror's data files: `length: u32, checksum: u64, block`, repeated.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use vireo_mirror_rules::FileExtent;
@@ -23,17 +25,21 @@ pub(crate) fn encode_block(block: &Block, output: &mut Vec<u8>) {
     output.extend(encoded);
 }
 
+/// By offset: the parts of a file that are not written yet.
+pub(crate) type BufferedRanges = BTreeMap<u64, Vec<u8>>;
+
 /// Reads and checks the blocks of one file.
 pub(crate) struct BlockReader {
-    input: BufReader<File>,
+    input: BufReader<FileInput>,
     extent: FileExtent,
     offset: u64,
 }
 
 impl BlockReader {
-    pub fn open(directory: &Path, extent: FileExtent) -> io::Result<Self> {
-        let file = File::open(get_file_path(directory, extent.file))?;
-        Ok(Self { input: BufReader::with_capacity(64 << 10, file), extent, offset: 0 })
+    pub fn new(directory: &Path, extent: FileExtent, buffers: BufferedRanges) -> Self {
+        let path = get_file_path(directory, extent.file);
+        let input = FileInput { path, file: None, buffers, offset: 0 };
+        Self { input: BufReader::with_capacity(64 << 10, input), extent, offset: 0 }
     }
 
     /// Returns the next blocks, up to one frame of them, and none at the end of the extent.
@@ -44,6 +50,9 @@ impl BlockReader {
             blocks.push(self.read_block().map_err(|error| {
                 let cause = match error.kind() {
                     ErrorKind::UnexpectedEof => "the file is truncated".to_owned(),
+                    ErrorKind::NotFound => "the file is missing".to_owned(),
+                    // A failure to open it, such as for lack of descriptors, is no damage.
+                    _ if self.input.get_ref().file.is_none() => return error,
                     _ => error.to_string(),
                 };
                 io::Error::new(
@@ -67,5 +76,32 @@ impl BlockReader {
         }
         self.offset += (length.len() + checksum.len() + encoded.len()) as u64;
         decode(&encoded).map_err(io::Error::other)
+    }
+}
+
+/// A file as it will be once `buffers` are written.
+struct FileInput {
+    path: PathBuf,
+    /// Opened by the first read outside `buffers`.
+    file: Option<File>,
+    buffers: BufferedRanges,
+    offset: u64,
+}
+
+impl Read for FileInput {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        let previous = self.buffers.range(..=self.offset).next_back();
+        let buffered =
+            previous.and_then(|(start, buffer)| buffer.get((self.offset - start) as usize..));
+        let mut byte_count = buffered.unwrap_or_default().read(output)?;
+        if byte_count == 0 {
+            let next_start =
+                self.buffers.range(self.offset..).next().map_or(u64::MAX, |next| *next.0);
+            let length = (next_start - self.offset).min(output.len() as u64) as usize;
+            let file = self.file.take().map_or_else(|| File::open(&self.path), Ok)?;
+            byte_count = self.file.insert(file).read_at(&mut output[..length], self.offset)?;
+        }
+        self.offset += byte_count as u64;
+        Ok(byte_count)
     }
 }

@@ -3,13 +3,12 @@
 //! A commit costs one sync of the journal, however many sources share it. Their blocks reach the
 //! data files later, in large writes, and are synced only when the catalog is saved.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::ErrorKind;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use vireo_mirror_rules::{Catalog, Change, Cipher, FileEffect, Mirror, SegmentKey};
+use vireo_mirror_rules::{Catalog, Change, Cipher, FileEffect, FileExtent, Mirror, SegmentKey};
 use vireo_protocol::mirror::{Block, MirrorRefusal, SegmentHandle, SegmentId};
 use vireo_protocol::{Blob, RelayId, SecretKey, decode, encode};
 use vireo_storage::{
@@ -17,15 +16,18 @@ use vireo_storage::{
     remove_durably, write_checked_file,
 };
 
-use crate::block_file::{FILE_PREFIX, encode_block, get_file_path};
+use crate::block_file::{BlockReader, FILE_PREFIX, encode_block, get_file_path};
+use crate::data_files::DataFiles;
 
 pub(crate) struct Disk {
     pub rules: Mirror,
     pub sync_count: u64,
-    /// The size of the journal since the catalog was last prepared for saving.
+    /// The size of the journal after the saved catalog.
     pub journal_bytes: u64,
     cipher: Cipher,
     journal: Log,
+    /// Taken from `rules`, but not yet in the journal.
+    pending_changes: Vec<(SegmentKey, Change, FileEffect)>,
     /// The blocks of the changes that are not yet in the journal.
     unsynced_blocks: Vec<u8>,
     files: DataFiles,
@@ -39,16 +41,8 @@ pub(crate) struct CatalogUpdate {
     directory: PathBuf,
     unsynced_files: HashSet<u64>,
     next_journal_index: u64,
+    journal_bytes: u64,
     catalog: Blob,
-}
-
-/// Write buffers in front of the data files.
-struct DataFiles {
-    directory: PathBuf,
-    /// For each file, the offset of its buffer and the buffer.
-    buffers: HashMap<u64, (u64, Vec<u8>)>,
-    unsynced_files: HashSet<u64>,
-    unlisted_files: Vec<u64>,
 }
 
 impl Disk {
@@ -74,12 +68,7 @@ impl Disk {
         let stored = read_catalog(directory, &cipher)?;
         let has_catalog = stored.is_some();
         let (first_index, mut catalog) = stored.unwrap_or((1, Catalog::default()));
-        let mut files = DataFiles {
-            directory: directory.to_owned(),
-            buffers: HashMap::new(),
-            unsynced_files: HashSet::new(),
-            unlisted_files: Vec::new(),
-        };
+        let mut files = DataFiles::new(directory);
         let (journal_path, mut journal_bytes) = (directory.join(JOURNAL_DIRECTORY_NAME), 0);
         let journal = Log::open(&journal_path, JOURNAL_SEGMENT_BYTES, first_index, |_, record| {
             let create_error =
@@ -103,6 +92,7 @@ impl Disk {
             journal_bytes,
             cipher,
             journal,
+            pending_changes: Vec::new(),
             unsynced_blocks: Vec::new(),
             files,
             failure: None,
@@ -140,30 +130,29 @@ impl Disk {
     }
 
     /// Makes every change durable. Blocks.
+    ///
+    /// On a full disk, changes that only remove data stay pending, so that reads continue.
     pub fn sync(&mut self) -> Result<(), StoreError> {
         self.run_write(|disk| {
-            let changes = disk.rules.take_changes().into_iter();
-            let (changes, effects): (Vec<_>, Vec<_>) =
-                changes.map(|(key, change, effect)| ((key, change), effect)).unzip();
-            if changes.is_empty() {
-                return Ok(());
+            let changes = disk.rules.take_changes();
+            let is_required = changes.iter().any(|(_, change, _)| {
+                !matches!(change, Change::Trim { .. } | Change::MarkDamaged | Change::Delete)
+            });
+            disk.pending_changes.extend(changes);
+            match disk.write_journal() {
+                result if is_required || disk.pending_changes.len() > MAX_PENDING_CHANGE_COUNT => {
+                    result
+                }
+                result => ignore_full_disk(result).map(drop),
             }
-            let blocks = Blob::from(std::mem::take(&mut disk.unsynced_blocks));
-            let record = encode(&(disk.cipher.encrypt_value(&changes), &blocks));
-            disk.journal.append(&record)?;
-            disk.journal_bytes += get_journal_length(&record);
-            disk.sync_count += 1;
-            disk.files.apply_effects(effects.into_iter(), &blocks)
         })
     }
 
-    /// Makes every file readable up to its extent in the catalog.
-    pub fn flush_files(&mut self) -> Result<(), StoreError> {
+    /// Returns a reader of a listed `extent`. It needs no free disk space.
+    pub fn open_reader(&mut self, extent: FileExtent) -> Result<BlockReader, StoreError> {
         self.sync()?;
-        self.run_write(|disk| {
-            let files: Vec<_> = disk.files.buffers.keys().copied().collect();
-            files.into_iter().try_for_each(|file| disk.files.flush_buffer(file))
-        })
+        self.run_write(|disk| ignore_full_disk(disk.files.flush_file(extent.file)).map(drop))?;
+        Ok(BlockReader::new(&self.files.directory, extent, self.files.copy_buffers(extent.file)))
     }
 
     /// Returns the files that durable changes have unlisted, for the caller to remove.
@@ -177,10 +166,14 @@ impl Disk {
         self.files.unlisted_files.push(file);
     }
 
+    /// After an error other than a full disk, the caller must drop the disk at once.
     pub fn prepare_catalog(&mut self) -> Result<CatalogUpdate, StoreError> {
-        self.flush_files()?;
-        self.journal_bytes = 0;
+        self.sync()?;
+        // The catalog must not contain a change that the journal will repeat.
+        self.write_journal()?;
+        self.files.flush_all()?;
         Ok(CatalogUpdate {
+            journal_bytes: self.journal_bytes,
             directory: self.files.directory.clone(),
             unsynced_files: std::mem::take(&mut self.files.unsynced_files),
             next_journal_index: self.journal.next_index(),
@@ -188,9 +181,25 @@ impl Disk {
         })
     }
 
-    /// Releases the journal up to the index that [`CatalogUpdate::save`] has returned.
-    pub fn purge_journal(&mut self, through_index: u64) -> Result<(), StoreError> {
-        self.journal.purge_through(through_index)
+    /// Releases the part of the journal that the saved `update` covers.
+    pub fn purge_journal(&mut self, update: &CatalogUpdate) -> Result<(), StoreError> {
+        self.journal_bytes -= update.journal_bytes;
+        self.journal.purge_through(update.next_journal_index - 1)
+    }
+
+    fn write_journal(&mut self) -> Result<(), StoreError> {
+        if self.pending_changes.is_empty() {
+            return Ok(());
+        }
+        let changes: Vec<_> =
+            self.pending_changes.iter().map(|(key, change, _)| (key, change)).collect();
+        let blocks = Blob::from(std::mem::take(&mut self.unsynced_blocks));
+        let record = encode(&(self.cipher.encrypt_value(&changes), &blocks));
+        self.journal.append(&record)?;
+        self.journal_bytes += get_journal_length(&record);
+        self.sync_count += 1;
+        self.files
+            .apply_effects(self.pending_changes.drain(..).map(|(_, _, effect)| effect), &blocks)
     }
 
     fn run_write(
@@ -205,8 +214,8 @@ impl Disk {
 }
 
 impl CatalogUpdate {
-    /// Syncs the files and saves the catalog. Blocks. Returns the last journal index that it covers.
-    pub fn save(self) -> Result<u64, StoreError> {
+    /// Syncs the files and saves the catalog. Blocks.
+    pub fn save(self) -> Result<Self, StoreError> {
         let paths = self.unsynced_files.iter().map(|&file| get_file_path(&self.directory, file));
         for path in paths.chain([self.directory.clone()]) {
             match File::open(&path).and_then(|file| file.sync_all()) {
@@ -214,49 +223,21 @@ impl CatalogUpdate {
                 result => result.map_err(StoreError::from_io("fsync", &path))?,
             }
         }
-        let content = (FORMAT_VERSION, self.next_journal_index, self.catalog);
+        let content = (FORMAT_VERSION, self.next_journal_index, &self.catalog);
         write_checked_file(&self.directory.join(CATALOG_FILE_NAME), &content)?;
-        Ok(self.next_journal_index - 1)
+        Ok(self)
     }
 }
 
-impl DataFiles {
-    fn apply_effects(
-        &mut self,
-        effects: impl Iterator<Item = FileEffect>,
-        mut blocks: &[u8],
-    ) -> Result<(), StoreError> {
-        for effect in effects {
-            match effect {
-                FileEffect::None => {}
-                FileEffect::Write { file, offset, byte_count } => {
-                    let (block, remainder) = blocks.split_at(byte_count as usize);
-                    blocks = remainder;
-                    let (_, buffer) = self.buffers.entry(file).or_insert((offset, Vec::new()));
-                    buffer.extend_from_slice(block);
-                    if buffer.len() >= WRITE_BUFFER_BYTES {
-                        self.flush_buffer(file)?;
-                    }
-                }
-                FileEffect::Remove(extents) => {
-                    for extent in extents {
-                        self.buffers.remove(&extent.file);
-                        self.unsynced_files.remove(&extent.file);
-                        self.unlisted_files.push(extent.file);
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn flush_buffer(&mut self, file: u64) -> Result<(), StoreError> {
-        let Some((offset, buffer)) = self.buffers.remove(&file) else { return Ok(()) };
-        self.unsynced_files.insert(file);
-        let path = get_file_path(&self.directory, file);
-        let output = File::options().write(true).create(true).truncate(false).open(&path);
-        let result = output.and_then(|output| output.write_all_at(&buffer, offset));
-        result.map_err(StoreError::from_io("write", &path))
+/// Returns `None` if a write has failed only for lack of space. Unlike a sync, it may be repeated.
+pub(crate) fn ignore_full_disk<T>(result: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match result {
+        Err(StoreError::Io {
+            operation,
+            kind: ErrorKind::StorageFull | ErrorKind::QuotaExceeded,
+            ..
+        }) if operation != "fsync" => Ok(None),
+        result => result.map(Some),
     }
 }
 
@@ -286,7 +267,7 @@ const FORMAT_VERSION: u32 = 1;
 const CATALOG_FILE_NAME: &str = "catalog";
 const JOURNAL_DIRECTORY_NAME: &str = "journal";
 const JOURNAL_SEGMENT_BYTES: u64 = 4 << 20;
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
+const MAX_PENDING_CHANGE_COUNT: usize = 4096;
 /// Selects the key of the mirror's own metadata. Real segment ids are random.
 const METADATA_SEGMENT: SegmentId = SegmentId(0);
 
@@ -296,7 +277,6 @@ mod tests {
     use vireo_protocol::mirror::{LogPosition, StoredPart};
 
     use super::*;
-    use crate::block_file::BlockReader;
 
     const SOURCE: RelayId = RelayId([9; 32]);
 
@@ -350,9 +330,8 @@ mod tests {
         let error = Disk::open(directory.path(), &SecretKey::generate()).err().unwrap();
         assert!(error.to_string().contains("another key_file"), "{error}");
         let mut disk = Disk::open(directory.path(), &key).unwrap();
-        disk.flush_files().unwrap();
         let (_, extent) = disk.rules.catalog().iterate_files().next().unwrap();
-        let mut reader = BlockReader::open(directory.path(), extent).unwrap();
+        let mut reader = disk.open_reader(extent).unwrap();
         assert_eq!(reader.read_blocks().unwrap(), blocks[..2]);
         assert_eq!(disk.append_blocks(SOURCE, handle, &blocks), Err(MirrorRefusal::Sealed));
     }

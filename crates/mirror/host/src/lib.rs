@@ -8,6 +8,7 @@ mod admission;
 mod block_file;
 mod config;
 mod connection;
+mod data_files;
 mod disk;
 mod maintenance;
 mod quota;

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use vireo_protocol::RelayId;
 use vireo_protocol::directory::Consistency;
 
+use crate::disk::ignore_full_disk;
 use crate::service::Service;
 use crate::takeover::record_silent_tails;
 
@@ -30,9 +31,7 @@ async fn maintain_files(service: &Service) -> anyhow::Result<Infallible> {
         let _ = timeout(STATUS_INTERVAL, service.disk_changed.notified()).await;
         service.disk.borrow_mut().sync()?;
         if service.disk.borrow().journal_bytes >= MAX_JOURNAL_BYTES {
-            let update = service.disk.borrow_mut().prepare_catalog()?;
-            let saved_index = spawn_blocking(|| update.save()).await??;
-            service.disk.borrow_mut().purge_journal(saved_index)?;
+            save_catalog(service).await?;
         }
         let paths = service.disk.borrow_mut().take_unlisted_files();
         if !paths.is_empty() {
@@ -42,6 +41,17 @@ async fn maintain_files(service: &Service) -> anyhow::Result<Infallible> {
         }
         service.update_status();
     }
+}
+
+/// A full disk postpones it, because a restart of the mirror would interrupt every restore.
+async fn save_catalog(service: &Service) -> anyhow::Result<()> {
+    let update = ignore_full_disk(service.disk.borrow_mut().prepare_catalog())?;
+    if let Some(update) = update
+        && let Some(update) = ignore_full_disk(spawn_blocking(|| update.save()).await?)?
+    {
+        service.disk.borrow_mut().purge_journal(&update)?;
+    }
+    Ok(())
 }
 
 /// Reads each source's register at intervals that grow with the time since its last activity, and

@@ -118,12 +118,10 @@ impl Service {
         extent: FileExtent,
         mut visit: impl AsyncFnMut(Vec<Block>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.disk.borrow_mut().flush_files()?;
         let start_read =
             |mut reader: BlockReader| spawn_blocking(move || (reader.read_blocks(), reader));
         let convert_error = |error| self.handle_read_error(key, extent, error);
-        let mut read =
-            start_read(BlockReader::open(&self.directory, extent).map_err(convert_error)?);
+        let mut read = start_read(self.disk.borrow_mut().open_reader(extent)?);
         loop {
             let (blocks, reader) = read.await?;
             let blocks = blocks.map_err(convert_error)?;
