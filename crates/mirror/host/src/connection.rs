@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::codec::Framed;
 use vireo_config::read_machine_tags;
 use vireo_protocol::RelayId;
@@ -88,7 +88,12 @@ impl Connection<'_> {
                 tokio::task::yield_now().await;
             }
             self.send_durably(MirrorResponse::Synced { sequence, append_count }).await?;
-            self.service.limit_bandwidth(byte_count, APPEND_BURST).await;
+            let delay = self.service.bandwidth.borrow_mut().record_append(
+                self.source,
+                byte_count,
+                Instant::now(),
+            );
+            self.report_throttling(delay).await?;
         }
         let result = match (result, next_request) {
             (Err(refusal), _) => Err(refusal.into()),
@@ -165,6 +170,26 @@ impl Connection<'_> {
         self.service.check_quota(self.source, byte_count).map(|()| byte_count)
     }
 
+    /// Accounts for a frame of a part or a read, and waits until the next may follow.
+    pub async fn limit_bulk_transfer(&mut self, byte_count: u64) -> anyhow::Result<()> {
+        let delay =
+            self.service.bandwidth.borrow_mut().record_bulk_transfer(byte_count, Instant::now());
+        self.report_throttling(delay).await
+    }
+
+    /// Waits for `delay`, and keeps the source from taking that for a failure.
+    async fn report_throttling(&mut self, mut delay: Duration) -> anyhow::Result<()> {
+        while delay > THROTTLING_REPORT_INTERVAL {
+            sleep(THROTTLING_REPORT_INTERVAL).await;
+            self.frames.send(MirrorResponse::Progress).await?;
+            delay -= THROTTLING_REPORT_INTERVAL;
+        }
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        Ok(())
+    }
+
     async fn send_durably(&mut self, response: MirrorResponse) -> anyhow::Result<()> {
         self.service.sync_disk()?;
         Ok(self.frames.send(response).await?)
@@ -183,6 +208,6 @@ impl Connection<'_> {
 
 /// A sync covers this much, and one more frame of each connection.
 const MAX_BATCH_BYTES: usize = 1 << 20;
-/// Above that of bulk transfers, so that those wait first and commits keep their latency.
-const APPEND_BURST: Duration = Duration::from_millis(250);
+/// A source suspects its mirror after four times this silence.
+const THROTTLING_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -5,6 +5,7 @@
 //! of its files restarts only the mirror.
 
 mod admission;
+mod bandwidth;
 mod block_file;
 mod config;
 mod connection;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::{LocalSet, spawn_local};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 use vireo_protocol::RelayId;
 use vireo_protocol::directory::TypedRequest;
 use vireo_protocol::mirror::MirrorOffer;
@@ -18,6 +18,7 @@ use vireo_storage::{StoreError, get_available_bytes};
 use vireo_transport::Accepted;
 
 use crate::admission::Client;
+use crate::bandwidth::BandwidthLimiter;
 use crate::config::Limits;
 use crate::disk::Disk;
 use crate::{Shared, maintenance};
@@ -34,8 +35,7 @@ pub(crate) struct Service {
     pub clients: RefCell<HashMap<RelayId, Client>>,
     pub limits: Limits,
     pub quota_bytes: Cell<u64>,
-    /// When the transfers so far would end at the bandwidth limit.
-    bandwidth_free_at: Cell<Instant>,
+    pub bandwidth: RefCell<BandwidthLimiter>,
     pub authorizations: Semaphore,
 }
 
@@ -88,15 +88,16 @@ fn run_boot(
 impl Service {
     fn open(shared: Arc<Shared>) -> anyhow::Result<Self> {
         let directory = shared.options.data_directory.join("mirror");
+        let limits = shared.options.config.compute_limits(shared.options.kind);
         Ok(Self {
             disk: RefCell::new(Disk::open(&directory, &shared.options.key)?),
             directory,
             upload_bytes: RefCell::default(),
             disk_changed: Notify::new(),
             clients: RefCell::default(),
-            limits: shared.options.config.compute_limits(shared.options.kind),
+            limits,
             quota_bytes: Cell::new(0),
-            bandwidth_free_at: Cell::new(Instant::now()),
+            bandwidth: RefCell::new(BandwidthLimiter::new(limits.bytes_per_second, Instant::now())),
             authorizations: Semaphore::new(MAX_PENDING_AUTHORIZATION_COUNT),
             shared,
         })
@@ -136,18 +137,6 @@ impl Service {
             available_bytes: if has_room { self.get_available_bytes(source) } else { 0 },
             other_source_count: self.count_mirrored_relays()
                 - usize::from(self.is_mirrored(source)),
-        }
-    }
-
-    /// Accounts for a transfer, and waits while the transfers exceed the bandwidth limit by more
-    /// than `burst`.
-    pub async fn limit_bandwidth(&self, byte_count: u64, burst: Duration) {
-        let now = Instant::now();
-        let duration = Duration::from_secs_f64(byte_count as f64 / self.limits.bytes_per_second);
-        let free_at = self.bandwidth_free_at.get().max(now) + duration;
-        self.bandwidth_free_at.set(free_at);
-        if free_at > now + burst {
-            sleep_until(free_at - burst).await;
         }
     }
 

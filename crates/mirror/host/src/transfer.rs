@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::SinkExt;
 use tokio::task::spawn_blocking;
@@ -59,8 +58,7 @@ impl<'a> Connection<'a> {
         };
         spawn_blocking(write).await??;
         self.upload = Some(upload);
-        self.service.limit_bandwidth(byte_count, BULK_BURST).await;
-        Ok(())
+        self.limit_bulk_transfer(byte_count).await
     }
 
     pub async fn finish_part(&mut self, handle: SegmentHandle, label: Blob) -> anyhow::Result<()> {
@@ -101,8 +99,7 @@ impl<'a> Connection<'a> {
                 }
                 let byte_count = blocks.iter().map(Block::get_max_encoded_length).sum::<usize>();
                 self.frames.send(MirrorResponse::Blocks(blocks)).await?;
-                service.limit_bandwidth(byte_count as u64, BULK_BURST).await;
-                Ok(())
+                self.limit_bulk_transfer(byte_count as u64).await
             };
             service.read_file(key, extent, send_blocks).await?;
         }
@@ -156,4 +153,3 @@ impl Service {
 
 /// Bounds the dirty pages behind which a sync of the journal may have to wait.
 const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
-const BULK_BURST: Duration = Duration::from_millis(10);
