@@ -87,7 +87,7 @@ pub(crate) fn load_node_state(
         if state.address != *address {
             let problem = format!(
                 "belongs to the node at {:?}, but replication.address is {address:?}; restore the \
-                 address, or erase the directory to join as a new node",
+                 address, or erase the directory except mirror/ to join as a new node",
                 state.address
             );
             return Err(create_directory_error(directory, &problem));

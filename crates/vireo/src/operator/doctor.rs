@@ -133,7 +133,8 @@ async fn check_node(node: &Node) -> Vec<Finding> {
 
 fn check_disk(status: &NodeStatus) -> Finding {
     if status.is_damaged {
-        let fix = "Replace the disk. On a replicated relay, erase this node's data directory; \
+        let fix = "Replace the disk. On a replicated relay, erase this node's data directory \
+                   except mirror/; \
                    otherwise run `vireo admin drain` first, and see docs/recovery.md for \
                    the accounts that cannot move.";
         return Finding::new("disk", "stored data has failed a checksum")

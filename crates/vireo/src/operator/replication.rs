@@ -46,7 +46,9 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
         }
         Command::Remove { address } => {
             node.post::<()>("/replication/remove", &address).await?;
-            let text = format!("Removed {address}. Stop its process and delete its files.");
+            let text = format!(
+                "Removed {address}. Stop its process and delete its files. Keep mirror/ while any relay of the federation is down."
+            );
             (json!({ "removed": address }), text)
         }
         Command::Transfer { address } => {

@@ -56,7 +56,8 @@ impl crate::admin::Backend for Relay {
                 && self.replica.subscribe_status().borrow().members.len() > 1
             {
                 let detail = "the other nodes of a replicated relay have intact entries; once they \
-                              are ready, erase the damaged node's data directory and restart it";
+                              are ready, erase the damaged node's data directory except mirror/, \
+                              and restart it";
                 return Err(ApiError::new(ErrorCode::InvalidRequest, detail));
             }
             self.get_leader()?.query_partition(partition_index, query).await

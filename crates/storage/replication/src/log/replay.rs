@@ -42,7 +42,8 @@ pub(super) fn replay_log(
                 index.purge_through(applied);
             }
             index.push_entry(entry).map_err(|gap| {
-                let remedy = "the node may have skipped entries, so erase its data directory";
+                let remedy =
+                    "the node may have skipped entries, so erase its data directory except mirror/";
                 StoreError::from_damage(&directory, format!("{gap}; {remedy}"))
             })?;
             index.set_location(entry_index, location);

@@ -86,7 +86,8 @@ async fn run_round(
             Decision::Retry(reason) => return Ok(Err(describe_retry(reason, errors))),
             Decision::RefuseUnreplicatedData => {
                 let problem = "holds the data of an unreplicated node, which joining a group would \
-                               overwrite; bootstrap the group from this node, or erase the directory";
+                               overwrite; bootstrap the group from this node, or erase the directory \
+                               except mirror/";
                 return Err(create_directory_error(directory, problem));
             }
             Decision::CreateGroup => return create_group(node).await.map(Ok),
@@ -252,7 +253,8 @@ pub(crate) async fn retry_until_success<T>(
     }
 }
 
-const OTHER_GROUP: &str = "the node belongs to another group; erase the data directory of each \
+const OTHER_GROUP: &str = "the node belongs to another group; erase all but mirror/ in the \
+                           data directory of each \
                            node that predates the last bootstrap";
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const FIRST_LOG_DELAY: Duration = Duration::from_secs(3);
