@@ -1,6 +1,7 @@
 //! The UniFFI interface of `vireo-client`, from which the Python package is generated. It converts
 //! types and has no logic of its own.
 
+mod exit;
 mod messages;
 mod process;
 mod records;
@@ -12,7 +13,7 @@ use tokio::sync::Mutex;
 use vireo_client::{self as client, Cursor, PushSubscription};
 
 use crate::messages::{ConversationMessage, OutboxMessage};
-use crate::process::{ProcessLocal, check_process};
+use crate::process::{ProcessLocal, run_call};
 use crate::records::{
     Device, Draft, Entry, Error, Outcome, Route, SendResult, StandbyPreferences, parse_text,
 };
@@ -98,40 +99,56 @@ impl Client {
         content: Vec<u8>,
         idempotency_key: Option<String>,
     ) -> Result<Outcome> {
-        let saved =
-            self.0.get()?.send(Draft { recipient, content, idempotency_key }.try_into()?).await?;
-        Ok(Outcome::new(saved.key, saved.status))
+        self.0
+            .run_call(async |client| {
+                let saved =
+                    client.send(Draft { recipient, content, idempotency_key }.try_into()?).await?;
+                Ok(Outcome::new(saved.key, saved.status))
+            })
+            .await
     }
 
     /// Sends `drafts`, to any recipients, pipelined and in order. Returns one result for each.
     async fn send_batch(&self, drafts: Vec<Draft>) -> Result<Vec<SendResult>> {
-        let outgoing = self.0.get()?.enqueue(convert_drafts(drafts)?).await?;
-        run_task(async {
-            let mut results = Vec::new();
-            for outgoing in outgoing {
-                results.push(outgoing.wait_until_saved().await.into());
-            }
-            Ok(results)
-        })
-        .await
+        self.0
+            .run_call(async |client| {
+                let outgoing = client.enqueue(convert_drafts(drafts)?).await?;
+                run_task(async {
+                    let mut results = Vec::new();
+                    for outgoing in outgoing {
+                        results.push(outgoing.wait_until_saved().await.into());
+                    }
+                    Ok(results)
+                })
+                .await
+            })
+            .await
     }
 
     /// Writes `drafts` to the profile's outbox. This process or the next one sends them.
     ///
     /// Returns the outbox id of each draft, or `None` if its idempotency key conflicts.
     async fn enqueue(&self, drafts: Vec<Draft>) -> Result<Vec<Option<u64>>> {
-        let outgoing = self.0.get()?.enqueue(convert_drafts(drafts)?).await?;
-        Ok(outgoing.iter().map(client::Outgoing::outbox_id).collect())
+        self.0
+            .run_call(async |client| {
+                let outgoing = client.enqueue(convert_drafts(drafts)?).await?;
+                Ok(outgoing.iter().map(client::Outgoing::outbox_id).collect())
+            })
+            .await
     }
 
     /// Lists the messages that the home has not saved yet, oldest first, without the network.
     async fn list_outbox(&self) -> Result<Vec<OutboxMessage>> {
-        Ok(self.0.get()?.list_outbox().await?.into_iter().map(OutboxMessage::from).collect())
+        self.0
+            .run_call(async |client| {
+                Ok(client.list_outbox().await?.into_iter().map(OutboxMessage::from).collect())
+            })
+            .await
     }
 
     /// Removes a message from the outbox. Fails if it may have reached the home.
     async fn cancel_message(&self, id: u64) -> Result<()> {
-        Ok(self.0.get()?.cancel_message(id).await?)
+        self.0.run_call(async |client| Ok(client.cancel_message(id).await?)).await
     }
 
     /// Reads the stored messages to and from `contact`, newest first, without the network. Pass the
@@ -143,82 +160,112 @@ impl Client {
         before: Option<String>,
         limit: u32,
     ) -> Result<Vec<ConversationMessage>> {
-        let (contact, before) =
-            (parse_text(&contact)?, before.as_deref().map(parse_text).transpose()?);
-        let page = self.0.get()?.read_conversation(contact, before, limit as usize).await?;
-        Ok(page.into_iter().map(ConversationMessage::from).collect())
+        self.0
+            .run_call(async |client| {
+                let (contact, before) =
+                    (parse_text(&contact)?, before.as_deref().map(parse_text).transpose()?);
+                let page = client.read_conversation(contact, before, limit as usize).await?;
+                Ok(page.into_iter().map(ConversationMessage::from).collect())
+            })
+            .await
     }
 
     /// Asks the home for the outcomes that the profile lacks, and stores them.
     async fn refresh_outcomes(&self) -> Result<()> {
-        Ok(self.0.get()?.refresh_outcomes().await?)
+        self.0.run_call(async |client| Ok(client.refresh_outcomes().await?)).await
     }
 
     /// Asks the home for the status of a saved message.
     async fn get_status(&self, key: String) -> Result<Outcome> {
-        let key = parse_text(&key)?;
-        Ok(Outcome::new(key, self.0.get()?.get_status(key).await?))
+        self.0
+            .run_call(async |client| {
+                let key = parse_text(&key)?;
+                Ok(Outcome::new(key, client.get_status(key).await?))
+            })
+            .await
     }
 
     /// Waits until a saved message is delivered, expired or unknown.
     async fn wait_for_outcome(&self, key: String) -> Result<Outcome> {
-        let key = parse_text(&key)?;
-        Ok(Outcome::new(key, self.0.get()?.wait_for_outcome(key).await?))
+        self.0
+            .run_call(async |client| {
+                let key = parse_text(&key)?;
+                Ok(Outcome::new(key, client.wait_for_outcome(key).await?))
+            })
+            .await
     }
 
     /// Waits for the outcome of each of `keys`.
     async fn wait_for_outcomes(&self, keys: Vec<String>) -> Result<Vec<Outcome>> {
-        let client = Self(self.0.get()?.clone().into());
-        run_task(async move {
-            try_join_all(keys.into_iter().map(|key| client.wait_for_outcome(key))).await
-        })
-        .await
+        let wait_for_all = move |client: client::Client| async move {
+            let outcomes = keys.iter().map(async |key| {
+                let key = parse_text(key)?;
+                Ok(Outcome::new(key, client.wait_for_outcome(key).await?))
+            });
+            try_join_all(outcomes).await
+        };
+        self.0.run_call(async |client| run_task(wait_for_all(client.clone())).await).await
     }
 
     /// Starts reading the entries after `after`, or from the start.
     #[uniffi::method(default(after = None))]
     async fn open_timeline(&self, after: Option<Cursor>) -> Result<Timeline> {
-        Ok(Timeline(Mutex::new(self.0.get()?.stream_timeline(after)).into()))
+        self.0
+            .run_call(async |client| Ok(Timeline(Mutex::new(client.stream_timeline(after)).into())))
+            .await
     }
 
     /// Stores every entry that the home has now, and returns the cursor of the last.
     async fn synchronize(&self) -> Result<Cursor> {
-        Ok(self.0.get()?.synchronize().await?)
+        self.0.run_call(async |client| Ok(client.synchronize().await?)).await
     }
 
     /// Reads one page of the stored entries after `after`, without the network. Empty at the end.
     #[uniffi::method(default(after = None))]
     async fn read_history(&self, after: Option<Cursor>) -> Result<Vec<Entry>> {
-        Ok(self.0.get()?.read_history(after).await?.into_iter().map(Entry::from).collect())
+        self.0
+            .run_call(async |client| {
+                Ok(client.read_history(after).await?.into_iter().map(Entry::from).collect())
+            })
+            .await
     }
 
     /// Deletes the stored entries up to `through` permanently.
     async fn delete_history(&self, through: Cursor) -> Result<()> {
-        Ok(self.0.get()?.delete_history(through).await.map(drop)?)
+        self.0.run_call(async |client| Ok(client.delete_history(through).await.map(drop)?)).await
     }
 
     /// Gets the account's current route.
     async fn get_route(&self) -> Result<Route> {
-        Ok(self.0.get()?.get_account().await?.route.into())
+        self.0.run_call(async |client| Ok(client.get_account().await?.route.into())).await
     }
 
     /// Moves the account, with its messages, to the relay at `relay_url`.
     #[uniffi::method(default(invite = None))]
     async fn move_to(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
-        Ok(self.0.get()?.move_to(&relay_url, invite, &drop).await?.into())
+        self.0
+            .run_call(async |client| Ok(client.move_to(&relay_url, invite, &drop).await?.into()))
+            .await
     }
 
     /// Claims the account for `relay_url` without its home. Messages that only that home has are lost.
     #[uniffi::method(default(invite = None))]
     async fn recover_at(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
-        Ok(self.0.get()?.recover_at(&relay_url, invite, &drop).await?.into())
+        self.0
+            .run_call(async |client| Ok(client.recover_at(&relay_url, invite, &drop).await?.into()))
+            .await
     }
 
     /// Gets the relays to which a closing home may move the account.
     async fn get_standby_preferences(&self) -> Result<StandbyPreferences> {
-        let preferences = self.0.get()?.get_standby_preferences().await?;
-        let preferred_homes = preferences.preferred_homes.iter().map(ToString::to_string).collect();
-        Ok(StandbyPreferences { preferred_homes, any_relay: preferences.any_relay })
+        self.0
+            .run_call(async |client| {
+                let preferences = client.get_standby_preferences().await?;
+                let preferred_homes =
+                    preferences.preferred_homes.iter().map(ToString::to_string).collect();
+                Ok(StandbyPreferences { preferred_homes, any_relay: preferences.any_relay })
+            })
+            .await
     }
 
     /// Chooses up to 8 relay ids that a closing home tries first, and whether it may use others.
@@ -228,51 +275,69 @@ impl Client {
         preferred_homes: Vec<String>,
         any_relay: bool,
     ) -> Result<()> {
-        let preferred_homes =
-            preferred_homes.iter().map(|home| parse_text(home)).collect::<Result<_, _>>()?;
-        let preferences = client::StandbyPreferences { preferred_homes, any_relay };
-        Ok(self.0.get()?.set_standby_preferences(&preferences).await?)
+        self.0
+            .run_call(async |client| {
+                let preferred_homes = preferred_homes
+                    .iter()
+                    .map(|home| parse_text(home))
+                    .collect::<Result<_, _>>()?;
+                let preferences = client::StandbyPreferences { preferred_homes, any_relay };
+                Ok(client.set_standby_preferences(&preferences).await?)
+            })
+            .await
     }
 
     /// Returns the id of the federation's relay at `relay_url`.
     async fn discover_relay(&self, relay_url: String) -> Result<String> {
-        Ok(self.0.get()?.discover_relay(&relay_url).await?.to_string())
+        self.0
+            .run_call(async |client| Ok(client.discover_relay(&relay_url).await?.to_string()))
+            .await
     }
 
     /// After a recovery, adds the unread entries that the former home at `relay_url` holds to the
     /// history at their old cursors. Returns their number.
     async fn fetch_archive(&self, relay_url: String) -> Result<u64> {
-        Ok(self.0.get()?.fetch_archive(&relay_url).await? as u64)
+        self.0.run_call(async |client| Ok(client.fetch_archive(&relay_url).await? as u64)).await
     }
 
     /// Adds the device whose `LinkRequest` has `code`, and returns its id. With
     /// `share_account_key` it can also move the account and manage devices.
     #[uniffi::method(default(share_account_key = false))]
     async fn approve_link(&self, code: String, share_account_key: bool) -> Result<String> {
-        Ok(self.0.get()?.approve_link(&code.parse()?, share_account_key).await?.to_string())
+        self.0
+            .run_call(async |client| {
+                Ok(client.approve_link(&code.parse()?, share_account_key).await?.to_string())
+            })
+            .await
     }
 
     /// Lists the account's devices.
     async fn list_devices(&self) -> Result<Vec<Device>> {
-        let devices = self.0.get()?.list_devices().await?.into_iter();
-        Ok(devices
-            .map(|device| Device { id: device.id.to_string(), revoked: device.revoked })
-            .collect())
+        self.0
+            .run_call(async |client| {
+                let devices = client.list_devices().await?.into_iter();
+                Ok(devices
+                    .map(|device| Device { id: device.id.to_string(), revoked: device.revoked })
+                    .collect())
+            })
+            .await
     }
 
     /// Revokes another device of the account.
     async fn revoke_device(&self, device: String) -> Result<()> {
-        Ok(self.0.get()?.revoke_device(parse_text(&device)?).await?)
+        self.0.run_call(async |client| Ok(client.revoke_device(parse_text(&device)?).await?)).await
     }
 
     /// Returns the account key as one line of text, encrypted under `passphrase`.
     async fn export_key(&self, passphrase: String) -> Result<String> {
-        Ok(self.0.get()?.export_key(&passphrase).await?)
+        self.0.run_call(async |client| Ok(client.export_key(&passphrase).await?)).await
     }
 
     /// Blocks or unblocks `sender`.
     async fn set_blocked(&self, sender: String, blocked: bool) -> Result<()> {
-        Ok(self.0.get()?.set_blocked(parse_text(&sender)?, blocked).await?)
+        self.0
+            .run_call(async |client| Ok(client.set_blocked(parse_text(&sender)?, blocked).await?))
+            .await
     }
 
     /// Sets or removes the Web Push endpoint that wakes this device. `vapid_key` is the P-256 secret
@@ -283,40 +348,51 @@ impl Client {
         endpoint: Option<String>,
         vapid_key: Option<Vec<u8>>,
     ) -> Result<()> {
-        let vapid_key = vapid_key.map(Into::into);
-        let subscription = endpoint.map(|endpoint| PushSubscription { endpoint, vapid_key });
-        Ok(self.0.get()?.set_push_subscription(subscription).await?)
+        self.0
+            .run_call(async |client| {
+                let vapid_key = vapid_key.map(Into::into);
+                let subscription =
+                    endpoint.map(|endpoint| PushSubscription { endpoint, vapid_key });
+                Ok(client.set_push_subscription(subscription).await?)
+            })
+            .await
     }
 
     /// Names `account` in this profile.
     async fn set_contact(&self, name: String, account: String) -> Result<()> {
-        Ok(self.0.get()?.set_contact(&name, parse_text(&account)?).await?)
+        self.0
+            .run_call(async |client| Ok(client.set_contact(&name, parse_text(&account)?).await?))
+            .await
     }
 
     /// Removes a contact and returns whether it existed.
     async fn remove_contact(&self, name: String) -> Result<bool> {
-        Ok(self.0.get()?.remove_contact(&name).await?)
+        self.0.run_call(async |client| Ok(client.remove_contact(&name).await?)).await
     }
 
     /// Returns the account id of each contact name.
     async fn list_contacts(&self) -> Result<HashMap<String, String>> {
-        let contacts = self.0.get()?.list_contacts().await?.into_iter();
-        Ok(contacts.map(|(name, account)| (name, account.to_string())).collect())
+        self.0
+            .run_call(async |client| {
+                let contacts = client.list_contacts().await?.into_iter();
+                Ok(contacts.map(|(name, account)| (name, account.to_string())).collect())
+            })
+            .await
     }
 
     /// Asks the home whether the account has been closed.
     async fn is_account_closed(&self) -> Result<bool> {
-        Ok(self.0.get()?.get_account().await?.closed)
+        self.0.run_call(async |client| Ok(client.get_account().await?.closed)).await
     }
 
     /// Closes the account permanently, which needs the account key.
     async fn close_account(&self) -> Result<()> {
-        Ok(self.0.get()?.close_account().await?)
+        self.0.run_call(async |client| Ok(client.close_account().await?)).await
     }
 
     /// Finishes refilling prekeys. A short-lived program calls this before it exits.
     async fn finish_maintenance(&self) -> Result<()> {
-        Ok(self.0.get()?.clone().close().await?)
+        self.0.run_call(async |client| Ok(client.clone().close().await?)).await
     }
 }
 
@@ -328,7 +404,18 @@ struct Timeline(ProcessLocal<Mutex<client::Timeline>>);
 impl Timeline {
     /// Waits for the next entry, and returns it with those that are available at once.
     async fn next_entries(&self) -> Result<Vec<Entry>> {
-        Ok(self.0.get()?.lock().await.next_entries().await?.into_iter().map(Entry::from).collect())
+        self.0
+            .run_call(async |timeline| {
+                Ok(timeline
+                    .lock()
+                    .await
+                    .next_entries()
+                    .await?
+                    .into_iter()
+                    .map(Entry::from)
+                    .collect())
+            })
+            .await
     }
 }
 
@@ -344,10 +431,9 @@ impl LinkRequest {
     /// Creates a profile for a new device of `account`; `relay_url` is any relay of its federation.
     #[uniffi::constructor]
     async fn create(directory: String, relay_url: String, account: String) -> Result<Self> {
-        check_process()?;
+        let account = parse_text(&account)?;
         let request =
-            client::Client::request_link(directory, &relay_url, parse_text(&account)?, &drop)
-                .await?;
+            run_call(client::Client::request_link(directory, &relay_url, account, &drop)).await??;
         Ok(Self { code: request.code().to_string(), request: Mutex::new(Some(request)).into() })
     }
 
@@ -358,8 +444,12 @@ impl LinkRequest {
 
     /// Waits until the code has been approved, and returns the new device's client. Call it once.
     async fn wait_for_approval(&self) -> Result<Client> {
-        let request = self.request.get()?.lock().await.take().ok_or(client::Error::Closed)?;
-        Ok(Client(request.wait_for_approval().await?.into()))
+        self.request
+            .run_call(async |request| {
+                let request = request.lock().await.take().ok_or(client::Error::Closed)?;
+                Ok(Client(request.wait_for_approval().await?.into()))
+            })
+            .await
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 
 use crate::Result;
+use crate::exit::wake_until_exit;
 use crate::records::Error;
 
 /// The process that started the runtime.
@@ -22,16 +23,27 @@ pub(crate) fn check_process() -> Result<()> {
     Err(Error::Failed { code: "forked".to_owned(), detail })
 }
 
+/// Awaits the body of an exported asynchronous call, unless this process is a forked child.
+pub(crate) async fn run_call<T>(body: impl Future<Output = T>) -> Result<T> {
+    check_process()?;
+    Ok(wake_until_exit(body).await)
+}
+
 /// A value that a forked child can neither use nor drop.
 pub(crate) struct ProcessLocal<T>(Option<T>);
 
 impl<T> ProcessLocal<T> {
     /// Awaits `future`, unless this process is a forked child.
     pub async fn create(future: impl Future<Output = vireo_client::Result<T>>) -> Result<Self> {
-        check_process()?;
-        Ok(future.await?.into())
+        Ok(run_call(future).await??.into())
     }
 
+    /// Like [`run_call`], with the value.
+    pub async fn run_call<R>(&self, body: impl AsyncFnOnce(&T) -> Result<R>) -> Result<R> {
+        run_call(body(self.get_unchecked())).await?
+    }
+
+    /// For a synchronous call.
     pub fn get(&self) -> Result<&T> {
         check_process().map(|()| self.get_unchecked())
     }

@@ -163,6 +163,12 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         )
         self.assertEqual(await process.wait(), 0)
 
+    async def test_interpreter_exits_with_a_call_in_flight(self) -> None:
+        script_path = Path(__file__).with_name("exit_with_calls.py")
+        command = [sys.executable, script_path, f"{self.directory}/alice", self.urls[0]]
+        output = await asyncio.to_thread(subprocess.check_output, command, timeout=90)
+        self.assertEqual(output, b"finished\n")
+
     async def test_python_echo_bot(self) -> None:
         await self.check_echo_bot(sys.executable, str(EXAMPLE_DIRECTORY / "echo_bot.py"))
 

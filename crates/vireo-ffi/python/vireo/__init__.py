@@ -4,9 +4,6 @@ Start with `Client.open_or_create`. Calls retry without limit: bound them with `
 """
 
 import atexit
-import sys
-import time
-import traceback
 from collections import deque
 from collections.abc import AsyncIterator
 
@@ -31,6 +28,7 @@ from ._native import (
     Status,
     Timeline,
 )
+from ._native import prepare_exit as _prepare_exit
 
 __all__ = [
     "Client",
@@ -81,15 +79,4 @@ class _TimelineIterator(AsyncIterator[Entry]):
         return self._entries.popleft()
 
 
-@atexit.register
-def _wait_for_callbacks() -> None:
-    """Wait until no Rust thread is in the callback that ends a call.
-
-    The interpreter's shutdown would terminate that thread, which aborts the process.
-    """
-    while any(
-        frame.f_code.co_name == "_uniffi_continuation_callback"
-        for top_frame in sys._current_frames().values()
-        for frame, _ in traceback.walk_stack(top_frame)
-    ):
-        time.sleep(0.001)
+atexit.register(_prepare_exit)
