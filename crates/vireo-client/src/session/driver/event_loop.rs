@@ -1,0 +1,151 @@
+//! The event loop of one connection, and its timeouts.
+
+use std::future::poll_fn;
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, OptionFuture};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+use vireo_protocol::RelayFrame;
+
+use super::{CLOCK_REFRESH_INTERVAL, Driver};
+use crate::session::federation::NodeConnection;
+use crate::session::liveness::Liveness;
+use crate::session::socket::{Socket, SocketEvent};
+use crate::session::subscription::Subscription;
+use crate::{Error, Result};
+
+/// A login in progress at the home's other nodes.
+pub(super) type Failover = BoxFuture<'static, Result<NodeConnection>>;
+
+impl Driver {
+    /// Returns a connection to another node if this one stalls and the other accepts.
+    pub(super) async fn serve_connection(
+        &mut self,
+        connection: NodeConnection,
+        failover: &mut Option<Failover>,
+    ) -> Result<NodeConnection> {
+        let mut socket = connection.socket;
+        self.clock_refresh_at = Instant::now() + CLOCK_REFRESH_INTERVAL;
+        self.submits.start_connection(socket.round_trip);
+        let connector = self.connector.clone();
+        let options = connector.federation.options();
+        let mut liveness = Liveness::new(options, connector.is_home_replicated(), Instant::now());
+        let mut timer = std::pin::pin!(sleep(liveness.ping_interval));
+        loop {
+            while let Ok(command) = self.commands.try_recv() {
+                self.handle_command(command);
+            }
+            if self.is_reset_requested {
+                return Err(Error::Unreachable("the caller reset the connection".to_owned()));
+            }
+            let now = Instant::now();
+            self.subscription.take_if(|subscription| subscription.is_closed());
+            // Read before the subscription acts on its capacity, so that no wake-up is missed.
+            let full_channel =
+                self.subscription.as_ref().and_then(Subscription::get_full_channel).cloned();
+            self.transmit_requests(&mut socket, now);
+            match self.get_oldest_request_time().or(liveness.pinged_at) {
+                Some(_) => socket.timer.start(now),
+                None => socket.timer.stop(),
+            }
+            let is_reading =
+                !self.subscription.as_ref().is_some_and(Subscription::is_blocking_reads);
+            let (deadline, timeout) = self
+                .find_next_timeout(&socket, &liveness, is_reading, failover.is_some())
+                .unwrap_or((now + liveness.ping_interval, Timeout::Retry));
+            if deadline <= now {
+                match timeout {
+                    Timeout::Idle => {
+                        socket.enqueue_ping();
+                        liveness.pinged_at = Some(now);
+                    }
+                    Timeout::Failover => {
+                        *failover = Some(Box::pin(connector.clone().fail_over(socket.url.clone())));
+                    }
+                    Timeout::Response => return Err(socket.record_expiry()),
+                    Timeout::ReadStall => {
+                        self.subscription.iter_mut().for_each(Subscription::suspend)
+                    }
+                    Timeout::Retry => {}
+                }
+                continue;
+            }
+            // A timer that fires early costs less than resetting it for each frame.
+            if timer.is_elapsed() || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+
+            tokio::select! {
+                // The socket goes first, so that a busy process reads an answer before it times out.
+                biased;
+                event = poll_fn(|context| socket.poll_event(context, is_reading)) => {
+                    let (event, received_at) = (event?, Instant::now());
+                    liveness.record_frame(received_at, matches!(event, SocketEvent::Pong));
+                    if let SocketEvent::Progress | SocketEvent::Frame(RelayFrame::Entry(_)) = event {
+                        liveness.progressed_at = received_at;
+                    }
+                    if let SocketEvent::Progress = event {
+                        connector.state.send_if_modified(|state| {
+                            state.transfer_progressed_at = Some(received_at.into_std());
+                            false
+                        });
+                    }
+                    if let SocketEvent::Frame(frame) = event {
+                        self.handle_frame(frame, received_at)?;
+                    }
+                    let failover_time = liveness.get_failover_time(self.submits.waiting_since());
+                    failover.take_if(|_| failover_time.is_none_or(|time| time > received_at));
+                }
+                Some(command) = self.commands.recv() => self.handle_command(command),
+                Some(_) = OptionFuture::from(full_channel.as_ref().map(mpsc::Sender::reserve)) => {}
+                Some(result) = OptionFuture::from(failover.as_mut()) => match result {
+                    Ok(replacement) => return Ok(replacement),
+                    Err(_) => *failover = None,
+                },
+                () = &mut timer => {}
+            }
+        }
+    }
+
+    fn find_next_timeout(
+        &self,
+        socket: &Socket,
+        liveness: &Liveness,
+        is_reading: bool,
+        is_failing_over: bool,
+    ) -> Option<(Instant, Timeout)> {
+        let requested_at = self.get_oldest_request_time();
+        let submitted_at = self.submits.waiting_since().filter(|_| is_reading);
+        let deadlines = [
+            (liveness.get_ping_time(requested_at).filter(|_| is_reading), Timeout::Idle),
+            (
+                liveness.get_failover_time(submitted_at).filter(|_| !is_failing_over),
+                Timeout::Failover,
+            ),
+            (socket.timer.get_deadline(), Timeout::Response),
+            (
+                requested_at.filter(|_| !is_reading).map(|time| time + MAX_READ_STALL),
+                Timeout::ReadStall,
+            ),
+            (self.submits.get_resume_time(), Timeout::Retry),
+        ];
+        deadlines.into_iter().filter_map(|(time, timeout)| Some((time?, timeout))).min()
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Timeout {
+    /// Nothing has been received: send a ping.
+    Idle,
+    /// A ping or a submit is unanswered: try the relay's other nodes.
+    Failover,
+    /// A request or a ping is unanswered: connect again.
+    Response,
+    /// An unread subscription delays a response: discard its entries and read on.
+    ReadStall,
+    /// Refused or paused submits are due.
+    Retry,
+}
+
+const MAX_READ_STALL: Duration = Duration::from_millis(500);

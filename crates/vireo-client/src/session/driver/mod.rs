@@ -1,0 +1,234 @@
+//! The task behind a device session, which owns the socket and every unfinished request.
+
+mod event_loop;
+mod reconnection;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use vireo_protocol::call::UnexpectedResponse;
+use vireo_protocol::{
+    AccountRequest, CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus, RelayFrame,
+    Request, Response, Timestamp,
+};
+
+use super::call_queue::CallQueue;
+use super::connection::Reply;
+use super::login::Connector;
+use super::relay_clock::RelayClock;
+use super::socket::Socket;
+use super::submit_queue::{Signer, SubmitQueue};
+use super::subscription::Subscription;
+use super::{Push, Submission, SubmitCallback};
+use crate::{Error, Result};
+
+pub(super) enum Command {
+    Submit(Vec<(Submission, SubmitCallback)>),
+    /// Sent once; a lost connection is reported as a retryable error.
+    Call(Box<Request>, Reply),
+    Subscribe(Cursor, mpsc::Sender<Push>),
+    Acknowledge(Cursor),
+    UpdateRoute(Box<CommittedRoute>),
+    #[cfg(feature = "load-driver")]
+    ResetConnection,
+}
+
+pub(super) struct Driver {
+    connector: Arc<Connector>,
+    commands: mpsc::UnboundedReceiver<Command>,
+    submits: SubmitQueue,
+    calls: CallQueue,
+    subscription: Option<Subscription>,
+    resolutions: Option<mpsc::Sender<(MessageKey, MessageStatus)>>,
+    unsent_acknowledgement: Option<Cursor>,
+    /// At most one is in flight, which coalesces the others.
+    unanswered_acknowledgement: Option<(u64, Cursor)>,
+    /// When to read the home's clock again, which bounds the drift of a long connection.
+    clock_refresh_at: Instant,
+    unanswered_clock_request: Option<(u64, boot_time::Instant)>,
+    is_reset_requested: bool,
+}
+
+impl Driver {
+    pub fn new(
+        connector: Connector,
+        commands: mpsc::UnboundedReceiver<Command>,
+        last_key: MessageKey,
+        resolutions: Option<mpsc::Sender<(MessageKey, MessageStatus)>>,
+    ) -> Self {
+        Self {
+            connector: Arc::new(connector),
+            commands,
+            submits: SubmitQueue::new(last_key),
+            calls: CallQueue::default(),
+            subscription: None,
+            resolutions,
+            unsent_acknowledgement: None,
+            unanswered_acknowledgement: None,
+            clock_refresh_at: Instant::now(),
+            unanswered_clock_request: None,
+            is_reset_requested: false,
+        }
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Submit(batch) => {
+                for (submission, callback) in batch {
+                    self.submits.push_submission(submission, callback);
+                }
+            }
+            Command::Call(request, reply) => self.calls.push_call(request, reply),
+            Command::Subscribe(after, sender) => {
+                self.subscription = Some(Subscription::new(after, sender));
+            }
+            Command::Acknowledge(cursor) => {
+                self.unsent_acknowledgement = self.unsent_acknowledgement.max(Some(cursor));
+            }
+            Command::UpdateRoute(route) => {
+                self.is_reset_requested |= self.connector.update_route(&route)
+            }
+            #[cfg(feature = "load-driver")]
+            Command::ResetConnection => self.is_reset_requested = true,
+        }
+    }
+
+    fn transmit_requests(&mut self, socket: &mut Socket, now: Instant) {
+        let Connector { federation, account, device_key, state } = &*self.connector;
+        if self.submits.has_unsent()
+            && let state = state.borrow()
+            && let Some(relay_time) = state.get_relay_time()
+        {
+            let signer = Signer {
+                federation: federation.id(),
+                account: *account,
+                device_key,
+                incarnation: state.login.as_ref().map_or(1, |info| info.route.incarnation),
+                now: relay_time,
+            };
+            self.submits.poll_transmit(now, &signer, |submit| {
+                socket.enqueue_request(Request::Account(AccountRequest::Submit(submit)))
+            });
+        }
+        self.calls.poll_transmit(now, |request| {
+            if let Request::GetKeys(_) = request {
+                self.submits.expect_submission();
+            }
+            socket.enqueue_request(request)
+        });
+        if self.unanswered_acknowledgement.is_none()
+            && let Some(cursor) = self.unsent_acknowledgement.take()
+        {
+            let request = Request::Account(AccountRequest::Acknowledge(cursor));
+            self.unanswered_acknowledgement = Some((socket.enqueue_request(request), cursor));
+        }
+        if let Some(subscription) = &mut self.subscription {
+            subscription.poll_transmit(socket);
+        }
+        if self.clock_refresh_at <= now && self.unanswered_clock_request.is_none() {
+            self.clock_refresh_at = now + CLOCK_REFRESH_INTERVAL;
+            self.unanswered_clock_request =
+                Some((socket.enqueue_request(Request::GetTime), boot_time::Instant::now()));
+        }
+    }
+
+    fn get_oldest_request_time(&self) -> Option<Instant> {
+        self.calls.waiting_since().into_iter().chain(self.submits.waiting_since()).min()
+    }
+
+    /// An error ends the connection.
+    fn handle_frame(&mut self, frame: RelayFrame, now: Instant) -> Result<()> {
+        match frame {
+            RelayFrame::Response { request_id, result } => {
+                return self.handle_response(request_id, result.map_err(Error::from), now);
+            }
+            RelayFrame::Entry(entry) => {
+                if let Some(subscription) = &mut self.subscription {
+                    subscription.handle_entry(entry);
+                }
+            }
+            RelayFrame::Resolved { key, status } => {
+                if let Some(resolutions) = &self.resolutions {
+                    let _ = resolutions.try_send((key, status));
+                }
+            }
+            RelayFrame::Receipt(receipt) => {
+                // Most writes of the relay carry one, and no task waits for it.
+                self.connector.state.send_if_modified(|state| {
+                    state.receipt = Some(receipt);
+                    false
+                });
+            }
+            RelayFrame::Hello { .. } | RelayFrame::Closing(_) => {
+                return Err(UnexpectedResponse { expected: "Response" }.into());
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_response(&mut self, id: u64, result: Result<Response>, now: Instant) -> Result<()> {
+        if let Err(error) = &result {
+            // The next login follows the redirect.
+            if error.is_refusal(ErrorCode::Moved) {
+                return Err(error.clone());
+            }
+            if error.is_refusal(ErrorCode::KeyInFuture) {
+                self.clock_refresh_at = now;
+            }
+            if error.is_retryable() && !error.is_refusal(ErrorCode::AfterNotSaved) {
+                self.connector.state.send_modify(|state| state.last_error = Some(error.clone()));
+            }
+        }
+        if self.submits.is_unanswered(id) {
+            let status = result.and_then(|response| Ok(response.into_saved()?));
+            let relay_time = self.connector.state.borrow().get_relay_time().unwrap_or_default();
+            self.submits.handle_response(
+                id,
+                status,
+                now,
+                relay_time,
+                self.connector.federation.options(),
+            );
+        } else if let Some(reply) = self.calls.take_reply(id) {
+            let _ = reply.send(result);
+        } else if self.unanswered_acknowledgement.is_some_and(|(request_id, _)| request_id == id) {
+            // A refused acknowledgement only delays collection until the next one.
+            self.unanswered_acknowledgement = None;
+        } else if let Some((_, requested_at)) =
+            self.unanswered_clock_request.take_if(|(request_id, _)| *request_id == id)
+        {
+            // After a refusal, the current estimate serves until the next request.
+            if let Ok(response) = result {
+                self.refine_clock(response.into_time()?, requested_at);
+            }
+        } else if let Some(subscription) = &mut self.subscription
+            && subscription.is_unanswered(id)
+        {
+            subscription.handle_response(result?)?;
+        }
+        Ok(())
+    }
+
+    fn refine_clock(&self, relay_time: Timestamp, requested_at: boot_time::Instant) {
+        let now = boot_time::Instant::now();
+        if let Some(reading) = RelayClock::new(relay_time, requested_at, now) {
+            self.connector
+                .state
+                .send_modify(|state| state.clock.get_or_insert(reading).refine(reading, now));
+        }
+    }
+
+    fn abandon_unanswered_requests(&mut self) {
+        self.unanswered_clock_request = None;
+        self.submits.restart_transmission();
+        self.calls.fail_unanswered();
+        if let Some((_, cursor)) = self.unanswered_acknowledgement.take() {
+            self.handle_command(Command::Acknowledge(cursor));
+        }
+        self.subscription.iter_mut().for_each(Subscription::suspend);
+    }
+}
+
+const CLOCK_REFRESH_INTERVAL: Duration = Duration::from_mins(10);
