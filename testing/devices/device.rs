@@ -7,6 +7,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Child;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
+use vireo_client::Entry;
 use vireo_faults::WallClock;
 use vireo_protocol::{AccountId, SecretKey, decode};
 
@@ -128,6 +129,14 @@ impl Device {
         let (_, account_seed, device_seed, _): (AccountId, Option<_>, _, [u8; 32]) =
             decode(&identity).unwrap();
         (account_seed.map(SecretKey::from_seed), SecretKey::from_seed(device_seed))
+    }
+
+    pub fn load_history(&self) -> Vec<Entry> {
+        let database = self.open_database();
+        let sql = "SELECT entry FROM history ORDER BY incarnation, position";
+        let mut statement = database.prepare(sql).unwrap();
+        let rows = statement.query_map([], |row| row.get::<_, Vec<u8>>(0)).unwrap();
+        rows.map(|bytes| decode(&bytes.unwrap()).unwrap()).collect()
     }
 
     fn open_database(&self) -> rusqlite::Connection {

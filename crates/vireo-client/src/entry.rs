@@ -112,6 +112,15 @@ pub enum EntryKind {
         /// The key of the first missing copy, whose timestamp locates the gap.
         key: MessageKey,
     },
+    /// A device of this account has sent messages again, at the request of a device of their recipient.
+    Resent {
+        /// The messages' recipient.
+        recipient: AccountId,
+        /// The requesting device.
+        device: DeviceId,
+        /// The messages' keys.
+        keys: Vec<MessageKey>,
+    },
 }
 
 /// Why an unreadable message is not sent again.
@@ -141,6 +150,10 @@ pub enum RepairFailure {
     /// shown the message. A lost device may have. Only the sending account gets this entry.
     #[error("the recipient has lost its home or a device, and may not have read it")]
     Unconfirmed,
+    /// The device had read the entry before its profile was restored, or another device had before this
+    /// one was added. Only the receiving device gets this entry.
+    #[error("it was read before this profile was restored or created")]
+    AlreadyRead,
 }
 
 /// What this device knows about the outcome of a sent message.

@@ -134,6 +134,7 @@ pub(crate) enum EntryKind {
     Control,
     DevicesChanged,
     SentMessagesMissing,
+    Resent,
 }
 
 /// One position of the timeline.
@@ -154,7 +155,7 @@ pub(crate) struct Entry {
     /// The sender of the message that the entry concerns. It is unverified for `Unreadable`.
     #[uniffi(default = None)]
     sender: Option<String>,
-    /// The recipient of a message that has failed.
+    /// The recipient of a message that has failed or was sent again.
     #[uniffi(default = None)]
     recipient: Option<String>,
     /// The key of the message that the entry concerns.
@@ -169,6 +170,9 @@ pub(crate) struct Entry {
     /// The revoked or replaced devices, for the kind `DevicesChanged`.
     #[uniffi(default = [])]
     removed_devices: Vec<String>,
+    /// The messages that were sent again to the device in `detail`, for the kind `Resent`.
+    #[uniffi(default = [])]
+    resent_keys: Vec<String>,
 }
 
 impl From<client::Entry> for Entry {
@@ -188,8 +192,10 @@ impl From<client::Entry> for Entry {
                 (Some(sender), Some(recipient), Some(key))
             }
             client::EntryKind::SentMessagesMissing { key, .. } => (None, None, Some(key)),
+            client::EntryKind::Resent { recipient, .. } => (None, Some(recipient), None),
             _ => (None, None, None),
         };
+        let mut resent_keys = Vec::new();
         let (mut added_devices, mut removed_devices) = (Vec::new(), Vec::new());
         let (kind, detail) = match entry.kind {
             client::EntryKind::Message { sender, device, key, content } => {
@@ -229,6 +235,10 @@ impl From<client::Entry> for Entry {
             client::EntryKind::SentMessagesMissing { device, .. } => {
                 (EntryKind::SentMessagesMissing, Some(device.to_string()))
             }
+            client::EntryKind::Resent { device, keys, .. } => {
+                resent_keys.extend(keys.iter().map(ToString::to_string));
+                (EntryKind::Resent, Some(device.to_string()))
+            }
             client::EntryKind::Control => (EntryKind::Control, None),
         };
         Self {
@@ -244,6 +254,7 @@ impl From<client::Entry> for Entry {
             outbox_id,
             added_devices: added_devices.iter().map(ToString::to_string).collect(),
             removed_devices: removed_devices.iter().map(ToString::to_string).collect(),
+            resent_keys,
         }
     }
 }

@@ -187,12 +187,34 @@ impl<'a> Checker<'a> {
                     continue;
                 }
                 None => "every device",
+                Some(EntryKind::RepairFailed { reason: RepairFailure::AlreadyRead, .. })
+                    if self.was_read_earlier(index, device_index, is_reported) =>
+                {
+                    report.summary.add_count(
+                        "messages not repeated to a device after a receipt or a restore",
+                        1,
+                    );
+                    continue;
+                }
                 Some(failure) if !self.has_cause(index, failure) => "failure has a cause",
                 Some(_) if !is_reported => "both sides",
                 Some(_) => continue,
             };
             report.add_violation(rule, format!("device {device_index} does not show message {index}; its failure entry is {failure:?}"));
         }
+    }
+
+    /// Returns whether the device showed the message before a restore, or another device did and this
+    /// one was no addressee. If the device had requested it instead, that repair must have failed.
+    fn was_read_earlier(&self, index: usize, device_index: usize, is_reported: bool) -> bool {
+        let message = &self.history.messages[index];
+        let is_addressee = self.is_addressee(self.list_envelopes(index)[0], device_index);
+        let has_failed = is_reported || self.has_been_removed(message.device_index);
+        self.iter_observations(message.recipient_index).any(|observation| {
+            let is_own = observation.device_index == device_index;
+            get_shown_message(observation.entry) == Some(index) && (is_own || !is_addressee)
+                || is_own && has_failed && self.is_unreadable_entry(observation.entry, index)
+        })
     }
 
     fn check_message_after_faults(&self, index: usize, is_reported: bool, report: &mut Report) {

@@ -85,6 +85,15 @@ const CORRUPTIONS: &[Corruption] = &[
         history.accounts[target.account_index].incarnation = 1;
         target.append_entry(sender_index, EntryKind::Unknown { recipient, key });
     }),
+    // No device has shown the message that is said to be read.
+    ("failure has a cause", |target| {
+        let EntryKind::Message { sender, key, .. } = target.get_entry().kind else {
+            unreachable!()
+        };
+        let (recipient, reason) =
+            (target.history.accounts[target.account_index].id, RepairFailure::AlreadyRead);
+        target.replace_entries(&EntryKind::RepairFailed { sender, recipient, key, reason });
+    }),
     ("both sides", |target| {
         let (recipient, key) =
             (target.history.accounts[target.account_index].id, target.get_envelope().key);

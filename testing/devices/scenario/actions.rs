@@ -6,7 +6,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::Scenario;
-use crate::history::Phase;
+use crate::history::{Phase, Run};
 use crate::proxy::LinkState;
 use crate::worker::{Command, Origin};
 
@@ -158,6 +158,7 @@ impl Scenario<'_> {
                     return None;
                 };
                 self.kill_device(device_index).await;
+                self.record_stored_history(device_index);
                 self.devices[device_index].restore_backup();
                 self.history.devices[device_index]
                     .lost_periods
@@ -223,6 +224,16 @@ impl Scenario<'_> {
             )
             .await;
         }
+    }
+
+    /// Records also the entries that the killed process had stored and not printed yet.
+    fn record_stored_history(&mut self, device_index: usize) {
+        let (now, entries) = (self.started_at.elapsed(), self.devices[device_index].load_history());
+        self.history.runs.push(Run {
+            device_index,
+            restore_count: self.history.devices[device_index].lost_periods.len(),
+            entries: entries.into_iter().map(|entry| (now, entry)).collect(),
+        });
     }
 
     fn create_backup(&mut self, device_index: usize) {

@@ -12,6 +12,7 @@ mod lost_messages;
 mod messaging;
 mod outbox;
 mod processes;
+mod receipts;
 mod recovered_devices;
 mod relay_time;
 mod repair;

@@ -115,7 +115,7 @@ async fn two_restored_profiles_report_the_forgotten_message_and_continue() {
     drop(alice);
     let alice = federation.open_client("alice backup").await;
 
-    // Neither backup has the message that the other one cannot read.
+    // Alice's backup does not have the message that Bob's cannot read.
     let mut keys = [list_unreadable_keys(&alice).await, list_unreadable_keys(&bob).await].concat();
     keys.sort();
     for client in [&alice, &bob] {
@@ -137,7 +137,7 @@ async fn two_restored_profiles_report_the_forgotten_message_and_continue() {
     wait_for_texts(&bob, &["before", "between", "after"]).await;
     assert_eq!(
         list_unreadable_keys(&alice).await.len() + list_unreadable_keys(&bob).await.len(),
-        2
+        1
     );
 }
 
@@ -150,14 +150,15 @@ async fn restored_profile_replaces_the_prekeys_that_it_has_lost() {
     let bob = send_unreadable_text(&federation, &alice, bob).await;
     wait_for_texts(&bob, &["before", "between", "lost"]).await;
     wait_until(async || bob.get_account().await.unwrap().prekey_count == 200).await;
-    send_text(&federation.create_client("carol", 0).await, bob.account(), "carol").await;
+    let account = bob.account();
     drop(bob);
+    send_text(&federation.create_client("carol", 0).await, account, "carol").await;
 
     let bob = federation.open_client("older backup").await;
-    assert_eq!(list_unreadable_keys(&bob).await.len(), 2);
+    assert_eq!(list_unreadable_keys(&bob).await.len(), 1);
     wait_until(async || bob.get_account().await.unwrap().prekey_count == 200).await;
     send_text(&federation.create_client("dave", 0).await, bob.account(), "dave").await;
-    assert_eq!(list_unreadable_keys(&bob).await.len(), 2);
+    assert_eq!(list_unreadable_keys(&bob).await.len(), 1);
 }
 
 #[tokio::test]
@@ -276,7 +277,9 @@ async fn block_in_either_direction_ends_the_repair() {
         blocker.set_blocked(blocked.account(), true).await.unwrap();
 
         let expected = (list_unreadable_keys(&bob).await[0], RepairFailure::Undeliverable);
-        assert_eq!(wait_for_repair_failure(blocked).await, expected);
+        for client in [blocked, &bob] {
+            assert_eq!(wait_for_repair_failure(client).await, expected);
+        }
     }
 }
 

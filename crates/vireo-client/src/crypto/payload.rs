@@ -4,8 +4,8 @@ use chacha20poly1305::aead::{Aead, KeyInit, Payload as AeadPayload};
 use chacha20poly1305::{ChaCha20Poly1305, Nonce};
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
-    AccountId, Blob, DeviceId, DeviceList, Digest, EncryptionKey, MessageKey, Signed, decode,
-    encode,
+    AccountId, Blob, DecodeError, DeviceId, DeviceList, Digest, EncryptionKey, MessageKey, Signed,
+    decode, encode,
 };
 
 use crate::{RepairFailure, SentStatus};
@@ -37,10 +37,48 @@ pub(crate) enum Purpose {
 }
 
 impl Payload {
+    pub fn has_key_for(&self, device: DeviceId) -> bool {
+        self.wrapped_keys.iter().any(|wrapped| wrapped.device == device)
+    }
+
     /// Returns `None` for a message of a client that does not repair.
     pub fn decode_header(&self) -> Option<Header> {
         let wrapped = self.wrapped_keys.last().filter(|wrapped| wrapped.device == HEADER_DEVICE)?;
         decode(&wrapped.message).ok()
+    }
+
+    /// Returns the end of the key that the sender had last assigned in this flow; `None` if the
+    /// sender does not use read receipts.
+    pub fn get_previous_key(&self) -> Option<KeySuffix> {
+        let wrapped = self.wrapped_keys.last().filter(|wrapped| wrapped.device == HEADER_DEVICE)?;
+        (wrapped.message_type >= HEADER_VERSION).then_some(wrapped.session_tag)
+    }
+
+    /// Skips the extensions that this release does not know.
+    pub fn iter_extensions(&self) -> impl Iterator<Item = Extension> {
+        let wrapped_keys = self.wrapped_keys.iter().rev().skip(1);
+        wrapped_keys
+            .take_while(|wrapped| wrapped.device == HEADER_DEVICE)
+            .filter_map(|wrapped| decode(&wrapped.message).ok())
+    }
+
+    /// Decodes the content of a [`Purpose::Notice`].
+    pub fn decode_notice(&self) -> Result<Notice, DecodeError> {
+        let notice = self.iter_extensions().find_map(|extension| match extension {
+            Extension::Notice(notice) => Some(notice),
+            _ => None,
+        });
+        notice.map_or_else(|| decode(&self.ciphertext), Ok)
+    }
+
+    pub fn decode_receipts(&self) -> Vec<ReadReceipt> {
+        let receipts = self.iter_extensions().find_map(|extension| match extension {
+            Extension::Receipts(receipts) if receipts.len() <= MAX_ENVELOPE_RECEIPTS => {
+                Some(receipts)
+            }
+            _ => None,
+        });
+        receipts.unwrap_or_default()
     }
 }
 
@@ -60,13 +98,60 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    pub fn to_wrapped_key(self) -> WrappedKey {
-        let message = encode(&self).into();
+    /// `key` is that of the header's envelope.
+    pub fn to_original(self, key: MessageKey) -> Original {
+        Original { id: self.id, key: self.original_key.unwrap_or(key) }
+    }
+
+    pub fn to_wrapped_key(self, previous_key: MessageKey) -> WrappedKey {
+        let (session_tag, message) = (get_key_suffix(previous_key), encode(&self).into());
+        WrappedKey { device: HEADER_DEVICE, session_tag, message_type: HEADER_VERSION, message }
+    }
+}
+
+/// Optional fields, each in a wrapped key like the header's and before it.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Extension {
+    Receipts(Vec<ReadReceipt>),
+    /// Replaces the notice in the ciphertext, which is its [`Notice::to_fallback`].
+    Notice(Notice),
+}
+
+impl Extension {
+    pub fn to_wrapped_key(&self) -> WrappedKey {
+        let message = encode(self).into();
         WrappedKey { device: HEADER_DEVICE, session_tag: [0; 8], message_type: 0, message }
     }
 }
 
+/// States that the signing device has shown every message in a range of one incoming flow.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ReadReceipt {
+    /// The flow's sending device.
+    pub device: DevicePrefix,
+    /// The sender's incarnation, within which the flow's keys increase.
+    pub incarnation: u32,
+    pub first_key: MessageKey,
+    pub last_key: MessageKey,
+}
+
+/// Identifies a device within its account.
+pub(crate) type DevicePrefix = [u8; 8];
+pub(crate) type KeySuffix = [u8; 8];
+
+pub(crate) fn get_device_prefix(device: DeviceId) -> DevicePrefix {
+    std::array::from_fn(|index| device.0[index])
+}
+
+pub(crate) fn get_key_suffix(key: MessageKey) -> KeySuffix {
+    std::array::from_fn(|index| key.0[8 + index])
+}
+
+/// At most 720 bytes, which the largest message leaves free.
+pub(crate) const MAX_ENVELOPE_RECEIPTS: usize = 16;
 const HEADER_DEVICE: DeviceId = DeviceId([0; 32]);
+/// The header's `message_type`.
+const HEADER_VERSION: usize = 1;
 
 /// Identifies a message from its entry into the outbox, under whichever keys it is then sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,20 +214,54 @@ pub(crate) enum Notice {
     Offer { devices: Vec<DeviceId>, originals: Vec<Original> },
     /// The messages that a device has shown, and those that it lacks and may not request.
     OfferAnswer { shown: Vec<MessageId>, missing: Vec<MessageId> },
+    /// From a restored profile to `device`: asks for a new session, and names the messages that it
+    /// had acknowledged before the restore and cannot decrypt now.
+    Replayed { device: DeviceId, ids: Vec<MessageId> },
+    /// From a device to its own account: the timeline entry for its resends.
+    Resent { recipient: AccountId, device: DeviceId, keys: Vec<MessageKey> },
 }
 
 impl Notice {
+    /// Has no effect other than that of its envelope's extensions.
+    pub const EMPTY: Self = Self::OfferAnswer { shown: Vec::new(), missing: Vec::new() };
+
+    /// Returns what a client without extensions gets instead, if it could not decode this notice.
+    pub fn to_fallback(&self) -> Option<Self> {
+        match *self {
+            Self::RepairRefused { device, id, reason: RepairFailure::AlreadyRead } => {
+                Some(Self::RepairRefused { device, id, reason: RepairFailure::NotPermitted })
+            }
+            // No envelope has this key, so the request only starts a session.
+            Self::Replayed { device, .. } => {
+                Some(Self::CopyRequest { device, key: MessageKey::MIN })
+            }
+            Self::RepairRequest { .. }
+            | Self::RepairRefused { .. }
+            | Self::RepairEnded { .. }
+            | Self::RepairAbandoned { .. }
+            | Self::CopyRequest { .. }
+            | Self::Undelivered { .. }
+            | Self::DevicesChanged { .. }
+            | Self::Offer { .. }
+            | Self::OfferAnswer { .. } => None,
+            _ => Some(Self::EMPTY),
+        }
+    }
+
     /// Returns whether only this notice tells a sender that a timeline entry was not read.
     pub fn is_reply(&self) -> bool {
         matches!(
             self,
-            Self::RepairRequest { .. } | Self::RepairAbandoned { .. } | Self::OfferAnswer { .. }
+            Self::RepairRequest { .. }
+                | Self::RepairAbandoned { .. }
+                | Self::OfferAnswer { .. }
+                | Self::Replayed { .. }
         )
     }
 
-    /// Returns whether the notice asks `own_device` to encrypt something again.
+    /// Returns whether the notice asks `own_device` for a new session.
     pub fn is_request_to(&self, own_device: DeviceId) -> bool {
-        matches!(self, Self::RepairRequest { device, .. } | Self::CopyRequest { device, .. } if *device == own_device)
+        matches!(self, Self::RepairRequest { device, .. } | Self::CopyRequest { device, .. } | Self::Replayed { device, .. } if *device == own_device)
     }
 
     /// Returns whether `own_device` handles the notice even if it does not read its timeline.

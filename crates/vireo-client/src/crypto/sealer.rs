@@ -1,5 +1,7 @@
 //! Turns queued outbox rows into signed envelopes, within one transaction.
 
+use std::collections::HashMap;
+
 use rusqlite::Connection;
 use vireo_protocol::{
     AccountId, Device, DeviceList, EncryptionKey, Envelope, FederationId, FlowId, Message,
@@ -7,13 +9,16 @@ use vireo_protocol::{
 };
 
 use super::fallback::{StoredKey, clear_session_request, load_stored_key, replace_stored_key};
-use super::payload::{Header, MessageId, Payload, Purpose, RepairToken, encrypt_once};
+use super::payload::{
+    Extension, Header, MessageId, Notice, Payload, Purpose, RepairToken, encrypt_once,
+};
 use super::prekeys::load_published_prekeys;
 use super::ratchets::{Peer, Ratchets, RunId};
 use crate::Result;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{RowId, store_envelope};
 use crate::profile::properties::Property;
+use crate::profile::sql::Statements;
 
 /// The sending device while it is logged in.
 pub(crate) struct Sender {
@@ -57,6 +62,10 @@ pub(crate) struct Sealer<'a> {
     last_key: MessageKey,
     /// The peers whose requested session is started and not used yet.
     requesting_peers: Vec<Peer>,
+    /// The last key for each recipient of this transaction.
+    flow_keys: HashMap<AccountId, MessageKey>,
+    /// For the next envelope.
+    extensions: Vec<Extension>,
     row_ids: Vec<RowId>,
     messages: Vec<Message>,
 }
@@ -71,6 +80,8 @@ impl<'a> Sealer<'a> {
             ratchets: Ratchets::new(database, sender.device_key.to_id(), sender.now),
             last_key: MessageKey::load(database)?.unwrap_or_default(),
             requesting_peers: Vec::new(),
+            flow_keys: HashMap::new(),
+            extensions: Vec::new(),
             row_ids: Vec::new(),
             messages: Vec::new(),
         })
@@ -136,6 +147,18 @@ impl<'a> Sealer<'a> {
         self.last_key = self.last_key.max(key);
     }
 
+    /// Adds `extension` to the next envelope.
+    pub fn add_extension(&mut self, extension: Extension) {
+        self.extensions.push(extension);
+    }
+
+    /// Returns the content with which the next envelope carries `notice`.
+    pub fn encode_notice(&mut self, notice: &Notice) -> Vec<u8> {
+        let Some(fallback) = notice.to_fallback() else { return encode(notice) };
+        self.add_extension(Extension::Notice(notice.clone()));
+        encode(&fallback)
+    }
+
     /// Assigns the next key and encrypts `content` for those of `devices` with a selected session.
     /// A notice stays unencrypted.
     pub fn encrypt_row(
@@ -166,7 +189,12 @@ impl<'a> Sealer<'a> {
         let token =
             has_token.then(|| RepairToken::derive(&self.sender.device_key.to_seed(), message_id));
         let header = Header { id: message_id, original_key, fallback_key, token };
-        wrapped_keys.push(header.to_wrapped_key());
+        let previous_key = match self.flow_keys.insert(recipient, key) {
+            Some(previous_key) => previous_key,
+            None => load_flow_key(self.database, recipient)?,
+        };
+        wrapped_keys.extend(self.extensions.drain(..).map(|extension| extension.to_wrapped_key()));
+        wrapped_keys.push(header.to_wrapped_key(previous_key));
         let ciphertext = match purpose {
             Purpose::Notice => content.to_vec().into(),
             _ => encrypt_once(&content_key, &encode(&(flow, key)), content).into(),
@@ -188,6 +216,16 @@ impl<'a> Sealer<'a> {
         if !envelopes.is_empty() {
             self.last_key.store(self.database)?;
         }
+        for (recipient, key) in self.flow_keys {
+            let sql = "REPLACE INTO outgoing_flows VALUES (?, ?)";
+            self.database.execute_cached(sql, (recipient.0, key.0))?;
+        }
         self.ratchets.store_changes()
     }
+}
+
+/// Returns the key of the last envelope that this profile has sealed for `recipient`.
+pub(crate) fn load_flow_key(database: &Connection, recipient: AccountId) -> Result<MessageKey> {
+    let sql = "SELECT last_key FROM outgoing_flows WHERE recipient = ?";
+    Ok(database.query_value(sql, [recipient.0])?.unwrap_or(MessageKey::MIN))
 }

@@ -15,6 +15,7 @@ use super::sealer::Sealer;
 use crate::devices::MAX_REVOKED_DEVICES;
 use crate::link::{open_inherited_state, seal_inherited_state};
 use crate::profile::device_lists::load_own_device_list;
+use crate::repair::read_ranges::take_receipts;
 use crate::test_device::{FEDERATION, TestDevice};
 use crate::{LinkCode, MAX_CONTENT_BYTES};
 
@@ -323,4 +324,21 @@ fn key_may_decrease_once_after_a_recovery_of_the_sender() {
         bob.database.execute(sql, [[0xff_u8; 16]]).unwrap();
         assert_eq!(bob.open_message(&alice.seal_message(&bob, "text")).is_ok(), is_readable);
     }
+}
+
+#[test]
+fn receipts_omit_missing_and_unreadable_messages() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    let mut messages = alice.seal_messages(&[&bob], "text", 6);
+    let mut ciphertext = messages[4].ciphertext.to_vec();
+    *ciphertext.last_mut().unwrap() ^= 1;
+    messages[4].ciphertext = ciphertext.into();
+    for index in [0, 1, 3, 4, 5] {
+        assert_eq!(bob.open_message(&messages[index]).is_ok(), index != 4);
+    }
+    let receipts = take_receipts(&bob.database, alice.identity.account).unwrap();
+    let ranges: HashSet<_> =
+        receipts.iter().map(|receipt| [receipt.first_key, receipt.last_key]).collect();
+    let expected = [[0, 1], [3, 3], [5, 5]].map(|range| range.map(|index| messages[index].key));
+    assert_eq!(ranges, expected.into());
 }

@@ -22,6 +22,8 @@ impl<'a> IncomingFlows<'a> {
         Self { database, last_keys: HashMap::new() }
     }
 
+    /// Returns the flow's previous key.
+    ///
     /// Keys may decrease after the sender's recovery: a restored profile and the new home both lack
     /// the last one.
     pub fn advance_flow(
@@ -29,7 +31,7 @@ impl<'a> IncomingFlows<'a> {
         peer: Peer,
         key: MessageKey,
         incarnation: u64,
-    ) -> Result<(), OpenError> {
+    ) -> Result<MessageKey, OpenError> {
         let sql = "SELECT last_key, incarnation FROM incoming_flows WHERE peer = ?";
         let (last_key, last_incarnation) = match self.last_keys.get(&peer) {
             Some(last) => *last,
@@ -45,7 +47,7 @@ impl<'a> IncomingFlows<'a> {
             )));
         }
         self.last_keys.insert(peer, (key, incarnation.max(last_incarnation)));
-        Ok(())
+        Ok(last_key)
     }
 
     pub fn store_changes(self) -> Result<()> {

@@ -33,13 +33,14 @@ use crate::{Entry, EntryKind, Error, Result};
 pub(crate) struct Inbox {
     /// The last stored entry, or why the task is not storing entries; `None` at the start.
     pub progress: watch::Receiver<Option<Result<Cursor>>>,
-    _tasks: [AbortOnDropHandle<()>; 3],
+    _tasks: [AbortOnDropHandle<()>; 4],
 }
 
 impl Inbox {
     pub fn start(context: Arc<Context>) -> Self {
         let (sender, progress) = watch::channel(None);
         let reviews = tokio::spawn(context.clone().run_repair_reviews());
+        let resends = tokio::spawn(context.clone().run_resends());
         context.review.is_inbox_started.store(true, Ordering::Relaxed);
         let (stored_sender, stored) = watch::channel(START_CURSOR);
         let acknowledgements = tokio::spawn(context.clone().run_acknowledgements(stored));
@@ -49,7 +50,10 @@ impl Inbox {
                 tokio::time::sleep(RESTART_DELAY).await;
             }
         });
-        Self { progress, _tasks: [task, reviews, acknowledgements].map(AbortOnDropHandle::new) }
+        Self {
+            progress,
+            _tasks: [task, reviews, resends, acknowledgements].map(AbortOnDropHandle::new),
+        }
     }
 }
 
@@ -71,6 +75,7 @@ async fn receive_entries(
         .buffered(MAX_VERIFYING_BATCHES)
         .ready_chunks(MAX_VERIFYING_BATCHES);
     let mut collect_at = Instant::now();
+    let mut first_login = None;
     loop {
         let verified = tokio::select! {
             verified = batches.next() => verified.ok_or(Error::Closed)?,
@@ -83,13 +88,20 @@ async fn receive_entries(
             collect_at = Instant::now() + COLLECTION_INTERVAL;
         }
         let now = context.session.wait_for_relay_time().await?;
+        let login = match &first_login {
+            Some(login) => login,
+            None => first_login.insert(context.session.wait_for_login().await?),
+        };
+        let acknowledged =
+            Cursor { incarnation: login.route.incarnation, position: login.acknowledged_position };
         let store = move |database: &Connection| {
-            store_items(database, recipient, items, now, is_collecting)
+            store_items(database, recipient, items, now, acknowledged, is_collecting)
         };
         let (stored, has_only_messages) = context.profile.write(store).await?;
         if !has_only_messages {
             context.outbox_wakeup.notify_one();
             context.review.wakeup.notify_one();
+            context.review.resend_wakeup.notify_one();
         }
         stored_sender.send_replace(stored);
         progress.send_replace(Some(Ok(stored)));
@@ -103,10 +115,12 @@ fn store_items(
     recipient: Recipient,
     items: Vec<Item>,
     now: Timestamp,
+    acknowledged: Cursor,
     is_collecting: bool,
 ) -> Result<(Cursor, bool)> {
     let mut stored = load_cursor(database)?;
     let mut reader = EntryReader::new(database, recipient)?;
+    reader.set_acknowledged_cursor(acknowledged);
     let mut read_through = None;
     let (mut has_only_messages, mut has_gap) = (true, false);
     for item in items {

@@ -1,5 +1,7 @@
 //! Turns the timeline's events into history entries, within one transaction.
 
+use std::collections::HashMap;
+
 use bytes::Bytes;
 use rusqlite::Connection;
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
@@ -7,7 +9,7 @@ use vireo_protocol::{Cursor, Event, InvalidSignature, Message, MessageKey, Times
 
 use super::flows::IncomingFlows;
 use crate::crypto::opener::{OpenError, Opener, Recipient, create_unreadable_error};
-use crate::crypto::payload::{Header, Notice, Original, Payload, Purpose};
+use crate::crypto::payload::{Header, MessageId, Notice, Payload, Purpose, get_key_suffix};
 use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
 use crate::devices::compute_incarnation;
@@ -32,6 +34,12 @@ pub(crate) struct EntryReader<'a> {
     scanned: Cursor,
     /// Whether that scan has passed the current entry.
     is_scanned: bool,
+    /// This device's position at its home. Only a restored profile lacks entries up to it.
+    acknowledged: Option<Cursor>,
+    /// The messages up to that position that do not decrypt.
+    replayed_ids: HashMap<Peer, Vec<MessageId>>,
+    /// The number of messages that have extended a read range.
+    read_count: u64,
 }
 
 impl<'a> EntryReader<'a> {
@@ -45,6 +53,9 @@ impl<'a> EntryReader<'a> {
             cursor: load_cursor(database)?,
             scanned: load_scanned_cursor(database)?,
             is_scanned: false,
+            acknowledged: None,
+            replayed_ids: HashMap::new(),
+            read_count: 0,
         })
     }
 
@@ -53,10 +64,14 @@ impl<'a> EntryReader<'a> {
         self.flows = None;
     }
 
+    pub fn set_acknowledged_cursor(&mut self, cursor: Cursor) {
+        self.acknowledged = Some(cursor);
+    }
+
     /// Advances to the entry at `cursor`, which is handled at `now` on the home's clock.
     pub fn advance_to(&mut self, cursor: Cursor, now: Timestamp) {
         self.cursor = self.cursor.max(cursor);
-        self.is_scanned = cursor.incarnation == self.scanned.incarnation && cursor <= self.scanned;
+        self.is_scanned = has_reached(self.scanned, cursor);
         self.now = self.now.max(now);
         self.opener.set_time(self.now);
     }
@@ -100,11 +115,12 @@ impl<'a> EntryReader<'a> {
     pub fn open_message(&mut self, message: &Message) -> Result<EntryKind, OpenError> {
         let peer = Peer { account: message.flow.sender, device: message.flow.device };
         let (payload, identity_key) = self.opener.authenticate_sender(message)?;
-        let incarnation = compute_incarnation(payload.sender_devices.version);
-        let order = self
-            .flows
-            .as_mut()
-            .map_or(Ok(()), |flows| flows.advance_flow(peer, message.key, incarnation));
+        self.to_repairs().store_receipts(
+            peer.device,
+            &payload.sender_devices,
+            &payload.decode_receipts(),
+        )?;
+        let order = self.advance_flow(peer, message.key, &payload);
         let header = payload.decode_header();
         if let (Ok(()), Some(header)) = (&order, header) {
             self.opener.record_header(peer, header, message.key);
@@ -125,36 +141,32 @@ impl<'a> EntryReader<'a> {
                 self.open_copies(peer, message.key, &payload, content)
             }
             Purpose::Message => {
-                match (self.opener.decrypt_content(message, &payload, identity_key), header) {
-                    (Ok(content), _) => {
-                        Ok(self.accept_content(peer, message.key, header, content)?)
-                    }
-                    (Err(OpenError::Unreadable(reason)), Some(header)) => {
-                        if self.request_repair(peer, message.key, &payload, header)? {
-                            let reason = format!("{reason}; the sender is asked to send it again");
-                            return Err(OpenError::Unreadable(reason));
-                        }
-                        Ok(EntryKind::Control)
-                    }
-                    (Err(error), _) => Err(error),
-                }
+                let content = self.opener.decrypt_content(message, &payload, identity_key);
+                let entry = self.open_content(peer, message.key, &payload, content);
+                let is_new = matches!(entry, Ok(EntryKind::Message { .. }));
+                self.update_read_range(peer, message.key, &payload, is_new)?;
+                entry
             }
         }
     }
 
-    /// Handles `message` ahead of the history if it is a notice that needs an answer, and returns
-    /// whether it is. [`Self::open_message`] later creates its entry.
+    /// Handles the receipts in `message` ahead of the history, and also the message if it is a notice
+    /// that needs an answer. Returns whether it is. [`Self::open_message`] later creates its entry.
     pub fn scan_message(&mut self, message: &Message) -> Result<bool, OpenError> {
-        let payload: Payload = decode(&message.ciphertext).map_err(create_unreadable_error)?;
+        let peer = Peer { account: message.flow.sender, device: message.flow.device };
+        let (payload, _) = self.opener.authenticate_sender(message)?;
+        self.to_repairs().store_receipts(
+            peer.device,
+            &payload.sender_devices,
+            &payload.decode_receipts(),
+        )?;
         if payload.purpose != Purpose::Notice {
             return Ok(false);
         }
-        let notice: Notice = decode(&payload.ciphertext).map_err(create_unreadable_error)?;
+        let notice = payload.decode_notice().map_err(create_unreadable_error)?;
         if !notice.is_handled_by_scan(self.recipient.device) {
             return Ok(false);
         }
-        self.opener.authenticate_sender(message)?;
-        let peer = Peer { account: message.flow.sender, device: message.flow.device };
         if let Some(header) = payload.decode_header() {
             self.opener.record_header(peer, header, message.key);
         }
@@ -163,8 +175,76 @@ impl<'a> EntryReader<'a> {
     }
 
     pub fn store_changes(self) -> Result<()> {
+        let repairs = self.to_repairs();
+        for (peer, ids) in self.replayed_ids {
+            repairs.report_replayed_messages(peer, ids)?;
+        }
+        if self.read_count > 0 {
+            repairs.add_receipt_credit(self.read_count)?;
+        }
         self.flows.map_or(Ok(()), IncomingFlows::store_changes)?;
         self.opener.store_changes()
+    }
+
+    fn advance_flow(
+        &mut self,
+        peer: Peer,
+        key: MessageKey,
+        payload: &Payload,
+    ) -> Result<(), OpenError> {
+        let Some(flows) = &mut self.flows else { return Ok(()) };
+        let incarnation = compute_incarnation(payload.sender_devices.version);
+        let last_key = flows.advance_flow(peer, key, incarnation)?;
+        if payload.get_previous_key() != Some(get_key_suffix(last_key)) {
+            self.to_repairs().close_read_range(peer)?;
+        }
+        Ok(())
+    }
+
+    /// `is_new` is whether the envelope with `key` has become a `Message` entry.
+    fn update_read_range(
+        &mut self,
+        peer: Peer,
+        key: MessageKey,
+        payload: &Payload,
+        is_new: bool,
+    ) -> Result<()> {
+        let (Some(_), Some(_), Some(header)) =
+            (&self.flows, payload.get_previous_key(), payload.decode_header())
+        else {
+            return Ok(());
+        };
+        let repairs = self.to_repairs();
+        if !is_new && !repairs.is_shown(peer.account, header.id)? {
+            return repairs.close_read_range(peer);
+        }
+        self.read_count += 1;
+        repairs.extend_read_range(peer, compute_incarnation(payload.sender_devices.version), key)
+    }
+
+    fn open_content(
+        &mut self,
+        peer: Peer,
+        key: MessageKey,
+        payload: &Payload,
+        content: Result<Bytes, OpenError>,
+    ) -> Result<EntryKind, OpenError> {
+        let (reason, header) = match (content, payload.decode_header()) {
+            (Ok(content), header) => return Ok(self.accept_content(peer, key, header, content)?),
+            (Err(OpenError::Unreadable(reason)), Some(header)) => (reason, header),
+            (Err(error), _) => return Err(error),
+        };
+        if self.acknowledged.is_some_and(|acknowledged| has_reached(acknowledged, self.cursor))
+            && payload.has_key_for(self.recipient.device)
+        {
+            self.replayed_ids.entry(peer).or_default().push(header.id);
+            let (original, is_resend) = (header.to_original(key), header.original_key.is_some());
+            Ok(self.to_repairs().skip_replayed_message(peer.account, original, is_resend)?)
+        } else if self.request_repair(peer, key, payload, header)? {
+            Err(OpenError::Unreadable(format!("{reason}; the sender is asked to send it again")))
+        } else {
+            Ok(EntryKind::Control)
+        }
     }
 
     /// Returns the entry for decrypted content, which is shown once however often it arrives.
@@ -176,10 +256,7 @@ impl<'a> EntryReader<'a> {
         content: Bytes,
     ) -> Result<EntryKind> {
         let key = match header {
-            Some(Header { id, original_key, .. }) => {
-                let original = Original { id, key: original_key.unwrap_or(key) };
-                self.to_repairs().accept_content(sender, original)?
-            }
+            Some(header) => self.to_repairs().accept_content(sender, header.to_original(key))?,
             None => Some(key),
         };
         Ok(key.map_or(EntryKind::Control, |key| EntryKind::Message {
@@ -199,10 +276,8 @@ impl<'a> EntryReader<'a> {
         header: Header,
     ) -> Result<bool> {
         let repairs = self.to_repairs();
-        let original = Original { id: header.id, key: header.original_key.unwrap_or(key) };
-        let is_addressee =
-            payload.wrapped_keys.iter().any(|wrapped| wrapped.device == self.recipient.device);
-        if is_addressee || header.token.is_some() {
+        let original = header.to_original(key);
+        if payload.has_key_for(self.recipient.device) || header.token.is_some() {
             return Ok(repairs.start_repair(peer, original, header.token)? && original.key == key);
         }
         // A restored sender ignores requests for a message until it has left the outbox.
@@ -213,7 +288,7 @@ impl<'a> EntryReader<'a> {
     }
 
     fn open_notice(&mut self, peer: Peer, payload: &Payload) -> Result<EntryKind, OpenError> {
-        let notice = decode(&payload.ciphertext).map_err(create_unreadable_error)?;
+        let notice = payload.decode_notice().map_err(create_unreadable_error)?;
         if !self.is_scanned {
             self.answer_notice(peer, &notice)?;
         }
@@ -267,7 +342,7 @@ impl<'a> EntryReader<'a> {
             }
             Err(_) => {
                 queue_notice(self.database, account, Notice::CopyRequest { device, key })?;
-                payload.wrapped_keys.iter().any(|wrapped| wrapped.device == self.recipient.device)
+                payload.has_key_for(self.recipient.device)
             }
         };
         Ok(if is_missing {
@@ -276,4 +351,9 @@ impl<'a> EntryReader<'a> {
             EntryKind::Control
         })
     }
+}
+
+/// Returns whether a reader at `cursor` has passed `entry` within its incarnation.
+fn has_reached(cursor: Cursor, entry: Cursor) -> bool {
+    entry.incarnation == cursor.incarnation && entry <= cursor
 }

@@ -14,7 +14,7 @@ use crate::profile::sent::{
     SentRecord, erase_deleted_records, load_record, qualify_failure, raise_status,
 };
 use crate::profile::sql::Statements;
-use crate::repair::responder::ResendKind;
+use crate::repair::read_ranges::repeat_receipts;
 use crate::repair::{MAX_RESEND_AGE, Repairs};
 use crate::{Error, Result, Saved, SentStatus};
 
@@ -78,6 +78,9 @@ impl<'a> Results<'a> {
             error.code,
             ErrorCode::StaleIncarnation | ErrorCode::KeyInFuture | ErrorCode::KeyOutOfOrder
         );
+        if needs_new_key || error.code == ErrorCode::KeyTooOld {
+            repeat_receipts(database, Some(recipient), self.now)?;
+        }
         if let Some(job) = table::find_job(database, key)? {
             if needs_new_key || error.code == ErrorCode::KeyTooOld {
                 self.repeat_job(recipient, job)?;
@@ -115,7 +118,7 @@ impl<'a> Results<'a> {
             Job::Resend { original, device } => {
                 let repairs = Repairs { database: self.database, own: self.own, now: self.now };
                 let requester = Peer { account: recipient, device };
-                repairs.repeat_resend(requester, original, ResendKind::Replacement)
+                repairs.replace_resend(requester, original)
             }
             Job::Copies(copies) => queue_copies(self.database, recipient, copies).map(drop),
         }

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, Device, KeyQuery, encode};
+use vireo_protocol::{AccountId, Device, KeyQuery};
 
 use super::budget::{Budget, MAX_BATCH_BYTES, compute_cost};
 use super::causal_order::find_preceding_key;
 use super::key_fetch::{FetchedKeys, KeyFetch};
 use super::transaction::Output;
-use crate::crypto::payload::Purpose;
+use crate::crypto::payload::{Extension, Purpose};
 use crate::crypto::ratchets::Peer;
 use crate::crypto::sealer::{Label, Sealer, Sender};
 use crate::profile::addressees::{Addressees, record_addressees};
@@ -22,7 +22,9 @@ use crate::profile::history::load_cursor;
 use crate::profile::outbox::{self as table, Job, QueuedRow};
 use crate::profile::sent::{Anchor, SentRecord, store_own_record};
 use crate::profile::sql::Statements;
+use crate::repair::read_ranges::take_receipts;
 use crate::repair::recipients::record_recipient;
+use crate::repair::resends::store_resend_key;
 use crate::repair::responder::queue_failure_report;
 use crate::{RepairFailure, Result, SentStatus};
 
@@ -129,6 +131,12 @@ impl Batch<'_> {
                     return Ok((cost, Some(self.create_fetch(account, &missing, is_optional)?)));
                 }
             }
+            if last_id == 0 {
+                let receipts = take_receipts(self.database, account)?;
+                if !receipts.is_empty() {
+                    self.sealer.add_extension(Extension::Receipts(receipts));
+                }
+            }
             cost += compute_cost(&row.content);
             last_id = row.id;
             self.seal_row(account, &devices, row)?;
@@ -157,15 +165,20 @@ impl Batch<'_> {
             },
             Some(Job::Copies(_)) => Purpose::Copies.into(),
             Some(Job::Notice(notice)) => {
-                content = encode(notice);
+                content = self.sealer.encode_notice(notice);
                 Purpose::Notice.into()
             }
         };
         let key = self.sealer.encrypt_row(row_id, recipient, devices, label, &content)?;
-        // The requester has been revoked since its request.
-        if let (Some(Job::Resend { original, .. }), []) = (&job, devices) {
-            let reason = RepairFailure::NotPermitted;
-            queue_failure_report(self.database, self.sender.account, recipient, *original, reason)?;
+        let Sender { account, incarnation, .. } = *self.sender;
+        if let Some(Job::Resend { original, device }) = job {
+            let requester = Peer { account: recipient, device };
+            store_resend_key(self.database, requester, original.id, key, incarnation)?;
+            // The requester has been revoked since its request.
+            if devices.is_empty() {
+                let reason = RepairFailure::NotPermitted;
+                queue_failure_report(self.database, account, recipient, original, reason)?;
+            }
         }
         if job.is_some() {
             return table::store_job_key(self.database, row_id, key);
@@ -173,9 +186,12 @@ impl Batch<'_> {
         let (status, content) = (SentStatus::Pending, Some(content.into()));
         let record = SentRecord { id, key, recipient, status, content };
         store_own_record(self.database, &record, self.anchor)?;
-        if let Some(addressee_key) = addressee_key {
-            let sql = "UPDATE sent SET addressee_key = ? WHERE message_id = ?";
-            self.database.execute_cached(sql, (addressee_key.0, id.0))?;
+        if addressee_key.is_some() || incarnation > 1 {
+            let sql =
+                "UPDATE sent SET addressee_key = coalesce(?, addressee_key), key_incarnation = ?
+                       WHERE message_id = ?";
+            self.database
+                .execute_cached(sql, (addressee_key.map(|key| key.0), incarnation, id.0))?;
         }
         Ok(())
     }

@@ -1,1 +1,50 @@
 -- Raises format 4 to format 5: received messages, repairs and sessions.
+
+-- The key of the last envelope for each recipient.
+CREATE TABLE outgoing_flows (recipient BLOB PRIMARY KEY, last_key BLOB NOT NULL) WITHOUT ROWID;
+INSERT INTO outgoing_flows SELECT account, value FROM device_lists, properties WHERE name = 'last_key';
+
+-- Consecutive envelopes of an incoming flow whose messages this device has all shown.
+CREATE TABLE read_ranges (
+    sender BLOB NOT NULL,
+    -- Whether the flow's next message extends the range.
+    is_open INTEGER NOT NULL,
+    device_prefix BLOB NOT NULL,
+    first_key BLOB NOT NULL,
+    last_key BLOB NOT NULL,
+    incarnation INTEGER NOT NULL,
+    -- The time of the first read that no sent receipt covers.
+    unsent_since INTEGER,
+    PRIMARY KEY (sender, is_open, device_prefix, first_key)
+) WITHOUT ROWID;
+CREATE INDEX read_ranges_unsent ON read_ranges (sender, unsent_since) WHERE unsent_since IS NOT NULL;
+
+-- The ranges that the devices of other accounts have reported.
+CREATE TABLE receipts (
+    account BLOB NOT NULL,
+    reader BLOB NOT NULL,
+    device_prefix BLOB NOT NULL,
+    incarnation INTEGER NOT NULL,
+    first_key BLOB NOT NULL,
+    -- The prefixes of the account's active devices, in the list that came with the receipt.
+    listed_devices BLOB NOT NULL,
+    last_key BLOB NOT NULL,
+    PRIMARY KEY (account, reader, device_prefix, incarnation, first_key, listed_devices)
+) WITHOUT ROWID;
+-- This account's incarnation when the message got its key.
+ALTER TABLE sent ADD COLUMN key_incarnation INTEGER NOT NULL DEFAULT 1;
+-- The last restored device that is known to have shown the message without sending a receipt.
+ALTER TABLE sent ADD COLUMN replayed_by BLOB;
+
+CREATE TABLE resends (
+    message_id BLOB NOT NULL,
+    requester BLOB NOT NULL,
+    original_key BLOB NOT NULL,
+    -- Whether a permitted request waits for its quota.
+    is_due INTEGER NOT NULL,
+    -- The envelope of the last resend.
+    key BLOB,
+    key_incarnation INTEGER,
+    PRIMARY KEY (message_id, requester)
+) WITHOUT ROWID;
+CREATE INDEX resends_due ON resends (requester, original_key) WHERE is_due;

@@ -3,8 +3,8 @@
 use vireo_protocol::{AccountId, ExpiryReason, FlowId, MessageKey, Timestamp};
 
 use super::Repairs;
+use super::read_ranges::repeat_receipts;
 use super::requester::list_senders;
-use super::responder::ResendKind;
 use crate::crypto::payload::{Notice, Original};
 use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
@@ -47,6 +47,12 @@ impl Repairs<'_> {
             Notice::DevicesChanged { added, removed } if is_own_account => {
                 apply_changes(self.database, self.own.account, added, removed)
             }
+            Notice::Replayed { device, ids } if device == self.own.device => {
+                self.handle_replayed_messages(sender, &ids).map(|()| EntryKind::Control)
+            }
+            Notice::Resent { recipient, device, keys } if is_own_account => {
+                Ok(EntryKind::Resent { recipient, device, keys })
+            }
             _ => Ok(EntryKind::Control),
         }
     }
@@ -58,6 +64,11 @@ impl Repairs<'_> {
         key: MessageKey,
         status: SentStatus,
     ) -> Result<EntryKind> {
+        let is_transient =
+            matches!(status, SentStatus::Unknown | SentStatus::Expired(ExpiryReason::Deadline));
+        if is_transient && device == self.own.device {
+            repeat_receipts(self.database, Some(recipient), self.now)?;
+        }
         let Some(job) = find_job(self.database, key)? else {
             if device == self.own.device {
                 update_status(self.database, self.own, key, status)?;
@@ -69,8 +80,6 @@ impl Repairs<'_> {
             }
             return self.report_failure(recipient, key, None, status);
         };
-        let is_transient =
-            matches!(status, SentStatus::Unknown | SentStatus::Expired(ExpiryReason::Deadline));
         let reason = RepairFailure::Undeliverable;
         match job {
             Job::Notice(Notice::RepairRequest { original, .. }) if is_transient => {
@@ -81,7 +90,7 @@ impl Repairs<'_> {
             }
             Job::Resend { original, device } if is_transient => {
                 let requester = Peer { account: recipient, device };
-                self.repeat_resend(requester, original, ResendKind::Additional)?;
+                self.repeat_resend(requester, original)?;
             }
             Job::Resend { original, .. } => {
                 return self.report_unreadable(recipient, original, reason);
@@ -105,6 +114,7 @@ impl Repairs<'_> {
             self.review_sender(sender, false, Timestamp(u64::MAX))?;
         }
         repeat_notices(self.database, None)?;
+        repeat_receipts(self.database, None, self.now)?;
         self.repeat_offers()
     }
 

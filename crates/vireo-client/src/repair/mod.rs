@@ -7,8 +7,11 @@ mod acknowledgement;
 pub(crate) mod failures;
 mod offers;
 mod quota;
+pub(crate) mod read_ranges;
+mod receipts;
 pub(crate) mod recipients;
 pub(crate) mod requester;
+pub(crate) mod resends;
 pub(crate) mod responder;
 pub(crate) mod review;
 #[cfg(test)]
@@ -17,7 +20,7 @@ mod tests;
 use std::time::Duration;
 
 use rusqlite::Connection;
-use vireo_protocol::Timestamp;
+use vireo_protocol::{MessageKey, Timestamp};
 
 use crate::Result;
 use crate::crypto::opener::Recipient;
@@ -38,11 +41,22 @@ pub(crate) fn delete_obsolete_rows(database: &Connection, read_through: Timestam
     database.execute_cached(sql, [(read_through - RECEIVED_ID_RETENTION).0])?;
     let sql = "DELETE FROM resend_quotas WHERE started_at < ?";
     database.execute_cached(sql, [(read_through - quota::TOTAL_ENVELOPES.period).0])?;
+    let oldest_key = MessageKey::new(read_through - RECEIPT_RETENTION, [0; 10]);
+    for sql in [
+        "DELETE FROM read_ranges WHERE last_key < ?",
+        "DELETE FROM receipts WHERE last_key < ?",
+        "DELETE FROM resends WHERE NOT is_due AND NOT EXISTS
+         (SELECT 1 FROM sent WHERE sent.message_id = resends.message_id AND sent.key >= ?)",
+    ] {
+        database.execute_cached(sql, [oldest_key.0])?;
+    }
     Ok(())
 }
 
 /// No message is sent again later than this after its key's time.
 pub(crate) const MAX_RESEND_AGE: Duration = Duration::from_hours(30 * 24);
+/// Exceeds `MAX_RESEND_AGE`, because a late offer can name older messages.
+const RECEIPT_RETENTION: Duration = Duration::from_hours(60 * 24);
 /// Requests for one message, and repetitions of one envelope of copies.
 const MAX_ATTEMPTS: u32 = 8;
 /// A backup that is older than this can send the messages of its outbox a second time.

@@ -109,6 +109,9 @@ impl Repairs<'_> {
 
     fn fail_offer(self, recipient: AccountId, original: Original) -> Result<()> {
         self.delete_offer(recipient, original.id)?;
+        if !self.list_readers(recipient, original.id)?.is_empty() {
+            return Ok(());
+        }
         let reason = RepairFailure::Unconfirmed;
         queue_failure_report(self.database, self.own.account, recipient, original, reason)
     }

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use vireo_protocol::{AccountId, Cursor, Timestamp};
 use vireo_reliability::Backoff;
 
+use super::read_ranges::repeat_receipts;
 use super::{MAX_RESEND_AGE, Repairs};
 use crate::Result;
 use crate::client::Context;
@@ -47,6 +48,7 @@ impl Repairs<'_> {
             if incarnation > last_incarnation {
                 self.offer_messages_since(account, Timestamp(checked_at) - MAX_RESEND_AGE)?;
                 repeat_notices(self.database, Some(account))?;
+                repeat_receipts(self.database, Some(account), self.now)?;
             }
             self.fail_missing_offers(account)?;
             let sql = "UPDATE recipients SET incarnation = ?, has_changed = 0 WHERE account = ?";
@@ -110,6 +112,7 @@ impl Context {
         let end = Cursor { incarnation: info.route.incarnation, position: info.last_position };
         let has_requests = (is_polling || self.profile.read(load_scan_start).await? < end)
             && self.scan_timeline().await?;
+        self.send_due_resends().await?;
         let (own, now) = (self.to_recipient(), self.session.wait_for_relay_time().await?);
         let stale_before = now - MIN_OFFER_TIMEOUT.max(self.federation.info().delivery_window());
         let due = self.profile.write(move |database| {
@@ -118,6 +121,7 @@ impl Context {
             if load_scan_start(database)? >= end {
                 repairs.fail_stale_offers(stale_before)?;
             }
+            repairs.queue_overdue_receipts()?;
             repairs.take_due_recipients()
         });
         self.check_recipients(due.await?, BACKGROUND_CHECK_TIMEOUT).await?;

@@ -10,6 +10,7 @@ use crate::crypto::ratchets::Peer;
 use crate::profile::device_lists::{load_active_devices, load_device_list};
 use crate::profile::outbox::queue_notice;
 use crate::profile::sql::{Encoded, Statements};
+use crate::settings::StoredSettings;
 use crate::{EntryKind, RepairFailure, Result};
 
 #[derive(Serialize, Deserialize)]
@@ -65,7 +66,7 @@ impl Repairs<'_> {
         Ok(true)
     }
 
-    pub(super) fn is_shown(self, sender: AccountId, id: MessageId) -> Result<bool> {
+    pub fn is_shown(self, sender: AccountId, id: MessageId) -> Result<bool> {
         let sql = "SELECT 1 FROM received WHERE sender = ? AND message_id = ?";
         Ok(self.database.prepare_cached(sql)?.exists((sender.0, id.0))?)
     }
@@ -77,6 +78,32 @@ impl Repairs<'_> {
             return Ok(());
         }
         self.queue_offer_answer(sender, Vec::new(), vec![id])
+    }
+
+    /// Returns the entry for a message that this device cannot decrypt, and that it had acknowledged
+    /// before its profile was restored. The application may have processed it, so it is not requested.
+    pub fn skip_replayed_message(
+        self,
+        sender: AccountId,
+        original: Original,
+        is_resend: bool,
+    ) -> Result<EntryKind> {
+        let (recipient, reason) = (self.own.account, RepairFailure::AlreadyRead);
+        Ok(match self.fail_repair(sender, original.id, reason)? {
+            EntryKind::Control if !is_resend && !self.is_shown(sender, original.id)? => {
+                EntryKind::RepairFailed { sender, recipient, key: original.key, reason }
+            }
+            entry => entry,
+        })
+    }
+
+    pub fn report_replayed_messages(self, sender: Peer, ids: Vec<MessageId>) -> Result<()> {
+        let Peer { account, device } = sender;
+        if self.has_quota(account)? {
+            self.charge_quota(account, size_of_val(&ids[..]))?;
+            queue_notice(self.database, account, Notice::Replayed { device, ids })?;
+        }
+        Ok(())
     }
 
     /// Asks again after an attempt has failed. Returns whether the repair was pending.
@@ -127,6 +154,7 @@ impl Repairs<'_> {
         let list_version = self.load_list_version(sender)?;
         let devices = load_active_devices(self.database, sender)?.unwrap_or_default();
         let is_active = |id: DeviceId| !is_absent && devices.iter().any(|device| device.id == id);
+        let settings = StoredSettings::load_or_default(self.database)?.settings;
         let sql = "SELECT repair FROM repairs WHERE sender = ?";
         let mut repairs = self.database.query_rows::<(Encoded<PendingRepair>,)>(sql, [sender.0])?;
         repairs.sort_by_key(|(Encoded(repair),)| repair.original.key);
@@ -137,6 +165,8 @@ impl Repairs<'_> {
                 continue;
             } else if !is_active(repair.sender.device) {
                 self.end_repair(repair, RepairFailure::SenderGone)?;
+            } else if settings.blocked_senders.contains(&sender) {
+                self.end_repair(repair, RepairFailure::Undeliverable)?;
             } else if has_attempts && (is_stale || repair.list_version != list_version) {
                 self.send_request(repair)?;
             } else if is_stale {
@@ -148,10 +178,11 @@ impl Repairs<'_> {
 
     fn send_request(self, mut repair: PendingRepair) -> Result<()> {
         let Peer { account, device } = repair.sender;
-        repair.attempt_count += 1;
-        repair.list_version = self.load_list_version(account)?;
-        // A request over the quota counts as unanswered.
+        // The next review repeats a request over the quota, because no list has version 0.
+        repair.list_version = 0;
         if self.has_quota(account)? {
+            repair.attempt_count += 1;
+            repair.list_version = self.load_list_version(account)?;
             self.charge_quota(account, 0)?;
             let request =
                 Notice::RepairRequest { device, original: repair.original, token: repair.token };

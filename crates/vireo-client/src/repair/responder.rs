@@ -8,24 +8,16 @@ use crate::crypto::payload::{MessageId, Notice, Original, RepairToken};
 use crate::crypto::ratchets::Peer;
 use crate::outbox::copies::{queue_copies, update_status};
 use crate::profile::addressees::Addressees;
-use crate::profile::outbox::{Copies, Job, find_job, queue_job, queue_notice};
+use crate::profile::outbox::{Copies, Job, find_job, queue_notice};
 use crate::profile::properties::{Identity, Property};
 use crate::profile::sent::{find_key, raise_status};
 use crate::profile::sql::{Encoded, Statements};
 use crate::{RepairFailure, Result, SentStatus};
 
-/// Whether a resend counts toward `MAX_RESENDS` and the quotas.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum ResendKind {
-    Additional,
-    /// Replaces an envelope that was counted and whose key this account's home has refused.
-    Replacement,
-}
-
 impl Repairs<'_> {
-    /// Queues the resend or the refusal. A refusal becomes the message's status.
+    /// Schedules the resend, or queues the refusal. A refusal becomes the message's status.
     ///
-    /// A request over the quota gets no answer, and the requester repeats it later.
+    /// A refusal over the quota is not sent, and the requester repeats its request later.
     pub fn answer_request(
         self,
         requester: Peer,
@@ -33,16 +25,20 @@ impl Repairs<'_> {
         token: Option<RepairToken>,
     ) -> Result<()> {
         let key = find_key(self.database, requester.account, original.id)?;
-        let is_queued = key.is_none() && self.is_queued(requester.account, original.id)?;
-        if is_queued || !self.has_quota(requester.account)? {
+        if key.is_none() && self.is_queued(requester.account, original.id)? {
             return Ok(());
         }
-        self.delete_offer(requester.account, original.id)?;
-        let answer = self.queue_answer(requester, original, token, ResendKind::Additional)?;
-        if let (Err(reason), Some(key)) = (answer, key) {
-            update_status(self.database, self.own, key, SentStatus::Unreadable(reason))?;
+        match self.authorize_resend(requester, original.id, token)? {
+            Ok(()) => self.schedule_resend(requester, original)?,
+            Err(_) if !self.has_quota(requester.account)? => return Ok(()),
+            Err(reason) => {
+                self.queue_refusal(requester, original.id, reason)?;
+                if let Some(key) = key.filter(|_| reason != RepairFailure::AlreadyRead) {
+                    update_status(self.database, self.own, key, SentStatus::Unreadable(reason))?;
+                }
+            }
         }
-        Ok(())
+        self.delete_offer(requester.account, original.id)
     }
 
     /// Returns whether a restored outbox still holds the message, and is about to send it.
@@ -51,23 +47,26 @@ impl Repairs<'_> {
         Ok(self.database.prepare_cached(sql)?.exists((recipient.0, id.0))?)
     }
 
-    /// Answers a request again because the resend was lost or refused.
-    pub fn repeat_resend(
+    /// Answers a request again because the resend was lost.
+    pub(super) fn repeat_resend(self, requester: Peer, original: Original) -> Result<()> {
+        match self.authorize_resend(requester, original.id, None)? {
+            Ok(()) => self.schedule_resend(requester, original),
+            Err(reason) => self.cancel_resend(requester, original, reason),
+        }
+    }
+
+    /// Tells both accounts that no resend follows a request that was permitted.
+    pub(super) fn cancel_resend(
         self,
         requester: Peer,
         original: Original,
-        kind: ResendKind,
+        reason: RepairFailure,
     ) -> Result<()> {
-        if let Err(reason) = self.queue_answer(requester, original, None, kind)? {
-            queue_failure_report(
-                self.database,
-                self.own.account,
-                requester.account,
-                original,
-                reason,
-            )?;
+        self.queue_refusal(requester, original.id, reason)?;
+        if reason == RepairFailure::AlreadyRead {
+            return Ok(());
         }
-        Ok(())
+        queue_failure_report(self.database, self.own.account, requester.account, original, reason)
     }
 
     /// Repeats the envelope of copies with `key` for `device`, if it was meant for that device.
@@ -85,46 +84,44 @@ impl Repairs<'_> {
         Ok(())
     }
 
-    fn queue_answer(
-        self,
-        requester: Peer,
-        original: Original,
-        token: Option<RepairToken>,
-        kind: ResendKind,
-    ) -> Result<Result<(), RepairFailure>> {
+    fn queue_refusal(self, requester: Peer, id: MessageId, reason: RepairFailure) -> Result<()> {
         let Peer { account, device } = requester;
-        let content = self.authorize_resend(requester, original.id, token, kind)?;
-        if kind == ResendKind::Additional {
-            self.charge_quota(account, content.as_ref().map_or(0, Vec::len))?;
-        }
-        match &content {
-            Ok(content) => {
-                queue_job(self.database, account, &Job::Resend { original, device }, content)?;
-            }
-            &Err(reason) => {
-                let refusal = Notice::RepairRefused { device, id: original.id, reason };
-                queue_notice(self.database, account, refusal)?;
-            }
-        }
-        Ok(content.map(drop))
+        self.charge_quota(account, 0)?;
+        queue_notice(self.database, account, Notice::RepairRefused { device, id, reason })
     }
 
-    /// Applies the resend rules. If they permit the resend, records it and returns the content.
+    /// Like [`Self::check_resend`], and counts a resend that is not scheduled yet toward `MAX_RESENDS`.
     fn authorize_resend(
+        self,
+        requester: Peer,
+        id: MessageId,
+        token: Option<RepairToken>,
+    ) -> Result<Result<(), RepairFailure>> {
+        let mut resent_to = match self.check_resend(requester, id, token)? {
+            Ok(_) if self.is_resend_due(requester, id)? => return Ok(Ok(())),
+            Ok(resent_to) if resent_to.len() < MAX_RESENDS => resent_to,
+            Ok(_) => return Ok(Err(RepairFailure::NotPermitted)),
+            Err(reason) => return Ok(Err(reason)),
+        };
+        resent_to.push(requester.device);
+        let sql = "UPDATE sent SET resent_to = ? WHERE message_id = ?";
+        self.database.execute_cached(sql, (Encoded(resent_to), id.0)).map(|_| Ok(()))
+    }
+
+    /// Applies the resend rules. If they permit the resend, returns the device of each earlier one.
+    pub(super) fn check_resend(
         self,
         Peer { account, device }: Peer,
         id: MessageId,
         token: Option<RepairToken>,
-        kind: ResendKind,
-    ) -> Result<Result<Vec<u8>, RepairFailure>> {
+    ) -> Result<Result<Vec<DeviceId>, RepairFailure>> {
         let database = self.database;
-        let mut rows = database.query_rows::<(Encoded<MessageKey>, _, Encoded<Vec<DeviceId>>, _)>(
-            "SELECT key, coalesce(addressee_key, key), resent_to, content
-             FROM sent CROSS JOIN sent_contents USING (id)
-             WHERE message_id = ? AND recipient = ? AND device IS NULL",
+        let mut rows = database.query_rows::<(Encoded<MessageKey>, _, Encoded<Vec<DeviceId>>, bool)>(
+            "SELECT key, coalesce(addressee_key, key), resent_to, id IN (SELECT id FROM sent_contents)
+             FROM sent WHERE message_id = ? AND recipient = ? AND device IS NULL",
             (id.0, account.0),
         )?;
-        let Some((Encoded(key), Encoded(addressee_key), Encoded(mut resent_to), content)) =
+        let Some((Encoded(key), Encoded(addressee_key), Encoded(resent_to), has_content)) =
             rows.pop()
         else {
             return Ok(Err(RepairFailure::NotStored));
@@ -132,19 +129,22 @@ impl Repairs<'_> {
         let has_token = Identity::load(database)?
             .is_some_and(|identity| token == Some(RepairToken::derive(&identity.device_seed, id)));
         let addressees = Addressees::load(database, account)?;
-        let is_permitted = has_token && addressees.is_active(device)
-            || addressees.list_devices(addressee_key, &resent_to).contains(&device);
-        if kind == ResendKind::Additional {
-            resent_to.push(device);
-        }
-        if !is_permitted || resent_to.len() > MAX_RESENDS {
-            return Ok(Err(RepairFailure::NotPermitted));
+        let is_addressee = addressees.list_devices(addressee_key, &resent_to).contains(&device);
+        // A copy of the reader's profile could pass the token to a device that it has added.
+        let is_read = self.list_readers(account, id)?.iter().any(|reader| {
+            reader.device == device || !is_addressee && reader.precedes_device(device)
+        });
+        Ok(if is_read {
+            Err(RepairFailure::AlreadyRead)
+        } else if !has_content {
+            Err(RepairFailure::NotStored)
+        } else if !(is_addressee || has_token && addressees.is_active(device)) {
+            Err(RepairFailure::NotPermitted)
         } else if self.now > key.timestamp() + MAX_RESEND_AGE {
-            return Ok(Err(RepairFailure::TooOld));
-        }
-        let sql = "UPDATE sent SET resent_to = ? WHERE message_id = ?";
-        database.execute_cached(sql, (Encoded(resent_to), id.0))?;
-        Ok(Ok(content))
+            Err(RepairFailure::TooOld)
+        } else {
+            Ok(resent_to)
+        })
     }
 }
 

@@ -28,6 +28,8 @@ use crate::profile::properties::Property;
 pub(crate) struct Review {
     /// Notified when the history gets an unreadable entry.
     pub wakeup: Notify,
+    /// Notified when the history gets an entry that may be a request.
+    pub resend_wakeup: Notify,
     /// Whether the inbox answers requests, so that no scan is needed.
     pub is_inbox_started: AtomicBool,
     /// Held during a review of sent messages, so that a closing client waits for it.

@@ -1,19 +1,23 @@
 //! The bounds of repairs, on an in-memory profile with a simulated clock.
 
+use std::collections::BTreeSet;
+
 use vireo_protocol::{
     ApiError, Device, DeviceList, EncryptionKey, Envelope, ErrorCode, FederationId, FlowId,
     Message, MessageKey, SecretKey,
 };
 
 use super::*;
-use crate::crypto::payload::{MessageId, Notice, Original, RepairToken};
+use crate::crypto::payload::{
+    MessageId, Notice, Original, ReadReceipt, RepairToken, get_device_prefix,
+};
 use crate::crypto::prekeys::create_identity;
 use crate::crypto::ratchets::Peer;
 use crate::entry::START_CURSOR;
 use crate::outbox::results::Results;
 use crate::profile::MIGRATIONS;
 use crate::profile::addressees::record_addressees;
-use crate::profile::device_lists::store_device_list;
+use crate::profile::device_lists::{load_device_list, store_device_list};
 use crate::profile::outbox::{Job, load_queued_row, store_envelope, store_job_key};
 use crate::profile::properties::Identity;
 use crate::profile::sent::{SentRecord, store_own_record};
@@ -71,6 +75,20 @@ impl Fixture {
         Original { id, key }
     }
 
+    fn queue_resends(&self, elapsed: Duration) {
+        self.to_repairs(elapsed).queue_due_resends(&BTreeSet::new()).unwrap();
+    }
+
+    /// Stores the addressee's receipt for `key`, from a list with its first `device_count` devices.
+    fn store_receipt(&self, key: MessageKey, incarnation: u32, device_count: usize) {
+        let Peer { account, device: reader } = self.addressee;
+        let mut list = load_device_list(&self.database, account).unwrap().unwrap().record;
+        list.devices.truncate(device_count);
+        let device = get_device_prefix(self.identity.to_device().id);
+        let receipt = ReadReceipt { device, incarnation, first_key: key, last_key: key };
+        self.to_repairs(Duration::ZERO).store_receipts(reader, &list, &[receipt]).unwrap();
+    }
+
     fn take_jobs(&self) -> Vec<Job> {
         let sql = "SELECT job FROM outbox_queued CROSS JOIN outbox USING (id) ORDER BY id";
         let rows = self.database.query_rows(sql, []).unwrap();
@@ -87,9 +105,14 @@ impl Fixture {
         token: Option<RepairToken>,
     ) -> Option<Result<(), RepairFailure>> {
         self.to_repairs(elapsed).answer_request(requester, original, token).unwrap();
+        self.queue_resends(elapsed);
         match self.take_jobs()[..] {
             [] => None,
-            [Job::Resend { device, .. }] if device == requester.device => Some(Ok(())),
+            [Job::Resend { device, .. }, Job::Notice(Notice::Resent { .. })]
+                if device == requester.device =>
+            {
+                Some(Ok(()))
+            }
             [Job::Notice(Notice::RepairRefused { reason, .. })] => Some(Err(reason)),
             _ => panic!("expected at most one resend or refusal"),
         }
@@ -152,10 +175,14 @@ fn resend_with_refused_keys_counts_once_toward_the_limit_and_the_quota() {
     let fixture = Fixture::new();
     let (requester, original) = (fixture.addressee, fixture.store_message(MAX_CONTENT_BYTES));
     fixture.to_repairs(Duration::ZERO).answer_request(requester, original, None).unwrap();
+    fixture.queue_resends(Duration::ZERO);
     for _ in 0..(64_usize << 20).div_ceil(MAX_CONTENT_BYTES) {
         fixture.refuse_resend(ErrorCode::KeyOutOfOrder);
     }
-    assert!(matches!(fixture.take_jobs()[..], [Job::Resend { .. }]));
+    assert!(matches!(
+        fixture.take_jobs()[..],
+        [Job::Notice(Notice::Resent { .. }), Job::Resend { .. }]
+    ));
     let send_request = || fixture.send_request(Duration::ZERO, requester, original, None);
     (1..32).for_each(|_| assert_eq!(send_request(), Some(Ok(()))));
     assert_eq!(send_request(), Some(Err(RepairFailure::NotPermitted)));
@@ -178,7 +205,7 @@ fn new_device_needs_the_token_of_the_first_envelope() {
 }
 
 #[test]
-fn one_account_gets_64_mib_an_hour() {
+fn one_account_gets_64_mib_an_hour_and_then_only_short_messages() {
     let (fixture, period) = (Fixture::new(), Duration::from_hours(1));
     let originals = [(); 10].map(|()| fixture.store_message(MAX_CONTENT_BYTES));
     let send_request = |elapsed, index: usize| {
@@ -188,7 +215,13 @@ fn one_account_gets_64_mib_an_hour() {
         assert_eq!(send_request(Duration::ZERO, index), Some(Ok(())));
     }
     assert_eq!(send_request(period - MILLISECOND, 0), None);
-    assert_eq!(send_request(period, 0), Some(Ok(())));
+    let text = fixture.store_message(4096);
+    assert_eq!(fixture.send_request(Duration::ZERO, fixture.addressee, text, None), Some(Ok(())));
+    // The deferred resend needs no further request.
+    fixture.queue_resends(period);
+    assert!(
+        matches!(fixture.take_jobs()[..], [Job::Resend { original, .. }, _] if original.id == originals[0].id)
+    );
 }
 
 #[test]
@@ -269,4 +302,57 @@ fn message_that_format_3_has_shown_is_not_requested() {
     assert!(
         matches!(&jobs[..], [Job::Notice(Notice::OfferAnswer { shown, .. })] if *shown == [original.id])
     );
+}
+
+#[test]
+fn receipt_ends_resends_to_its_reader_and_to_devices_that_it_does_not_list() {
+    let refusal = Err(RepairFailure::AlreadyRead);
+    for (incarnation, device_count, expected) in
+        [(1, 1, [refusal, refusal]), (1, 2, [refusal, Ok(())]), (2, 1, [Ok(()), Ok(())])]
+    {
+        let fixture = Fixture::new();
+        let [read, unread] = [(); 2].map(|()| fixture.store_message(1));
+        fixture.store_receipt(read.key, incarnation, device_count);
+        for (original, expected) in [(read, expected), (unread, [Ok(()); 2])] {
+            let token = Some(RepairToken::derive(&fixture.identity.device_seed, original.id));
+            let answers = [fixture.addressee, fixture.new_device]
+                .map(|requester| fixture.send_request(Duration::ZERO, requester, original, token));
+            assert_eq!(answers, expected.map(Some));
+            assert_eq!(fixture.read_request(original), EntryKind::Control);
+        }
+    }
+}
+
+#[test]
+fn receipt_for_a_resend_counts_for_its_original() {
+    let fixture = Fixture::new();
+    let (requester, original) = (fixture.addressee, fixture.store_message(1));
+    let send_request = || fixture.send_request(Duration::ZERO, requester, original, None);
+    assert_eq!(send_request(), Some(Ok(())));
+    let key = MessageKey::generate_after(original.key, START_TIME);
+    resends::store_resend_key(&fixture.database, requester, original.id, key, 1).unwrap();
+    fixture.store_receipt(key, 1, 2);
+    assert_eq!(send_request(), Some(Err(RepairFailure::AlreadyRead)));
+}
+
+#[test]
+fn reader_that_never_replies_sends_one_receipt_for_25_messages_and_four_a_day() {
+    let fixture = Fixture::new();
+    let (sender, message_count) = (fixture.addressee, 500);
+    let mut receipt_count = 0;
+    for index in 0..message_count {
+        let repairs = fixture.to_repairs(Duration::from_hours(24) * index / message_count);
+        repairs.extend_read_range(sender, 1, MessageKey::new(repairs.now, [0; 10])).unwrap();
+        repairs.add_receipt_credit(1).unwrap();
+        repairs.queue_overdue_receipts().unwrap();
+        for _ in fixture.take_jobs() {
+            let receipts = read_ranges::take_receipts(&fixture.database, sender.account).unwrap();
+            let [ReadReceipt { first_key, last_key, .. }] = receipts[..] else {
+                panic!("expected one receipt, got {receipts:?}")
+            };
+            assert_eq!((first_key.timestamp(), last_key.timestamp()), (START_TIME, repairs.now));
+            receipt_count += 1;
+        }
+    }
+    assert_eq!(receipt_count, message_count / 25 + 4);
 }

@@ -109,6 +109,11 @@ pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {
             let time = format_time(key.timestamp());
             format!("* conversations here may lack messages that {device} sent around {time}")
         }
+        EntryKind::Resent { recipient, device, keys } => {
+            let recipient = contacts.format_account(*recipient);
+            let keys: Vec<_> = keys.iter().map(ToString::to_string).collect();
+            format!("* sent again to {device} of {recipient}: {}", keys.join(", "))
+        }
         EntryKind::Control => "* control message between devices".to_owned(),
     }
 }
@@ -145,6 +150,9 @@ pub(super) fn convert_to_json(entry: &Entry) -> Value {
         }
         EntryKind::SentMessagesMissing { device, key } => {
             json!({ "kind": "sent_messages_missing", "device": device, "message_key": key })
+        }
+        EntryKind::Resent { recipient, device, keys } => {
+            json!({ "kind": "resent", "recipient": recipient, "device": device, "message_keys": keys })
         }
         EntryKind::Control => json!({ "kind": "control" }),
     };
