@@ -131,7 +131,10 @@ async fn directory_node_does_not_replace_one_of_two_mirrors() {
     .await;
     let kind = status.mirrors[0].address.kind;
     assert!(status.mirrors.iter().all(|mirror| mirror.address.kind == kind), "{status:?}");
-    wait_for_status(node, |status| is_protected_by(status, MirrorKind::Relay)).await;
+    wait_for_status(node, |status| {
+        is_protected_by(status, MirrorKind::Relay) && status.mirrors[0].is_on_same_machine
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -41,6 +41,9 @@ pub struct SourceStatus {
     pub wait_reason: Option<String>,
     /// The mirrors of the current segment.
     pub mirrors: Vec<MirrorHealth>,
+    /// `mirror.count`.
+    #[serde(default)]
+    pub configured_count: usize,
     /// How much the current or last restore has read.
     pub restored_bytes: u64,
     /// An upper bound on what it reads.
@@ -75,6 +78,9 @@ pub struct MirrorHealth {
     pub address: MirrorAddress,
     /// Whether it alone holds a complete, undamaged copy.
     pub is_complete: bool,
+    /// Whether it is known to run on this relay's machine.
+    #[serde(default)]
+    pub is_on_same_machine: bool,
     /// The shortest recent round trip.
     pub round_trip_ms: f64,
     /// The size of the relay's data on it.
@@ -108,16 +114,20 @@ impl MirrorSource {
         let mut status = self.progress.lock().status.clone();
         let describe_link = |link: &Arc<Link>| {
             let (offer, round_trip) = self.placement.lock().get_measurements(&link.address);
+            let is_on_same_machine =
+                self.placement.lock().is_on_own_machine(&link.address) == Some(true);
             let state = link.state.lock();
             MirrorHealth {
                 address: link.address.clone(),
                 is_complete: state.first_needed_epoch > 0 && !state.is_damaged,
+                is_on_same_machine,
                 round_trip_ms: round_trip.as_secs_f64() * 1000.0,
                 stored_bytes: offer.stored_bytes,
                 available_bytes: offer.available_bytes,
                 error: state.problem.as_ref().map(ToString::to_string),
             }
         };
+        status.configured_count = self.options.config.count;
         status.mirrors = links.iter().map(describe_link).collect();
         if status.state == SourceState::Copying {
             let working_mirrors = status.mirrors.iter().filter(|mirror| mirror.error.is_none());

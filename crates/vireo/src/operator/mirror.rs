@@ -76,10 +76,20 @@ pub(super) fn check_mirrors(status: Option<&SourceStatus>) -> Finding {
         SourceState::Restoring | SourceState::Copying => {
             (Severity::Warning, "Wait for the transfer.")
         }
+        _ if has_mirror(|mirror| mirror.is_on_same_machine) => (
+            Severity::Warning,
+            "The mirror runs on this machine, so one disk may hold both copies. The relay has found \
+             none elsewhere; set one up on another machine with `vireo mirror init`.",
+        ),
         _ if has_mirror(|mirror| mirror.address.kind == MirrorKind::Directory) => (
             Severity::Warning,
             "An outage of the directory stops this relay from saving. It changes to another relay \
              once one has room; `vireo mirror init` sets up a mirror of your own.",
+        ),
+        SourceState::Protected if status.mirrors.len() < status.configured_count => (
+            Severity::Warning,
+            "The relay has found fewer than mirror.count mirrors. Set up another with `vireo mirror \
+             init`.",
         ),
         SourceState::Protected | SourceState::Stopped => (Severity::Ok, ""),
     };
