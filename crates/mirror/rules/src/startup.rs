@@ -39,6 +39,8 @@ pub struct LocalState {
     pub has_receipt: bool,
     /// Whether a block is damaged, and this start has not tried a [`StartStep::Repair`].
     pub needs_repair: bool,
+    /// Whether the log is damaged after `log`.
+    pub has_lost_tail: bool,
 }
 
 /// What a start does next.
@@ -114,7 +116,10 @@ impl Startup {
         let writer_epoch = local.log.map_or(0, |log| log.get_writer_epoch());
         if writer_epoch > self.register.epoch {
             // The directory has been rolled back, so its register must not roll back the relay.
-            return check_receipt(StartStep::ClearRegister { epoch: writer_epoch });
+            return match local.needs_repair || local.has_lost_tail {
+                true => StartStep::KeepBothCopies,
+                false => check_receipt(StartStep::ClearRegister { epoch: writer_epoch }),
+            };
         }
         let Some(segment) = self.register.segments.last() else {
             return check_receipt(StartStep::ContinueWithoutSegment);
@@ -233,7 +238,13 @@ mod tests {
 
     fn create_state(index: u64) -> LocalState {
         let log = Some(LocalLog { tail: create_position(index), writer_id: WRITER_ID });
-        LocalState { log, has_unmirrored_commits: false, has_receipt: true, needs_repair: false }
+        LocalState {
+            log,
+            has_unmirrored_commits: false,
+            has_receipt: true,
+            needs_repair: false,
+            has_lost_tail: false,
+        }
     }
 
     #[test]
@@ -255,6 +266,18 @@ mod tests {
         assert_eq!(choose_step(20, true), StartStep::ClearRegister { epoch: 3 });
         assert_eq!(choose_step(19, true), StartStep::KeepBothCopies);
         assert!(matches!(choose_step(19, false), StartStep::Restore { prefix: None, .. }));
+    }
+
+    #[test]
+    fn only_an_undamaged_store_replaces_a_rolled_back_register() {
+        let log = LocalLog { tail: create_position(20), writer_id: create_writer_id(5, 1) };
+        let (startup, local) =
+            (create_startup(1, &[]), LocalState { log: Some(log), ..create_state(20) });
+        assert_eq!(startup.choose_step(local), StartStep::ClearRegister { epoch: 5 });
+        for (needs_repair, has_lost_tail) in [(true, false), (false, true)] {
+            let step = startup.choose_step(LocalState { needs_repair, has_lost_tail, ..local });
+            assert_eq!(step, StartStep::KeepBothCopies);
+        }
     }
 
     #[test]

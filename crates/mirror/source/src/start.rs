@@ -178,7 +178,13 @@ impl<'a, N: SourceNode> Start<'a, N> {
     fn read_local_state(&self, has_receipt: bool) -> LocalState {
         let (log, applied_index) = (self.store.read_head(), self.store.database.applied_index());
         let has_unmirrored_commits = log.is_some_and(|log| log.tail.index < applied_index);
-        LocalState { log, has_unmirrored_commits, has_receipt, needs_repair: self.needs_repair() }
+        LocalState {
+            log,
+            has_unmirrored_commits,
+            has_receipt,
+            needs_repair: self.needs_repair(),
+            has_lost_tail: self.store.log.is_err(),
+        }
     }
 
     /// Also returns, with an incomplete store, if the operator declares a loss meanwhile.

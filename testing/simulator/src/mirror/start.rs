@@ -132,8 +132,13 @@ impl World {
         let Process::Starting(startup) = &self.machines[machine].process else { return None };
         let LocalDisk { mut log, has_unmirrored_commits } = self.machines[machine].disk;
         let choose_step = |log, has_unmirrored_commits| {
-            let local =
-                LocalState { log, has_unmirrored_commits, has_receipt: true, needs_repair: false };
+            let local = LocalState {
+                log,
+                has_unmirrored_commits,
+                has_receipt: true,
+                needs_repair: false,
+                has_lost_tail: false,
+            };
             startup.choose_step(local)
         };
         if let Some((log, condition)) = log.as_mut().zip(self.bounds.without) {
