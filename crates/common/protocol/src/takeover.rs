@@ -106,6 +106,11 @@ pub struct TakeoverId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTakeover(pub RelayId);
 
+/// From an admitted relay that is running but cannot commit: restarts its `takeover_delay`. It grants
+/// no lease, qualifies no exporter, and prevents no [`StartTakeover`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportLiveness;
+
 /// From a holder of the federation's key: starts a takeover, or replaces its exporter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StartTakeover {

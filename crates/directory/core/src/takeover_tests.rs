@@ -26,6 +26,30 @@ fn silence_counts_only_while_another_relay_renews_and_outlasts_an_election() {
 }
 
 #[test]
+fn liveness_report_restarts_the_delay_but_prevents_no_command() {
+    let (mut directory, home) = (TestDirectory::with_mirror(), get_id(HOME));
+    for _ in 0..5 {
+        assert_eq!(directory.run_for(9, &[DESTINATION]), TakeoverPhase::Inactive);
+        directory.begin_transaction().report_liveness(home).unwrap();
+    }
+    let mut transaction = directory.begin_transaction();
+    assert_eq!(transaction.start_takeover(home, None).unwrap().phase, TakeoverPhase::Sealing);
+    transaction.report_liveness(home).unwrap();
+    assert_eq!(directory.run_for(1, &[DESTINATION]), TakeoverPhase::Sealing);
+}
+
+#[test]
+fn liveness_report_qualifies_no_exporter_and_needs_an_admitted_key() {
+    let (mut directory, home) = (TestDirectory::with_mirror(), get_id(HOME));
+    directory.run_for(5, &[9]);
+    let mut transaction = directory.begin_transaction();
+    transaction.report_liveness(get_id(DESTINATION)).unwrap();
+    assert_eq!(transaction.start_takeover(home, None), Err(RequestError::NoExporter(home)));
+    transaction.set_admission(home, Admission::Revoked).unwrap();
+    assert_eq!(transaction.report_liveness(home), Err(RequestError::NotAdmitted(home)));
+}
+
+#[test]
 fn graceful_stop_extends_the_delay_to_most_of_the_lease() {
     let mut directory = TestDirectory::with_mirror();
     directory.leader.config.lease_duration = Duration::from_secs(100);

@@ -15,8 +15,8 @@ use crate::{RequestError, Transaction};
 
 impl Transaction<'_> {
     /// Adds `elapsed`, during which this leader has been committing, to the silence of each mirrored
-    /// relay that does not renew its lease. Returns the takeovers that this starts. Also replaces
-    /// silent exporters.
+    /// relay that neither renews its lease nor reports that it is running. Returns the takeovers that
+    /// this starts. Also replaces silent exporters.
     pub fn check_silence(
         &mut self,
         takeover_delay: Duration,
@@ -41,7 +41,10 @@ impl Transaction<'_> {
                 self.assign_exporter(takeover, register, replacement)?;
                 continue;
             }
-            if register.segments.is_empty() || takeover.exporter.is_some() {
+            if register.segments.is_empty()
+                || takeover.exporter.is_some()
+                || self.is_reporting_liveness(relay)
+            {
                 continue;
             }
             takeover.silence_ms += elapsed.as_millis() as u64;
@@ -139,13 +142,26 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Restarts the caller's `takeover_delay`, and has no other effect.
+    pub fn report_liveness(&mut self, caller: RelayId) -> Result<(), RequestError> {
+        self.authorize_relay(caller)?;
+        self.leader.liveness_times.insert(caller, self.host.read_term_clock());
+        self.end_silence(caller)?;
+        Ok(())
+    }
+
+    fn end_silence(&mut self, relay: RelayId) -> Result<Takeover, ReadError> {
+        let mut takeover = self.read_takeover(relay)?;
+        if std::mem::take(&mut takeover.silence_ms) > 0 {
+            self.write_takeover(&takeover);
+        }
+        Ok(takeover)
+    }
+
     /// Ends the silence of `relay`.
     pub(crate) fn record_renewal(&mut self, relay: RelayId) -> Result<TakeoverNotice, ReadError> {
         self.leader.renewal_times.insert(relay, self.host.read_term_clock());
-        let mut own = self.read_takeover(relay)?;
-        if std::mem::take(&mut own.silence_ms) > 0 {
-            self.write_takeover(&own);
-        }
+        let own = self.end_silence(relay)?;
         Ok(TakeoverNotice {
             own: (own.phase != TakeoverPhase::Inactive).then(|| Box::new(own)),
             exports: EXPORTS.join(&relay.0).read(self.state)?.unwrap_or_default(),
@@ -269,6 +285,11 @@ impl Transaction<'_> {
     /// At the start of a term, every relay counts as renewing.
     pub(crate) fn is_renewing(&self, relay: RelayId) -> bool {
         self.has_renewed_within(relay, RENEWAL_TIMEOUT)
+    }
+
+    fn is_reporting_liveness(&self, relay: RelayId) -> bool {
+        let report_time = self.leader.liveness_times.get(&relay);
+        report_time.is_some_and(|&time| self.host.read_term_clock() < time + RENEWAL_TIMEOUT)
     }
 
     fn has_renewed_within(&self, relay: RelayId, timeout: Duration) -> bool {

@@ -129,6 +129,7 @@ impl Service {
             ApplyExportOperations => apply_export_operations,
             FinishReturn => finish_return,
             RecordTail => record_tail,
+            ReportLiveness => report_liveness,
             SetExportConsent => set_export_consent,
             IsTakeoverRepeated => is_takeover_repeated,
         }

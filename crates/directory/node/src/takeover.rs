@@ -139,6 +139,10 @@ impl Service {
         .await
     }
 
+    pub async fn report_liveness(&self, caller: Caller, _: ReportLiveness) -> Result<(), ApiError> {
+        self.run_on_leader(Lazy, move |transaction| transaction.report_liveness(caller.relay)).await
+    }
+
     pub async fn record_tail(&self, caller: Caller, request: RecordTail) -> Result<(), ApiError> {
         self.run_on_leader(Lazy, move |transaction| transaction.record_tail(caller.relay, &request))
             .await

@@ -1,11 +1,14 @@
 //! The relay as the source of its own mirrors, and as a mirror of other relays.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use vireo_directory_client::{DescriptorCache, DirectoryClient};
 use vireo_lease::LeaseError;
 use vireo_mirror_host::{HostOptions, MirrorHost};
@@ -14,6 +17,7 @@ use vireo_mirror_source::{
     clear_register, has_mirror,
 };
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
+use vireo_protocol::takeover::ReportLiveness;
 use vireo_protocol::{ApiError, ErrorCode, Receipt, SecretKey, Signed};
 use vireo_replication::{ExternalLog, Replica, ReplicaOptions, ReplicationError};
 use vireo_state::Migration;
@@ -97,7 +101,10 @@ impl Relay {
         if let Some((source, log)) = self.mirroring.source.as_ref().zip(log) {
             let node = MirroredRelay { relay: &self, log: &log };
             if self.config.mirror.enabled {
-                let result = source.run(&node, log.stop_token()).await;
+                let result = tokio::select! {
+                    result = source.run(&node, log.stop_token()) => result,
+                    never = self.report_liveness() => match never {},
+                };
                 result.map_err(|error| self.convert_source_error(error))?;
                 // No seal can stop a group, so it needs a lease that was granted outside a takeover.
                 self.lease.end_lease();
@@ -109,6 +116,18 @@ impl Relay {
             }
         }
         self.release_mirrors().await
+    }
+
+    /// Tells the directory that this relay is running whenever a renewal is overdue. A renewal waits
+    /// for a commit, so a mirror could otherwise cause the relay's takeover by delaying that.
+    async fn report_liveness(&self) -> Infallible {
+        let mut renewals = self.lease.subscribe_takeovers();
+        loop {
+            if timeout(LIVENESS_INTERVAL, renewals.changed()).await.is_err() {
+                // The next interval repeats a report that has failed.
+                let _ = self.directory.execute_request(ReportLiveness).await;
+            }
+        }
     }
 
     async fn release_mirrors(&self) -> anyhow::Result<()> {
@@ -203,3 +222,6 @@ async fn declare_mirrors_lost(
         ApiError::new(ErrorCode::InvalidRequest, "the relay's start is not waiting for a mirror");
     Ok(Json(mirrors.filter(|mirrors| !mirrors.is_empty()).ok_or(error)?))
 }
+
+/// Above the interval of renewals, and below the time after which the directory counts silence.
+const LIVENESS_INTERVAL: Duration = Duration::from_millis(1500);

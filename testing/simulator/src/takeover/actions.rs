@@ -29,6 +29,7 @@ pub(super) enum Action {
     RecoverFromSilentHome,
     SetPolicy,
     StopRenewals,
+    StallMirror,
     SwitchMirrors,
     StartExport,
     OfferAccount,
@@ -37,7 +38,7 @@ pub(super) enum Action {
     RepeatDeparture,
 }
 
-pub(super) const ACTION_WEIGHTS: [(Action, u32); 15] = [
+pub(super) const ACTION_WEIGHTS: [(Action, u32); 16] = [
     (Action::AdvanceTime, 8),
     (Action::DeliverMessage, 48),
     (Action::DeliverOperation, 48),
@@ -47,6 +48,7 @@ pub(super) const ACTION_WEIGHTS: [(Action, u32); 15] = [
     (Action::RecoverFromSilentHome, 2),
     (Action::SetPolicy, 4),
     (Action::StopRenewals, 4),
+    (Action::StallMirror, 1),
     (Action::SwitchMirrors, 1),
     (Action::StartExport, 2),
     (Action::OfferAccount, 4),
@@ -94,6 +96,7 @@ impl World {
                 );
             }
             Action::StopRenewals => self.is_silent = true,
+            Action::StallMirror => self.is_stalled = true,
             Action::SwitchMirrors => {
                 let is_unblocked = self.lacks(TakeoverCondition::TakeoverBlocksSwitch);
                 let epoch = if is_unblocked { self.read_mirror_epoch() } else { self.mirror_epoch };
@@ -116,7 +119,11 @@ impl World {
     /// Lets a second pass, in which the relays renew their leases and the directory counts silence.
     pub fn advance_time(&mut self) {
         self.time += TICK;
-        for index in usize::from(self.is_silent || self.is_sealed)..RELAY_COUNT {
+        let is_running = !self.is_silent && self.read_takeover().exporter.is_none();
+        if self.is_stalled && !self.is_silent && !self.lacks(TakeoverCondition::LivenessReport) {
+            self.run_transaction(|transaction| transaction.report_liveness(create_relay_id(0)));
+        }
+        for index in usize::from(self.is_silent || self.is_sealed || self.is_stalled)..RELAY_COUNT {
             let renewal = self
                 .run_transaction(|transaction| transaction.renew_lease(create_caller(index), None));
             let renewal = renewal.expect("the relay is admitted");
@@ -129,6 +136,7 @@ impl World {
             }
         }
         self.run_transaction(|transaction| transaction.check_silence(TICK, TICK));
+        self.has_needless_takeover |= is_running && self.read_takeover().exporter.is_some();
         (0..=EXPORT).for_each(|index| self.run_node(index, None));
     }
 
@@ -261,7 +269,7 @@ impl World {
             transaction.apply_mirror_operation(create_caller(0), operation)
         });
         if result.expect("the segment is valid").register.segments[0].id == id {
-            (self.mirror_epoch, self.is_sealed) = (epoch + 1, false);
+            (self.mirror_epoch, self.is_sealed, self.is_stalled) = (epoch + 1, false, false);
             let consent = SetExportConsent { relay: create_relay_id(0), has_consent: true };
             let result = self.run_transaction(|transaction| {
                 transaction.set_export_consent(create_relay_id(EXPORTER), &consent)

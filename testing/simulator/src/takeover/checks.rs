@@ -11,7 +11,14 @@ use super::world::{ACCOUNT_COUNT, EXPORT, RELAY_COUNT, World};
 use crate::fixtures::{create_account_id, create_relay_id, get_relay_index};
 
 impl World {
-    pub fn check_single_home(&mut self) -> Result<(), String> {
+    pub fn check_safety(&mut self) -> Result<(), String> {
+        if self.has_needless_takeover {
+            return Err("a mirror has caused the takeover of its running relay".into());
+        }
+        self.check_single_home()
+    }
+
+    fn check_single_home(&mut self) -> Result<(), String> {
         for account in (0..ACCOUNT_COUNT).map(create_account_id) {
             let current = self.read_register(account).route.route;
             for index in 0..RELAY_COUNT {

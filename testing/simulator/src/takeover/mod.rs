@@ -36,6 +36,8 @@ pub enum TakeoverCondition {
     SuspendLease,
     /// A departure spares copies of a later route.
     DepartureRank,
+    /// A relay that cannot commit reports that it is running.
+    LivenessReport,
     /// A recovery from a silent home waits for its return or its export.
     ClaimDelay,
 }
@@ -54,7 +56,7 @@ pub fn run_takeover_seed(seed: u64, without: Option<TakeoverCondition>) -> Resul
             .expect("the weights are positive");
         trace.push(action);
         world.apply_action(action);
-        world.check_single_home()
+        world.check_safety()
     });
     result
         .and_then(|()| world.check_liveness())

@@ -35,6 +35,10 @@ pub(super) struct World {
     pub packets: Vec<Packet>,
     /// Relay 0 does not renew its lease.
     pub is_silent: bool,
+    /// Its mirror delays every commit, and so its renewals. It runs unless it is silent too.
+    pub is_stalled: bool,
+    /// A takeover has started although the relay was running and reached the directory.
+    pub has_needless_takeover: bool,
     pub is_sealed: bool,
     pub is_suspended: bool,
     /// The epoch of the mirror register as relay 0 last wrote it.
@@ -76,6 +80,8 @@ impl World {
             lease_ends: Default::default(),
             packets: Vec::new(),
             is_silent: false,
+            is_stalled: false,
+            has_needless_takeover: false,
             is_sealed: false,
             is_suspended: false,
             mirror_epoch: 0,
@@ -104,12 +110,12 @@ impl World {
     pub fn can_serve(&self, index: usize) -> bool {
         index < RELAY_COUNT
             && self.time < self.lease_ends[index]
-            && !(index == 0 && (self.is_sealed || self.is_suspended))
+            && !(index == 0 && (self.is_sealed || self.is_stalled || self.is_suspended))
     }
 
-    /// Handles `input`, polls, commits, and sends the outputs. A sealed relay commits nothing.
+    /// Handles `input`, polls, commits, and sends the outputs. A sealed or stalled relay does not.
     pub fn run_node(&mut self, index: usize, input: Option<Input>) {
-        if index >= self.nodes.len() || (index == 0 && self.is_sealed) {
+        if index >= self.nodes.len() || (index == 0 && (self.is_sealed || self.is_stalled)) {
             return;
         }
         self.nodes[index].runtime.has_lease = self.can_serve(index);

@@ -89,6 +89,7 @@ define_requests! {
     IsTakeoverRepeated -> bool,
     CountRelayAccounts -> AccountCountPage,
     ReadClaimDelay -> u64,
+    ReportLiveness -> (),
 }
 
 impl Request {
