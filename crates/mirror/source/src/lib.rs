@@ -16,9 +16,11 @@ mod placement;
 mod restore;
 mod seal;
 mod serve;
+mod speed_test;
 mod start;
 mod status;
 mod survey;
+mod switch;
 mod transfer;
 
 use std::sync::Arc;

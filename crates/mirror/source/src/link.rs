@@ -22,7 +22,30 @@ pub(crate) struct Link {
     pub handle: SegmentHandle,
     /// The mirror's index in the segment.
     pub index: usize,
+    pub started_at: Instant,
     pub state: Mutex<LinkState>,
+}
+
+impl Link {
+    /// Returns the mirror's commit latency, if it has been slow for `min_duration` or has an old
+    /// backlog.
+    pub fn get_slow_latency(
+        &self,
+        pipeline: &Pipeline,
+        min_duration: Duration,
+    ) -> Option<Duration> {
+        let backlog_age = Some(self.get_backlog_age(pipeline)).filter(|&age| age > MAX_BACKLOG_AGE);
+        let period = self.state.lock().slow_period;
+        let period = period.filter(|period| period.end - period.start >= min_duration);
+        backlog_age.or(period.map(|period| period.min_latency))
+    }
+
+    /// Returns for how long the mirror has had the oldest entry that it has not synced.
+    fn get_backlog_age(&self, pipeline: &Pipeline) -> Duration {
+        let synced_sequence = self.state.lock().synced_sequence;
+        let added_at = pipeline.get_entry_time(synced_sequence);
+        added_at.map_or(Duration::ZERO, |time| time.max(self.started_at).elapsed())
+    }
 }
 
 #[derive(Default)]
@@ -34,6 +57,15 @@ pub(crate) struct LinkState {
     pub first_needed_epoch: u64,
     /// Whether its copy of the current segment has failed a check.
     pub is_damaged: bool,
+    pub slow_period: Option<SlowPeriod>,
+}
+
+/// The latest syncs of records, while each has taken over [`SLOW_LATENCY`] plus a round trip.
+#[derive(Clone, Copy)]
+pub(crate) struct SlowPeriod {
+    start: Instant,
+    end: Instant,
+    min_latency: Duration,
 }
 
 /// One connection of a link.
@@ -41,6 +73,7 @@ struct Exchange<'a> {
     source: &'a MirrorSource,
     pipeline: &'a Pipeline,
     link: &'a Link,
+    round_trip: Duration,
     window: Mutex<Window>,
     heartbeat_due: Notify,
 }
@@ -84,11 +117,12 @@ impl MirrorSource {
         connection: Connection,
     ) -> Result<Infallible, MirrorError> {
         let mut timer = StallTimer::new(SUSPICION_TIMEOUT);
-        timer.set_round_trip(self.placement.lock().get_measurements(&link.address).1);
+        let (_, round_trip) = self.placement.lock().get_measurements(&link.address);
+        timer.set_round_trip(round_trip);
         let sent_sequence = link.state.lock().synced_sequence;
         let window = Window { timer, sent_sequence, sent_at: Instant::now(), unanswered_count: 0 };
         let (window, heartbeat_due) = (Mutex::new(window), Notify::new());
-        let exchange = Exchange { source: self, pipeline, link, window, heartbeat_due };
+        let exchange = Exchange { source: self, pipeline, link, round_trip, window, heartbeat_due };
         tokio::select! {
             // After a pause of this process, an answer that has arrived precedes the timer.
             biased;
@@ -165,7 +199,7 @@ impl Exchange<'_> {
                     if window.unanswered_count == 0 {
                         window.timer.stop();
                     }
-                    self.link.state.lock().synced_sequence = sequence;
+                    self.record_sync(sequence);
                     self.pipeline.handle_mirror_sync(
                         self.link.handle.id,
                         self.link.index,
@@ -174,8 +208,29 @@ impl Exchange<'_> {
                 }
                 Some(_) => return Err(MirrorError::UnexpectedResponse),
             }
-            self.source.set_problem(self.link, None);
+            self.check_backlog();
         }
+    }
+
+    /// A barrier needs no sync, so it is no sample of the latency.
+    fn record_sync(&self, sequence: u64) {
+        let mut state = self.link.state.lock();
+        if let Some(added_at) = self.pipeline.find_record_time(state.synced_sequence, sequence) {
+            let end = Instant::now();
+            let latency = end - added_at.max(self.link.started_at);
+            let (start, min_latency) = state
+                .slow_period
+                .map_or((end, latency), |period| (period.start, period.min_latency.min(latency)));
+            let is_slow = latency > SLOW_LATENCY + self.round_trip;
+            state.slow_period = is_slow.then_some(SlowPeriod { start, end, min_latency });
+        }
+        state.synced_sequence = sequence;
+    }
+
+    /// Bytes that arrive end a suspicion of silence, but do not excuse an old backlog.
+    fn check_backlog(&self) {
+        let is_slow = self.link.get_backlog_age(self.pipeline) > MAX_BACKLOG_AGE;
+        self.source.set_problem(self.link, is_slow.then_some(MirrorError::Slow));
     }
 
     /// Silence only raises a suspicion, and the connection stays open, so a mirror that was merely
@@ -203,6 +258,10 @@ impl Exchange<'_> {
 
 /// After this silence, plus a round trip, the relay prepares a switch.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(400);
+/// Beyond this age of an unsynced entry, the relay looks for a mirror that syncs sooner.
+const MAX_BACKLOG_AGE: Duration = Duration::from_secs(3);
+/// A mirror whose every sync takes this long uses up the latency goal of a message.
+pub(crate) const SLOW_LATENCY: Duration = Duration::from_millis(100);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 /// An idle relay replaces a failed mirror too, so that its data is on two disks again.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);

@@ -8,6 +8,7 @@ use std::thread::JoinHandle;
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use vireo_mirror_rules::{ChainKey, LocalLog, Record, Source};
 use vireo_protocol::mirror::{FRAME_BLOCK_BYTES, SegmentId};
 use vireo_storage::{CommitError, CommitLog, CommitQueue, Database, Group, StoreError};
@@ -32,13 +33,19 @@ struct State {
     rules: Source,
     /// The groups that are not applied yet. The commit queue bounds their size.
     groups: VecDeque<PendingGroup>,
-    /// The entries after `released_sequence`: a record, or `None` for a barrier.
-    entries: VecDeque<Option<Record>>,
+    /// The entries after `released_sequence`.
+    entries: VecDeque<Entry>,
     entry_bytes: usize,
     released_sequence: u64,
     /// The current segment, and the sequence that each of its mirrors has synced.
     synced_sequences: (SegmentId, Vec<u64>),
     is_closed: bool,
+}
+
+struct Entry {
+    /// `None` for a barrier.
+    record: Option<Record>,
+    added_at: Instant,
 }
 
 struct PendingGroup {
@@ -112,13 +119,33 @@ impl Pipeline {
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for entry in state.entries.range(start..) {
             sequence += 1;
-            records.extend(entry.clone());
-            byte_count += get_entry_bytes(entry);
+            records.extend(entry.record.clone());
+            byte_count += entry.get_size();
             if byte_count >= FRAME_BLOCK_BYTES {
                 break;
             }
         }
         Some((records, sequence))
+    }
+
+    /// Returns when the entry after `sequence` was added, if the pipeline has one.
+    pub fn get_entry_time(&self, sequence: u64) -> Option<Instant> {
+        let state = self.state.lock();
+        Some(state.entries.get(sequence.checked_sub(state.released_sequence)? as usize)?.added_at)
+    }
+
+    /// Returns when the first record after `sequence`, up to `last_sequence`, was added.
+    pub fn find_record_time(&self, sequence: u64, last_sequence: u64) -> Option<Instant> {
+        let state = self.state.lock();
+        let entries =
+            state.entries.range(sequence.checked_sub(state.released_sequence)? as usize..);
+        let mut entries = entries.take(last_sequence.saturating_sub(sequence) as usize);
+        entries.find(|entry| entry.record.is_some()).map(|entry| entry.added_at)
+    }
+
+    /// Returns the size of the entries that some mirror has not synced.
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.state.lock().entry_bytes
     }
 
     fn write_log(
@@ -139,8 +166,9 @@ impl Pipeline {
                 break;
             }
             let sequence = state.rules.add_entry(head.tail);
-            state.entry_bytes += get_entry_bytes(&record);
-            state.entries.push_back(record);
+            let entry = Entry { record, added_at: Instant::now() };
+            state.entry_bytes += entry.get_size();
+            state.entries.push_back(entry);
             state.groups.push_back(PendingGroup { sequence, group, commit: commit.clone() });
             drop(state);
             self.entry_added.send_replace(());
@@ -212,7 +240,7 @@ impl State {
             && (self.released_sequence < slowest_sequence || self.entry_bytes > MAX_RETAINED_BYTES)
             && let Some(entry) = self.entries.pop_front()
         {
-            self.entry_bytes -= get_entry_bytes(&entry);
+            self.entry_bytes -= entry.get_size();
             self.released_sequence += 1;
         }
     }
@@ -233,8 +261,10 @@ impl Drop for PipelineThreads {
     }
 }
 
-fn get_entry_bytes(entry: &Option<Record>) -> usize {
-    ENTRY_OVERHEAD_BYTES + entry.as_ref().map_or(0, |record| record.payload().len())
+impl Entry {
+    fn get_size(&self) -> usize {
+        ENTRY_OVERHEAD_BYTES + self.record.as_ref().map_or(0, |record| record.payload().len())
+    }
 }
 
 const ENTRY_OVERHEAD_BYTES: usize = 128;

@@ -29,6 +29,21 @@ struct Candidate {
     is_on_own_machine: Option<bool>,
     failure_count: u32,
     next_probe_at: Option<Instant>,
+    /// The level and the time of the last penalty. Unlike `failure_count`, no probe clears it.
+    penalty: Option<(u32, Instant)>,
+}
+
+impl Candidate {
+    fn get_penalty(&self, now: Instant) -> u32 {
+        self.penalty.map_or(0, |(level, time)| {
+            level.saturating_sub(((now - time).as_secs() / PENALTY_DECAY_INTERVAL.as_secs()) as u32)
+        })
+    }
+
+    fn is_avoided(&self) -> bool {
+        self.penalty
+            .is_some_and(|(level, time)| time.elapsed() < PENALTY_BACKOFF.compute_delay(level))
+    }
 }
 
 /// Lower is better, field by field.
@@ -102,6 +117,16 @@ impl Placement {
         let candidate = self.candidates.entry(address.clone()).or_default();
         candidate.next_probe_at = Some(now + PROBE_BACKOFF.compute_delay(candidate.failure_count));
         candidate.failure_count += 1;
+    }
+
+    /// Ranks a mirror that has delayed commits last, for a time that doubles with each level.
+    pub fn add_penalty(&mut self, address: &MirrorAddress, level_count: u32, now: Instant) {
+        let candidate = self.candidates.entry(address.clone()).or_default();
+        candidate.penalty = Some((candidate.get_penalty(now) + level_count, now));
+    }
+
+    pub fn has_penalty(&self, address: &MirrorAddress, now: Instant) -> bool {
+        self.candidates.get(address).is_some_and(|candidate| candidate.get_penalty(now) > 0)
     }
 
     /// Returns the last offer and the round trip, which are zero if they are unknown.
@@ -196,7 +221,8 @@ impl Placement {
                 candidate.round_trip.unwrap_or(Duration::MAX) / if is_new { 1 } else { 2 };
             let is_refused = offer.is_some_and(|offer| self.check_offer(offer).is_err());
             Rank {
-                is_unusable: is_new && (candidate.failure_count > 0 || is_refused),
+                is_unusable: is_new
+                    && (candidate.failure_count > 0 || is_refused || candidate.is_avoided()),
                 is_nearly_full: is_refused
                     || offer.is_some_and(|offer| offer.available_bytes < offer.stored_bytes / 8),
                 may_be_on_own_machine: candidate.is_on_own_machine.unwrap_or(is_new),
@@ -233,6 +259,9 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 const MIN_AVAILABLE_BYTES: u64 = 1 << 20;
 /// All shorter round trips rank alike.
 const NEAR_ROUND_TRIP: Duration = Duration::from_millis(4);
+const PENALTY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_hours(1));
+/// A penalty loses one level in this time.
+const PENALTY_DECAY_INTERVAL: Duration = Duration::from_mins(10);
 const PROBE_INTERVAL: Duration = Duration::from_mins(1);
 const PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(30));
 
