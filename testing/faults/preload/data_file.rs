@@ -75,6 +75,7 @@ impl DataFile {
     /// Performs a sync and, if it succeeds, drops the undo log.
     pub(crate) fn sync(&self, original: impl Fn() -> io::Result<isize>) -> io::Result<isize> {
         thread::sleep(Duration::from_micros(self.control.get_setting(Setting::SyncDelayUs) as u64));
+        self.control.pass_crash_point();
         if self.control.record_error_if_active(Setting::SyncFailure) {
             return Err(io::Error::from_raw_os_error(EIO));
         }

@@ -13,7 +13,7 @@ pub(crate) const DATA_DIRECTORY_VARIABLE: &str = "VIREO_FAULTS_DATA_DIRECTORY";
 pub(crate) const CONTROL_DIRECTORY_VARIABLE: &str = "VIREO_FAULTS_CONTROL_DIRECTORY";
 /// Name of the memory-mapped file that holds one `AtomicI64` per [`Setting`].
 pub(crate) const SETTINGS_FILE_NAME: &str = "settings";
-pub(crate) const SETTING_COUNT: usize = 4;
+pub(crate) const SETTING_COUNT: usize = 5;
 /// The bits of `DiskFull` and `SyncFailure` that count the active faults. The library sets the
 /// higher bits to the id of a process that gets the error. Both share an atomic, so that no error is
 /// recorded after the controller has ended the fault.
@@ -29,6 +29,9 @@ pub(crate) enum Setting {
     DiskFull,
     /// `fsync` and `fdatasync` fail with `EIO` while the fault count is nonzero.
     SyncFailure,
+    /// Each sync, rename and removal decrements a positive value. The one that finds 1 stores -1, and
+    /// kills the process instead of taking effect.
+    CrashCountdown,
 }
 
 /// Returns the path of the undo log of the file with `metadata`, which a rename does not change.

@@ -1,9 +1,10 @@
 //! `LD_PRELOAD` library that injects disk and clock faults into an unmodified node.
 //!
-//! It interposes the C library functions that the Rust standard library uses to write, sync and
-//! read the wall clock on 64-bit Linux. Each exported function has the contract of its original.
+//! It interposes the C library functions that the Rust standard library uses to write, sync, rename,
+//! remove and read the wall clock on 64-bit Linux. Each export has the contract of its original.
 #![allow(unsafe_code)]
 
+mod crash_point;
 mod data_file;
 mod interface;
 
@@ -21,6 +22,7 @@ use std::{
     },
 };
 
+use crash_point::{AT_FDCWD, pass_path_crash_point};
 use data_file::DataFile;
 use interface::{
     CONTROL_DIRECTORY_VARIABLE, DATA_DIRECTORY_VARIABLE, FAULT_COUNT_MASK, PROCESS_ID_SHIFT,
@@ -45,6 +47,21 @@ macro_rules! interpose {
     };
 }
 
+/// Exports `$name`, which is a crash point if `$path`, relative to `$directory`, is a data file.
+macro_rules! interpose_path {
+    ($name:ident($($argument:ident: $type:ty),*), $directory:expr, $path:ident) => {
+        interpose!($name($($argument: $type),*) -> c_int, |original| {
+            // SAFETY: the caller provides a C string.
+            unsafe { pass_path_crash_point($directory, $path) };
+            original()
+        });
+    };
+}
+
+interpose_path!(rename(source: *const c_char, destination: *const c_char), AT_FDCWD, source);
+interpose_path!(unlink(path: *const c_char), AT_FDCWD, path);
+interpose_path!(unlinkat(directory: c_int, path: *const c_char, flags: c_int), directory, path);
+interpose_path!(rmdir(path: *const c_char), AT_FDCWD, path);
 interpose!(write(descriptor: c_int, buffer: *const c_void, length: usize) -> isize,
     |original| intercept_write(descriptor, None, length, original));
 interpose!(pwrite64(descriptor: c_int, buffer: *const c_void, length: usize, offset: u64) -> isize,

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
-use tokio::{sync::Mutex, task::spawn_blocking};
+use tokio::{sync::Mutex, task::spawn_blocking, time::sleep};
 use vireo_cluster::{Node, Signal};
 
 use crate::{
@@ -26,6 +26,7 @@ use crate::{
 const DISK_ERROR_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Time for a single node to become ready, which shows that it has survived a full disk.
 const FULL_DISK_READY_TIMEOUT: Duration = Duration::from_secs(10);
+const CRASH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The exit code of a node that has reported an error, unlike a panic or a signal.
 const ERROR_EXIT_CODE: i32 = 1;
 
@@ -123,6 +124,34 @@ impl NodeControl {
             _ => return Ok(()),
         }
         self.resume_node(&mut state).await
+    }
+
+    /// See [`crate::Testbed::lose_power_during`].
+    pub(crate) async fn lose_power_during(
+        &self,
+        crash_point: usize,
+        operation: impl Future<Output = ()>,
+    ) -> Result<bool> {
+        let preload = self.get_preload()?;
+        if self.node.pid().is_none() {
+            preload.truncate_partial_records()?;
+        }
+        preload.set_crash_countdown(crash_point);
+        let wait_for_crash = async {
+            while !preload.has_reached_crash_point() {
+                sleep(CRASH_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = operation => {}
+            () = wait_for_crash => {}
+        }
+        let has_crashed = preload.set_crash_countdown(0);
+        if has_crashed {
+            self.node.kill().await?;
+            preload.discard_unsynced_writes()?;
+        }
+        Ok(has_crashed)
     }
 
     /// Fails if the node is down although no fault explains it.

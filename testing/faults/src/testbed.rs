@@ -99,6 +99,20 @@ impl Testbed {
         Ok(active)
     }
 
+    /// Runs `operation` until the single node of `target` reaches its sync, rename or removal number
+    /// `crash_point`, counted from 1. The node is killed before that, loses its unsynced writes, and
+    /// stays down. Returns false if `operation` has ended first.
+    pub async fn lose_power_during(
+        &self,
+        target: Target,
+        crash_point: usize,
+        operation: impl Future<Output = ()>,
+    ) -> Result<bool> {
+        let indices = self.list_node_indices(&[target]).await?;
+        ensure!(indices.len() == 1, "{target:?} has {} nodes, expected 1", indices.len());
+        self.controls[indices[0]].lose_power_during(crash_point, operation).await
+    }
+
     /// Returns the sorted indices in [`Cluster::nodes`] of the nodes that `targets` now denote.
     pub async fn list_node_indices(&self, targets: &[Target]) -> Result<Vec<usize>> {
         let mut node_indices = Vec::new();

@@ -1,12 +1,14 @@
 //! With default settings, a saved message survives the loss of any one disk.
 
 mod commands;
+mod crash_points;
 mod damage;
 mod guards;
 mod placement;
 mod restore;
 mod switching;
 mod takeover;
+mod trickling;
 
 use std::fs;
 use std::path::{Path, PathBuf};

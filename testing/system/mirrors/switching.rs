@@ -28,6 +28,24 @@ async fn failed_mirror_is_replaced() {
 }
 
 #[tokio::test]
+async fn mirror_with_slow_syncs_is_replaced() {
+    let federation = TestFederation::start(3).await;
+    let mut messages = MessageLog::create(&federation).await;
+    let index = find_mirror(&federation).await;
+    // Below the silence after which a mirror counts as failed.
+    let fault = Fault::SlowDisk { sync_delay: Duration::from_millis(300) };
+    let (_fault, slow_mirror) =
+        (federation.inject_relay_fault(fault, index).await, federation.get_relay(index).id);
+    wait_until(async || {
+        messages.save_messages(1, 20).await;
+        wait_for_status(federation.get_node(0), |_| true).await.mirrors[0].address.key
+            != slow_mirror
+    })
+    .await;
+    messages.assert_complete().await;
+}
+
+#[tokio::test]
 async fn relay_without_any_mirror_confirms_nothing_and_resumes_without_the_directory() {
     let federation = TestFederation::start(2).await;
     find_mirror(&federation).await;

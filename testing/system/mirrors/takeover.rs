@@ -217,7 +217,7 @@ pub(super) async fn wait_for_departure(federation: &TestFederation, account: &Te
     .await;
 }
 
-async fn assert_single_home(federation: &TestFederation, account: &TestAccount) {
+pub(super) async fn assert_single_home(federation: &TestFederation, account: &TestAccount) {
     let home = federation.look_up_route(account.id).await.unwrap().home;
     assert_eq!(federation.list_serving_relays(account).await, [home]);
 }
@@ -234,7 +234,7 @@ pub(super) async fn wait_for_takeover(
     wait_until(async || list_takeovers(federation).await.iter().any(&condition)).await;
 }
 
-async fn list_takeovers(federation: &TestFederation) -> Vec<Value> {
+pub(super) async fn list_takeovers(federation: &TestFederation) -> Vec<Value> {
     run_directory_command(federation, &["takeovers"]).await.expect_success()
 }
 

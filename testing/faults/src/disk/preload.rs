@@ -64,6 +64,16 @@ impl PreloadControl {
         self.settings[setting as usize].fetch_add(delta, Ordering::SeqCst);
     }
 
+    /// Starts a countdown, or cancels it with 0. Returns whether the previous one killed a process.
+    pub(crate) fn set_crash_countdown(&self, crash_point: usize) -> bool {
+        let countdown = &self.settings[Setting::CrashCountdown as usize];
+        countdown.swap(crash_point as i64, Ordering::SeqCst) < 0
+    }
+
+    pub(crate) fn has_reached_crash_point(&self) -> bool {
+        self.settings[Setting::CrashCountdown as usize].load(Ordering::SeqCst) < 0
+    }
+
     /// Returns and clears the id of the latest process that got the error of `setting`.
     pub(crate) fn take_failed_process_id(&self, setting: Setting) -> Option<u32> {
         let value = self.settings[setting as usize].fetch_and(FAULT_COUNT_MASK, Ordering::SeqCst);
@@ -220,6 +230,21 @@ mod tests {
             let process_id = String::from_utf8(output.stdout).unwrap().parse().unwrap();
             assert_eq!(fixture.control.take_failed_process_id(setting), Some(process_id));
             assert_eq!(fixture.control.take_failed_process_id(setting), None);
+        }
+    }
+
+    #[test]
+    fn process_is_killed_before_the_chosen_sync_or_removal() {
+        for crash_point in 1..=4 {
+            let fixture = Fixture::new();
+            fixture.run_script("mkdir data/directory; touch data/file outside");
+            fixture.control.set_crash_countdown(crash_point);
+            let output = fixture.run_script(
+                "rm outside; sync data/file; printf a; rm data/file; printf b
+                 rmdir data/directory; printf c",
+            );
+            assert_eq!(output.stdout, b"abc"[..crash_point - 1]);
+            assert_eq!(fixture.control.set_crash_countdown(0), crash_point < 4);
         }
     }
 
