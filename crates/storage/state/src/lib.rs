@@ -1,6 +1,7 @@
 //! The ordered key-value interface between the state machines and their storage.
 
 mod key;
+pub mod key_layout;
 mod memory;
 mod migration;
 pub mod prefixes;

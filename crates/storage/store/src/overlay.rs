@@ -1,4 +1,4 @@
-//! A writer's recent writes: their encoding for the log, and an index into that encoding.
+//! A writer's recent writes: their plain encoding, and an index into that encoding.
 //!
 //! Writes go to the newer of two generations. The older one is cleared once the database has
 //! applied all of it, so a write allocates nothing and no row is removed individually.
@@ -7,8 +7,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use vireo_state::Keyspace;
+use vireo_state::key_layout::is_flow_key;
 
-use crate::batch::{Operation, OperationKind};
+use crate::batch::{Operation, OperationKind, append_compact};
 use crate::rows::{Change, get_key_prefix, merge_changes};
 
 /// The capacity that a cleared generation keeps for its encoded writes.
@@ -22,6 +23,8 @@ pub(crate) struct Overlay {
     older: Generation,
     /// The length of `newer.encoded` at the last commit.
     committed_length: usize,
+    /// The length of `newer.writes` at the last commit.
+    committed_write_count: usize,
     /// The length of `newer.writes` at the savepoint.
     savepoint_write_count: usize,
 }
@@ -42,14 +45,19 @@ struct Write {
     key: Range<usize>,
     value: Range<usize>,
     keyspace: Keyspace,
-    is_delete: bool,
+    kind: OperationKind,
+    /// The write is the first after a savepoint.
+    starts_input: bool,
+    /// A later write has the same key.
+    is_replaced: bool,
     /// The index of the generation's previous write of this key.
     replaced_index: Option<u32>,
 }
 
 impl Overlay {
     pub fn add_write(&mut self, operation: &Operation<'_>) {
-        self.newer.push_write(operation);
+        let starts_input = self.newer.writes.len() == self.savepoint_write_count;
+        self.newer.push_write(operation, starts_input);
     }
 
     /// Returns `None` if `key` has no recent write, and `Some(None)` if it is deleted.
@@ -78,9 +86,29 @@ impl Overlay {
             .map(|(key, value)| (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice)))
     }
 
-    /// Returns the encoded writes since the last commit.
-    pub fn get_uncommitted_batch(&self) -> &[u8] {
-        &self.newer.encoded[self.committed_length..]
+    /// Returns the length of the plain encoding of the writes since the last commit.
+    pub fn count_uncommitted_bytes(&self) -> usize {
+        self.newer.encoded.len() - self.committed_length
+    }
+
+    /// Returns the compact encoding of the writes since the last commit.
+    pub fn encode_uncommitted_batch(&self) -> Vec<u8> {
+        let mut batch = Vec::with_capacity(self.count_uncommitted_bytes());
+        let mut operations = Vec::new();
+        let writes = &self.newer.writes[self.committed_write_count..];
+        for input_writes in writes.chunk_by(|_, next| !next.starts_input) {
+            operations.clear();
+            operations.extend(input_writes.iter().filter_map(|write| {
+                let operation = self.newer.get_operation(write);
+                // Omitting a row that several senders change would show that they wrote to one account.
+                let is_omitted = write.is_replaced
+                    && write.kind == OperationKind::Put
+                    && is_flow_key(operation.key);
+                (!is_omitted).then_some(operation)
+            }));
+            append_compact(&mut batch, &operations);
+        }
+        batch
     }
 
     /// Ends commit `commit_number`, and may discard the writes of commits up to `applied_number`.
@@ -91,6 +119,7 @@ impl Overlay {
             std::mem::swap(&mut self.newer, &mut self.older);
         }
         self.committed_length = self.newer.encoded.len();
+        self.committed_write_count = self.newer.writes.len();
         self.set_savepoint();
     }
 
@@ -108,10 +137,10 @@ impl Overlay {
 }
 
 impl Generation {
-    fn push_write(&mut self, operation: &Operation<'_>) {
+    fn push_write(&mut self, operation: &Operation<'_>, starts_input: bool) {
         let index = u32::try_from(self.writes.len()).expect("pending commits are bounded");
         let position = self.search_key(operation.keyspace, operation.key);
-        let (key, value) = operation.append_to(&mut self.encoded);
+        let key_offset = operation.append_to(&mut self.encoded);
         let sorted_writes = &mut self.sorted_writes[operation.keyspace as usize];
         let replaced_index = match position {
             Ok(position) => Some(std::mem::replace(&mut sorted_writes[position], index)),
@@ -120,12 +149,17 @@ impl Generation {
                 None
             }
         };
+        if let Some(index) = replaced_index {
+            self.writes[index as usize].is_replaced = true;
+        }
         self.writes.push(Write {
             key_prefix: get_key_prefix(operation.key),
-            key,
-            value,
+            key: key_offset..key_offset + operation.key.len(),
+            value: self.encoded.len() - operation.value.len()..self.encoded.len(),
             keyspace: operation.keyspace,
-            is_delete: operation.kind == OperationKind::Delete,
+            kind: operation.kind,
+            starts_input,
+            is_replaced: false,
             replaced_index,
         });
     }
@@ -136,7 +170,10 @@ impl Generation {
         let position = position.expect("every written key is indexed");
         let sorted_writes = &mut self.sorted_writes[write.keyspace as usize];
         match write.replaced_index {
-            Some(index) => sorted_writes[position] = index,
+            Some(index) => {
+                sorted_writes[position] = index;
+                self.writes[index as usize].is_replaced = false;
+            }
             None => _ = sorted_writes.remove(position),
         }
         self.writes.pop();
@@ -153,9 +190,13 @@ impl Generation {
     }
 
     fn get_row(&self, index: u32) -> (&[u8], Option<&[u8]>) {
-        let write = &self.writes[index as usize];
-        let value = (!write.is_delete).then(|| &self.encoded[write.value.clone()]);
-        (&self.encoded[write.key.clone()], value)
+        let Operation { kind, key, value, .. } = self.get_operation(&self.writes[index as usize]);
+        (key, (kind != OperationKind::Delete).then_some(value))
+    }
+
+    fn get_operation(&self, write: &Write) -> Operation<'_> {
+        let (key, value) = (&self.encoded[write.key.clone()], &self.encoded[write.value.clone()]);
+        Operation { kind: write.kind, keyspace: write.keyspace, key, value }
     }
 
     fn clear(&mut self) {

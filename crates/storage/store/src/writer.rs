@@ -87,7 +87,7 @@ impl Writer {
             }
             callback(result);
         });
-        let batch = self.overlay.get_uncommitted_batch().to_vec();
+        let batch = self.overlay.encode_uncommitted_batch();
         self.overlay.finish_commit(commit_number, self.applied_count.load(Ordering::Acquire));
         self.row_cache.update_capacity();
         Commit { batch, callback }
@@ -99,9 +99,9 @@ impl Writer {
         self.queue.is_congested() && self.applied_count.load(Ordering::Acquire) < self.commit_count
     }
 
-    /// Returns the encoded length of the writes since the last commit.
+    /// Returns the uncompressed length of the writes since the last commit.
     pub fn uncommitted_bytes(&self) -> usize {
-        self.overlay.get_uncommitted_batch().len()
+        self.overlay.count_uncommitted_bytes()
     }
 
     fn write_row(&mut self, kind: OperationKind, keyspace: Keyspace, key: &[u8], value: &[u8]) {

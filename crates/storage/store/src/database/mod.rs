@@ -21,6 +21,7 @@ pub(crate) use shared::Shared;
 pub use snapshot::{CheckpointBatches, Snapshot};
 use vireo_state::Keyspace;
 
+use crate::batch::expand_batch;
 use crate::engine::Engine;
 use crate::files::{create_directory, get_available_bytes};
 use crate::log::get_encoded_length;
@@ -117,6 +118,10 @@ impl Database {
     /// write buffer is full.
     pub fn apply(&self, index: u64, payload: &Bytes, metadata: Bytes) -> Result<(), StoreError> {
         let shared = &*self.shared;
+        let batch = expand_batch(payload).map_err(|error| {
+            let detail = format!("commit {index} cannot be decoded: {error}");
+            shared.fail(StoreError::from_damage(&shared.directory, detail))
+        })?;
         let mut progress = shared.progress.lock();
         // The margin lets commits continue while the checkpoint thread wakes up.
         while progress.active_bytes >= shared.budget.write_buffer_bytes / 4 * 5
@@ -128,13 +133,8 @@ impl Database {
         }
         shared.check_failure()?;
         let trusts_inserts = index > progress.manifest.max_written_index;
-        let result = shared.layers.load().active.apply_batch(payload, trusts_inserts);
         let was_due = shared.is_checkpoint_due(&progress);
-        let added_bytes = result.map_err(|error| {
-            let detail = format!("commit {index} cannot be decoded: {error}");
-            shared.record_failure(&mut progress, StoreError::from_damage(&shared.directory, detail))
-        })?;
-        progress.active_bytes += added_bytes;
+        progress.active_bytes += shared.layers.load().active.apply_batch(&batch, trusts_inserts);
         progress.active_log_bytes += get_encoded_length(payload.len());
         progress.applied = Position { index, metadata };
         progress.statistics.commit_count += u64::from(!payload.is_empty());

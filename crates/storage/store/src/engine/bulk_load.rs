@@ -14,7 +14,7 @@ use vireo_state::Keyspace;
 use super::Engine;
 use super::tree::UnlistedTables;
 use crate::StoreError;
-use crate::batch::{Operation, OperationKind, take_operation};
+use crate::batch::{Operation, OperationKind, append_expanded, take_operation};
 use crate::config::{MIB, MemoryBudget};
 
 type RunResult = Result<Vec<(Keyspace, UnlistedTables)>, StoreError>;
@@ -48,8 +48,7 @@ impl Engine {
         let mut remainder = run;
         while !remainder.is_empty() {
             let offset = (run.len() - remainder.len()) as u32;
-            let operation = take_operation(&mut remainder)
-                .map_err(|error| StoreError::InvalidSnapshot(error.to_string()))?;
+            let operation = take_operation(&mut remainder).expect("the run has been expanded");
             offsets[operation.keyspace as usize].push(offset);
         }
         // An offset takes a tenth of the memory of a decoded operation.
@@ -91,7 +90,8 @@ fn collect_run(
     while run.len() < run_bytes
         && let Some(batch) = batches.next()
     {
-        run.extend_from_slice(&batch?);
+        append_expanded(&mut run, &batch?)
+            .map_err(|error| StoreError::InvalidSnapshot(error.to_string()))?;
     }
     Ok((!run.is_empty()).then_some(run))
 }

@@ -49,16 +49,16 @@ impl Memtable {
         Self { shards: (0..SHARD_COUNT).map(|_| Shard::default()).collect() }
     }
 
-    /// Applies `batch`, and returns an estimate of the memory that this added.
+    /// Applies the expanded `batch`, and returns an estimate of the memory that this added.
     ///
     /// `trusts_inserts` must be false if the older layers may already contain the batch.
-    pub fn apply_batch(&self, batch: &Bytes, trusts_inserts: bool) -> postcard::Result<u64> {
+    pub fn apply_batch(&self, batch: &Bytes, trusts_inserts: bool) -> u64 {
         let mut byte_count = batch.len() as u64;
         // The shard index and end offset of each run of consecutive operations on one shard.
         let mut runs: Vec<(usize, usize)> = Vec::new();
         let mut remainder = &batch[..];
         while !remainder.is_empty() {
-            let operation = take_operation(&mut remainder)?;
+            let operation = take_operation(&mut remainder).expect("the batch has been expanded");
             byte_count += ROW_OVERHEAD_BYTES;
             let shard_index = get_shard_index(operation.key);
             runs.pop_if(|run| run.0 == shard_index);
@@ -69,7 +69,7 @@ impl Memtable {
             self.shards[shard_index].queue_batch(batch.slice(start..end), trusts_inserts);
             start = end;
         }
-        Ok(byte_count)
+        byte_count
     }
 
     /// Returns `None` if `key` is unchanged, and `Some(None)` if it is deleted.

@@ -7,7 +7,8 @@ use std::fs;
 
 use bytes::Bytes;
 use tempfile::TempDir;
-use vireo_state::{Keyspace, State};
+use vireo_state::prefixes::AccountTable;
+use vireo_state::{Key, Keyspace, State};
 use vireo_storage::{CommitQueue, Database, Log, Urgency};
 
 use crate::support::CONFIG;
@@ -23,6 +24,12 @@ fn golden_encodings_are_unchanged() {
     // The log record spans two sectors.
     writer.put(Keyspace::Timelines, b"long", vec![0x55; 500].into());
     writer.delete(Keyspace::Queues, b"delete");
+    // The rows of an account form a section.
+    writer.set_savepoint();
+    let key = Key::<()>::for_account([1, 0x80, 0, 0, 0, 0, 0, 2], AccountTable::Outbox);
+    let (key, value) = (key.join(&[0x66; 16]), [&[0; 16][..], b"id", &[0x66; 16], &[0x77; 100]]);
+    writer.insert(key.keyspace(), &key, value.concat().into());
+    writer.delete(key.keyspace(), &key.join(&[0x66; 17]));
     drop(writer.commit(Urgency::Immediate));
     let batch = queue.take_group().unwrap().payload().clone();
 

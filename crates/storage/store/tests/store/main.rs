@@ -5,6 +5,7 @@ mod damage;
 mod golden;
 mod log;
 mod model;
+mod record_sizes;
 mod recovery;
 mod snapshots;
 mod support;
