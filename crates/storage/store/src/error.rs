@@ -86,7 +86,13 @@ impl StoreError {
 /// Returns whether `error`, if a read has returned it, means that the stored data is lost.
 pub(crate) fn is_unreadable(error: &io::Error) -> bool {
     // File systems report their own failed checksums and checks as `EBADMSG` and `EUCLEAN`.
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+    let codes = [
+        Errno::IO,
+        Errno::BADMSG,
+        #[cfg(target_os = "linux")]
+        Errno::UCLEAN,
+    ];
+    Errno::from_io_error(error).is_some_and(|code| codes.contains(&code))
         || matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData)
 }
 
