@@ -95,7 +95,7 @@ const STANDALONE_MIRRORS: NodeFilter = |node| node.is_standalone_mirror;
 
 /// A name, the number of decimals, and the value in one run.
 type Figure = (&'static str, usize, fn(&Report) -> f64);
-const FIGURES: [Figure; 13] = [
+const FIGURES: [Figure; 15] = [
     ("messages/s", 0, |run| run.messages_per_second),
     ("delivery delay p50, ms", 1, |run| run.get_metric(Metric::DeliveryDelayMs).p50),
     ("delivery delay p99, ms", 1, |run| run.get_metric(Metric::DeliveryDelayMs).p99),
@@ -112,6 +112,12 @@ const FIGURES: [Figure; 13] = [
     ("relay 0: CPU-µs", 1, |run| 1e6 * compute_cost(run, CPU_METRIC, FIRST_RELAY, FIRST_RELAY)),
     ("relay 0: disk bytes", 0, |run| {
         compute_cost(run, WRITTEN_BYTES_METRIC, FIRST_RELAY, FIRST_RELAY)
+    }),
+    ("relay 0: log bytes", 0, |run| {
+        compute_cost(run, "vireo_commit_bytes_total", FIRST_RELAY, FIRST_RELAY)
+    }),
+    ("relay 0: bytes of parts", 0, |run| {
+        compute_cost(run, "vireo_mirror_checkpoint_bytes_total", FIRST_RELAY, FIRST_RELAY)
     }),
     ("standalone mirrors: CPU-µs", 1, |run| {
         1e6 * compute_cost(run, CPU_METRIC, STANDALONE_MIRRORS, FIRST_RELAY)

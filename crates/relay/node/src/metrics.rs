@@ -8,7 +8,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use vireo_core::{LinkState, Rule, Statistics};
-use vireo_metrics::{Registry, create_registry, register_gauge_fn};
+use vireo_metrics::{Registry, create_registry, register_counter_fn, register_gauge_fn};
+use vireo_storage::Statistics as StoreStatistics;
 
 use crate::redirects::RedirectCounts;
 use crate::{Leader, Relay};
@@ -131,6 +132,14 @@ impl Relay {
             let peers = relay.get_leader().into_iter().flat_map(|leader| leader.list_peers());
             peers.filter(|peer| peer.state == LinkState::Unreachable).count() as f64
         });
+        let mut register_counter = |name, help, get_value: fn(StoreStatistics) -> u64| {
+            let relay = self.clone();
+            register_counter_fn(&mut registry, name, help, move || {
+                get_value(relay.replica.database().collect_statistics()) as f64
+            });
+        };
+        register_counter("commit_groups", "Records of the log", |store| store.commit_count);
+        register_counter("commit_bytes", "Size of the log's records", |store| store.commit_bytes);
         self.sessions.register_metrics(&mut registry);
         registry
     }
