@@ -5,18 +5,21 @@ use vireo_protocol::{Cursor, ErrorCode, RelayId};
 
 use crate::account::discover_destination;
 use crate::crypto::opener::Recipient;
+use crate::inbox::deferred::find_last_placeholder;
 use crate::inbox::positions::{Item, check_positions, verify_signatures};
 use crate::inbox::reader::EntryReader;
 use crate::profile::history::{insert_entry, load_last_position, store_cursor};
 use crate::session::Push;
-use crate::{Client, Entry, Result};
+use crate::settings::StoredSettings;
+use crate::{Client, Entry, Error, Result};
 
 impl Client {
-    /// Adds the entries that the former home at `relay_url` holds, and that this device had not read
-    /// before a recovery, to the history at their old cursors. Returns their number.
+    /// Adds to the history the entries that the former home at `relay_url` holds, and that this device
+    /// had not read before a recovery. Returns their number.
     ///
-    /// A [`Timeline`](crate::Timeline) that has passed those cursors does not yield them. Ratchets
-    /// keep the keys of 40 skipped messages of a session, so earlier ones may be unreadable.
+    /// If the history already continues after the recovery, their old cursors get `Control` entries,
+    /// and each message or failure follows at a new position. Ratchets keep the keys of 40 skipped
+    /// messages of a session, so earlier ones may be unreadable.
     pub async fn fetch_archive(&self, relay_url: &str) -> Result<usize> {
         let relay = discover_destination(&self.context.federation, relay_url, &drop).await?;
         let mut entry_count = 0;
@@ -26,7 +29,24 @@ impl Client {
                 result => entry_count += result?,
             }
         }
-        Ok(entry_count)
+        tokio::select! {
+            biased;
+            result = self.wait_for_placeholders() => result.map(|()| entry_count),
+            _ = self.context.session.wait_for_login_refusal() => Ok(entry_count),
+        }
+    }
+
+    /// Waits until the home's timeline has a position for each deferred entry.
+    async fn wait_for_placeholders(&self) -> Result<()> {
+        let Some(id) = self.context.profile.read(find_last_placeholder).await? else {
+            return Ok(());
+        };
+        match self.wait_for_row(id).await {
+            Ok(saved) => self.wait_for_outcome(saved.key).await.map(drop),
+            // The outbox repeats the notice under another key.
+            Err(Error::Refused(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     async fn fetch_archived_incarnation(&self, relay: RelayId, incarnation: u64) -> Result<usize> {
@@ -40,11 +60,8 @@ impl Client {
             let read_page = || {
                 context.federation.read_archive(relay, context.account, &context.device_key, cursor)
             };
-            let page = context
-                .federation
-                .options()
-                .retry_request(read_page, crate::Error::is_retryable)
-                .await?;
+            let page =
+                context.federation.options().retry_request(read_page, Error::is_retryable).await?;
             if page.entries.is_empty() {
                 return Ok(entry_count);
             }
@@ -61,7 +78,8 @@ impl Client {
 
 fn store_items(database: &Connection, recipient: Recipient, items: Vec<Item>) -> Result<usize> {
     let mut reader = EntryReader::new(database, recipient)?;
-    reader.ignore_flow_order();
+    // A closed account's timeline gets no further position.
+    reader.start_archive(!StoredSettings::load_or_default(database)?.settings.closed);
     let mut entry_count = 0;
     for item in verify_signatures(recipient.federation, items) {
         if let Item::Entry(entry, signature) = item

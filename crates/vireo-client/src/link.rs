@@ -22,8 +22,10 @@ use crate::crypto::sealer::{Sealer, Sender};
 use crate::devices::add_device;
 use crate::entry::START_CURSOR;
 use crate::profile::device_lists::{load_own_device_list, store_device_list};
-use crate::profile::outbox::{RowId, insert_draft, load_result};
+use crate::profile::outbox::{RowId, insert_draft};
 use crate::profile::properties::{Identity, Location, Property};
+use crate::repair::Repairs;
+use crate::repair::inherited::InheritedRepairs;
 use crate::session::{DeviceConfig, DeviceSession, Federation, Push};
 use crate::{
     Client, ClientOptions, DeviceId, Draft, Error, MAX_CONTENT_BYTES, MessageStatus,
@@ -116,15 +118,7 @@ impl Client {
             store_device_list(database, &devices)?;
             seal_inherited_state(database, &sender, &code, account_seed)
         });
-        let id = last_row_id.await?;
-        // An empty request makes the outbox load the sealed rows.
-        self.enqueue(Vec::new()).await?;
-        loop {
-            match context.profile.read(move |database| load_result(database, id)).await? {
-                Some(result) => return result,
-                None => tokio::time::sleep(RESULT_POLL_INTERVAL).await,
-            }
-        }
+        self.wait_for_row(last_row_id.await?).await
     }
 }
 
@@ -137,6 +131,7 @@ impl LinkRequest {
     /// Waits until the code has been approved, and returns the new device's client.
     pub async fn wait_for_approval(mut self) -> Result<Client> {
         let parts = self.receive_parts().await?;
+        let now = self.session.wait_for_relay_time().await?;
         let mut identity = self.profile.identity.clone();
         let recipient = Recipient {
             federation: self.federation.id(),
@@ -151,7 +146,7 @@ impl LinkRequest {
         let stored_location = location.clone();
         // The parts can be decrypted once, so the same transaction completes the profile.
         let open = self.profile.profile.write(move |database| {
-            identity.account_seed = open_inherited_state(database, recipient, &parts)?;
+            identity.account_seed = open_inherited_state(database, recipient, &parts, now)?;
             identity.store(database)?;
             stored_location.store(database)?;
             Ok((load_own_device_list(database, identity.account)?, identity))
@@ -191,7 +186,10 @@ pub(crate) fn seal_inherited_state(
     code: &LinkCode,
     account_seed: Option<[u8; 32]>,
 ) -> Result<RowId> {
-    let state = encode(&InheritedState::load(database, account_seed, sender.now)?);
+    let state = encode(&(
+        InheritedState::load(database, account_seed, sender.now)?,
+        InheritedRepairs::load(database)?,
+    ));
     let device = code.device.id;
     let mut sealer = Sealer::new(database, sender)?;
     // A repeated approval goes on in the first one's session, because the prekey is used once.
@@ -215,6 +213,7 @@ pub(crate) fn open_inherited_state(
     database: &Connection,
     recipient: Recipient,
     parts: &[Message],
+    now: Timestamp,
 ) -> Result<Option<[u8; 32]>> {
     let create_error = |cause: String| {
         Error::InvalidArgument(format!("the approval is unreadable; link a new profile: {cause}"))
@@ -229,9 +228,13 @@ pub(crate) fn open_inherited_state(
         }
     }
     opener.store_changes()?;
-    let state: InheritedState = decode(&bytes).map_err(|error| create_error(error.to_string()))?;
+    // An approving device of an earlier release sends only its keys.
+    let (state, repairs): (InheritedState, InheritedRepairs) = decode(&bytes)
+        .or_else(|_| decode(&bytes).map(|state| (state, InheritedRepairs::default())))
+        .map_err(|error| create_error(error.to_string()))?;
     let account_seed = state.account_seed;
     state.store(database)?;
+    repairs.store(Repairs { database, own: recipient, now })?;
     Ok(account_seed)
 }
 
@@ -289,5 +292,4 @@ impl FromStr for LinkCode {
 
 const CODE_PREFIX: Hrp = Hrp::parse_unchecked("link");
 const CODE_LIFETIME: Duration = Duration::from_secs(600);
-const RESULT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_QUEUED_ENTRIES: usize = 64;

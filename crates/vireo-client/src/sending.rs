@@ -1,10 +1,13 @@
 //! The calls that send messages.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tokio::sync::oneshot;
 use vireo_protocol::{AccountId, ApiError};
 
 use crate::outbox::EnqueueRequest;
+use crate::profile::outbox::{RowId, load_result};
 use crate::{Client, Error, Result, Saved};
 
 /// Maximum length of a message. It leaves 12 KiB of an envelope for the keys of 32 devices.
@@ -98,4 +101,16 @@ impl Client {
         let ids = commit.await.map_err(|_| Error::Closed)??.into_iter();
         Ok(ids.zip(results).map(|(outbox_id, result)| Outgoing { outbox_id, result }).collect())
     }
+
+    /// Waits for the result of a row that the library has written to the outbox.
+    pub(crate) async fn wait_for_row(&self, id: RowId) -> Result<Saved> {
+        self.context.outbox_wakeup.notify_one();
+        loop {
+            match self.context.profile.read(move |database| load_result(database, id)).await? {
+                Some(result) => return result,
+                None => tokio::time::sleep(RESULT_POLL_INTERVAL).await,
+            }
+        }
+    }
 }
+const RESULT_POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -1,7 +1,11 @@
 //! A delivered message that is lost with the recipient's home or device is sent again or reported.
 
-use vireo_client::{Client, Cursor, Draft, EntryKind, MessageKey, MessageStatus, RepairFailure};
+use vireo_client::{
+    Client, Cursor, Draft, EntryKind, MessageKey, MessageStatus, RepairFailure, SentStatus,
+};
 
+use super::devices::link_device;
+use super::receipts::list_statuses;
 use super::repair::{
     list_unreadable_keys, send_unreadable_text, start_conversation, wait_for_repair_failure,
     wait_for_texts,
@@ -161,4 +165,62 @@ async fn unreadable_message_stays_unread_until_its_request_is_saved() {
 
     let import = Client::import_key(federation.get_profile_path("laptop"), &export, "secret");
     wait_for_texts(&apply_timeout(import).await.unwrap(), &["lost"]).await;
+}
+
+#[tokio::test]
+async fn device_with_the_sent_copy_reports_the_loss_if_the_sender_is_restored_or_revoked() {
+    for is_restored in [true, false] {
+        let federation = TestFederation::start(2).await;
+        let (alice, bob) =
+            tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
+        let laptop = link_device(&federation, &alice, "laptop", true).await;
+        let _timeline = laptop.stream_timeline(None);
+        federation.back_up_profile("alice", "alice backup");
+        let key = deliver_text(&alice, &bob, "lost").await;
+        wait_until(async || list_statuses(&laptop, &bob).await == [SentStatus::Delivered]).await;
+        let device = alice.device();
+        drop(alice);
+        let _timeline = federation.open_client("alice backup").await.stream_timeline(None);
+        if !is_restored {
+            laptop.revoke_device(device).await.unwrap();
+        }
+
+        apply_timeout(bob.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+        let _timeline = bob.stream_timeline(None);
+        send_text(&bob, laptop.account(), "recovered").await;
+        assert_eq!(wait_for_repair_failure(&laptop).await, (key, RepairFailure::Unconfirmed));
+    }
+}
+
+#[tokio::test]
+async fn linked_device_confirms_what_its_revoked_approver_has_shown() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
+    deliver_text(&alice, &bob, "read").await;
+    assert_eq!(read_texts(&bob).await, ["read"]);
+    let phone = link_device(&federation, &bob, "phone", true).await;
+    phone.revoke_device(bob.device()).await.unwrap();
+    apply_timeout(phone.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+    wait_for_offer(&alice, &phone).await;
+
+    // The first message follows the answer, and the second one any report that the answer causes.
+    deliver_text(&phone, &alice, "answered").await;
+    wait_for_texts(&alice, &["answered"]).await;
+    deliver_text(&alice, &alice, "note").await;
+    assert_no_failure(&alice).await;
+}
+
+#[tokio::test]
+async fn linked_device_continues_the_repair_of_its_revoked_approver() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let bob = send_unreadable_text(&federation, &alice, bob).await;
+    alice.close().await.unwrap();
+    assert_eq!(list_unreadable_keys(&bob).await.len(), 1);
+    let phone = link_device(&federation, &bob, "phone", true).await;
+    phone.revoke_device(bob.device()).await.unwrap();
+
+    let _timeline = federation.open_client("alice").await.stream_timeline(None);
+    wait_for_texts(&phone, &["lost"]).await;
 }

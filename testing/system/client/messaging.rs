@@ -179,7 +179,8 @@ async fn conversations_resume_after_recovery_from_an_unreachable_home() {
     for expected_count in [1, 0] {
         assert_eq!(bob.fetch_archive(&federation.get_relay(1).url).await, Ok(expected_count));
     }
-    assert_eq!(read_texts(&bob).await, ["before", "unread", "after"]);
+    // A reader whose cursor has passed "after" still gets the message.
+    assert_eq!(read_texts(&bob).await, ["before", "after", "unread"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -219,6 +219,11 @@ pub(crate) enum Notice {
     Replayed { device: DeviceId, ids: Vec<MessageId> },
     /// From a device to its own account: the timeline entry for its resends.
     Resent { recipient: AccountId, device: DeviceId, keys: Vec<MessageKey> },
+    /// From a device to itself: the position for an entry that it has read from an archive.
+    Placeholder { id: [u8; 16] },
+    /// From a device to its own account: it lacks these messages, which a device of `recipient`
+    /// lacks too. With `is_requested`, it has refused that device's request.
+    NotStored { recipient: AccountId, ids: Vec<MessageId>, is_requested: bool },
 }
 
 impl Notice {

@@ -42,7 +42,10 @@ impl TestDevice {
         let code = LinkCode::create(&linked.database, &linked.identity, Timestamp(0)).unwrap();
         seal_inherited_state(&self.database, &self.to_sender(), &code, None).unwrap();
         let parts = self.take_sealed_messages();
-        assert_eq!(open_inherited_state(&linked.database, linked.to_recipient(), &parts), Ok(None));
+        assert_eq!(
+            open_inherited_state(&linked.database, linked.to_recipient(), &parts, Timestamp::now()),
+            Ok(None)
+        );
         linked
     }
 }

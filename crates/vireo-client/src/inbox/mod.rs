@@ -1,5 +1,6 @@
 //! The task that checks, decrypts and stores the entries that the home pushes.
 
+pub(crate) mod deferred;
 mod flows;
 pub(crate) mod positions;
 pub(crate) mod reader;
@@ -17,6 +18,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::{Cursor, TimelineEntry, Timestamp};
 
+use self::deferred::repeat_placeholders;
 use self::positions::{Item, check_positions, verify_signatures};
 use self::reader::EntryReader;
 use crate::client::Context;
@@ -149,6 +151,7 @@ fn store_items(
     reader.store_changes()?;
     if has_gap {
         Repairs { database, own: recipient, now }.handle_timeline_gap()?;
+        repeat_placeholders(database, recipient.account)?;
     }
     if stored != load_cursor(database)? {
         store_cursor(database, stored)?;

@@ -7,9 +7,12 @@ use rusqlite::Connection;
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{Cursor, Event, InvalidSignature, Message, MessageKey, Timestamp, decode};
 
+use super::deferred::{defer_entry, take_deferred_entry};
 use super::flows::IncomingFlows;
 use crate::crypto::opener::{OpenError, Opener, Recipient, create_unreadable_error};
-use crate::crypto::payload::{Header, MessageId, Notice, Payload, Purpose, get_key_suffix};
+use crate::crypto::payload::{
+    Header, MessageId, Notice, Original, Payload, Purpose, get_key_suffix,
+};
 use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
 use crate::devices::compute_incarnation;
@@ -34,6 +37,9 @@ pub(crate) struct EntryReader<'a> {
     scanned: Cursor,
     /// Whether that scan has passed the current entry.
     is_scanned: bool,
+    /// Whether the history continues after the current entry, so that readers may have passed it.
+    is_deferring: bool,
+    may_defer: bool,
     /// This device's position at its home. Only a restored profile lacks entries up to it.
     acknowledged: Option<Cursor>,
     /// The messages up to that position that do not decrypt.
@@ -53,6 +59,8 @@ impl<'a> EntryReader<'a> {
             cursor: load_cursor(database)?,
             scanned: load_scanned_cursor(database)?,
             is_scanned: false,
+            is_deferring: false,
+            may_defer: false,
             acknowledged: None,
             replayed_ids: HashMap::new(),
             read_count: 0,
@@ -60,7 +68,8 @@ impl<'a> EntryReader<'a> {
     }
 
     /// Accepts messages that later ones have overtaken. A ratchet still decrypts each only once.
-    pub fn ignore_flow_order(&mut self) {
+    pub fn start_archive(&mut self, may_defer: bool) {
+        self.may_defer = may_defer;
         self.flows = None;
     }
 
@@ -70,6 +79,7 @@ impl<'a> EntryReader<'a> {
 
     /// Advances to the entry at `cursor`, which is handled at `now` on the home's clock.
     pub fn advance_to(&mut self, cursor: Cursor, now: Timestamp) {
+        self.is_deferring = self.may_defer && cursor < self.cursor;
         self.cursor = self.cursor.max(cursor);
         self.is_scanned = has_reached(self.scanned, cursor);
         self.now = self.now.max(now);
@@ -81,6 +91,26 @@ impl<'a> EntryReader<'a> {
     }
 
     pub fn open_event(
+        &mut self,
+        event: Event,
+        signature: Result<(), InvalidSignature>,
+    ) -> Result<EntryKind> {
+        let kind = self.convert_event(event, signature)?;
+        let is_for_readers = !matches!(
+            kind,
+            EntryKind::Control
+                | EntryKind::Reset
+                | EntryKind::Unreadable { .. }
+                | EntryKind::DeviceLinked { .. }
+                | EntryKind::DevicesChanged { .. }
+        );
+        if !(self.is_deferring && is_for_readers) {
+            return Ok(kind);
+        }
+        defer_entry(self.database, self.recipient.account, None, &kind).map(|()| EntryKind::Control)
+    }
+
+    fn convert_event(
         &mut self,
         event: Event,
         signature: Result<(), InvalidSignature>,
@@ -131,6 +161,7 @@ impl<'a> EntryReader<'a> {
         }
         order?;
         match payload.purpose {
+            Purpose::DeviceLink { part_index: 1.., .. } => Ok(EntryKind::Control),
             Purpose::DeviceLink { device, .. } => {
                 apply_changes(self.database, peer.account, vec![device], Vec::new())?;
                 Ok(EntryKind::DeviceLinked { device })
@@ -230,7 +261,12 @@ impl<'a> EntryReader<'a> {
         content: Result<Bytes, OpenError>,
     ) -> Result<EntryKind, OpenError> {
         let (reason, header) = match (content, payload.decode_header()) {
-            (Ok(content), header) => return Ok(self.accept_content(peer, key, header, content)?),
+            (Ok(content), header) => {
+                let Peer { account: sender, device } = peer;
+                let key = header.map_or(key, |header| header.to_original(key).key);
+                let kind = EntryKind::Message { sender, device, key, content };
+                return Ok(self.accept_entry(header.map(|header| header.id), kind)?);
+            }
             (Err(OpenError::Unreadable(reason)), Some(header)) => (reason, header),
             (Err(error), _) => return Err(error),
         };
@@ -247,24 +283,23 @@ impl<'a> EntryReader<'a> {
         }
     }
 
-    /// Returns the entry for decrypted content, which is shown once however often it arrives.
-    fn accept_content(
-        &self,
-        Peer { account: sender, device }: Peer,
-        key: MessageKey,
-        header: Option<Header>,
-        content: Bytes,
-    ) -> Result<EntryKind> {
-        let key = match header {
-            Some(header) => self.to_repairs().accept_content(sender, header.to_original(key))?,
-            None => Some(key),
+    /// Returns the entry for `kind`. A message with an `id` is shown once, however often it arrives.
+    fn accept_entry(&self, id: Option<MessageId>, mut kind: EntryKind) -> Result<EntryKind> {
+        let (Some(id), EntryKind::Message { sender, key, .. }) = (id, &mut kind) else {
+            return Ok(kind);
         };
-        Ok(key.map_or(EntryKind::Control, |key| EntryKind::Message {
-            sender,
-            device,
-            key,
-            content,
-        }))
+        let repairs = self.to_repairs();
+        if self.is_deferring {
+            if !repairs.is_shown(*sender, id)? {
+                defer_entry(self.database, self.recipient.account, Some(id), &kind)?;
+            }
+        } else if let Some(shown_key) =
+            repairs.accept_content(*sender, Original { id, key: *key })?
+        {
+            *key = shown_key;
+            return Ok(kind);
+        }
+        Ok(EntryKind::Control)
     }
 
     /// Returns whether the history has no entry for this message yet.
@@ -292,7 +327,15 @@ impl<'a> EntryReader<'a> {
         if !self.is_scanned {
             self.answer_notice(peer, &notice)?;
         }
-        Ok(self.to_repairs().handle_notice(peer, notice)?)
+        match notice {
+            Notice::Placeholder { id } if peer.account == self.recipient.account => {
+                let Some((id, kind)) = take_deferred_entry(self.database, id)? else {
+                    return Ok(EntryKind::Control);
+                };
+                Ok(self.accept_entry(id, kind)?)
+            }
+            _ => Ok(self.to_repairs().handle_notice(peer, notice)?),
+        }
     }
 
     /// Does the work of a notice for which [`Notice::is_handled_by_scan`] holds.
@@ -312,7 +355,7 @@ impl<'a> EntryReader<'a> {
                 repairs.repeat_copies(peer.device, key)
             }
             Notice::OfferAnswer { ref shown, ref missing } => {
-                repairs.handle_offer_answer(peer.account, shown, missing)
+                repairs.handle_offer_answer(peer, shown, missing)
             }
             _ => Ok(()),
         }
@@ -333,11 +376,12 @@ impl<'a> EntryReader<'a> {
                     && find_job(self.database, key)?.is_none()
             }
             Ok(content) => {
-                for record in
-                    decode::<Vec<SentRecord>>(&content).map_err(create_unreadable_error)?
-                {
-                    store_copied_record(self.database, &record, device, self.cursor)?;
+                let records: Vec<SentRecord> = decode(&content).map_err(create_unreadable_error)?;
+                for record in &records {
+                    store_copied_record(self.database, record, device, self.cursor)?;
                 }
+                let incarnation = compute_incarnation(payload.sender_devices.version);
+                self.to_repairs().track_copies(records, incarnation)?;
                 false
             }
             Err(_) => {

@@ -48,3 +48,22 @@ CREATE TABLE resends (
     PRIMARY KEY (message_id, requester)
 ) WITHOUT ROWID;
 CREATE INDEX resends_due ON resends (requester, original_key) WHERE is_due;
+
+-- Entries from an archive that wait for a position after the history's cursor.
+CREATE TABLE deferred_entries (
+    id INTEGER PRIMARY KEY,
+    notice_id BLOB NOT NULL UNIQUE,
+    -- Set for a message with a header.
+    message_id BLOB,
+    kind BLOB NOT NULL
+);
+
+-- Whether the device that sent a copied message has reported that it no longer has it.
+ALTER TABLE sent ADD COLUMN is_orphaned INTEGER NOT NULL DEFAULT 0;
+-- The devices that have answered that they lack the message.
+ALTER TABLE offers ADD COLUMN missing_devices BLOB NOT NULL DEFAULT x'';
+-- When this device last learned of a recovery of the account.
+ALTER TABLE recipients ADD COLUMN recovered_at INTEGER NOT NULL DEFAULT 0;
+INSERT OR IGNORE INTO recipients (account, incarnation, sent_at, checked_at, next_check_at)
+SELECT DISTINCT recipient, 1, time, time, 0
+FROM sent, (SELECT coalesce(max(used_at), 0) AS time FROM olm_sessions) WHERE device IS NOT NULL;

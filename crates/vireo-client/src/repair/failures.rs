@@ -23,6 +23,13 @@ impl Repairs<'_> {
             Notice::RepairRequest { device, original, .. } if device == self.own.device => {
                 self.report_refusal(sender.account, original)
             }
+            // The requester and the sending device now report any failure.
+            Notice::RepairRequest { original, .. } => {
+                self.delete_offer(sender.account, original.id).map(|()| EntryKind::Control)
+            }
+            Notice::NotStored { recipient, ids, is_requested } if is_own_account => {
+                self.mark_orphaned_copies(sender.device, recipient, &ids, is_requested)
+            }
             Notice::Offer { devices, originals } => {
                 self.answer_offer(sender, &devices, &originals).map(|()| EntryKind::Control)
             }
@@ -45,6 +52,7 @@ impl Repairs<'_> {
                 self.report_failure(recipient, key, outbox_id, status)
             }
             Notice::DevicesChanged { added, removed } if is_own_account => {
+                self.review_missing_offers()?;
                 apply_changes(self.database, self.own.account, added, removed)
             }
             Notice::Replayed { device, ids } if device == self.own.device => {
@@ -151,7 +159,7 @@ impl Repairs<'_> {
     }
 
     /// Returns the entry for a failed message, once.
-    fn report_failure(
+    pub(super) fn report_failure(
         self,
         recipient: AccountId,
         key: MessageKey,

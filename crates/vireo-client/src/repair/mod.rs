@@ -4,7 +4,9 @@
 //! handled in the transaction that stores its history entry. `docs/encryption.md` has the rules.
 
 mod acknowledgement;
+mod copied_messages;
 pub(crate) mod failures;
+pub(crate) mod inherited;
 mod offers;
 mod quota;
 pub(crate) mod read_ranges;

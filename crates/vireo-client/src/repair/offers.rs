@@ -2,6 +2,7 @@
 //!
 //! An offered message is confirmed as shown, requested, or reported as unconfirmed.
 
+use vireo_protocol::limits::MAX_ACTIVE_DEVICES;
 use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
 use super::Repairs;
@@ -9,15 +10,18 @@ use super::responder::queue_failure_report;
 use crate::crypto::payload::{MessageId, Notice, Original};
 use crate::crypto::ratchets::Peer;
 use crate::profile::addressees::Addressees;
+use crate::profile::device_lists::{load_active_devices, load_own_device_list};
 use crate::profile::outbox::queue_notice;
 use crate::profile::sql::{Encoded, Statements};
 use crate::{RepairFailure, Result};
 
-/// A message of this device that has not failed and that no device has confirmed.
+/// A message that has not failed and that no device has confirmed.
 struct Unconfirmed {
     original: Original,
     /// The active devices that may request it.
     devices: Vec<DeviceId>,
+    /// The sending device, unless it is this one.
+    source: Option<DeviceId>,
 }
 
 /// The sender's side.
@@ -39,7 +43,7 @@ impl Repairs<'_> {
 
     pub fn handle_offer_answer(
         self,
-        recipient: AccountId,
+        Peer { account: recipient, device }: Peer,
         shown: &[MessageId],
         missing: &[MessageId],
     ) -> Result<()> {
@@ -50,11 +54,18 @@ impl Repairs<'_> {
         }
         let mut unoffered = Vec::new();
         for &id in missing {
-            let sql = "UPDATE offers SET is_missing = 1 WHERE recipient = ? AND message_id = ?";
-            if self.database.execute_cached(sql, (recipient.0, id.0))? == 0 {
-                unoffered.push(id);
+            let sql = "UPDATE offers SET is_missing = 1, missing_devices = iif(
+                           instr(missing_devices, ?3) OR length(missing_devices) >= ?4,
+                           missing_devices, unhex(hex(missing_devices) || hex(?3)))
+                       WHERE recipient = ?1 AND message_id = ?2";
+            let parameters =
+                (recipient.0, id.0, device.0, MAX_ACTIVE_DEVICES * size_of::<DeviceId>());
+            if self.database.execute_cached(sql, parameters)? == 0 {
+                let sql = "SELECT message_id FROM sent WHERE message_id = ? AND device IS NULL";
+                unoffered.extend(self.query_ids(sql, [id.0])?);
             }
         }
+        self.report_unstored_messages(recipient, missing, false)?;
         if !unoffered.is_empty() && self.has_quota(recipient)? {
             self.offer_messages(recipient, &unoffered)?;
         }
@@ -65,11 +76,36 @@ impl Repairs<'_> {
     pub(super) fn fail_missing_offers(self, recipient: AccountId) -> Result<()> {
         let sql = "SELECT message_id FROM offers WHERE recipient = ? AND is_missing";
         for message in self.load_unconfirmed(recipient, &self.query_ids(sql, [recipient.0])?)? {
-            if message.devices.is_empty() {
+            let is_lost = match message.source {
+                None => message.devices.is_empty(),
+                Some(source) => self.is_copy_lost(recipient, message.original.id, source)?,
+            };
+            if is_lost {
                 self.fail_offer(recipient, message.original)?;
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::fail_missing_offers`] for all recipients, because a sending device may be gone.
+    pub(super) fn review_missing_offers(self) -> Result<()> {
+        self.list_offer_recipients()?
+            .into_iter()
+            .try_for_each(|account| self.fail_missing_offers(account))
+    }
+
+    /// Returns whether neither `source` nor any active device of `recipient` has the message `id`.
+    fn is_copy_lost(self, recipient: AccountId, id: MessageId, source: DeviceId) -> Result<bool> {
+        let sql = "SELECT is_orphaned, missing_devices FROM offers CROSS JOIN sent
+                   USING (recipient, message_id) WHERE recipient = ? AND message_id = ?";
+        let (is_orphaned, missing): (bool, Vec<u8>) =
+            self.database.query_rows(sql, (recipient.0, id.0))?.pop().unwrap_or_default();
+        if !is_orphaned && load_own_device_list(self.database, self.own.account)?.is_active(source)
+        {
+            return Ok(false);
+        }
+        let devices = load_active_devices(self.database, recipient)?.unwrap_or_default();
+        Ok(devices.iter().all(|device| missing.as_chunks().0.contains(&device.id.0)))
     }
 
     /// Reports the messages that were offered before `stale_before`.
@@ -90,7 +126,7 @@ impl Repairs<'_> {
         self.database.execute_cached(sql, (recipient.0, id.0)).map(drop)
     }
 
-    fn offer_messages(self, recipient: AccountId, ids: &[MessageId]) -> Result<()> {
+    pub(super) fn offer_messages(self, recipient: AccountId, ids: &[MessageId]) -> Result<()> {
         let messages = self.load_unconfirmed(recipient, ids)?;
         let groups = messages.chunk_by(|first, second| first.devices == second.devices);
         for group in groups.flat_map(|group| group.chunks(MAX_OFFER_MESSAGES)) {
@@ -122,16 +158,20 @@ impl Repairs<'_> {
         let mut messages = Vec::new();
         for &id in ids {
             // The statuses are pending, delivered and unknown, which includes an outcome fetched too late.
-            let rows = self.database.query_rows::<(_, _, Encoded<Vec<DeviceId>>)>(
-                "SELECT key, coalesce(addressee_key, key), resent_to FROM sent
+            let rows = self.database.query_rows::<(_, _, Encoded<Vec<DeviceId>>, Option<_>)>(
+                "SELECT key, coalesce(addressee_key, key), resent_to, device FROM sent
                  WHERE message_id = ? AND recipient = ?
-                 AND device IS NULL AND NOT is_confirmed AND NOT is_reported AND status IN (x'00', x'01', x'03')",
+                 AND NOT is_confirmed AND NOT is_reported AND status IN (x'00', x'01', x'03')",
                 (id.0, recipient.0),
             )?;
             messages.extend(rows.into_iter().map(
-                |(Encoded(key), Encoded(addressee_key), Encoded(resent_to))| Unconfirmed {
+                |(Encoded(key), Encoded(addressee_key), Encoded(resent_to), source)| Unconfirmed {
                     original: Original { id, key },
-                    devices: addressees.list_devices(addressee_key, &resent_to),
+                    devices: match source {
+                        None => addressees.list_devices(addressee_key, &resent_to),
+                        Some(_) => Vec::new(),
+                    },
+                    source: source.map(DeviceId),
                 },
             ));
         }

@@ -29,7 +29,7 @@ pub(crate) fn record_recipient(
     now: Timestamp,
 ) -> Result<()> {
     database.execute_cached(
-        "INSERT INTO recipients VALUES (?1, ?2, 0, ?3, ?3, ?4) ON CONFLICT DO UPDATE
+        "INSERT INTO recipients VALUES (?1, ?2, 0, ?3, ?3, ?4, 0) ON CONFLICT DO UPDATE
          SET sent_at = ?3, checked_at = iif(has_changed, checked_at, ?3), next_check_at = ?4",
         (account.0, load_incarnation(database, account)?, now.0, (now + MIN_CHECK_INTERVAL).0),
     )?;
@@ -37,6 +37,18 @@ pub(crate) fn record_recipient(
 }
 
 impl Repairs<'_> {
+    /// Schedules a daily check of `account`, to which another device has sent a message. Returns when
+    /// this device last learned of its recovery.
+    pub(super) fn record_copy_recipient(self, account: AccountId) -> Result<Timestamp> {
+        // The incarnation that got the message is unknown, so any recovery causes an offer.
+        let mut rows = self.database.query_rows(
+            "INSERT INTO recipients VALUES (?1, 1, 1, ?2, ?2, ?3, 0)
+             ON CONFLICT DO UPDATE SET sent_at = ?2 RETURNING recovered_at",
+            (account.0, self.now.0, (self.now + MAX_CHECK_INTERVAL).0),
+        )?;
+        Ok(Timestamp(rows.pop().map_or(0, |(time,)| time)))
+    }
+
     /// Acts on the recipients whose device list has changed.
     pub fn review_changed_recipients(self) -> Result<()> {
         let sql = "SELECT account, incarnation, checked_at FROM recipients
@@ -47,6 +59,8 @@ impl Repairs<'_> {
             let incarnation = load_incarnation(self.database, account)?;
             if incarnation > last_incarnation {
                 self.offer_messages_since(account, Timestamp(checked_at) - MAX_RESEND_AGE)?;
+                let sql = "UPDATE recipients SET recovered_at = ? WHERE account = ?";
+                self.database.execute_cached(sql, (self.now.0, account.0))?;
                 repeat_notices(self.database, Some(account))?;
                 repeat_receipts(self.database, Some(account), self.now)?;
             }
@@ -119,6 +133,7 @@ impl Context {
             let repairs = Repairs { database, own, now };
             // An unread entry may be the answer.
             if load_scan_start(database)? >= end {
+                repairs.review_missing_offers()?;
                 repairs.fail_stale_offers(stale_before)?;
             }
             repairs.queue_overdue_receipts()?;

@@ -14,10 +14,10 @@ use crate::settings::StoredSettings;
 use crate::{EntryKind, RepairFailure, Result};
 
 #[derive(Serialize, Deserialize)]
-struct PendingRepair {
-    sender: Peer,
-    original: Original,
-    token: Option<RepairToken>,
+pub(super) struct PendingRepair {
+    pub sender: Peer,
+    pub original: Original,
+    pub token: Option<RepairToken>,
     attempt_count: u32,
     requested_at: Timestamp,
     /// The version of the sender's device list at the last request. A recovery, which may lose the

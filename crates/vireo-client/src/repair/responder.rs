@@ -33,6 +33,7 @@ impl Repairs<'_> {
             Err(_) if !self.has_quota(requester.account)? => return Ok(()),
             Err(reason) => {
                 self.queue_refusal(requester, original.id, reason)?;
+                self.report_unstored_messages(requester.account, &[original.id], true)?;
                 if let Some(key) = key.filter(|_| reason != RepairFailure::AlreadyRead) {
                     update_status(self.database, self.own, key, SentStatus::Unreadable(reason))?;
                 }

@@ -275,7 +275,7 @@ fn stale_offer_fails_unless_the_message_is_confirmed_or_requested() {
     let (recipient, repairs) = (fixture.addressee.account, fixture.to_repairs(Duration::ZERO));
     let [confirmed, requested, missing] = [(); 3].map(|()| fixture.store_message(1));
     repairs.offer_messages_since(recipient, START_TIME).unwrap();
-    repairs.handle_offer_answer(recipient, &[confirmed.id], &[missing.id]).unwrap();
+    repairs.handle_offer_answer(fixture.addressee, &[confirmed.id], &[missing.id]).unwrap();
     repairs.fail_stale_offers(START_TIME).unwrap();
     assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::Offer { .. })]));
     assert_eq!(
