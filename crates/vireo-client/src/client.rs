@@ -9,7 +9,7 @@ use vireo_protocol::{AccountId, DeviceId, DeviceList, MessageKey, SecretKey, Sig
 
 use crate::crypto::opener::Recipient;
 use crate::crypto::prekeys::create_identity;
-use crate::crypto::ratchets::RunId;
+use crate::crypto::ratchets::Run;
 use crate::crypto::sealer::Sender;
 use crate::device_changes::{initialize_reports, list_active_ids, report_own_change};
 use crate::inbox::Inbox;
@@ -56,7 +56,7 @@ pub(crate) struct Context {
     pub outcomes: Outcomes,
     pub key_queries: PrioritySemaphore,
     pub review: Review,
-    run_id: RunId,
+    run: Arc<Run>,
 }
 
 impl Client {
@@ -164,7 +164,7 @@ impl Client {
             outcomes: Outcomes::new(),
             key_queries: PrioritySemaphore::new(MAX_CONCURRENT_QUERIES),
             review: Review::default(),
-            run_id: rand::random(),
+            run: Run::generate(),
         });
         let (outbox, requests) = mpsc::unbounded_channel();
         let mut tasks = JoinSet::new();
@@ -192,7 +192,7 @@ impl Context {
             device_key: self.device_key.clone(),
             incarnation: state.login.as_ref()?.route.incarnation,
             now: state.get_relay_time()?,
-            run_id: self.run_id,
+            run: self.run.clone(),
         })
     }
 

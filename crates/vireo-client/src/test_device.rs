@@ -1,5 +1,7 @@
 //! A device on an in-memory profile without a relay, for tests and the ciphertext fuzzer.
 
+use std::sync::Arc;
+
 use rusqlite::Connection;
 use vireo_protocol::{
     Device, DeviceList, FederationId, Message, MessageKey, Prekey, SecretKey, Timestamp, encode,
@@ -8,7 +10,7 @@ use vireo_protocol::{
 use crate::crypto::opener::{OpenError, Recipient};
 use crate::crypto::payload::{MessageId, Notice, Original, Purpose};
 use crate::crypto::prekeys::{create_identity, create_prekey_upload};
-use crate::crypto::ratchets::RunId;
+use crate::crypto::ratchets::Run;
 use crate::crypto::sealer::{Sealer, Sender};
 use crate::entry::START_CURSOR;
 use crate::inbox::reader::EntryReader;
@@ -26,7 +28,7 @@ pub struct TestDevice {
     pub(crate) database: Connection,
     pub(crate) identity: Identity,
     pub(crate) account_key: SecretKey,
-    pub(crate) run_id: RunId,
+    pub(crate) run: Arc<Run>,
 }
 
 impl TestDevice {
@@ -41,7 +43,7 @@ impl TestDevice {
         let database = Connection::open_in_memory().unwrap();
         database.execute_batch(&MIGRATIONS.concat()).unwrap();
         let identity = create_identity(&database, account_key.to_id(), None).unwrap();
-        Self { database, identity, account_key, run_id: rand::random() }
+        Self { database, identity, account_key, run: Run::generate() }
     }
 
     pub(crate) fn set_devices(&self, version: u64, devices: Vec<Device>) {
@@ -57,7 +59,7 @@ impl TestDevice {
             device_key,
             incarnation: 1,
             now: Timestamp::now(),
-            run_id: self.run_id,
+            run: self.run.clone(),
         }
     }
 

@@ -11,10 +11,11 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, Cursor, Timestamp};
 
+use super::ratchets::SessionKind;
 use crate::Result;
 use crate::profile::contacts::{load_contacts, store_contact};
 use crate::profile::history::{load_cursor, store_cursor};
-use crate::profile::sql::Statements;
+use crate::profile::sql::{Encoded, Statements};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct InheritedState {
@@ -44,8 +45,8 @@ impl InheritedState {
                 [(now + INHERITED_KEY_LIFETIME).0],
             )?,
             olm_sessions: database.query_rows(
-                "SELECT owner, peer, tag, pickle, used_at FROM olm_sessions ORDER BY id",
-                [],
+                "SELECT owner, peer, tag, pickle, used_at FROM olm_sessions WHERE kind != ? ORDER BY id",
+                [Encoded(SessionKind::TransientOutbound)],
             )?,
             incoming_flows: database.query_rows("SELECT peer, last_key FROM incoming_flows", [])?,
             contacts: load_contacts(database)?,
@@ -59,7 +60,8 @@ impl InheritedState {
         }
         for row in self.olm_sessions {
             database.execute_cached(
-                "INSERT OR IGNORE INTO olm_sessions VALUES (NULL, ?, ?, ?, ?, 0, ?, NULL)",
+                "INSERT OR IGNORE INTO olm_sessions (owner, peer, tag, pickle, used_at, can_send)
+                 VALUES (?, ?, ?, ?, ?, 0)",
                 row,
             )?;
         }

@@ -12,7 +12,7 @@ use vireo_protocol::{
 use super::fallback::{replace_stored_key, update_stored_key};
 use super::payload::{Header, Payload, Purpose, decrypt_once};
 use super::prekeys::SuspectPrekeys;
-use super::ratchets::{Peer, Ratchets, retire_sessions};
+use super::ratchets::{Peer, Ratchets, retain_session, retire_sessions};
 use crate::profile::device_lists::{load_device_list, store_device_list};
 use crate::profile::properties::Property;
 use crate::profile::sql::Statements;
@@ -83,6 +83,13 @@ impl<'a> Opener<'a> {
     /// Makes the next message to `peer` start a session from the key in its last recorded header.
     pub fn record_session_request(&mut self, peer: Peer) {
         self.requesting_peers.insert(peer);
+    }
+
+    /// Keeps the session that `payload` needs, which is decrypted only later.
+    pub fn retain_session(&self, peer: Peer, payload: &Payload) -> Result<()> {
+        let wrapped =
+            payload.wrapped_keys.iter().find(|wrapped| wrapped.device == self.recipient.device);
+        wrapped.map_or(Ok(()), |wrapped| retain_session(self.database, peer, wrapped))
     }
 
     /// Decrypts a message out of timeline order.
@@ -162,7 +169,8 @@ impl<'a> Opener<'a> {
             )
         })?;
         let peer = Peer { account: message.flow.sender, device: message.flow.device };
-        let content_key = self.ratchets.unwrap_key(peer, identity_key, wrapped)?;
+        let is_transient = payload.is_transient_session(wrapped.session_tag);
+        let content_key = self.ratchets.unwrap_key(peer, identity_key, wrapped, is_transient)?;
         if content_key.is_err() && wrapped.device == self.recipient.device {
             self.diverged_peers.insert(peer);
         }

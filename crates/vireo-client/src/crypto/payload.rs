@@ -71,6 +71,12 @@ impl Payload {
         notice.map_or_else(|| decode(&self.ciphertext), Ok)
     }
 
+    pub fn is_transient_session(&self, tag: SessionTag) -> bool {
+        self.iter_extensions().any(|extension| {
+            matches!(extension, Extension::TransientSessions(tags) if tags.contains(&tag))
+        })
+    }
+
     pub fn decode_receipts(&self) -> Vec<ReadReceipt> {
         let receipts = self.iter_extensions().find_map(|extension| match extension {
             Extension::Receipts(receipts) if receipts.len() <= MAX_ENVELOPE_RECEIPTS => {
@@ -115,6 +121,8 @@ pub(crate) enum Extension {
     Receipts(Vec<ReadReceipt>),
     /// Replaces the notice in the ciphertext, which is its [`Notice::to_fallback`].
     Notice(Notice),
+    /// The sessions of this envelope that the sender may delete before it reads a reply.
+    TransientSessions(Vec<SessionTag>),
 }
 
 impl Extension {

@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 use std::time::Duration;
 
+use quick_cache::sync::Cache;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, DeviceId, EncryptionKey, Timestamp};
@@ -33,11 +35,30 @@ pub(super) struct Ratchets<'a> {
     use_count: u64,
 }
 
-/// Random for each opening of a profile.
+/// One opening of a profile.
 ///
 /// A profile cannot know whether it is a restored backup, whose sending chains have already been
 /// continued. A run therefore sends only on chains whose ratchet key it has generated itself.
-pub(crate) type RunId = i64;
+pub(crate) struct Run {
+    id: i64,
+    /// The peers with which this run has recently started a session.
+    peers: Cache<Peer, ()>,
+}
+
+impl Run {
+    pub fn generate() -> Arc<Self> {
+        Arc::new(Self { id: rand::random(), peers: Cache::new(MAX_RUN_PEERS) })
+    }
+}
+
+/// Consecutive runs without a reply start *transient* sessions. The peer does not reply on those, so
+/// both ends keep only the last few.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum SessionKind {
+    Permanent,
+    TransientOutbound,
+    TransientInbound,
+}
 
 /// The owner, the peer and the tag.
 type SessionId = (DeviceId, Peer, SessionTag);
@@ -46,7 +67,8 @@ struct LoadedSession {
     session: Session,
     can_send: bool,
     /// The run that last encrypted.
-    run_id: Option<RunId>,
+    run_id: Option<i64>,
+    kind: SessionKind,
     is_new: bool,
     /// The value of `use_count` at the last use; 0 if the session is unchanged.
     use_index: u64,
@@ -60,17 +82,13 @@ impl<'a> Ratchets<'a> {
 
     /// Selects a session with `peer` on which `run_id` can send, if there is one: the most recently
     /// used, or else the last one that this run has sent on.
-    pub fn select_sending_session(&mut self, peer: Peer, run_id: RunId) -> Result<bool> {
-        for required_run_id in [None, Some(run_id)] {
+    pub fn select_sending_session(&mut self, peer: Peer, run: &Run) -> Result<bool> {
+        for required_run_id in [None, Some(run.id)] {
             if self.sending_tags.contains_key(&peer) {
                 break;
             }
-            let sql = "SELECT tag FROM olm_sessions WHERE owner = ?1 AND peer = ?2 AND can_send
-                       AND used_at > ?3 AND (?4 IS NULL OR run_id = ?4) ORDER BY id DESC LIMIT 1";
-            let oldest_use = self.now - MAX_SENDING_IDLE_TIME;
-            let parameters = (self.device.0, Encoded(peer), oldest_use.0, required_run_id);
-            if let Some(tag) = self.database.query_value(sql, parameters)?
-                && self.can_send(peer, tag, run_id)?
+            if let Some(tag) = self.find_last_session(peer, required_run_id)?
+                && self.can_send(peer, tag, run.id)?
             {
                 self.sending_tags.insert(peer, tag);
             }
@@ -84,15 +102,26 @@ impl<'a> Ratchets<'a> {
         peer: Peer,
         identity_key: EncryptionKey,
         prekey: EncryptionKey,
+        run: &Run,
     ) -> Result<()> {
+        // Concurrent runs would otherwise evict each other's transient sessions for ever.
+        let is_transient = !run.peers.contains_key(&peer) && self.has_unanswered_session(peer)?;
+        let kind =
+            if is_transient { SessionKind::TransientOutbound } else { SessionKind::Permanent };
         let account = self.load_account(self.device)?;
         if let Ok(session) =
             account.create_outbound_session(SESSION_CONFIG, identity_key.0.into(), prekey.0.into())
         {
             let base_key = session.session_keys().base_key.to_bytes();
             let tag = std::array::from_fn(|index| base_key[index]);
-            let loaded =
-                LoadedSession { session, can_send: true, run_id: None, is_new: true, use_index: 0 };
+            let loaded = LoadedSession {
+                session,
+                can_send: true,
+                run_id: None,
+                kind,
+                is_new: true,
+                use_index: 0,
+            };
             self.sessions.insert((self.device, peer, tag), loaded);
             self.sending_tags.insert(peer, tag);
         }
@@ -103,7 +132,7 @@ impl<'a> Ratchets<'a> {
     pub fn wrap_key(
         &mut self,
         peer: Peer,
-        run_id: RunId,
+        run: &Run,
         content_key: &[u8; 32],
     ) -> Option<WrappedKey> {
         let session_tag = *self.sending_tags.get(&peer)?;
@@ -111,7 +140,9 @@ impl<'a> Ratchets<'a> {
         let message = loaded.session.encrypt(content_key).ok();
         self.use_count += 1;
         loaded.use_index = self.use_count;
-        loaded.run_id = Some(run_id);
+        if loaded.run_id.replace(run.id).is_none() && loaded.is_new {
+            run.peers.insert(peer, ());
+        }
         loaded.can_send = match &message {
             Some(OlmMessage::Normal(message)) => message.chain_index() < MAX_CHAIN_INDEX,
             Some(OlmMessage::PreKey(message)) => message.message().chain_index() < MAX_CHAIN_INDEX,
@@ -130,6 +161,7 @@ impl<'a> Ratchets<'a> {
         peer: Peer,
         identity_key: EncryptionKey,
         wrapped: &WrappedKey,
+        is_transient: bool,
     ) -> Result<Result<Vec<u8>, String>> {
         let message = match OlmMessage::from_parts(wrapped.message_type, &wrapped.message) {
             Ok(message) => message,
@@ -142,7 +174,12 @@ impl<'a> Ratchets<'a> {
         self.use_count += 1;
         let use_index = self.use_count;
         if let Some(loaded) = self.load_session(id)? {
-            let result = loaded.session.decrypt(&message).inspect(|_| loaded.use_index = use_index);
+            let result = loaded.session.decrypt(&message).inspect(|_| {
+                loaded.use_index = use_index;
+                if loaded.kind == SessionKind::TransientOutbound {
+                    loaded.kind = SessionKind::Permanent;
+                }
+            });
             return Ok(result.map_err(|error| error.to_string()));
         }
         let OlmMessage::PreKey(message) = message else {
@@ -157,7 +194,12 @@ impl<'a> Ratchets<'a> {
         Ok(result.map_err(|error| error.to_string()).map(|created| {
             let loaded = LoadedSession {
                 session: created.session,
-                can_send: !is_loopback,
+                can_send: !is_loopback && !is_transient,
+                kind: if is_transient {
+                    SessionKind::TransientInbound
+                } else {
+                    SessionKind::Permanent
+                },
                 run_id: None,
                 is_new: true,
                 use_index,
@@ -177,22 +219,55 @@ impl<'a> Ratchets<'a> {
         for ((owner, peer, tag), loaded) in used {
             let pickle = encode_pickle(&loaded.session.pickle())?;
             self.database.execute_cached(
-                "REPLACE INTO olm_sessions VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)",
-                (owner.0, Encoded(peer), tag, pickle, loaded.can_send, self.now.0, loaded.run_id),
+                "REPLACE INTO olm_sessions VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?)",
+                (
+                    owner.0,
+                    Encoded(peer),
+                    tag,
+                    pickle,
+                    loaded.can_send,
+                    self.now.0,
+                    loaded.run_id,
+                    Encoded(loaded.kind),
+                ),
             )?;
             if loaded.is_new {
+                let limit = match loaded.kind {
+                    SessionKind::Permanent => MAX_SESSIONS_PER_PEER,
+                    _ => MAX_TRANSIENT_SESSIONS,
+                };
                 self.database.execute_cached(
                     "DELETE FROM olm_sessions WHERE id IN (SELECT id FROM olm_sessions
-                     WHERE owner = ? AND peer = ? ORDER BY id DESC LIMIT -1 OFFSET ?)",
-                    (owner.0, Encoded(peer), MAX_SESSIONS_PER_PEER),
+                     WHERE owner = ? AND peer = ? AND kind = ? ORDER BY id DESC LIMIT -1 OFFSET ?)",
+                    (owner.0, Encoded(peer), Encoded(loaded.kind), limit),
                 )?;
             }
         }
         Ok(())
     }
 
+    /// Returns whether the session with `tag`, on which this transaction has sent, is transient.
+    pub fn is_transient(&self, peer: Peer, tag: SessionTag) -> bool {
+        let loaded = self.sessions.get(&(self.device, peer, tag));
+        loaded.is_some_and(|loaded| loaded.kind != SessionKind::Permanent)
+    }
+
+    /// Finds the most recently used session for sending: of any run, or of `run_id`.
+    fn find_last_session(&self, peer: Peer, run_id: Option<i64>) -> Result<Option<SessionTag>> {
+        let sql = "SELECT tag FROM olm_sessions WHERE owner = ?1 AND peer = ?2 AND can_send
+                   AND used_at > ?3 AND (?4 IS NULL OR run_id = ?4) ORDER BY id DESC LIMIT 1";
+        let oldest_use = self.now - MAX_SENDING_IDLE_TIME;
+        self.database.query_value(sql, (self.device.0, Encoded(peer), oldest_use.0, run_id))
+    }
+
+    fn has_unanswered_session(&mut self, peer: Peer) -> Result<bool> {
+        let Some(tag) = self.find_last_session(peer, None)? else { return Ok(false) };
+        let loaded = self.load_session((self.device, peer, tag))?;
+        Ok(loaded.is_some_and(|loaded| !loaded.session.has_received_message()))
+    }
+
     /// Until its first reply, a session needs the prekey that it started from.
-    fn can_send(&mut self, peer: Peer, tag: SessionTag, run_id: RunId) -> Result<bool> {
+    fn can_send(&mut self, peer: Peer, tag: SessionTag, run_id: i64) -> Result<bool> {
         let (database, now) = (self.database, self.now);
         let Some(LoadedSession { session, can_send: true, run_id: last_run_id, .. }) =
             self.load_session((self.device, peer, tag))?
@@ -221,15 +296,17 @@ impl<'a> Ratchets<'a> {
             Entry::Vacant(entry) => entry,
         };
         let (owner, peer, tag) = id;
-        let sql = "SELECT pickle, can_send, run_id FROM olm_sessions WHERE owner = ? AND peer = ? AND tag = ?";
+        let sql = "SELECT pickle, can_send, run_id, kind FROM olm_sessions
+                   WHERE owner = ? AND peer = ? AND tag = ?";
         let mut rows =
-            self.database.query_rows::<(String, bool, _)>(sql, (owner.0, Encoded(peer), tag))?;
-        let Some((pickle, can_send, run_id)) = rows.pop() else { return Ok(None) };
+            self.database.query_rows::<(String, bool, _, _)>(sql, (owner.0, Encoded(peer), tag))?;
+        let Some((pickle, can_send, run_id, Encoded(kind))) = rows.pop() else { return Ok(None) };
         let session = Session::from_pickle(decode_pickle(&pickle)?);
         Ok(Some(entry.insert(LoadedSession {
             session,
             can_send,
             run_id,
+            kind,
             is_new: false,
             use_index: 0,
         })))
@@ -241,6 +318,20 @@ fn is_ratchet_step_due(session: &Session) -> bool {
     // `vodozemac` does not expose its ratchet's state, so a discarded copy encrypts.
     let message = Session::from_pickle(session.pickle()).encrypt([]);
     matches!(message, Ok(OlmMessage::Normal(message)) if message.chain_index() == 0)
+}
+
+/// Keeps a transient session on which an earlier release of `peer` has replied, until that is read.
+pub(super) fn retain_session(
+    database: &Connection,
+    peer: Peer,
+    wrapped: &WrappedKey,
+) -> Result<()> {
+    let sql =
+        "UPDATE olm_sessions SET kind = ? WHERE owner = ? AND peer = ? AND tag = ? AND kind = ?";
+    let [permanent, transient] =
+        [SessionKind::Permanent, SessionKind::TransientOutbound].map(Encoded);
+    let parameters = (permanent, wrapped.device.0, Encoded(peer), wrapped.session_tag, transient);
+    database.execute_cached(sql, parameters).map(drop)
 }
 
 /// Makes the next message to `peer` start a new session.
@@ -272,3 +363,6 @@ const MAX_SENDING_IDLE_TIME: Duration = Duration::from_secs(90 * 24 * 3600);
 const SESSION_RETENTION: Duration = Duration::from_secs(365 * 24 * 3600);
 /// Each run of a peer can start a session. A message on a deleted one is repaired.
 const MAX_SESSIONS_PER_PEER: usize = 128;
+/// For each peer and direction.
+const MAX_TRANSIENT_SESSIONS: usize = 2;
+const MAX_RUN_PEERS: usize = 16 * 1024;

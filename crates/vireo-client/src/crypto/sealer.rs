@@ -1,6 +1,7 @@
 //! Turns queued outbox rows into signed envelopes, within one transaction.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use rusqlite::Connection;
 use vireo_protocol::{
@@ -13,7 +14,7 @@ use super::payload::{
     Extension, Header, MessageId, Notice, Payload, Purpose, RepairToken, encrypt_once,
 };
 use super::prekeys::load_published_prekeys;
-use super::ratchets::{Peer, Ratchets, RunId};
+use super::ratchets::{Peer, Ratchets, Run};
 use crate::Result;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{RowId, store_envelope};
@@ -28,7 +29,7 @@ pub(crate) struct Sender {
     pub incarnation: u64,
     /// The time on the home's clock.
     pub now: Timestamp,
-    pub run_id: RunId,
+    pub run: Arc<Run>,
 }
 
 /// What an envelope says about its content.
@@ -96,12 +97,17 @@ impl<'a> Sealer<'a> {
         let mut missing = Vec::new();
         for device in devices {
             let peer = Peer { account, device: device.id };
-            if self.ratchets.select_sending_session(peer, self.sender.run_id)? {
+            if self.ratchets.select_sending_session(peer, &self.sender.run)? {
                 continue;
             }
             match load_stored_key(self.database, peer, self.sender.now)? {
                 Some(StoredKey { key, is_expired: false, is_requested: true }) => {
-                    self.ratchets.start_session(peer, device.encryption_key, key)?;
+                    self.ratchets.start_session(
+                        peer,
+                        device.encryption_key,
+                        key,
+                        &self.sender.run,
+                    )?;
                     self.requesting_peers.push(peer);
                 }
                 _ => missing.push(*device),
@@ -131,7 +137,9 @@ impl<'a> Sealer<'a> {
             replace_stored_key(self.database, peer, key, self.sender.now, false)?;
         }
         match find_key(false).or(self.load_fallback_key(peer)?) {
-            Some(key) => self.ratchets.start_session(peer, device.encryption_key, key),
+            Some(key) => {
+                self.ratchets.start_session(peer, device.encryption_key, key, &self.sender.run)
+            }
             None => Ok(()),
         }
     }
@@ -178,12 +186,19 @@ impl<'a> Sealer<'a> {
             recipient,
         };
         let content_key = rand::random();
-        let mut wrapped_keys = Vec::new();
+        let (mut wrapped_keys, mut transient_tags) = (Vec::new(), Vec::new());
         for peer in devices.iter().map(|device| Peer { account: recipient, device: device.id }) {
-            wrapped_keys.extend(self.ratchets.wrap_key(peer, self.sender.run_id, &content_key));
+            if let Some(wrapped) = self.ratchets.wrap_key(peer, &self.sender.run, &content_key) {
+                let tag = wrapped.session_tag;
+                transient_tags.extend(self.ratchets.is_transient(peer, tag).then_some(tag));
+                wrapped_keys.push(wrapped);
+            }
             for peer in self.requesting_peers.extract_if(.., |requester| *requester == peer) {
                 clear_session_request(self.database, peer)?;
             }
+        }
+        if !transient_tags.is_empty() {
+            self.add_extension(Extension::TransientSessions(transient_tags));
         }
         let fallback_key = self.fallback_key;
         let token =

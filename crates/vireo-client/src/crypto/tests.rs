@@ -10,7 +10,7 @@ use vodozemac::olm::OlmMessage;
 use super::fallback::{HomeState, record_publication, rotate_fallback_key};
 use super::payload::Payload;
 use super::prekeys::create_prekey_upload;
-use super::ratchets::delete_obsolete_keys;
+use super::ratchets::{Run, delete_obsolete_keys};
 use super::sealer::Sealer;
 use crate::devices::MAX_REVOKED_DEVICES;
 use crate::link::{open_inherited_state, seal_inherited_state};
@@ -284,7 +284,7 @@ fn restored_profile_reuses_no_ratchet_key_and_no_message_key() {
                 database: rusqlite::Connection::open(path).unwrap(),
                 identity: alice.identity.clone(),
                 account_key: alice.account_key.clone(),
-                run_id: rand::random(),
+                run: Run::generate(),
             }
         };
         let messages = [&alice, &restore_backup("first"), &restore_backup("second")]
@@ -300,7 +300,7 @@ fn new_run_continues_a_session_after_a_reply_and_starts_one_without_the_peers_ho
     let (alice, mut bob) = (TestDevice::generate(), TestDevice::generate());
     assert_exchange(&alice, &bob);
     for expected_message_type in [1, 0, 0] {
-        bob.run_id += 1;
+        bob.run = Run::generate();
         let message = bob.seal_with_prekeys(&[&alice], Vec::new(), "text", 1).remove(0);
         let payload = decode::<Payload>(&message.ciphertext).unwrap();
         assert_eq!(payload.wrapped_keys[0].message_type, expected_message_type);
@@ -344,4 +344,33 @@ fn receipts_omit_missing_and_unreadable_messages() {
         receipts.iter().map(|receipt| [receipt.first_key, receipt.last_key]).collect();
     let expected = [[0, 1], [3, 3], [5, 5]].map(|range| range.map(|index| messages[index].key));
     assert_eq!(ranges, expected.into());
+}
+
+#[test]
+fn runs_without_a_reply_keep_three_sessions_and_read_a_late_reply() {
+    let (mut alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    let mut replies = Vec::new();
+    for index in 0..20 {
+        alice.run = Run::generate();
+        assert_eq!(bob.open_message(&alice.seal_message(&bob, "text")).unwrap(), "text");
+        replies.extend((index == 5).then(|| bob.seal_message(&alice, "reply")));
+    }
+    for device in [&alice, &bob] {
+        let sql = "SELECT count(*) FROM olm_sessions";
+        assert_eq!(device.database.query_row(sql, [], |row| row.get(0)), Ok(3));
+    }
+    assert_eq!(alice.open_message(&replies[0]).unwrap(), "reply");
+}
+
+#[test]
+fn concurrent_runs_start_at_most_two_sessions_each() {
+    let (mut alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    let (runs, mut tags) = ([(); 8].map(|()| Run::generate()), HashSet::new());
+    for run in runs.iter().cycle().take(5 * runs.len()) {
+        alice.run = run.clone();
+        let message = alice.seal_message(&bob, "text");
+        assert_eq!(bob.open_message(&message).unwrap(), "text");
+        tags.insert(decode::<Payload>(&message.ciphertext).unwrap().wrapped_keys[0].session_tag);
+    }
+    assert!(tags.len() <= 2 * runs.len(), "{} sessions", tags.len());
 }

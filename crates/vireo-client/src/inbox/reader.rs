@@ -192,6 +192,7 @@ impl<'a> EntryReader<'a> {
             &payload.decode_receipts(),
         )?;
         if payload.purpose != Purpose::Notice {
+            self.opener.retain_session(peer, &payload)?;
             return Ok(false);
         }
         let notice = payload.decode_notice().map_err(create_unreadable_error)?;

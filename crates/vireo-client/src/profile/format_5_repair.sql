@@ -67,3 +67,6 @@ ALTER TABLE recipients ADD COLUMN recovered_at INTEGER NOT NULL DEFAULT 0;
 INSERT OR IGNORE INTO recipients (account, incarnation, sent_at, checked_at, next_check_at)
 SELECT DISTINCT recipient, 1, time, time, 0
 FROM sent, (SELECT coalesce(max(used_at), 0) AS time FROM olm_sessions) WHERE device IS NOT NULL;
+
+-- 0, or for a transient session 1 if this device has started it and 2 if the peer has.
+ALTER TABLE olm_sessions ADD COLUMN kind BLOB NOT NULL DEFAULT x'00';
