@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vireo_client::{Client, Draft, EntryKind, MessageKey, MessageStatus, RepairFailure};
+use vireo_client::{Client, Draft, EntryKind, MessageKey, MessageStatus, RepairFailure, Timestamp};
 use vireo_faults::Fault;
 
 use super::devices::link_device;
@@ -15,7 +15,7 @@ impl TestFederation {
     }
 
     /// Copies the profile `name` to the profile `backup_name`.
-    pub(super) fn back_up_profile(&self, name: &str, backup_name: &str) {
+    pub(crate) fn back_up_profile(&self, name: &str, backup_name: &str) {
         std::fs::create_dir(self.get_profile_path(backup_name)).unwrap();
         let [source, backup] =
             [name, backup_name].map(|name| self.get_profile_path(name).join("profile.sqlite"));
@@ -321,4 +321,47 @@ async fn expired_request_and_expired_resend_are_repeated() {
             .await;
     }
     wait_for_texts(&bob, &["before", "between", "lost"]).await;
+}
+
+/// The row `fresh` is queued after the restore, which the profile cannot know.
+#[tokio::test]
+async fn restored_outbox_gives_a_newer_device_only_the_unread_message() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    alice.close().await.unwrap();
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    let alice = federation.open_client("alice").await;
+    alice.enqueue(vec![Draft::new(bob.account(), "read")]).await.unwrap();
+    federation.back_up_profile("alice", "alice backup");
+    let backup = federation.open_client("alice backup").await;
+    backup.enqueue(vec![Draft::new(bob.account(), "fresh")]).await.unwrap();
+    drop(backup);
+    federation.remove_fault(outage).await.unwrap();
+    wait_for_texts(&bob, &["before", "read"]).await;
+    drop(alice);
+    let (path, export) = (federation.get_profile_path("laptop"), bob.export_key("secret").await);
+    bob.synchronize().await.unwrap();
+    let laptop = apply_timeout(Client::import_key(path, &export.unwrap(), "secret")).await.unwrap();
+
+    let _timeline = federation.open_client("alice backup").await.stream_timeline(None);
+    wait_for_texts(&bob, &["before", "read", "fresh"]).await;
+    wait_for_texts(&laptop, &["fresh"]).await;
+}
+
+#[tokio::test]
+async fn restored_sender_passes_a_future_last_key_in_a_few_attempts() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    federation.back_up_profile("alice", "alice backup");
+    let key = MessageKey::new(Timestamp::now() + Duration::from_secs(240), [0; 10]);
+    let sql = format!("UPDATE properties SET value = unhex('{key}', '-') WHERE name = 'last_key'");
+    federation.edit_profile("alice", &sql);
+    send_text(&alice, bob.account(), "ahead").await;
+    drop(alice);
+
+    let alice = federation.open_client("alice backup").await;
+    send_text(&alice, bob.account(), "restored").await;
+    wait_for_texts(&bob, &["before", "ahead", "restored"]).await;
+    let refusal_count = federation.get_rule_count(0, "submit_out_of_order").await;
+    assert!((1..=6).contains(&refusal_count), "the home refused {refusal_count} keys");
 }

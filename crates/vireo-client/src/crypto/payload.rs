@@ -232,6 +232,8 @@ pub(crate) enum Notice {
     /// From a device to its own account: it lacks these messages, which a device of `recipient`
     /// lacks too. With `is_requested`, it has refused that device's request.
     NotStored { recipient: AccountId, ids: Vec<MessageId>, is_requested: bool },
+    /// A message that its sender took for a possible repetition is new to this device.
+    FirstRead { id: MessageId },
 }
 
 impl Notice {
@@ -279,7 +281,8 @@ impl Notice {
 
     /// Returns whether `own_device` handles the notice even if it does not read its timeline.
     pub fn is_handled_by_scan(&self, own_device: DeviceId) -> bool {
-        self.is_request_to(own_device) || matches!(self, Self::OfferAnswer { .. })
+        self.is_request_to(own_device)
+            || matches!(self, Self::OfferAnswer { .. } | Self::FirstRead { .. })
     }
 }
 

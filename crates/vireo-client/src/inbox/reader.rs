@@ -261,7 +261,16 @@ impl<'a> EntryReader<'a> {
         payload: &Payload,
         content: Result<Bytes, OpenError>,
     ) -> Result<EntryKind, OpenError> {
-        let (reason, header) = match (content, payload.decode_header()) {
+        let (header, is_addressee) =
+            (payload.decode_header(), payload.has_key_for(self.recipient.device));
+        let is_replayed = self.acknowledged.is_some_and(|cursor| has_reached(cursor, self.cursor));
+        if let Some(Header { id, original_key: None, token: None, .. }) = header
+            && is_addressee
+            && !is_replayed
+        {
+            self.to_repairs().report_first_read(peer.account, id, payload)?;
+        }
+        let (reason, header) = match (content, header) {
             (Ok(content), header) => {
                 let Peer { account: sender, device } = peer;
                 let key = header.map_or(key, |header| header.to_original(key).key);
@@ -271,9 +280,7 @@ impl<'a> EntryReader<'a> {
             (Err(OpenError::Unreadable(reason)), Some(header)) => (reason, header),
             (Err(error), _) => return Err(error),
         };
-        if self.acknowledged.is_some_and(|acknowledged| has_reached(acknowledged, self.cursor))
-            && payload.has_key_for(self.recipient.device)
-        {
+        if is_addressee && is_replayed {
             self.replayed_ids.entry(peer).or_default().push(header.id);
             let (original, is_resend) = (header.to_original(key), header.original_key.is_some());
             Ok(self.to_repairs().skip_replayed_message(peer.account, original, is_resend)?)
@@ -355,6 +362,7 @@ impl<'a> EntryReader<'a> {
             {
                 repairs.repeat_copies(peer.device, key)
             }
+            Notice::FirstRead { id } => repairs.send_to_omitted_devices(peer, id),
             Notice::OfferAnswer { ref shown, ref missing } => {
                 repairs.handle_offer_answer(peer, shown, missing)
             }

@@ -33,4 +33,4 @@ pub(super) fn find_preceding_key(
 
 /// Keys increase across all recipients. The margin keeps one contact from raising them so far that
 /// another contact's home, with a slightly slow clock, defers the messages.
-const MAX_KEY_LEAD: Duration = MAX_CLOCK_SKEW.saturating_sub(Duration::from_secs(5));
+pub(super) const MAX_KEY_LEAD: Duration = MAX_CLOCK_SKEW.saturating_sub(Duration::from_secs(5));

@@ -10,6 +10,7 @@ mod future_keys;
 pub(crate) mod key_fetch;
 pub(crate) mod listing;
 pub(crate) mod priority_semaphore;
+mod restore_check;
 pub(crate) mod results;
 mod sealing;
 mod transaction;
@@ -26,6 +27,7 @@ use vireo_protocol::{AccountId, Cursor, DeviceList, MessageKey, Signed, Timestam
 
 use self::budget::{Budget, compute_cost};
 use self::key_fetch::{FetchedKeys, KeyFetch, fetch_keys};
+use self::restore_check::CheckResult;
 use self::sealing::KeyState;
 use self::transaction::{Input, Output, run_transaction};
 use crate::client::Context;
@@ -57,6 +59,7 @@ enum Completion {
     Fetch(AccountId, FetchedKeys),
     /// The first attempt of a required fetch, which continues.
     FailedAttempt(AccountId),
+    RestoreCheck(CheckResult),
 }
 
 struct Outbox {
@@ -66,6 +69,7 @@ struct Outbox {
     fetches: JoinSet<()>,
     /// The recipients of the running fetches, except required ones with a failed attempt.
     expected_fetches: HashSet<AccountId>,
+    running_check_count: usize,
     /// Bounded by `budget` and `MAX_CONCURRENT_FETCHES`.
     completions: mpsc::UnboundedSender<Completion>,
     /// Answers that the profile does not have yet.
@@ -91,6 +95,7 @@ pub(crate) async fn run_outbox(
         keys: Arc::default(),
         fetches: JoinSet::new(),
         expected_fetches: HashSet::new(),
+        running_check_count: 0,
         completions: completion_sender,
         results: Vec::new(),
         submitted_through: MessageKey::MIN,
@@ -111,7 +116,7 @@ pub(crate) async fn run_outbox(
                 let is_saved = matches!(completion, Completion::Submit { result: Ok(_), .. });
                 let has_work = matches!(
                     completion,
-                    Completion::Fetch(..)
+                    Completion::Fetch(..) | Completion::RestoreCheck(_)
                         | Completion::Submit { result: Err(Error::Refused(_)), .. }
                 );
                 outbox.handle_completion(completion);
@@ -141,7 +146,10 @@ pub(crate) async fn run_outbox(
 
 impl Outbox {
     fn is_idle(&self) -> bool {
-        self.budget.is_empty() && !self.has_backlog && self.expected_fetches.is_empty()
+        self.budget.is_empty()
+            && !self.has_backlog
+            && self.expected_fetches.is_empty()
+            && self.running_check_count == 0
     }
 
     fn handle_completion(&mut self, completion: Completion) {
@@ -159,6 +167,10 @@ impl Outbox {
                 }
                 // If the result is lost in a crash, the next submit returns it again.
                 self.notify_waiters(id, &result);
+            }
+            Completion::RestoreCheck(result) => {
+                self.running_check_count -= 1;
+                self.keys.lock().restore_checks.store_result(result);
             }
             Completion::FailedAttempt(account) => {
                 self.expected_fetches.remove(&account);
@@ -263,6 +275,13 @@ impl Outbox {
             self.context.session.submit_batch(batch);
         }
         output.fetches.into_iter().for_each(|fetch| self.start_fetch(fetch));
+        for check in self.keys.lock().restore_checks.take_unstarted() {
+            let (context, completions) = (self.context.clone(), self.completions.clone());
+            self.running_check_count += 1;
+            self.fetches.spawn(async move {
+                let _ = completions.send(Completion::RestoreCheck(check.run(&context).await));
+            });
+        }
     }
 
     /// A fetch over the limit is requested again by a later transaction.

@@ -6,6 +6,7 @@ use rusqlite::Connection;
 use vireo_protocol::{AccountId, ApiError, ErrorCode, MessageKey, MessageStatus, Timestamp};
 
 use super::copies::{copy_to_other_devices, queue_copies};
+use super::restore_check::skip_refused_keys;
 use crate::crypto::opener::Recipient;
 use crate::crypto::payload::Notice;
 use crate::crypto::ratchets::Peer;
@@ -80,6 +81,9 @@ impl<'a> Results<'a> {
         );
         if needs_new_key || error.code == ErrorCode::KeyTooOld {
             repeat_receipts(database, Some(recipient), self.now)?;
+        }
+        if error.code == ErrorCode::KeyOutOfOrder {
+            skip_refused_keys(database, key, self.now)?;
         }
         if let Some(job) = table::find_job(database, key)? {
             if needs_new_key || error.code == ErrorCode::KeyTooOld {

@@ -10,6 +10,7 @@ use vireo_protocol::{AccountId, Device, KeyQuery};
 use super::budget::{Budget, MAX_BATCH_BYTES, compute_cost};
 use super::causal_order::find_preceding_key;
 use super::key_fetch::{FetchedKeys, KeyFetch};
+use super::restore_check::RestoreChecks;
 use super::transaction::Output;
 use crate::crypto::payload::{Extension, Purpose};
 use crate::crypto::ratchets::Peer;
@@ -31,6 +32,7 @@ use crate::{RepairFailure, Result, SentStatus};
 /// What this process knows about its recipients' keys.
 #[derive(Default)]
 pub(super) struct KeyState {
+    pub restore_checks: RestoreChecks,
     pub fetching: HashSet<AccountId>,
     /// Fetched and not yet used.
     pub fetched: HashMap<AccountId, FetchedKeys>,
@@ -102,7 +104,7 @@ impl Batch<'_> {
         self.sealer.raise_last_key(find_preceding_key(self.database, self.sender, account)?);
         let (mut cost, mut last_id, mut resolved) = (0, 0, None);
         while cost < allowance
-            && let Some(row) = table::load_queued_row(self.database, account, last_id)?
+            && let Some(mut row) = table::load_queued_row(self.database, account, last_id)?
         {
             let mut devices = Vec::new();
             if !matches!(row.job, Some(Job::Notice(_))) {
@@ -116,6 +118,14 @@ impl Batch<'_> {
                     },
                 };
                 devices = select_devices(&active.devices, &row);
+                if !self.keys.restore_checks.prepare_row(
+                    self.database,
+                    account,
+                    &devices,
+                    &mut row,
+                )? {
+                    break;
+                }
                 devices.retain(|device| !active.unreachable.contains(device));
                 if let Some(key) = row.addressee_key {
                     let addressees =

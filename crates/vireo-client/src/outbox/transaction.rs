@@ -57,6 +57,7 @@ pub(super) fn run_transaction(
     keys: &mut KeyState,
 ) -> Result<Output> {
     let mut output = Output::default();
+    keys.restore_checks.initialize(database)?;
     input.own_devices.iter().try_for_each(|list| store_device_list(database, list))?;
     if let Some(now) = input.now {
         output.finished = store_results(database, &mut input, now)?;

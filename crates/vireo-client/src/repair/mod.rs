@@ -8,6 +8,7 @@ mod copied_messages;
 pub(crate) mod failures;
 pub(crate) mod inherited;
 mod offers;
+mod omitted_devices;
 mod quota;
 pub(crate) mod read_ranges;
 mod receipts;

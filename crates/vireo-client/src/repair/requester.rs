@@ -71,10 +71,14 @@ impl Repairs<'_> {
         Ok(self.database.prepare_cached(sql)?.exists((sender.0, id.0))?)
     }
 
+    pub(super) fn is_shown_or_requested(self, sender: AccountId, id: MessageId) -> Result<bool> {
+        Ok(self.is_shown(sender, id)? || self.load_repair(sender, id)?.is_some())
+    }
+
     /// Handles a resend for another device, which may be lost. If this device lacks the message,
     /// the sender finds out whether any has shown it.
     pub fn report_missed_resend(self, sender: AccountId, id: MessageId) -> Result<()> {
-        if self.is_shown(sender, id)? || self.load_repair(sender, id)?.is_some() {
+        if self.is_shown_or_requested(sender, id)? {
             return Ok(());
         }
         self.queue_offer_answer(sender, Vec::new(), vec![id])

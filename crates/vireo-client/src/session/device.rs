@@ -7,9 +7,10 @@ use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::call::{self, Call};
 use vireo_protocol::limits::MAX_CIPHERTEXT_BYTES;
 use vireo_protocol::{
-    AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, Cursor, KeyBundle, KeyQuery,
-    MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, RouteRank, SecretKey, SettingsPage,
-    SettingsQuery, Signed, StandbyPolicy, TimelineEntry, TimelinePage, Timestamp,
+    AccountId, AccountInfo, AccountRequest, ApiError, CommittedRoute, Cursor, Envelope, ErrorCode,
+    KeyBundle, KeyQuery, MessageKey, MessageStatus, ReadTimeline, Receipt, RelayId, RouteRank,
+    SecretKey, SettingsPage, SettingsQuery, Signed, StandbyPolicy, Submit, TimelineEntry,
+    TimelinePage, Timestamp,
 };
 
 use super::driver::{Command, Driver};
@@ -247,6 +248,28 @@ impl DeviceSession {
     /// Like [`Self::get_keys`], in one attempt.
     pub(crate) async fn get_keys_once(&self, query: KeyQuery) -> Result<KeyBundle> {
         self.attempt_call(call::get_keys(query)).await
+    }
+
+    /// Returns whether the last key of the envelope's flow is at least its key, in one attempt.
+    ///
+    /// The submit depends on a key that cannot exist, so the home never saves `envelope`.
+    pub(crate) async fn has_flow_reached(
+        &self,
+        envelope: Envelope,
+        incarnation: u64,
+    ) -> Result<bool> {
+        let submit = Submit { envelope, after: Some(MessageKey::MAX), incarnation };
+        let call = call::update_account(AccountRequest::Submit(submit));
+        match self.attempt_call(call.into()).await {
+            Err(Error::Refused(error)) => match error.code {
+                ErrorCode::KeyOutOfOrder | ErrorCode::KeyConflict => Ok(true),
+                ErrorCode::AfterNotSaved | ErrorCode::KeyTooOld | ErrorCode::KeyInFuture => {
+                    Ok(false)
+                }
+                _ => Err(error.into()),
+            },
+            result => result.map(|()| false),
+        }
     }
 
     /// Sends a request that is answered with `Done`, such as `SetDevices`.

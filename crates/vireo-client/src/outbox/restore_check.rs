@@ -1,0 +1,151 @@
+//! Keeps a restored outbox from sending a delivered message to a device that was added since.
+//!
+//! The home's last key of a flow exceeds the profile's only if the profile is a restored backup.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use rusqlite::Connection;
+use vireo_protocol::{AccountId, Cursor, Device, Envelope, FlowId, Message, MessageKey, Timestamp};
+
+use super::causal_order::MAX_KEY_LEAD;
+use crate::client::Context;
+use crate::crypto::sealer::load_flow_key;
+use crate::profile::addressees::Addressees;
+use crate::profile::device_lists::load_device_list;
+use crate::profile::history::load_cursor;
+use crate::profile::outbox::{QueuedRow, RowId};
+use crate::profile::properties::Property;
+use crate::profile::sql::Statements;
+use crate::{Error, Result};
+
+/// The checks of one process: at most one for each recipient of the rows that it has inherited.
+#[derive(Default)]
+pub(super) struct RestoreChecks {
+    /// The last outbox row and the history's cursor when the profile was opened.
+    start: Option<(RowId, Cursor)>,
+    /// `None` until the home has answered.
+    results: HashMap<AccountId, Option<CheckResult>>,
+    unstarted: Vec<RestoreCheck>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct RestoreCheck {
+    recipient: AccountId,
+    flow_key: MessageKey,
+    cursor: Cursor,
+}
+
+/// A check, and whether the profile has been restored.
+pub(super) type CheckResult = (RestoreCheck, bool);
+
+impl RestoreChecks {
+    /// Must precede the first row that this process queues.
+    pub fn initialize(&mut self, database: &Connection) -> Result<()> {
+        if self.start.is_none() {
+            let sql = "SELECT id FROM outbox_queued ORDER BY id DESC LIMIT 1";
+            let last_id = database.query_rows(sql, [])?.pop().map_or(0, |(id,)| id);
+            self.start = Some((last_id, load_cursor(database)?));
+        }
+        Ok(())
+    }
+
+    /// Restricts `row` to the earlier addressees if it may have been sent before and `devices` has
+    /// others. Returns `false` if the row must wait for a check.
+    pub fn prepare_row(
+        &mut self,
+        database: &Connection,
+        recipient: AccountId,
+        devices: &[Device],
+        row: &mut QueuedRow,
+    ) -> Result<bool> {
+        let Some((last_id, cursor)) = self.start else { return Ok(true) };
+        if row.id > last_id || row.job.is_some() || row.addressee_key.is_some() {
+            return Ok(true);
+        }
+        let flow_key = load_flow_key(database, recipient)?;
+        match self.results.get(&recipient) {
+            // Another process may have advanced the flow during the check.
+            Some(Some((check, true))) if check.flow_key == flow_key => {
+                let sql =
+                    "UPDATE outbox_queued SET addressee_key = ? WHERE recipient = ? AND id <= ?
+                           AND addressee_key IS NULL
+                           AND (SELECT job FROM outbox WHERE outbox.id = outbox_queued.id) IS NULL";
+                database.execute_cached(sql, (flow_key.0, recipient.0, last_id))?;
+                row.addressee_key = Some(flow_key);
+                Ok(true)
+            }
+            Some(result) => Ok(result.is_some()),
+            None => {
+                let known = Addressees::load(database, recipient)?.list_devices(flow_key, &[]);
+                if devices.iter().all(|device| known.contains(&device.id))
+                    || load_device_list(database, recipient)?.is_none_or(|list| list.version == 1)
+                {
+                    return Ok(true);
+                }
+                self.results.insert(recipient, None);
+                self.unstarted.push(RestoreCheck { recipient, flow_key, cursor });
+                Ok(false)
+            }
+        }
+    }
+
+    pub fn take_unstarted(&mut self) -> Vec<RestoreCheck> {
+        std::mem::take(&mut self.unstarted)
+    }
+
+    pub fn store_result(&mut self, result: CheckResult) {
+        self.results.insert(result.0.recipient, Some(result));
+    }
+}
+
+impl RestoreCheck {
+    pub async fn run(self, context: &Context) -> CheckResult {
+        let _permit = context.key_queries.acquire((0, 0)).await;
+        let options = context.federation.options();
+        (
+            self,
+            options
+                .retry_request(|| self.is_restored(context), Error::is_retryable)
+                .await
+                .unwrap_or(false),
+        )
+    }
+
+    async fn is_restored(self, context: &Context) -> Result<bool> {
+        let login = context.session.wait_for_login().await?;
+        let now = context.session.wait_for_relay_time().await?;
+        // The home forgets older keys. Its cursor for this device then reveals most restores.
+        let oldest_time = now - context.federation.info().delivery_window();
+        let incarnation = login.route.incarnation;
+        if (Timestamp(1)..oldest_time).contains(&self.flow_key.timestamp())
+            && login.acknowledged_position > 0
+            && self.cursor < (Cursor { incarnation, position: login.acknowledged_position })
+        {
+            return Ok(true);
+        }
+        let (sender, device) = (context.account, context.device_key.to_id());
+        let message = Message {
+            flow: FlowId { sender, device, recipient: self.recipient },
+            key: MessageKey::generate_after(self.flow_key, oldest_time),
+            ciphertext: vec![0].into(),
+        };
+        let mut envelopes =
+            Envelope::sign_batch(&[message], context.federation.id(), &context.device_key);
+        context.session.has_flow_reached(envelopes.remove(0), incarnation).await
+    }
+}
+
+/// Moves later keys ahead of the clock, exponentially, after the home has refused `key` as out of order.
+pub(super) fn skip_refused_keys(
+    database: &Connection,
+    key: MessageKey,
+    now: Timestamp,
+) -> Result<()> {
+    let lead = (key.timestamp().duration_since(now) * 4).clamp(MIN_KEY_LEAD, MAX_KEY_LEAD);
+    let last_key = MessageKey::load(database)?.unwrap_or_default();
+    last_key.max(MessageKey::new(now + lead, [0; 10])).store(database)
+}
+
+/// Exceeds a slow round trip, so that the lead grows from one refusal to the next.
+const MIN_KEY_LEAD: Duration = Duration::from_secs(4);

@@ -1,0 +1,57 @@
+//! A message that may repeat an earlier envelope is encrypted only for that envelope's addressees.
+//! If it is new to one of them, the recipient's other devices get it too.
+
+use vireo_protocol::{AccountId, DeviceId};
+
+use super::Repairs;
+use crate::Result;
+use crate::crypto::payload::{MessageId, Notice, Original, Payload};
+use crate::crypto::ratchets::Peer;
+use crate::profile::addressees::Addressees;
+use crate::profile::device_lists::load_own_device_list;
+use crate::profile::outbox::queue_notice;
+use crate::profile::sql::{Encoded, Statements};
+
+impl Repairs<'_> {
+    /// Handles the `payload` of such a message, before this addressee shows or requests it.
+    pub fn report_first_read(
+        self,
+        sender: AccountId,
+        id: MessageId,
+        payload: &Payload,
+    ) -> Result<()> {
+        let list = load_own_device_list(self.database, self.own.account)?;
+        if list.iter_active().all(|device| payload.has_key_for(device.id))
+            || self.is_shown_or_requested(sender, id)?
+            || !self.has_quota(sender)?
+        {
+            return Ok(());
+        }
+        self.charge_quota(sender, 0)?;
+        queue_notice(self.database, sender, Notice::FirstRead { id })
+    }
+
+    /// Schedules resends for the devices that were listed, and omitted, when `id` was sealed.
+    pub fn send_to_omitted_devices(self, reader: Peer, id: MessageId) -> Result<()> {
+        let mut rows = self.database.query_rows::<(_, _, Encoded<Vec<DeviceId>>)>(
+            "SELECT key, addressee_key, resent_to FROM sent CROSS JOIN sent_contents USING (id)
+             WHERE message_id = ? AND recipient = ? AND device IS NULL AND addressee_key IS NOT NULL",
+            (id.0, reader.account.0),
+        )?;
+        let Some((Encoded(key), Encoded(addressee_key), Encoded(resent_to))) = rows.pop() else {
+            return Ok(());
+        };
+        let addressees = Addressees::load(self.database, reader.account)?;
+        let included = addressees.list_devices(addressee_key, &resent_to);
+        if !included.contains(&reader.device) {
+            return Ok(());
+        }
+        let sql = "UPDATE sent SET addressee_key = NULL WHERE message_id = ?";
+        self.database.execute_cached(sql, [id.0])?;
+        let mut omitted =
+            addressees.list_devices(key, &[]).into_iter().filter(|id| !included.contains(id));
+        omitted.try_for_each(|device| {
+            self.repeat_resend(Peer { device, ..reader }, Original { id, key })
+        })
+    }
+}
