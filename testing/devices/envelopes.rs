@@ -20,6 +20,10 @@ pub struct StoredEnvelope {
     pub digest: Digest,
     /// `None` for the library's own envelopes.
     pub message_index: Option<usize>,
+    /// Whether the header names an original key.
+    pub is_resend: bool,
+    /// Whether the header has a repair token. A possible repetition of a message has none.
+    pub has_token: bool,
     /// The devices for which it is encrypted, each with the ratchet key and the index in its chain.
     pub addressees: Vec<(DeviceId, ([u8; 32], u64))>,
 }
@@ -77,6 +81,9 @@ enum Purpose {
 /// The device, the session's tag, and the Olm message's type and bytes.
 type WrappedKey = (DeviceId, [u8; 8], usize, Blob);
 
+/// The message id, the original's key, the fallback key and the repair token.
+type Header = ([u8; 16], Option<MessageKey>, [u8; 32], Option<[u8; 16]>);
+
 fn decode_entry(
     TimelineEntry { incarnation, position, event, .. }: TimelineEntry,
 ) -> Option<StoredEnvelope> {
@@ -87,6 +94,7 @@ fn decode_entry(
         Vec<WrappedKey>,
         Blob,
     ) = decode(&envelope.message.ciphertext).unwrap();
+    let (_, original_key, _, token): Header = decode(&wrapped_keys.last().unwrap().3).unwrap();
     let wrapped_keys = wrapped_keys.into_iter().filter(|(device, ..)| *device != HEADER_DEVICE);
     let addressees = wrapped_keys.map(|(device, _, message_type, bytes)| {
         let message = match OlmMessage::from_parts(message_type, &bytes).unwrap() {
@@ -101,6 +109,8 @@ fn decode_entry(
         digest: Digest::compute(&[&envelope.message.ciphertext]),
         message_index: (purpose == Purpose::Message)
             .then(|| convert_length_to_index(ciphertext.len() - TAG_BYTES)),
+        is_resend: original_key.is_some(),
+        has_token: token.is_some(),
         addressees: addressees.collect(),
     })
 }

@@ -50,7 +50,7 @@ pub struct DeviceRecord {
     /// The incarnation of its cursor at that time.
     pub first_incarnation: u64,
     pub ready_at: Option<Duration>,
-    pub is_revocation_requested: bool,
+    pub revocation_requested_at: Option<Duration>,
     /// When `revoke_device` first returned for it.
     pub revoked_at: Option<Duration>,
     /// For each restore, the period from its backup to it.
@@ -71,6 +71,7 @@ pub struct FinalState {
 #[derive(Clone)]
 pub struct Run {
     pub device_index: usize,
+    pub started_at: Duration,
     /// The number of the device's restores before this run.
     pub restore_count: usize,
     /// The timeline that the application saw, from its start.

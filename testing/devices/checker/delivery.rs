@@ -4,7 +4,7 @@ use vireo_client::{Entry, EntryKind, RepairFailure, SentStatus};
 
 use super::{ACCEPTED, Checker, Report, SHOWN, get_shown_message};
 use crate::envelopes::StoredEnvelope;
-use crate::history::{MessageRecord, Phase, get_failed_key};
+use crate::history::{Phase, get_failed_key};
 
 impl<'a> Checker<'a> {
     pub(super) fn check_delivery(&self, report: &mut Report) {
@@ -60,78 +60,6 @@ impl<'a> Checker<'a> {
             .collect()
     }
 
-    fn has_cause(&self, index: usize, failure: &EntryKind) -> bool {
-        let (history, message) = (self.history, &self.history.messages[index]);
-        let mut readers = self.iter_active_devices(message.recipient_index);
-        let mut removed_readers = (0..history.devices.len()).filter(|index| {
-            history.devices[*index].account_index == message.recipient_index
-                && self.has_been_removed(*index)
-        });
-        (message.phase == Phase::Faults || readers.any(|(index, _)| self.is_reinstated(index)))
-            && match failure {
-                EntryKind::Unknown { .. } => {
-                    self.may_precede_sender_recovery(index)
-                        || history.accounts[message.recipient_index].incarnation > 1
-                }
-                EntryKind::RepairFailed { reason: RepairFailure::NotStored, .. } => {
-                    self.is_lost_by_restore(message)
-                }
-                EntryKind::RepairFailed { reason: RepairFailure::SenderGone, .. } => {
-                    self.has_been_removed(message.device_index)
-                }
-                // Only a device that was active after `issued_at` can have requested the message.
-                EntryKind::RepairFailed { reason: RepairFailure::NotPermitted, .. } => {
-                    removed_readers.any(|index| {
-                        self.is_reinstated(index)
-                            || history.devices[index]
-                                .revoked_at
-                                .is_none_or(|time| time > message.issued_at)
-                    })
-                }
-                EntryKind::RepairFailed { reason: RepairFailure::Unconfirmed, .. } => {
-                    removed_readers.next().is_some() || self.may_precede_sender_recovery(index)
-                }
-                _ => false,
-            }
-    }
-
-    /// Returns whether the message can have been sealed in an incarnation that a recovery ended: when
-    /// it was issued, its device had seen nothing of the last incarnation since its latest restore.
-    fn may_precede_sender_recovery(&self, index: usize) -> bool {
-        let message = &self.history.messages[index];
-        let sender = &self.history.devices[message.device_index];
-        let incarnation = self.history.accounts[sender.account_index].incarnation;
-        let restore_times = sender.lost_periods.iter().map(|period| period.end);
-        let restored_at = restore_times.filter(|time| *time < message.issued_at).max();
-        message.phase == Phase::Faults
-            && incarnation > sender.first_incarnation.max(1)
-            && !self.iter_observations(sender.account_index).any(|observation| {
-                observation.device_index == message.device_index
-                    && observation.entry.cursor.incarnation == incarnation
-                    && (restored_at.unwrap_or_default()..message.issued_at)
-                        .contains(&observation.time)
-            })
-    }
-
-    fn has_been_removed(&self, device_index: usize) -> bool {
-        let device = &self.history.devices[device_index];
-        device.id.is_some() && device.final_state.is_none() || self.is_reinstated(device_index)
-    }
-
-    /// Returns whether a recovery may have undone the device's revocation. Senders still exclude it.
-    fn is_reinstated(&self, device_index: usize) -> bool {
-        let device = &self.history.devices[device_index];
-        device.is_revocation_requested
-            && self.history.accounts[device.account_index].incarnation > 1
-    }
-
-    fn is_lost_by_restore(&self, message: &MessageRecord) -> bool {
-        self.history.devices[message.device_index].lost_periods.iter().any(|period| {
-            message.issued_at < period.end
-                && message.accepted_at.is_none_or(|time| time > period.start)
-        })
-    }
-
     /// Returns the acts of users that destroyed both the sender's copy and the envelope, if any did.
     fn find_discard_cause(&self, index: usize) -> Option<&'static str> {
         let (history, message) = (self.history, &self.history.messages[index]);
@@ -165,7 +93,12 @@ impl<'a> Checker<'a> {
 
     /// Each active device that has passed the message's position shows it, or both sides know why not.
     fn check_readers(&self, index: usize, is_reported: bool, report: &mut Report) {
-        let Some(&first) = self.list_envelopes(index).first() else { return };
+        // A recovery can lose the first envelope, and a resend is for one device.
+        let Some(first) =
+            self.list_envelopes(index).into_iter().find(|envelope| !envelope.is_resend)
+        else {
+            return;
+        };
         for (device_index, state) in
             self.iter_active_devices(self.history.messages[index].recipient_index)
         {
@@ -178,7 +111,8 @@ impl<'a> Checker<'a> {
             let rule = match failure {
                 // An envelope that may repeat an earlier one is only for the devices that the sender knew.
                 None if !self.is_addressee(first, device_index)
-                    && self.may_precede_sender_recovery(index)
+                    && !first.has_token
+                    && self.may_be_repeated(index)
                     && !state
                         .entries
                         .iter()

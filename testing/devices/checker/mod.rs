@@ -1,5 +1,6 @@
 //! Checks a history against the library's promises.
 
+mod causes;
 mod delivery;
 mod secrecy;
 pub mod tests;
@@ -123,14 +124,6 @@ impl<'a> Checker<'a> {
             .iter()
             .filter(|envelope| envelope.message_index == Some(message_index))
             .collect()
-    }
-
-    /// Returns whether a restored backup was made after the message was issued and before it was saved.
-    fn may_be_in_restored_outbox(&self, message_index: usize) -> bool {
-        let message = &self.history.messages[message_index];
-        let unsaved_period = message.issued_at..message.saved_at.unwrap_or(Duration::MAX);
-        let lost_periods = &self.history.devices[message.device_index].lost_periods;
-        lost_periods.iter().any(|period| unsaved_period.contains(&period.start))
     }
 
     fn is_key_of(&self, key: MessageKey, message_index: usize) -> bool {

@@ -68,10 +68,12 @@ impl Checker<'_> {
         let is_resend = self.list_envelopes(index).iter().skip(1).any(|envelope| {
             envelope.cursor == entry.cursor && self.is_addressee(envelope, device_index)
         });
-        let has_requested = || {
-            self.iter_observations(device.account_index).any(|other| {
-                other.device_index == device_index && self.is_unreadable_entry(other.entry, index)
-            })
+        let has_inherited_repair = || {
+            device.is_linked
+                && self.iter_observations(device.account_index).any(|other| {
+                    other.device_index != device_index
+                        && self.is_unreadable_entry(other.entry, index)
+                })
         };
         let is_history = || {
             self.iter_observations(device.account_index).any(|earlier| {
@@ -83,8 +85,11 @@ impl Checker<'_> {
                     })
             })
         };
-        // A restored outbox sends its messages again, as unread ones.
-        if is_resend && !self.may_be_in_restored_outbox(index) && has_requested() && is_history() {
+        // A recovery destroys the evidence that a restored outbox has sent the message before.
+        let is_undetectable = self.may_be_in_restored_outbox(index)
+            && (self.may_precede_sender_recovery(index)
+                || self.may_precede_recipient_recovery(index));
+        if is_resend && !is_undetectable && is_history() && !has_inherited_repair() {
             let origin = if device.is_linked { "linked" } else { "imported" };
             report.add_violation(
                 "no history",

@@ -185,8 +185,10 @@ impl Scenario<'_> {
                 let ids: Vec<_> =
                     others.filter_map(|index| self.history.devices[index].id).collect();
                 let device = select_item(&ids, choice)?;
-                for record in &mut self.history.devices {
-                    record.is_revocation_requested |= record.id == Some(device);
+                for record in
+                    self.history.devices.iter_mut().filter(|record| record.id == Some(device))
+                {
+                    record.revocation_requested_at.get_or_insert(self.started_at.elapsed());
                 }
                 self.record_timeline(account_index).await;
                 self.send_command(device_index, Command::Revoke(device)).await;
@@ -231,6 +233,7 @@ impl Scenario<'_> {
         let (now, entries) = (self.started_at.elapsed(), self.devices[device_index].load_history());
         self.history.runs.push(Run {
             device_index,
+            started_at: now,
             restore_count: self.history.devices[device_index].lost_periods.len(),
             entries: entries.into_iter().map(|entry| (now, entry)).collect(),
         });

@@ -137,7 +137,12 @@ impl Scenario<'_> {
             let restore_count = self.history.devices[device_index].lost_periods.len();
             self.devices[device_index]
                 .start_process(self.history.runs.len(), self.event_sender.clone());
-            self.history.runs.push(Run { device_index, restore_count, entries: Vec::new() });
+            self.history.runs.push(Run {
+                device_index,
+                started_at: self.started_at.elapsed(),
+                restore_count,
+                entries: Vec::new(),
+            });
         }
     }
 
