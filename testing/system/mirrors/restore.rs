@@ -172,6 +172,7 @@ async fn empty_disk_gets_no_advice_to_declare_its_only_mirror_lost_and_survives_
     assert!(!reason.contains("declare-lost") && !reason.contains("recovery"), "{reason}");
 
     node.run_admin_command(&["mirror", "declare-lost", "--yes"]).await.unwrap();
+    wait_until(async || node.read_log_tail().contains("keeps waiting")).await;
     federation.remove_fault(outage).await.unwrap();
     messages.assert_complete().await;
 }

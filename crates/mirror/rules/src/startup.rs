@@ -100,6 +100,11 @@ impl Startup {
         self.answers.insert(mirror_index, SealAnswer::DeclaredLost);
     }
 
+    /// Returns whether [`Self::handle_declared_loss`] has been called.
+    pub fn has_declared_loss(&self) -> bool {
+        self.answers.values().any(|&answer| answer == SealAnswer::DeclaredLost)
+    }
+
     /// Handles the `register` after a [`StartStep::Fence`]. Returns false if it has another last
     /// segment, so that the start must begin again.
     pub fn handle_fence(&mut self, register: MirrorRegister) -> bool {
@@ -168,10 +173,9 @@ impl Startup {
         local: LocalState,
         adoption: Adoption,
     ) -> StartStep {
-        let has_declared_loss = self.answers.values().any(|&item| item == SealAnswer::DeclaredLost);
         let may_be_only_copy = match local.log {
             Some(_) => local.has_unmirrored_commits && (local.has_receipt || local.needs_repair),
-            None => has_declared_loss,
+            None => self.has_declared_loss(),
         };
         if may_be_only_copy {
             return StartStep::KeepBothCopies;

@@ -200,6 +200,11 @@ impl<'a, N: SourceNode> Start<'a, N> {
         match self.restorer.restore_store(&mut self.store, register, prefix, adoption).await {
             Ok(()) | Err(RestoreError::Interrupted) => Ok(()),
             Err(RestoreError::Fatal(error)) => Err(error.into()),
+            // The earlier state may no longer exist, because newer parts have replaced it.
+            Err(_) if startup.has_declared_loss() => {
+                self.source.withdraw_declared_losses();
+                Err(StartError::Wait(DECLARATION_REFUSED.into()))
+            }
             Err(error) => {
                 let reason = format!(
                     "the data directory cannot be restored yet: {error}. {}",
