@@ -9,11 +9,12 @@ import vireo
 
 MESSAGE_COUNT = 10_000
 MESSAGE_BYTES = 100
+CALL_COUNT = 1000
 
 
-def print_rate(name: str, started_at: float) -> None:
+def print_rate(name: str, started_at: float, count: int = MESSAGE_COUNT) -> None:
     elapsed_seconds = time.perf_counter() - started_at
-    print(f"{name}: {elapsed_seconds:.2f} s, {MESSAGE_COUNT / elapsed_seconds:.0f} messages/s")
+    print(f"{name}: {elapsed_seconds:.2f} s, {count / elapsed_seconds:.0f} messages/s")
 
 
 async def measure_throughput(directory: str, sender_url: str, recipient_url: str) -> None:
@@ -38,6 +39,22 @@ async def measure_throughput(directory: str, sender_url: str, recipient_url: str
         entry = await anext(timeline)
         assert entry.message and entry.message.content == expected
     print_rate("fetch and decrypt", started_at)
+
+    started_at = time.perf_counter()
+    for content in contents[:CALL_COUNT]:
+        await sender.send(account, content)
+    print_rate("send, one call at a time", started_at, CALL_COUNT)
+
+    started_at = time.perf_counter()
+    await asyncio.gather(*(sender.send(account, content) for content in contents))
+    print_rate("send, concurrent calls", started_at)
+
+    entries = await recipient.read_history()
+    started_at = time.perf_counter()
+    for entry in entries:
+        await recipient.enqueue([vireo.Draft(recipient=sender.get_account_id(), content=b"reply")])
+        await recipient.delete_history(entry.cursor)
+    print_rate("reply and delete the entry", started_at, len(entries))
 
 
 asyncio.run(measure_throughput(*sys.argv[1:]))

@@ -5,28 +5,47 @@ use std::time::{Duration, Instant};
 
 use rusqlite::Connection;
 use rusqlite::backup::{Backup, StepResult};
+use serde::{Deserialize, Serialize};
 use vireo_reliability::Backoff;
 
 use super::files::create_private_file;
+use super::properties::Property;
 use super::{BUSY_TIMEOUT, Profile, open_connection, run_blocking};
 use crate::{Error, Result};
 
 impl Profile {
     /// Like [`Self::write`]. On return, no file contains a row that this or an earlier transaction
-    /// has deleted.
+    /// has deleted. Above the rate that [`TruncationSchedule`] allows, that follows within
+    /// `TRUNCATION_INTERVAL`, or when the profile is next opened.
     pub async fn erase<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let write = self.write(|database| {
+        let is_immediate = self.truncations.lock().take_token(Instant::now());
+        let write = self.write(move |database| {
             let value = operation(database)?;
             // Each step of the statement frees one page.
             database.pragma_query(None, "incremental_vacuum", |_| Ok(()))?;
+            if !is_immediate && !HasDeferredTruncation::is_set(database)? {
+                HasDeferredTruncation(true).store(database)?;
+            }
             Ok(value)
         });
         let value = write.await?;
-        self.wait_for_empty_log().await?;
+        if is_immediate {
+            self.wait_for_empty_log().await?;
+        } else if !std::mem::replace(&mut self.truncations.lock().is_scheduled, true) {
+            tokio::spawn(self.clone().run_deferred_truncation());
+        }
         Ok(value)
+    }
+
+    async fn run_deferred_truncation(self) {
+        tokio::time::sleep(TRUNCATION_INTERVAL).await;
+        self.truncations.lock().is_scheduled = false;
+        if let Err(error) = self.wait_for_empty_log().await {
+            tracing::warn!(%error, "deleted rows remain in the write-ahead log");
+        }
     }
 
     /// Holds no lock between attempts, so that a long read, such as a backup, blocks no write.
@@ -46,6 +65,50 @@ impl Profile {
             "cannot empty the write-ahead log: another process has used it for {BUSY_TIMEOUT:?}"
         )))
     }
+}
+
+/// A token bucket. A truncation costs three fsyncs, which a program that deletes each entry after
+/// reading it must share among entries.
+pub(super) struct TruncationSchedule {
+    /// When the bucket is full again.
+    full_at: Instant,
+    is_scheduled: bool,
+}
+
+impl TruncationSchedule {
+    pub fn new() -> Self {
+        Self { full_at: Instant::now(), is_scheduled: false }
+    }
+
+    fn take_token(&mut self, now: Instant) -> bool {
+        let full_at = self.full_at.max(now) + TRUNCATION_INTERVAL;
+        let has_token = full_at <= now + TRUNCATION_INTERVAL * MAX_TRUNCATION_BURST;
+        if has_token {
+            self.full_at = full_at;
+        }
+        has_token
+    }
+}
+
+/// Whether a process may have exited before its last truncation.
+#[derive(Serialize, Deserialize)]
+struct HasDeferredTruncation(bool);
+
+impl HasDeferredTruncation {
+    fn is_set(database: &Connection) -> Result<bool> {
+        Ok(Self::load(database)?.is_some_and(|stored| stored.0))
+    }
+}
+
+impl Property for HasDeferredTruncation {
+    const NAME: &'static str = "has_deferred_truncation";
+}
+
+pub(super) fn finish_deferred_truncation(connection: &Connection) -> Result<()> {
+    if HasDeferredTruncation::is_set(connection)? && truncate_log(connection)? {
+        HasDeferredTruncation(false).store(connection)?;
+    }
+    Ok(())
 }
 
 /// Rebuilds a file that cannot shrink yet, which also discards the content of its free pages.
@@ -95,3 +158,55 @@ fn truncate_log(connection: &Connection) -> Result<bool> {
 
 const TRUNCATION_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(2), Duration::from_millis(50));
+const TRUNCATION_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_TRUNCATION_BURST: u32 = 64;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::profile::sql::Statements;
+
+    #[test]
+    fn tokens_allow_a_burst_and_then_one_truncation_in_each_interval() {
+        let (mut schedule, now) = (TruncationSchedule::new(), Instant::now());
+        for (interval_count, expected) in
+            [(0, MAX_TRUNCATION_BURST), (1, 1), (1000, MAX_TRUNCATION_BURST)]
+        {
+            let now = now + TRUNCATION_INTERVAL * interval_count;
+            assert_eq!((0..1000).filter(|_| schedule.take_token(now)).count(), expected as usize);
+        }
+    }
+
+    #[test]
+    fn deferred_truncation_follows_in_the_same_process_or_in_the_next() {
+        let directory = tempfile::tempdir().unwrap();
+        let has_plaintext = || {
+            let log = std::fs::read(directory.path().join("profile.sqlite-wal")).unwrap();
+            log.windows(9).any(|window| window == b"plaintext")
+        };
+        let erase_without_token = async || {
+            let profile = Profile::open(directory.path(), true).await.unwrap();
+            profile.truncations.lock().full_at += Duration::from_hours(1);
+            let sql = "INSERT INTO contacts VALUES ('plaintext', '')";
+            profile.write(|database| database.execute_cached(sql, [])).await.unwrap();
+            let sql = "DELETE FROM contacts";
+            profile.erase(|database| database.execute_cached(sql, [])).await.unwrap();
+            assert!(has_plaintext());
+            profile
+        };
+        let create_runtime = || {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            builder.enable_time().start_paused(true).build().unwrap()
+        };
+        // The end of the runtime drops the deferred task, as an exit does.
+        let _profile = create_runtime().block_on(erase_without_token());
+        assert!(has_plaintext());
+        create_runtime().block_on(async {
+            Profile::open(directory.path(), false).await.unwrap();
+            assert!(!has_plaintext());
+            erase_without_token().await;
+            tokio::time::sleep(2 * TRUNCATION_INTERVAL).await;
+            assert!(!has_plaintext());
+        });
+    }
+}

@@ -35,6 +35,7 @@ pub(crate) struct Profile {
     writer: Arc<Mutex<Connection>>,
     /// Separate, so that a read does not wait for an fsync.
     reader: Arc<Mutex<Connection>>,
+    truncations: Arc<parking_lot::Mutex<erasure::TruncationSchedule>>,
 }
 
 impl Profile {
@@ -52,10 +53,12 @@ impl Profile {
             let writer = open_connection(&path)?;
             initialize_schema(&writer, &path)?;
             erasure::enable_shrinking(&writer, &path)?;
+            erasure::finish_deferred_truncation(&writer)?;
             // The cache holds one batch of the outbox.
             writer.execute_batch("PRAGMA cache_size = -16384")?;
             let reader = Arc::new(Mutex::new(open_connection(&path)?));
-            Ok(Self { directory, writer: Arc::new(Mutex::new(writer)), reader })
+            let truncations = Arc::new(erasure::TruncationSchedule::new().into());
+            Ok(Self { directory, writer: Arc::new(Mutex::new(writer)), reader, truncations })
         })
         .await
     }

@@ -22,8 +22,9 @@ pub async fn measure_operations(cluster: &Cluster, directory: &Path) -> Result<(
     let sender = Client::open(get_path(0)).await?;
     let mut recipient_indexes = (1..).step_by(2);
     for (size, contents) in generate_contents(MAX_CONTENT_BYTES) {
-        let count = contents.len();
         for (concurrency, recipient_index) in [1, 4096].into_iter().zip(&mut recipient_indexes) {
+            let count = contents.len().min(concurrency * MAX_SEQUENTIAL_COUNT);
+            let contents = &contents[..count];
             let send = async |index: usize| {
                 Ok(sender
                     .send(Draft::new(accounts[recipient_index], contents[index].clone()))
@@ -57,6 +58,16 @@ pub async fn measure_operations(cluster: &Cluster, directory: &Path) -> Result<(
             .await?;
         }
     }
+    let bot = Client::open(get_path(1)).await?;
+    let read_page = async |_| Ok(bot.read_conversation(sender.account(), None, 50).await?);
+    measure_calls("library: read a conversation page", SAMPLE_COUNT, 1, read_page).await?;
+    let entries = bot.read_history(None).await?;
+    let reply = async |index: usize| {
+        bot.enqueue(vec![Draft::new(sender.account(), "reply").with_key(index.to_string())])
+            .await?;
+        Ok(bot.delete_history(entries[index].cursor).await?)
+    };
+    measure_calls("library: reply and delete the entry", entries.len(), 1, reply).await?;
     let move_account = async |index| {
         let client = Client::open(get_path(SAMPLE_COUNT - 1 - index)).await?;
         Ok(client.move_to(get_url(index), None, &drop).await?)
@@ -72,3 +83,5 @@ async fn check_messages(timeline: &mut Timeline, contents: &[Bytes]) -> Result<(
     }
     Ok(())
 }
+
+const MAX_SEQUENTIAL_COUNT: usize = 1000;
