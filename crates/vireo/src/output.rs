@@ -70,6 +70,10 @@ fn encode_json(value: &impl Serialize) -> serde_json::Result<String> {
 }
 
 fn replace_terminal_controls(text: &str, escape: impl Fn(char) -> String) -> String {
+    // A fold without an early exit is vectorized.
+    if text.bytes().fold(true, |is_printable, byte| is_printable & matches!(byte, b' '..=b'~')) {
+        return text.to_owned();
+    }
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
         let is_bidi_override =
