@@ -39,7 +39,7 @@ pub async fn measure_operations(cluster: &Cluster, directory: &Path) -> Result<(
             let read = async |_| {
                 let mut timeline =
                     Client::open(get_path(recipient_index)).await?.stream_timeline(None);
-                check_messages(&mut timeline, &contents).await.map(|()| Mutex::new(timeline))
+                check_messages(&mut timeline, contents).await.map(|()| Mutex::new(timeline))
             };
             let timeline =
                 measure_calls(&format!("library: open and read {count} × {size}"), 1, 1, read)
