@@ -28,7 +28,13 @@ pub(crate) fn append_compact(batch: &mut Vec<u8>, mut operations: &[Operation<'_
             |item: &&Operation| get_storage_id(item.key).is_none_or(|id| id == storage_id);
         let (section, remainder) =
             operations.split_at(operations.iter().take_while(is_of_account).count());
+        let start = batch.len();
         SectionEncoder::new(storage_id, section).append_section(batch, section);
+        let get_length = |item: &Operation| get_plain_length([item.key.len(), item.value.len()]);
+        if section.iter().map(get_length).sum::<usize>() > MAX_EXPANSION * (batch.len() - start) {
+            batch.truncate(start);
+            section.iter().for_each(|operation| _ = operation.append_to(batch));
+        }
         operations = remainder;
     }
     operations.iter().for_each(|operation| _ = operation.append_to(batch));
@@ -36,27 +42,43 @@ pub(crate) fn append_compact(batch: &mut Vec<u8>, mut operations: &[Operation<'_
 
 /// Returns `batch` with only plain operations, in an allocation of exactly that size.
 pub(crate) fn expand_batch(batch: &Bytes) -> Result<Bytes, BatchError> {
-    let (mut remainder, mut length, mut has_sections) = (&batch[..], 0, false);
-    while !remainder.is_empty() {
-        length += take_plain_operations(&mut remainder)?.len();
-        take_section(&mut remainder, |_, _, fields| {
-            has_sections = true;
-            length += 2;
-            for field in fields {
-                length += count_length_bytes(field.length) + field.length;
-            }
-        })?;
-    }
-    if !has_sections {
-        return Ok(batch.clone());
-    }
+    let Some(length) = measure_expansion(batch)? else { return Ok(batch.clone()) };
     let mut expanded = Vec::with_capacity(length);
-    append_expanded(&mut expanded, batch)?;
+    write_expansion(&mut expanded, batch)?;
     Ok(expanded.into())
 }
 
 /// Appends the operations of `batch` to `output` as plain ones.
-pub(crate) fn append_expanded(output: &mut Vec<u8>, mut batch: &[u8]) -> Result<(), BatchError> {
+pub(crate) fn append_expanded(output: &mut Vec<u8>, batch: &[u8]) -> Result<(), BatchError> {
+    if measure_expansion(batch)?.is_some() {
+        return write_expansion(output, batch);
+    }
+    output.extend_from_slice(batch);
+    Ok(())
+}
+
+/// Validates `batch`, and returns its expanded length if it has sections.
+fn measure_expansion(batch: &[u8]) -> Result<Option<usize>, BatchError> {
+    let (mut remainder, mut length, mut has_sections) = (batch, 0, false);
+    while !remainder.is_empty() {
+        length += take_plain_operations(&mut remainder)?.len();
+        take_section(&mut remainder, |_, _, fields| {
+            has_sections = true;
+            length += get_plain_length(fields.map(|field| field.length));
+        })?;
+    }
+    if length > MAX_EXPANSION * batch.len() {
+        return Err(BatchError::Malformed);
+    }
+    Ok(has_sections.then_some(length))
+}
+
+/// Returns the length of a plain operation whose key and value have `field_lengths`.
+fn get_plain_length(field_lengths: [usize; 2]) -> usize {
+    2 + field_lengths.into_iter().map(|length| count_length_bytes(length) + length).sum::<usize>()
+}
+
+fn write_expansion(output: &mut Vec<u8>, mut batch: &[u8]) -> Result<(), BatchError> {
     while !batch.is_empty() {
         output.extend_from_slice(take_plain_operations(&mut batch)?);
         take_section(&mut batch, |dictionary, header, fields| {
@@ -260,6 +282,8 @@ fn take_section<'a>(
 
 /// Follows the numbers of [`OperationKind`], so a release without sections refuses one.
 const SECTION_TYPE: u8 = 3;
+/// Bounds the memory that another relay's record can cost its exporter.
+const MAX_EXPANSION: usize = 3;
 const WORD_BYTES: usize = 16;
 /// An unset message key.
 const ZERO_WORD: Word = [0; WORD_BYTES];
@@ -316,6 +340,19 @@ mod tests {
             let batch = [&compact[..], &plain, &compact].concat();
             assert_eq!(expand_batch(&batch.into()), Ok(plain.repeat(3).into()));
         }
+    }
+
+    #[test]
+    fn section_that_expands_too_much_is_neither_written_nor_read() {
+        let mut section =
+            vec![SECTION_TYPE, 1, 1, 0x80, 0, 0, 0, 0, 0, 1, 0, 0, STORAGE_ID_TOKEN | LAST_FLAG];
+        section.extend([FIRST_WORD_TOKEN; 7].into_iter().chain([FIRST_WORD_TOKEN | LAST_FLAG]));
+        assert_eq!(append_expanded(&mut Vec::new(), &section), Err(BatchError::Malformed));
+
+        let (kind, keyspace, mut batch) = (OperationKind::Put, Keyspace::Records, Vec::new());
+        let operation = Operation { kind, keyspace, key: &section[2..10], value: &[0; 128] };
+        append_compact(&mut batch, &[operation]);
+        assert_eq!(take_operation(&mut &batch[..]), Ok(operation));
     }
 
     #[test]
