@@ -4,6 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use rand::distr::{Alphanumeric, SampleString};
 use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
@@ -11,6 +12,7 @@ use toml::toml;
 use vireo_cluster::PortReservation;
 use vireo_faults::Fault;
 use vireo_protocol::mirror::MirrorKind;
+use vireo_protocol::{AccountRequest, Cursor};
 
 use super::{MessageLog, find_mirror, is_protected_by, list_block_files, wait_for_status};
 use crate::support::{BINARY, TestFederation, run_cli, wait_until};
@@ -146,4 +148,38 @@ async fn relay_restores_from_a_mirror_whose_disk_is_full() {
     let _full_disk = federation.inject_relay_fault(Fault::DiskFull, 1).await;
     federation.remove_fault(erasure).await.unwrap();
     messages.assert_complete().await;
+}
+
+#[tokio::test]
+async fn relay_at_the_quota_of_every_mirror_serves_reads_and_saves_again_after_deletions() {
+    let federation = TestFederation::start_with(1, |spec| {
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_disk_mib = 24 };
+        spec.cluster.relays[0].config_overrides = toml! { limits.timeline_retention = "1s" };
+    })
+    .await;
+    let (node, account) = (federation.get_node(0), federation.create_account(0).await);
+    let (sender, recipient) = (federation.create_account(0).await, account.id);
+    let texts: Vec<_> =
+        (0..100).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 200_000)).collect();
+    let send_all = async {
+        for text in &texts {
+            sender.send_text(recipient, text).await;
+        }
+    };
+    let read_all = async {
+        wait_until(async || account.session.get_account().await.unwrap().timeline_bytes > 8 << 20)
+            .await;
+        wait_for_status(node, |status| status.mirrors.iter().any(|mirror| mirror.is_full)).await;
+        federation.restart_relay(Fault::ProcessKill, 0).await;
+        let mut position = 0;
+        wait_until(async || {
+            let page = account.read_page(position).await.unwrap();
+            position += page.entries.len() as u64;
+            let request = AccountRequest::Acknowledge(Cursor { incarnation: 1, position });
+            account.session.update_account(request).await.unwrap();
+            position == texts.len() as u64
+        })
+        .await;
+    };
+    tokio::join!(send_all, read_all);
 }

@@ -42,7 +42,11 @@ impl<'a> Connection<'a> {
         handle: SegmentHandle,
         blocks: Vec<Block>,
     ) -> anyhow::Result<()> {
-        self.admit_blocks(&blocks)?;
+        // A part never takes the last room, without which the source could not even serve reads.
+        let stored_bytes =
+            self.service.disk.borrow().rules.source_bytes().get(&self.source).copied();
+        let reserve_bytes = stored_bytes.unwrap_or(0) / 32;
+        self.service.check_quota(self.source, self.admit_blocks(&blocks)? + reserve_bytes)?;
         let mut upload = self.take_upload(handle)?;
         let mut bytes = Vec::new();
         blocks.into_iter().for_each(|block| encode_block(&block, &mut bytes));

@@ -7,10 +7,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vireo_mirror_rules::{Coverage, SegmentCopy, Trim};
-use vireo_protocol::mirror::{MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest};
+use vireo_protocol::mirror::{
+    MirrorOffer, MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest,
+};
 
 use crate::client::{Connection, MirrorError};
 use crate::link::Link;
+use crate::quota::{CopyUsage, RefreshSchedule};
 use crate::transfer::{PlannedRead, plan_full_reads};
 use crate::{MirrorSource, run_blocking};
 
@@ -22,6 +25,7 @@ struct Backfill<'a> {
     sent_trims: Vec<Trim>,
     damaged_count: usize,
     checked_at: Instant,
+    refresh_schedule: RefreshSchedule,
 }
 
 impl MirrorSource {
@@ -38,6 +42,7 @@ impl MirrorSource {
             register: &register,
             sent_trims: Vec::new(),
             damaged_count: 0,
+            refresh_schedule: RefreshSchedule::default(),
             checked_at: *self.checked_at.lock(),
         };
         loop {
@@ -93,7 +98,8 @@ impl Backfill<'_> {
     /// Returns whether the mirror's copy has changed.
     async fn run_step(&mut self, connection: &mut Connection) -> Result<bool, MirrorError> {
         let (source, handle) = (self.source, self.link.handle);
-        if source.fetch_offer(connection, &self.link.address).await?.boot_id != handle.boot_id {
+        let offer = source.fetch_offer(connection, &self.link.address).await?;
+        if offer.boot_id != handle.boot_id {
             return Err(MirrorRefusal::Sealed.into());
         }
         let summaries = connection.fetch_segments(MirrorRequest::ListSegments).await?;
@@ -106,6 +112,8 @@ impl Backfill<'_> {
         let segment = register.segments.last().expect("the register lists the link's segment");
         let coverage = Coverage::compute_for_mirror(&copies, segment);
         self.link.state.lock().first_needed_epoch = coverage.get_first_needed_epoch();
+
+        let target_index = self.update_usage(&offer, &coverage, &copies);
 
         let trims = coverage.list_trims(&copies);
         if trims != self.sent_trims {
@@ -124,8 +132,10 @@ impl Backfill<'_> {
         }
         let database = source.options.database.clone();
         let checkpoint_index = database.last_checkpoint().index;
-        if !coverage.is_complete && checkpoint_index < coverage.checkpoint_index {
-            let is_applied = database.applied_index() >= coverage.checkpoint_index;
+        let min_index =
+            if coverage.is_complete { target_index } else { Some(coverage.checkpoint_index) };
+        if let Some(min_index) = min_index.filter(|&index| checkpoint_index < index) {
+            let is_applied = database.applied_index() >= min_index;
             if is_applied {
                 run_blocking(move || database.write_checkpoint()).await?;
             }
@@ -133,7 +143,8 @@ impl Backfill<'_> {
         }
         let store_bytes = database.collect_statistics().disk_bytes;
         let is_refresh_due = checkpoint_index > coverage.checkpoint_index
-            && (register.segments.len() > MAX_IDLE_SEGMENT_COUNT
+            && (target_index.is_some()
+                || register.segments.len() > MAX_IDLE_SEGMENT_COUNT
                 || is_oversized(&coverage, &copies, store_bytes));
         // A lagging mirror cannot use a part that is ahead of its log.
         let is_due =
@@ -142,6 +153,29 @@ impl Backfill<'_> {
             source.upload_part(connection, handle, coverage.next_key).await?;
         }
         Ok(is_due)
+    }
+
+    /// Returns the index that all parts must reach, if the mirror is short of room.
+    fn update_usage(
+        &mut self,
+        offer: &MirrorOffer,
+        coverage: &Coverage,
+        copies: &[SegmentCopy],
+    ) -> Option<u64> {
+        let database = &self.source.options.database;
+        let (part_bytes, log_bytes) = sum_needed_bytes(coverage, copies);
+        let store_bytes = database.collect_statistics().disk_bytes;
+        // A draining mirror offers nothing, but still accepts commits.
+        let usage = (offer.available_bytes > 0).then(|| {
+            CopyUsage::new(offer, coverage.is_complete, store_bytes, part_bytes, log_bytes)
+        });
+        self.link.state.lock().usage = usage;
+        self.refresh_schedule.poll_target(
+            usage?,
+            coverage.checkpoint_index,
+            database.applied_index(),
+            Instant::now(),
+        )
     }
 
     /// Returns whether the current segment is among the damaged ones.
@@ -191,17 +225,23 @@ impl Backfill<'_> {
 
 /// Returns whether the log has outgrown the store, or the store has shrunk since a part was sent.
 fn is_oversized(coverage: &Coverage, copies: &[SegmentCopy], store_bytes: u64) -> bool {
-    let needed_copies = copies.iter().filter(|copy| copy.last_index > coverage.checkpoint_index);
-    let log_bytes = needed_copies.map(|copy| copy.log_bytes).fold(0, u64::saturating_add);
-    let former_bytes = coverage.parts.iter().map(|(_, part)| part.label.store_bytes).max();
     // Parts lack the tables' prefix compression, so they can be larger than the store.
-    let part_bytes =
-        coverage.parts.iter().map(|(_, part)| part.byte_count).fold(0, u64::saturating_add);
+    let (part_bytes, log_bytes) = sum_needed_bytes(coverage, copies);
+    let former_bytes = coverage.parts.iter().map(|(_, part)| part.label.store_bytes).max();
     // The log stays until the last old part is replaced, by when the parts have the store's size.
     let max_log_bytes =
         (store_bytes / 8 * 15).saturating_sub(part_bytes.max(store_bytes)).max(store_bytes / 4);
     log_bytes > max_log_bytes.max(MIN_EXCESS_BYTES)
         || former_bytes.unwrap_or(0) > store_bytes + (store_bytes / 5).max(MIN_EXCESS_BYTES)
+}
+
+/// Returns the sizes of the parts and of the log that `coverage` uses.
+fn sum_needed_bytes(coverage: &Coverage, copies: &[SegmentCopy]) -> (u64, u64) {
+    let needed_copies = copies.iter().filter(|copy| copy.last_index > coverage.checkpoint_index);
+    (
+        coverage.parts.iter().map(|(_, part)| part.byte_count).fold(0, u64::saturating_add),
+        needed_copies.map(|copy| copy.log_bytes).fold(0, u64::saturating_add),
+    )
 }
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);

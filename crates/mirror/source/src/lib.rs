@@ -13,6 +13,7 @@ mod link;
 mod local;
 mod pipeline;
 mod placement;
+mod quota;
 mod restore;
 mod seal;
 mod serve;

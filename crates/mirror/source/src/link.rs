@@ -13,6 +13,7 @@ use vireo_reliability::StallTimer;
 
 use crate::client::{Connection, MirrorError, RequestWriter, ResponseReader};
 use crate::pipeline::Pipeline;
+use crate::quota::CopyUsage;
 use crate::transfer::encrypt_frames;
 use crate::{MirrorSource, RETRY_BACKOFF};
 
@@ -58,6 +59,14 @@ pub(crate) struct LinkState {
     /// Whether its copy of the current segment has failed a check.
     pub is_damaged: bool,
     pub slow_period: Option<SlowPeriod>,
+    /// `None` while the mirror's room is unknown.
+    pub usage: Option<CopyUsage>,
+}
+
+impl LinkState {
+    pub fn is_full(&self) -> bool {
+        self.usage.is_some_and(|usage| usage.is_full())
+    }
 }
 
 /// The latest syncs of records, while each has taken over [`SLOW_LATENCY`] plus a round trip.
@@ -163,6 +172,11 @@ impl Exchange<'_> {
                 continue;
             }
             is_heartbeat_due = false;
+            if let Some(usage) = &mut self.link.state.lock().usage {
+                usage.add_log_bytes(
+                    records.iter().map(|record| record.payload().len() as u64).sum(),
+                );
+            }
             let mut frames = encrypt_frames(&cipher, &records).into_iter();
             while let Some(blocks) = frames.next() {
                 if frames.len() == 0 {

@@ -10,6 +10,7 @@ use vireo_protocol::mirror::{MirrorAddress, MirrorKind, MirrorOffer};
 use vireo_reliability::Backoff;
 
 use crate::MirrorConfig;
+use crate::quota::compute_reserve;
 
 pub(crate) struct Placement {
     own_host: String,
@@ -142,9 +143,9 @@ impl Placement {
         if self.failure_domain.is_some() && offer.failure_domain == self.failure_domain {
             return Err("it is in this relay's failure domain".to_owned());
         }
-        let missing_bytes =
-            (2 * self.store_bytes).saturating_sub(offer.stored_bytes.saturating_mul(2));
-        let needed_bytes = missing_bytes + MIN_AVAILABLE_BYTES;
+        // A mirror that has a copy is better than none, because reads and deletions need one too.
+        let needed_bytes = MIN_AVAILABLE_BYTES
+            + if offer.stored_bytes > self.store_bytes / 8 { 0 } else { 2 * self.store_bytes };
         if offer.available_bytes < needed_bytes {
             return Err(format!("it has no room for {} MiB more", needed_bytes.div_ceil(1 << 20)));
         }
@@ -210,6 +211,11 @@ impl Placement {
         best
     }
 
+    fn is_nearly_full(&self, offer: &MirrorOffer) -> bool {
+        let missing_bytes = 2 * self.store_bytes.saturating_sub(offer.stored_bytes);
+        offer.available_bytes < missing_bytes.max(compute_reserve(offer) + offer.stored_bytes / 8)
+    }
+
     fn is_remote(&self, address: &MirrorAddress) -> bool {
         self.is_on_own_machine(address) == Some(false)
     }
@@ -223,8 +229,7 @@ impl Placement {
             Rank {
                 is_unusable: is_new
                     && (candidate.failure_count > 0 || is_refused || candidate.is_avoided()),
-                is_nearly_full: is_refused
-                    || offer.is_some_and(|offer| offer.available_bytes < offer.stored_bytes / 8),
+                is_nearly_full: is_refused || offer.is_some_and(|offer| self.is_nearly_full(offer)),
                 may_be_on_own_machine: candidate.is_on_own_machine.unwrap_or(is_new),
                 kind: address.kind,
                 distance: (round_trip.as_micros() / NEAR_ROUND_TRIP.as_micros())

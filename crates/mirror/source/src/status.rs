@@ -81,6 +81,9 @@ pub struct MirrorHealth {
     /// Whether it is known to run on this relay's machine.
     #[serde(default)]
     pub is_on_same_machine: bool,
+    /// Whether it is so near its quota that it takes no new message.
+    #[serde(default)]
+    pub is_full: bool,
     /// The shortest recent round trip.
     pub round_trip_ms: f64,
     /// The size of the relay's data on it.
@@ -121,6 +124,7 @@ impl MirrorSource {
                 address: link.address.clone(),
                 is_complete: state.first_needed_epoch > 0 && !state.is_damaged,
                 is_on_same_machine,
+                is_full: state.is_full(),
                 round_trip_ms: round_trip.as_secs_f64() * 1000.0,
                 stored_bytes: offer.stored_bytes,
                 available_bytes: offer.available_bytes,

@@ -67,11 +67,16 @@ pub(super) fn check_mirrors(status: Option<&SourceStatus>) -> Finding {
     let has_mirror = |condition: fn(&MirrorHealth) -> bool| status.mirrors.iter().any(condition);
     let (severity, fix) = match status.state {
         SourceState::Starting | SourceState::Stalled => (Severity::Error, CONNECTION_FIX),
+        _ if has_mirror(|mirror| mirror.is_full) => (
+            Severity::Error,
+            "New messages wait, because the mirror is at its quota. Ask its operator to raise \
+             mirror_host.max_disk_mib or to free disk space, or run `vireo mirror init`.",
+        ),
         SourceState::Unmirrored | SourceState::Degraded => (Severity::Warning, CONNECTION_FIX),
         _ if has_mirror(|mirror| mirror.get_quota_fraction() > QUOTA_WARNING_FRACTION) => (
             Severity::Warning,
-            "The mirror is nearly full, and without room the relay stops saving. Set up another \
-             with `vireo mirror init`.",
+            "The mirror is nearly full, and without room new messages wait. Ask its operator to \
+             raise mirror_host.max_disk_mib, or set up another with `vireo mirror init`.",
         ),
         SourceState::Restoring | SourceState::Copying => {
             (Severity::Warning, "Wait for the transfer.")

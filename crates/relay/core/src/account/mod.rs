@@ -142,7 +142,7 @@ pub(crate) fn create_moving_error() -> ApiError {
 }
 
 pub(crate) fn create_disk_full_error() -> ApiError {
-    ApiError::new(ErrorCode::Unavailable, "the relay's disk is nearly full")
+    ApiError::new(ErrorCode::Unavailable, "the relay's disk or its mirror is nearly full")
         .with_retry_after_ms(5000)
 }
 

@@ -59,7 +59,8 @@ impl Role for ServingRole {
             uptime,
             is_clock_trusted: relay.lease.is_clock_synchronized(),
             has_lease: self.has_lease,
-            has_disk_space: relay.has_disk_space.load(Relaxed),
+            has_disk_space: relay.has_disk_space.load(Relaxed)
+                && relay.mirroring.source.as_ref().is_none_or(|source| source.has_room()),
             is_draining,
             has_waiting_inputs: false,
         }

@@ -1,0 +1,152 @@
+//! Keeps a mirror's quota from being exhausted, after which nothing could be read or deleted.
+//!
+//! A mirror's log shrinks only once a whole checkpoint has replaced it. The relay therefore defers new
+//! data while the mirror has no more room than that checkpoint and a reserve need.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use vireo_protocol::mirror::MirrorOffer;
+
+use crate::MirrorSource;
+use crate::link::LinkState;
+
+/// The sizes from which the room on one mirror follows.
+#[derive(Clone, Copy)]
+pub(crate) struct CopyUsage {
+    /// What the mirror offers beyond the reserve.
+    unreserved_bytes: u64,
+    /// By how much the next checkpoint may exceed the parts that it replaces.
+    growth_bytes: u64,
+    reserve_bytes: u64,
+}
+
+impl CopyUsage {
+    /// `part_bytes` and `log_bytes` are the sizes of what a restore would use.
+    pub fn new(
+        offer: &MirrorOffer,
+        is_complete: bool,
+        store_bytes: u64,
+        part_bytes: u64,
+        log_bytes: u64,
+    ) -> Self {
+        let growth_bytes =
+            store_bytes.saturating_sub(part_bytes) + log_bytes.min(MAX_UNFLUSHED_BYTES);
+        let reserve_bytes = compute_reserve(offer);
+        Self {
+            unreserved_bytes: offer.available_bytes.saturating_sub(reserve_bytes),
+            growth_bytes: if is_complete { growth_bytes.min(log_bytes) } else { growth_bytes },
+            reserve_bytes,
+        }
+    }
+
+    /// Accounts for commits that were sent after the offer.
+    pub fn add_log_bytes(&mut self, byte_count: u64) {
+        self.unreserved_bytes = self.unreserved_bytes.saturating_sub(byte_count);
+        self.growth_bytes += byte_count;
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.unreserved_bytes <= self.growth_bytes
+    }
+}
+
+/// Decides when a checkpoint is replaced early, to make room.
+#[derive(Default)]
+pub(crate) struct RefreshSchedule {
+    /// The start of the running replacement, and the index that all parts must reach.
+    running: Option<(Instant, u64)>,
+    next_idle_start: Option<Instant>,
+}
+
+impl RefreshSchedule {
+    /// Returns the index that all parts must reach, while a replacement runs. The oldest part has
+    /// `part_index`, and the store `applied_index`.
+    pub fn poll_target(
+        &mut self,
+        usage: CopyUsage,
+        part_index: u64,
+        applied_index: u64,
+        now: Instant,
+    ) -> Option<u64> {
+        if let Some((started_at, _)) = self.running.take_if(|(_, index)| part_index >= *index) {
+            self.next_idle_start =
+                Some(now + MIN_IDLE_PAUSE + (now - started_at) * IDLE_PAUSE_FACTOR);
+        }
+        let max_growth_bytes = (usage.unreserved_bytes / 4).max(usage.reserve_bytes / 8);
+        let has_long_log = usage.growth_bytes > max_growth_bytes.max(MIN_TRIMMED_LOG_BYTES);
+        // Deletions add little to the log, and reach the store's size only with a compaction.
+        let may_have_shrunk = usage.is_full() && self.next_idle_start <= Some(now);
+        if self.running.is_none() && (has_long_log || may_have_shrunk) && applied_index > part_index
+        {
+            self.running = Some((now, applied_index));
+        }
+        self.running.map(|(_, index)| index)
+    }
+}
+
+impl MirrorSource {
+    /// Returns false while the relay must add no message or account, as on a nearly full disk.
+    pub fn has_room(&self) -> bool {
+        let links = &self.progress.lock().links;
+        let count_links = |condition: fn(&LinkState) -> bool| {
+            links.iter().filter(|link| condition(&link.state.lock())).count()
+        };
+        count_links(LinkState::is_full) == 0
+            || count_links(|state| !state.is_full() && state.problem.is_none())
+                >= self.options.config.quorum
+    }
+}
+
+/// Returns the room for the commits in flight, for reads and deletions, and for two parts.
+pub(crate) fn compute_reserve(offer: &MirrorOffer) -> u64 {
+    let capacity = offer.stored_bytes.saturating_add(offer.available_bytes);
+    (capacity / 8).max(MAX_IN_FLIGHT_BYTES.min(capacity / 3)) + offer.stored_bytes / 8
+}
+
+/// The commits that a relay may have accepted but not sent, and their rows in a checkpoint.
+const MAX_IN_FLIGHT_BYTES: u64 = 48 << 20;
+/// The store's size omits its write buffers.
+const MAX_UNFLUSHED_BYTES: u64 = 256 << 20;
+/// A mirror trims whole files, so a shorter log may remain.
+const MIN_TRIMMED_LOG_BYTES: u64 = 2 << 20;
+/// A relay that stays at its quota uploads for a fifth of the time at most.
+const IDLE_PAUSE_FACTOR: u32 = 4;
+const MIN_IDLE_PAUSE: Duration = Duration::from_secs(2);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each step commits, and then may replace one of 16 parts.
+    #[test]
+    fn copy_stays_within_its_quota_and_service_resumes_after_deletions() {
+        for (capacity, write_mib) in [(96, 1), (96, 8), (256, 16), (4096, 3), (4096, 24)] {
+            let (mut store, mut log_end, mut parts) = (0, 0, [(0, 0); 16]);
+            let (mut schedule, start) = (RefreshSchedule::default(), Instant::now());
+            for step in 1..=6000 {
+                let (oldest, &(log_start, _)) =
+                    parts.iter().enumerate().min_by_key(|part| part.1).unwrap();
+                let (part_bytes, log_bytes) =
+                    (parts.iter().map(|part| part.1).sum(), log_end - log_start);
+                let stored_bytes: u64 = part_bytes + log_bytes;
+                let available_bytes = (capacity << 20) - stored_bytes;
+                let offer = MirrorOffer { stored_bytes, available_bytes, ..MirrorOffer::default() };
+                let usage = CopyUsage::new(&offer, true, store, part_bytes, log_bytes);
+                let added_bytes = if usage.is_full() { 0 } else { write_mib << 20 };
+                (store, log_end) = (store + added_bytes, log_end + added_bytes + 100_000);
+                let mut needed_bytes = added_bytes + 100_000;
+                let now = start + Duration::from_millis(100) * step;
+                if schedule.poll_target(usage, log_start, log_end, now).is_some() {
+                    parts[oldest] = (log_end, store / 16);
+                    needed_bytes += store / 16;
+                }
+                assert!(needed_bytes <= available_bytes, "step {step} at {capacity} MiB");
+                if step % 3000 == 0 {
+                    assert!(store > (capacity << 20) / 2, "{store} bytes at {capacity} MiB");
+                    store = 0;
+                }
+            }
+        }
+    }
+}
