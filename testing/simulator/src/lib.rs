@@ -28,4 +28,4 @@ pub use mirror::{Condition, MirrorBounds, check_mirror_model, run_mirror_seed};
 pub use model::{Bounds, ModelResult, check_model};
 pub use modified_export::import_modified_export;
 pub use simulation::{Options, Outcome, run_seed};
-pub use takeover::{TakeoverCondition, run_takeover_seed};
+pub use takeover::{RepairCondition, TakeoverCondition, run_repair_seed, run_takeover_seed};

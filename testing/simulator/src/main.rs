@@ -7,8 +7,9 @@ use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 use vireo_core::Mutant;
 use vireo_sim::{
-    Bounds, Condition, MirrorBounds, Options, TakeoverCondition, check_mirror_model, check_model,
-    run_campaign, run_mirror_seed, run_takeover_seed,
+    Bounds, Condition, MirrorBounds, Options, RepairCondition, TakeoverCondition,
+    check_mirror_model, check_model, run_campaign, run_mirror_seed, run_repair_seed,
+    run_takeover_seed,
 };
 
 /// Simulates a federation under faults, once for each seed, and checks the five promises.
@@ -55,6 +56,12 @@ enum Command {
         #[arg(long)]
         without: Option<TakeoverCondition>,
     },
+    /// Like `takeovers`, with restores and repairs of the directory.
+    DirectoryRepairs {
+        /// Removes one condition from the rules.
+        #[arg(long)]
+        without: Option<RepairCondition>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -71,6 +78,9 @@ fn main() -> ExitCode {
         }
         Some(Command::Takeovers { without }) => {
             report_walks(&arguments, |seed| run_takeover_seed(seed, without))
+        }
+        Some(Command::DirectoryRepairs { without }) => {
+            report_walks(&arguments, |seed| run_repair_seed(seed, without))
         }
         Some(Command::ExhaustiveMirrors(bounds)) => check_mirror_model(bounds)
             .inspect(|state_count| println!("{state_count} states"))

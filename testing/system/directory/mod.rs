@@ -4,6 +4,7 @@ mod failover;
 mod leases;
 mod operation;
 mod records;
+mod repair;
 mod slow_path;
 
 use vireo_directory_client::{ClientOptions, DirectoryClient, DirectoryError};

@@ -105,6 +105,12 @@ impl Route {
         RouteRank { version: self.version, hop_count: self.hop.map_or(0, |hop| hop.count) }
     }
 
+    /// Returns whether this route, as a register's value, replaces `stored`. Only a restored
+    /// directory can commit two routes of one rank.
+    pub fn supersedes(&self, stored: &Self) -> bool {
+        self.rank() >= stored.rank() && self != stored
+    }
+
     /// Returns whether this route is a move, standby or not, from `current`. The next version
     /// follows every hop of the current one.
     pub fn is_move_from(&self, current: &Self) -> bool {

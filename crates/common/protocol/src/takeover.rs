@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::mirror::{LogPosition, MirrorAddress, MirrorRegister, SegmentId};
 use crate::{Blob, Receipt, RegisterOperation, RelayId, Signed};
 
+/// A repair of the directory raises each [`Takeover::epoch`] to a multiple of this.
+pub const REPAIR_EPOCH_STEP: u32 = 1024;
+
 /// Whether another relay exports the accounts of `relay` from its mirrors.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Takeover {
@@ -48,6 +51,12 @@ impl Takeover {
             remaining_count: None,
             wait_reason: None,
         }
+    }
+
+    /// Returns whether a repair of the directory may have started this epoch. An account with a
+    /// later route has then not necessarily left with all of its data.
+    pub fn follows_repair(&self) -> bool {
+        self.epoch.is_multiple_of(REPAIR_EPOCH_STEP)
     }
 
     /// Returns the id under which the exporter acts.

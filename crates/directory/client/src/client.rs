@@ -17,6 +17,7 @@ use vireo_protocol::{
 use vireo_reliability::StallTimer;
 use vireo_transport::{DialPolicy, Dialer, Identity, ProxyRules};
 
+use crate::Witness;
 use crate::connection::wait_for_expiry;
 use crate::nodes::NodePool;
 
@@ -29,6 +30,7 @@ pub struct DirectoryClient {
     federation: FederationId,
     delivery_window_ms: u64,
     timeout: Duration,
+    witness: Option<Arc<Witness>>,
 }
 
 /// The settings of a [`DirectoryClient`].
@@ -92,7 +94,12 @@ impl DirectoryClient {
             Dialer::new(Identity::from_seed(&options.key.to_seed()), policy).with_proxy(proxy);
         let pool = NodePool::new(id, dialer);
         pool.add_seeds(&directory_addresses);
-        Self { pool, federation: id, delivery_window_ms, timeout: options.timeout }
+        Self { pool, federation: id, delivery_window_ms, timeout: options.timeout, witness: None }
+    }
+
+    /// Makes each request to the leader present and extend the evidence of `witness`.
+    pub fn with_witness(self, witness: Arc<Witness>) -> Self {
+        Self { witness: Some(witness), ..self }
     }
 
     /// Adds node addresses that an earlier process learned.
@@ -334,23 +341,49 @@ impl DirectoryClient {
         Ok(record)
     }
 
+    /// Makes the node at `address` copy its store to `output_directory` on its own machine. Needs the
+    /// federation's key. No timeout applies while the node answers probes.
+    pub async fn write_backup(
+        &self,
+        address: &str,
+        output_directory: String,
+    ) -> Result<(), DirectoryError> {
+        let result =
+            self.pool.execute_at_node(address, WriteBackup { output_directory }.into()).await;
+        result.map(drop).map_err(DirectoryError::Refused)
+    }
+
     /// Sends `request` to a node that can answer it. The caller verifies any signatures.
     pub async fn execute_request<R: TypedRequest>(
         &self,
         request: R,
     ) -> Result<R::Output, DirectoryError> {
+        let request: Request = request.into();
+        let response = match self.witness.as_ref().filter(|_| request.needs_leader()) {
+            Some(witness) => {
+                let response = self.send_request(witness.wrap_request(&request).into()).await?;
+                CheckedRequest::extract_output(response)
+                    .and_then(|response| witness.unwrap_response(*response).ok())
+                    .ok_or(DirectoryError::UnexpectedResponse)?
+                    .map_err(DirectoryError::Refused)?
+            }
+            None => self.send_request(request).await?,
+        };
+        R::extract_output(response).ok_or(DirectoryError::UnexpectedResponse)
+    }
+
+    async fn send_request(&self, request: Request) -> Result<Response, DirectoryError> {
         let timer = Arc::new(Mutex::new(StallTimer::new(self.timeout)));
         timer.lock().start(Instant::now());
         let result = tokio::select! {
             biased;
-            result = self.pool.execute_request(request.into(), &timer) => result,
+            result = self.pool.execute_request(request, &timer) => result,
             _ = wait_for_expiry(&timer) => {
                 let cause = self.pool.get_last_error().unwrap_or_else(|| "no response".to_owned());
                 return Err(DirectoryError::Unavailable { timeout: self.timeout, cause });
             }
         };
-        R::extract_output(result.map_err(DirectoryError::Refused)?)
-            .ok_or(DirectoryError::UnexpectedResponse)
+        result.map_err(DirectoryError::Refused)
     }
 }
 

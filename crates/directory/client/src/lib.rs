@@ -8,7 +8,9 @@ mod descriptors;
 mod feed;
 mod nodes;
 mod topology;
+mod witness;
 
 pub use client::{ClientOptions, DirectoryClient, DirectoryError};
 pub use descriptors::DescriptorCache;
 pub use feed::{ChangeBatch, ChangeFeed};
+pub use witness::Witness;

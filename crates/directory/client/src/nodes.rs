@@ -59,7 +59,7 @@ impl NodePool {
             self.probe_nodes(IDLE_PROBE_INTERVAL);
             let address = self.wait_for_node(needs_leader).await;
             let result = tokio::select! {
-                result = self.call_node(&address, request.clone(), timer) => result,
+                result = self.call_node(&address, request.clone(), Some(timer.clone())) => result,
                 () = self.wait_for_replacement(&address, needs_leader, timer) => continue,
             };
             match result {
@@ -79,16 +79,31 @@ impl NodePool {
         }
     }
 
+    /// Sends `request` once, to the node at `address`. Probes keep the connection open meanwhile.
+    pub(crate) async fn execute_at_node(
+        self: &Arc<Self>,
+        address: &str,
+        request: Request,
+    ) -> Result<Response, ApiError> {
+        let result = tokio::select! {
+            result = self.call_node(address, request, None) => result,
+            never = self.probe_until(|_| None) => never,
+        };
+        result.unwrap_or_else(|| {
+            Err(ApiError::new(ErrorCode::Unavailable, format!("{address} does not answer")))
+        })
+    }
+
     /// Returns `None` if the connection failed, which its task has recorded.
     async fn call_node(
         self: &Arc<Self>,
         address: &str,
         request: Request,
-        timer: &SharedTimer,
+        timer: Option<SharedTimer>,
     ) -> Option<Result<Response, ApiError>> {
         let connection = self.get_connection(address, self.topology.lock().nodes.get_mut(address)?);
         let (reply, result) = oneshot::channel();
-        connection.send(Call { request, reply, timer: Some(timer.clone()) }).await.ok()?;
+        connection.send(Call { request, reply, timer }).await.ok()?;
         result.await.ok()
     }
 

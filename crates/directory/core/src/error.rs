@@ -47,6 +47,11 @@ pub enum RequestError {
     UnknownMirror { relay: RelayId, address: String },
     #[error("the descriptor names {named}, but the caller is {caller}")]
     ForeignDescriptor { named: RelayId, caller: RelayId },
+    #[error(
+        "the directory was restored from older data, and decides nothing until the relays have \
+         repaired it; its operator can run `vireo directory repair`"
+    )]
+    Repairing,
     #[error(transparent)]
     LimitExceeded(ApiError),
     #[error(transparent)]
@@ -82,7 +87,7 @@ impl From<RequestError> for ApiError {
             | RequestError::SmallOrderId(_)
             | RequestError::ForeignDescriptor { .. } => ErrorCode::InvalidRequest,
             // The client repeats the request at another node.
-            RequestError::Read(_) => ErrorCode::Unavailable,
+            RequestError::Read(_) | RequestError::Repairing => ErrorCode::Unavailable,
             RequestError::LimitExceeded(error) => return error,
             RequestError::InvalidSignature(error) => return error.into(),
         };

@@ -36,7 +36,7 @@ impl Leader {
         })
     }
 
-    /// Starts the handling of one request.
+    /// Starts the handling of one request, without the history of [`Self::run_transaction`].
     pub fn begin_transaction<'a>(
         &'a mut self,
         state: &'a mut dyn State,

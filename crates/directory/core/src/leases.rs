@@ -31,6 +31,10 @@ impl Leases {
         let inherited_end_ms = add_drift_margin(LONGEST_LEASE.read(state)?.unwrap_or(0));
         Ok(Self { clock_id, inherited_end_ms, end_times_ms: HashMap::new() })
     }
+
+    pub fn get_clock_id(&self) -> u64 {
+        self.clock_id
+    }
 }
 
 impl Transaction<'_> {
@@ -113,6 +117,16 @@ impl Transaction<'_> {
         let Leases { inherited_end_ms, ref end_times_ms, .. } = self.leader.leases;
         let end_ms = end_times_ms.get(&relay).copied().unwrap_or(0).max(inherited_end_ms);
         Duration::from_millis(end_ms.saturating_sub(self.read_term_clock_ms()))
+    }
+
+    /// Assumes full leases, which the lost part of a restored directory's history may have granted.
+    pub(crate) fn inherit_lost_leases(&mut self) -> Result<(), ReadError> {
+        let lease_ms = self.leader.config.lease_duration.as_millis() as u64;
+        let longest_ms = LONGEST_LEASE.read(self.state)?.unwrap_or(0).max(lease_ms);
+        LONGEST_LEASE.write(self.state, &longest_ms);
+        let end_ms = &mut self.leader.leases.inherited_end_ms;
+        *end_ms = add_drift_margin(longest_ms).max(*end_ms);
+        Ok(())
     }
 
     /// Returns the duration of the lease in milliseconds.

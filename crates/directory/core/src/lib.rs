@@ -1,4 +1,5 @@
-//! The directory's rules: admission, account registers, leases, claims, receipts and takeovers. No I/O.
+//! The directory's rules: admission, account registers, leases, claims, receipts, takeovers and its
+//! own repair. No I/O.
 //!
 //! A node answers [`queries`] from its applied state. The leader runs each write as a
 //! [`Transaction`] of its [`Leader`]. The node and the simulator supply the state and the [`Host`].
@@ -8,6 +9,7 @@ mod closing;
 mod error;
 mod exporters;
 mod exports;
+mod history;
 mod leader;
 mod leases;
 mod mirror_registers;
@@ -16,7 +18,11 @@ mod receipts;
 mod register;
 mod register_operations;
 mod relays;
+mod repair;
+#[cfg(test)]
+mod repair_tests;
 mod rows;
+mod snapshots;
 #[cfg(test)]
 mod takeover_tests;
 mod takeovers;
@@ -24,6 +30,9 @@ mod takeovers;
 mod tests;
 
 pub use error::RequestError;
+pub use history::{is_rollback_evidence, read_receipt};
 pub use leader::{Caller, Config, ConnectionId, Host, Leader, Transaction};
 pub use register::{RegisterConditions, apply_register_operation};
 pub use register_operations::{PreparedOperation, prepare_operations};
+pub use repair::{RELAY_CONTACT_TIMEOUT, check_request, read_repair, read_requested_report};
+pub use snapshots::{read_snapshot_sequence, read_snapshots};

@@ -92,7 +92,7 @@ impl Transaction<'_> {
         Ok(RELAYS.join(&relay.0).read(self.state)?.map(|row| row.admission))
     }
 
-    fn write_relay(&mut self, row: RelayRow) -> Result<(), RequestError> {
+    pub(crate) fn write_relay(&mut self, row: RelayRow) -> Result<(), RequestError> {
         if self.get_admission(row.relay)?.is_none() {
             let relay_count = RELAY_COUNT.read(self.state)?.unwrap_or(0) + 1;
             RequestError::check_limit("relay count", relay_count, MAX_RELAY_COUNT)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use vireo_protocol::directory::{Admission, Change, RelayRecord};
+use vireo_protocol::directory::{Admission, Change, RelayRecord, RepairStage, ReportId};
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::takeover::{Deposit, Takeover, TakeoverId};
 use vireo_protocol::{
@@ -29,6 +29,15 @@ pub(crate) const CLAIM_NOTICES: Key<ClaimNotice> = Key::new(prefixes::CLAIM_NOTI
 pub(crate) const LONGEST_LEASE: Key<u64> = Key::new(prefixes::LONGEST_LEASE);
 pub(crate) const CHANGES: Key<Change> = Key::new(prefixes::CHANGES);
 pub(crate) const CHANGE_SEQUENCE: Key<u64> = Key::new(prefixes::CHANGE_SEQUENCE);
+pub(crate) const HISTORY_HEAD: Key<HistoryHead> = Key::new(prefixes::HISTORY_HEAD);
+pub(crate) const TERMS: Key<u64> = Key::new(prefixes::TERMS);
+pub(crate) const SNAPSHOTS: Key<SnapshotRow> = Key::new(prefixes::SNAPSHOTS);
+pub(crate) const SNAPSHOT_SEQUENCES: Key<u64> = Key::new(prefixes::SNAPSHOT_SEQUENCES);
+pub(crate) const REPORTS: Key<ReportId> = Key::new(prefixes::REPORTS);
+
+pub(crate) fn build_snapshot_key(sequence: u64) -> Key<SnapshotRow> {
+    SNAPSHOTS.join(&sequence.to_be_bytes())
+}
 
 pub(crate) fn build_change_key(sequence: u64) -> Key<Change> {
     CHANGES.join(&sequence.to_be_bytes())
@@ -84,6 +93,42 @@ pub(crate) enum PolicyExport {
     Current,
     /// The relay has returned since.
     Earlier,
+}
+
+/// The end of the directory's history.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct HistoryHead {
+    /// The replication group of the last leader.
+    pub group_id: Option<u64>,
+    pub term_id: u64,
+    pub sequence: u64,
+    pub repair_stage: Option<RepairStage>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotRow {
+    pub relay: RelayId,
+    pub sequence: u64,
+    pub content: SnapshotContent,
+}
+
+/// The decisions about one relay. Relays store this format too.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SnapshotContent {
+    /// The generation of the last finished repair.
+    pub generation: u64,
+    pub admission: Admission,
+    /// Counts the changes of `admission`.
+    pub admission_version: u64,
+    /// Present while the relay is closing.
+    pub remaining_arrival_count: Option<u32>,
+    /// Counts closings and reopenings.
+    pub closing_version: u64,
+    /// Absent if it is too large.
+    pub mirrors: Option<(MirrorRegister, Deposit)>,
+    /// Without the fields that only show progress.
+    pub takeover: Takeover,
+    pub withdrawn_boot_ids: Vec<u64>,
 }
 
 /// A claim that the claimed home has not acknowledged.

@@ -52,8 +52,8 @@ impl LeaderHandle {
     ) -> Result<T, ApiError> {
         let (reply, result) = oneshot::channel();
         let job = move |leader: &mut Leader, writer: &mut Writer, host: &NodeHost| {
-            let result = handle_request(&mut leader.begin_transaction(writer, host))
-                .map_err(convert_request_error);
+            let result =
+                leader.run_transaction(writer, host, handle_request).map_err(convert_request_error);
             if result.is_err() {
                 writer.roll_back();
             }

@@ -10,6 +10,7 @@ mod leader;
 mod metrics;
 mod node;
 mod reachability;
+mod repair;
 mod server;
 mod service;
 mod takeover;

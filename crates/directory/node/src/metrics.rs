@@ -10,8 +10,10 @@ pub(crate) struct Metrics {
     pub lookups: Counter,
     pub register_operations: Counter,
     pub lease_renewals: Counter,
+    pub restored_routes: Counter,
     pub refused_connections: Counter,
     pub connections: Gauge,
+    pub repairing: Gauge,
 }
 
 impl Metrics {
@@ -21,6 +23,7 @@ impl Metrics {
             ("lookups", "Accounts whose route was requested", &self.lookups),
             ("register_operations", "Requested register operations", &self.register_operations),
             ("lease_renewals", "Requested lease renewals", &self.lease_renewals),
+            ("restored_routes", "Lost routes that relays have returned", &self.restored_routes),
             ("refused_connections", "Connections over the limit", &self.refused_connections),
         ];
         for (name, help, counter) in counters {
@@ -30,6 +33,11 @@ impl Metrics {
             "directory_connections",
             "Open client connections",
             self.connections.clone(),
+        );
+        registry.register(
+            "directory_repairing",
+            "1 while the directory is being repaired",
+            self.repairing.clone(),
         );
         let status = replica.subscribe_status();
         register_gauge_fn(&mut registry, "leader", "1 if this node is the leader", move || {

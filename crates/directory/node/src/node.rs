@@ -44,6 +44,7 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
             (service.metrics.build_registry(&service.replica), service.clone());
         mirror.register_metrics(&mut registry);
         let check_readiness = move || {
+            service.check_repaired().map_err(|error| error.detail)?;
             service
                 .replica
                 .subscribe_status()
@@ -58,6 +59,7 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
         error = service.replica.wait_for_failure() => Err(error.into()),
         error = service.follow_terms() => Err(error.into()),
         never = service.monitor_silence() => match never {},
+        never = service.monitor_repair() => match never {},
         result = serve_metrics => result.map_err(NodeError::from),
         never = serve_clients(listener, service.clone(), &mirror) => match never {},
     };

@@ -20,6 +20,7 @@ use crate::connections::OpenConnections;
 use crate::leader::LeaderHandle;
 use crate::metrics::Metrics;
 use crate::reachability::{build_dial_policy, probe_descriptor, probe_peer_port};
+use crate::repair::Witnesses;
 
 /// The state that all connections of a node share.
 pub(crate) struct Service {
@@ -28,10 +29,11 @@ pub(crate) struct Service {
     pub connections: OpenConnections,
     pub config: DirectoryConfig,
     pub key: SecretKey,
+    pub witnesses: Witnesses,
     leader: Mutex<Option<LeaderHandle>>,
     query_permits: Semaphore,
     /// One for each core, held during signature work.
-    compute_permits: Semaphore,
+    pub compute_permits: Semaphore,
     /// One for each register operation, held until it is durable.
     operation_permits: Semaphore,
     probe_permits: Semaphore,
@@ -50,6 +52,7 @@ impl Service {
             connections: OpenConnections::default(),
             config,
             key,
+            witnesses: Witnesses::default(),
             leader: Mutex::new(None),
             peer_probe_permits: Semaphore::new(MAX_PEER_PROBE_COUNT),
             probe_permits: Semaphore::new(MAX_CONCURRENT_PROBE_COUNT),
@@ -76,8 +79,14 @@ impl Service {
                     return ReplicationError::Failed(convert_request_error(error.into()).detail);
                 }
             };
-            *self.leader.lock() = Some(leader);
-            tracing::info!("this node leads the directory");
+            match self.start_term(&leader).await {
+                Ok(true) => {
+                    *self.leader.lock() = Some(leader);
+                    tracing::info!("this node leads the directory");
+                }
+                Ok(false) => {}
+                Err(error) => return error,
+            }
             tokio::select! {
                 () = term.wait_for_end() => {}
                 Err(error) = thread => return ReplicationError::Failed(error.to_string()),
@@ -86,7 +95,7 @@ impl Service {
         }
     }
 
-    pub async fn handle_request(
+    pub async fn dispatch_request(
         &self,
         caller: Caller,
         request: Request,
@@ -95,6 +104,9 @@ impl Service {
             ($($name:ident => $handler:ident,)+) => {
                 match request {
                     Request::GetStatus(_) => self.get_status().map(Response::GetStatus),
+                    Request::CheckedRequest(_) => {
+                        Err(ApiError::new(ErrorCode::InvalidRequest, "checked requests do not nest"))
+                    }
                     $(Request::$name(request) => {
                         self.$handler(caller, request).await.map(Response::$name)
                     })+
@@ -129,6 +141,12 @@ impl Service {
             ApplyExportOperations => apply_export_operations,
             FinishReturn => finish_return,
             RecordTail => record_tail,
+            RestoreSnapshots => restore_snapshots,
+            RestoreRoutes => restore_routes,
+            FinishReport => finish_report,
+            ReadRepair => read_repair_status,
+            SkipReports => skip_reports,
+            WriteBackup => write_backup,
             ReportLiveness => report_liveness,
             SetExportConsent => set_export_consent,
             IsTakeoverRepeated => is_takeover_repeated,
@@ -154,7 +172,7 @@ impl Service {
         })
     }
 
-    fn check_caught_up(&self) -> Result<(), ApiError> {
+    pub fn check_caught_up(&self) -> Result<(), ApiError> {
         match self.replica.subscribe_status().borrow().is_ready {
             true => Ok(()),
             false => Err(create_unavailable_error("the node has not caught up with the directory")),
@@ -363,7 +381,8 @@ impl Service {
             }
             transaction.set_admission(request.relay, admission)
         })
-        .await
+        .await?;
+        if request.is_admitted { Ok(()) } else { self.wait_for_witnesses(request.relay).await }
     }
 
     async fn remove_member(&self, caller: Caller, request: RemoveMember) -> Result<(), ApiError> {
@@ -423,7 +442,7 @@ impl Service {
         self.get_leader()?.run_transaction(urgency, handle_request).await
     }
 
-    fn get_leader(&self) -> Result<LeaderHandle, ApiError> {
+    pub fn get_leader(&self) -> Result<LeaderHandle, ApiError> {
         self.leader
             .lock()
             .clone()
@@ -433,7 +452,7 @@ impl Service {
 
 /// Runs a large request on a thread of its own, and a small one in place: on a busy machine the two
 /// thread switches take longer than the work, and would hold a permit meanwhile.
-async fn run_work<T: Send + 'static>(
+pub(crate) async fn run_work<T: Send + 'static>(
     item_count: usize,
     permits: &Semaphore,
     work: impl FnOnce() -> T + Send + 'static,

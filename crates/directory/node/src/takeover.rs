@@ -22,6 +22,10 @@ impl Service {
         let mut elapsed = Duration::ZERO;
         loop {
             sleep(interval).await;
+            if self.are_decisions_suspended() {
+                elapsed = Duration::ZERO;
+                continue;
+            }
             let check =
                 move |transaction: &mut Transaction| transaction.check_silence(delay, elapsed);
             let result = self.run_on_leader(Lazy, check).await;
@@ -102,7 +106,8 @@ impl Service {
     ) -> Result<(), ApiError> {
         self.authorize_administrator(caller)?;
         self.run_on_leader(Immediate, move |transaction| transaction.declare_loss(relay, loss))
-            .await
+            .await?;
+        self.wait_for_witnesses(relay).await
     }
 
     pub async fn report_export(

@@ -10,6 +10,7 @@ mod change_feed;
 mod config;
 mod descriptor;
 mod directory;
+mod directory_repair;
 pub mod drain;
 mod leader;
 mod lease;

@@ -42,6 +42,7 @@ pub async fn run(config: RelayConfig, shutdown: CancellationToken) -> anyhow::Re
     }
     services.shutdown().await;
     relay.replica.shut_down().await;
+    relay.evidence.save_evidence().await;
     result
 }
 
@@ -83,6 +84,8 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
     }
     services.spawn(renew_lease(relay.clone()));
     services.spawn(monitor_disk(relay.clone()));
+    let witness = relay.clone();
+    services.spawn(async move { witness.witness_directory().await });
     let relay = relay.clone();
     services.spawn(async move { relay.follow_changes().await });
     Ok(services)
@@ -185,7 +188,7 @@ impl Relay {
         if let Some(takeover) = &self.lease.subscribe_takeovers().borrow().own {
             return match takeover.phase.is_taken_over() {
 true => "the relay is taken over; it returns once it runs as a single node with `mirror.enabled = true`",
-false => "the relay was taken over, and is looking for the accounts that have left",
+false => "the relay is looking for accounts that have left, after a takeover or a directory repair",
 }.into();
         }
         self.lease

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::api::Sessions;
+use crate::directory_repair::EvidenceStore;
 use crate::drain::Drain;
 use crate::lease::Lease;
 use parking_lot::RwLock;
@@ -35,6 +36,7 @@ pub struct Relay {
     pub(crate) replica: Replica,
     pub(crate) mirroring: Mirroring,
     pub(crate) directory: DirectoryClient,
+    pub(crate) evidence: Arc<EvidenceStore>,
     pub(crate) descriptors: DescriptorCache,
     pub(crate) lease: Lease,
     /// The claims that the lease was last extended with. A partition holds a claim only in memory
@@ -61,7 +63,9 @@ impl Relay {
         let source_address = config.peers.source_address;
         let options =
             ClientOptions { key: key.clone(), source_address, ..ClientOptions::default() };
-        let directory = DirectoryClient::new(federation.clone(), options);
+        let evidence = EvidenceStore::open(&config.data_directory, federation.id);
+        let directory = DirectoryClient::new(federation.clone(), options)
+            .with_witness(evidence.witness.clone());
         let options = ReplicaOptions {
             data_directory: config.data_directory.clone(),
             store: config.storage.clone(),
@@ -101,6 +105,7 @@ impl Relay {
             key,
             replica,
             directory,
+            evidence,
         };
         Ok((relay, log))
     }

@@ -16,6 +16,7 @@ use crate::network::LeaderRequest;
 use crate::node_thread::{NodeThread, StartMode};
 use crate::signals::Signals;
 use crate::startup::check_conversion;
+use crate::state_machine::CheckpointMetadata;
 use crate::{
     Bootstrap, ExternalLog, ReplicaOptions, ReplicationConfig, ReplicationError, Status, Term,
 };
@@ -114,6 +115,12 @@ impl Replica {
     /// Returns the applied state. It may be arbitrarily old until [`Status::is_ready`].
     pub fn database(&self) -> &Database {
         &self.0.database
+    }
+
+    /// Returns the id of the node's group, which each bootstrap draws at random.
+    pub fn read_group_id(&self) -> Result<Option<u64>, ReplicationError> {
+        let metadata = CheckpointMetadata::from_position(&self.0.database.last_checkpoint());
+        Ok(metadata.map_err(ReplicationError::from_failure)?.map(|metadata| metadata.group_id))
     }
 
     /// Returns the current term, or waits until this node holds one.

@@ -101,6 +101,16 @@ pub mod directory {
         EXPORT_CONSENTS = Queues, *b"E";
         /// By relay id, once a takeover has moved one of its accounts by a standby policy.
         POLICY_EXPORTS = Queues, *b"T";
+        /// One row: the last decision, and the stage of a repair.
+        HISTORY_HEAD = Queues, *b"H";
+        /// By big-endian term id: the sequence number of the last decision of an earlier term.
+        TERMS = Queues, *b"h";
+        /// By big-endian sequence number: the current snapshot of each relay.
+        SNAPSHOTS = Queues, *b"s";
+        /// By relay id: the sequence number of its snapshot.
+        SNAPSHOT_SEQUENCES = Queues, *b"S";
+        /// By relay id: the last report that it has finished for a repair.
+        REPORTS = Queues, *b"o";
         /// By relay id: the boots of its stale copies.
         WITHDRAWN_BOOTS = Queues, *b"w";
     }

@@ -7,7 +7,7 @@ use serde_json::json;
 use vireo_config::{read_key_file, write_federation_file};
 use vireo_directory::DirectoryConfig;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
-use vireo_protocol::directory::Admission;
+use vireo_protocol::directory::{Admission, ReadRepair};
 use vireo_protocol::{FederationInfo, RelayId};
 use vireo_replication::NotReady;
 
@@ -53,6 +53,9 @@ impl Administrator {
             )?;
         }
         ensure!(status.leader.is_some(), CodedError::new("no_quorum", NotReady::NoQuorum));
+        let detail = "the directory was restored from older data; see `vireo directory repair`";
+        let repair = self.client.execute_request(ReadRepair).await?;
+        ensure!(repair.is_none(), CodedError::new("repairing", detail));
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! Subcommands of `vireo directory`, except `run`.
 
 mod administration;
+mod repair;
 mod setup;
 mod takeover;
 
@@ -63,9 +64,27 @@ pub(crate) enum Command {
         #[command(flatten)]
         node: NodeOption,
     },
+    /// Make the running node write a consistent copy of its store
+    Backup {
+        /// The directory to create, on the node's machine
+        output_directory: PathBuf,
+        #[command(flatten)]
+        node: NodeOption,
+    },
+    /// Show the relays for which a restored directory waits before it decides again
+    Repair {
+        /// Continue without those relays
+        #[arg(long, requires = "yes")]
+        skip_missing: bool,
+        /// Confirm that accounts which only those relays know are unreachable until they return
+        #[arg(long, requires = "skip_missing")]
+        yes: bool,
+        #[command(flatten)]
+        node: NodeOption,
+    },
     /// Make this stopped node the only voter, after a majority of the voters is permanently lost
     ForceBootstrap {
-        /// Confirm that changes which this node never received are lost
+        /// Confirm that the directory decides nothing until the relays have repaired it
         #[arg(long, required = true)]
         yes: bool,
         #[command(flatten)]
@@ -111,6 +130,13 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
             connect(target.node)?.declare_loss(target.relay, loss, discard_accounts).await
         }
         Command::Export { file, node } => connect(node)?.export_federation(&file).await,
+        Command::Backup { output_directory, node } => {
+            connect(node)?.write_backup(&output_directory).await
+        }
+        Command::Repair { skip_missing: true, node, .. } => {
+            connect(node)?.skip_missing_relays().await
+        }
+        Command::Repair { node, .. } => connect(node)?.print_repair().await,
         Command::ForceBootstrap { node, yes: _ } => setup::force_bootstrap(&node.config, output),
     }
 }

@@ -144,7 +144,7 @@ pub(super) fn force_bootstrap(config_path: &Path, output: Output) -> Result<()> 
     request_bootstrap(&DirectoryConfig::load(config_path)?.data_directory, Bootstrap::Forced)?;
     output.print_result(
         &json!({ "bootstrap": "forced" }),
-        "This node is the only voter from its next start. Erase the data directory of every other node before it starts.",
+        "This node is the only voter from its next start. Erase the data directory of every other node, except `mirror/`, before it starts. Then run `vireo directory repair`.",
     )
 }
 

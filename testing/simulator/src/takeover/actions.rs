@@ -5,6 +5,8 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use vireo_core::{AdminQuery, Config, Input, LinkState, RuntimeStatus};
+use vireo_directory_core::queries;
+use vireo_protocol::directory::RenewLease;
 use vireo_protocol::mirror::{
     LogPosition, MirrorAddress, MirrorKind, MirrorOperation, Segment, SegmentId, SegmentMirror,
 };
@@ -124,9 +126,13 @@ impl World {
             self.run_transaction(|transaction| transaction.report_liveness(create_relay_id(0)));
         }
         for index in usize::from(self.is_silent || self.is_sealed || self.is_stalled)..RELAY_COUNT {
+            if self.admit_request(index, RenewLease(None)).is_none() {
+                continue;
+            }
             let renewal = self
                 .run_transaction(|transaction| transaction.renew_lease(create_caller(index), None));
             let renewal = renewal.expect("the relay is admitted");
+            self.receive_evidence(index);
             renewal
                 .claims
                 .into_iter()
@@ -135,7 +141,9 @@ impl World {
                 self.lease_ends[index] = self.time + Duration::from_millis(lease_ms);
             }
         }
-        self.run_transaction(|transaction| transaction.check_silence(TICK, TICK));
+        if !self.is_repairing() {
+            self.run_transaction(|transaction| transaction.check_silence(TICK, TICK));
+        }
         self.has_needless_takeover |= is_running && self.read_takeover().exporter.is_some();
         (0..=EXPORT).for_each(|index| self.run_node(index, None));
     }
@@ -173,6 +181,8 @@ impl World {
     /// Seals relay 0, or restarts the export. The sealed log may end with an unconfirmed request of
     /// `account`, which the relay lacks when it returns.
     pub fn start_export(&mut self, account: AccountId) -> Option<()> {
+        self.admit_request(EXPORTER, RenewLease(None))?;
+        self.receive_evidence(EXPORTER);
         let takeover = self.read_takeover();
         let (id, exporter) = (takeover.to_id(), takeover.exporter?);
         if self.sealed_copy.as_ref().is_none_or(|copy| copy.0 != id) {
@@ -206,19 +216,23 @@ impl World {
     /// The relay keeps its lease, as it does when a running process starts a new term.
     pub fn restart_relay(&mut self, index: usize) {
         if index == 0 {
+            self.is_silent = false;
+            if self.admit_request(0, MirrorOperation::Read).is_none() {
+                return;
+            }
             self.is_suspended |= self.read_takeover().phase != TakeoverPhase::Inactive
                 && !self.lacks(TakeoverCondition::SuspendLease);
             let epoch = self.read_mirror_epoch();
             self.append_segment(epoch);
-            self.is_silent = false;
         }
         self.terms[index] += 1;
         self.nodes[index].restart_process(1);
     }
 
     pub fn finish_return(&mut self) -> Option<()> {
+        self.admit_request(0, RenewLease(None))?;
         let takeover = self.read_takeover();
-        (takeover.phase == TakeoverPhase::Returning).then_some(())?;
+        (takeover.phase == TakeoverPhase::Returning && !self.is_stalled).then_some(())?;
         if !self.lacks(TakeoverCondition::CommitDepartures) {
             self.commit_departures(0);
         }
@@ -249,6 +263,9 @@ impl World {
 
     /// Relay 0 proposes the segment after `epoch`, and continues in it if that succeeds.
     pub fn append_segment(&mut self, epoch: u64) {
+        if self.admit_request(0, MirrorOperation::Read).is_none() {
+            return;
+        }
         let address = MirrorAddress {
             kind: MirrorKind::Relay,
             key: create_relay_id(EXPORTER),
@@ -268,18 +285,24 @@ impl World {
         let result = self.run_transaction(|transaction| {
             transaction.apply_mirror_operation(create_caller(0), operation)
         });
+        self.receive_evidence(0);
         if result.expect("the segment is valid").register.segments[0].id == id {
             (self.mirror_epoch, self.is_sealed, self.is_stalled) = (epoch + 1, false, false);
-            let consent = SetExportConsent { relay: create_relay_id(0), has_consent: true };
-            let result = self.run_transaction(|transaction| {
-                transaction.set_export_consent(create_relay_id(EXPORTER), &consent)
-            });
-            result.expect("the directory's state is in memory");
+            self.give_export_consent();
         }
     }
 
+    pub fn give_export_consent(&mut self) {
+        let consent = SetExportConsent { relay: create_relay_id(0), has_consent: true };
+        let result = self.run_transaction(|transaction| {
+            transaction.set_export_consent(create_relay_id(EXPORTER), &consent)
+        });
+        result.expect("the directory's state is in memory");
+    }
+
     fn read_mirror_epoch(&mut self) -> u64 {
-        self.mirror_epoch.max(self.read_takeover().register_epoch)
+        let answer = queries::read_mirror_register(&mut self.directory_state, create_relay_id(0));
+        answer.expect("the state is readable").expect("relay 0 is admitted").1.epoch
     }
 
     fn submit_message(&mut self, relay: usize) {

@@ -6,6 +6,7 @@
 
 mod actions;
 mod checks;
+mod repair;
 mod world;
 
 use rand::seq::IndexedRandom;
@@ -13,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::actions::ACTION_WEIGHTS;
+pub use self::repair::{RepairCondition, run_repair_seed};
 use self::world::World;
 
 /// A condition of a takeover. The simulation removes one by falsifying the input that it depends on.

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use vireo_core::{Config, Input, LookupResult, Output};
 use vireo_directory_core::{Caller, ConnectionId, Host, Leader, RequestError, Transaction};
-use vireo_protocol::takeover::{Takeover, TakeoverId};
+use vireo_protocol::directory::{ApplyOperations, DirectoryReceipt};
+use vireo_protocol::takeover::{REPAIR_EPOCH_STEP, Takeover, TakeoverId};
 use vireo_protocol::{
     AccountId, AccountRequest, CommittedRoute, FederationId, Message, PeerMessage, Register,
     RegisterOperation, Route, Signed, Timestamp, Verified,
@@ -13,9 +15,17 @@ use vireo_protocol::{
 use vireo_state::MemoryState;
 
 use super::TakeoverCondition;
+use super::repair::{RepairCondition, RepairState};
 use crate::fixtures::*;
 use crate::node::{Batch, Node};
 
+pub(super) const FEDERATION: FederationId = FederationId([0; 32]);
+const DIRECTORY_CONFIG: vireo_directory_core::Config = vireo_directory_core::Config {
+    federation: FEDERATION,
+    delivery_window: Duration::from_hours(24),
+    lease_duration: Duration::from_secs(30),
+    open_admission: true,
+};
 pub(super) const RELAY_COUNT: usize = 3;
 /// The index of the export among the nodes.
 pub(super) const EXPORT: usize = RELAY_COUNT;
@@ -48,27 +58,24 @@ pub(super) struct World {
     pub departures: Vec<CommittedRoute>,
     pub saved_messages: Vec<Message>,
     pub key_count: u16,
+    pub repair: RepairState,
+    pub directory_state: MemoryState,
     without: Option<TakeoverCondition>,
     leader: Leader,
-    directory_state: MemoryState,
+    term_start_time: Duration,
 }
 
 #[derive(Clone, Debug)]
 pub(super) enum Packet {
     Message { source: usize, target: usize, message: PeerMessage },
     Operation { node: usize, term: u32, export: Option<TakeoverId>, operation: RegisterOperation },
-    Answer { node: usize, term: u32, input: Input },
+    Answer { node: usize, term: u32, input: Input, receipt: Option<Signed<DirectoryReceipt>> },
 }
 
 impl World {
     /// Returns a federation whose accounts are all on relay 0.
     pub fn new(random: Xoshiro256PlusPlus, without: Option<TakeoverCondition>) -> Self {
-        let config = vireo_directory_core::Config {
-            federation: FederationId([0; 32]),
-            delivery_window: Duration::from_hours(24),
-            lease_duration: Duration::from_secs(30),
-            open_admission: true,
-        };
+        let config = DIRECTORY_CONFIG;
         let create_node =
             |index| Node::new(Config::new(create_relay_id(index), config.delivery_window), 1, None);
         let mut directory_state = MemoryState::default();
@@ -89,7 +96,9 @@ impl World {
             departures: Vec::new(),
             saved_messages: Vec::new(),
             key_count: 0,
+            repair: RepairState::default(),
             without,
+            term_start_time: Duration::ZERO,
             leader: Leader::new(config, 0, &mut directory_state).expect("the state is readable"),
             directory_state,
         };
@@ -145,6 +154,7 @@ impl World {
                         node: index,
                         term,
                         input: Input::LookedUp { lookup_id, account, result },
+                        receipt: None,
                     });
                 }
                 (
@@ -186,13 +196,17 @@ impl World {
                 self.run_node(target, Some(input));
             }
             Packet::Operation { node, term, export, operation } => {
-                if let Some(register) = self.apply_operation(node, export, operation) {
+                if self.admit_request(node, ApplyOperations(Vec::new())).is_some()
+                    && let Some(register) = self.apply_operation(node, export, operation)
+                {
                     let input =
                         Input::Register { account: operation.account(), register: Some(register) };
-                    self.packets.push(Packet::Answer { node, term, input });
+                    let receipt = Some(self.issue_receipt());
+                    self.packets.push(Packet::Answer { node, term, input, receipt });
                 }
             }
-            Packet::Answer { node, term, mut input } if term == self.terms[node] => {
+            Packet::Answer { node, term, mut input, receipt } if term == self.terms[node] => {
+                receipt.inspect(|&receipt| self.receive_receipt(node, receipt));
                 if let Input::Register { register: Some(register), .. } = &mut input
                     && register.route.home == create_relay_id(0)
                     && (1..RELAY_COUNT).contains(&node)
@@ -220,13 +234,21 @@ impl World {
             .expect("the state is readable")
     }
 
+    /// Starts a new leadership term on `state`.
+    pub fn restart_directory(&mut self, mut state: MemoryState) {
+        self.leader = Leader::new(DIRECTORY_CONFIG, self.random.random(), &mut state)
+            .expect("the state is readable");
+        (self.directory_state, self.term_start_time) = (state, self.time);
+    }
+
     /// Returns `None` if the directory refuses the request.
     pub fn run_transaction<T>(
         &mut self,
         run: impl FnOnce(&mut Transaction) -> Result<T, RequestError>,
     ) -> Option<T> {
-        let (state, host) = (&mut self.directory_state, DirectoryHost(self.time));
-        let result = run(&mut self.leader.begin_transaction(state, &host));
+        let (state, host) =
+            (&mut self.directory_state, DirectoryHost(self.time - self.term_start_time));
+        let result = self.leader.run_transaction(state, &host, run);
         if result.is_ok() {
             state.sync()
         } else {
@@ -248,6 +270,13 @@ impl World {
         {
             (release.record.source, release.record.fence_epoch) =
                 (register.get_source(), register.fence_epoch);
+        }
+        if self.repair.without == Some(RepairCondition::VoidReleases)
+            && let RegisterOperation::CommitMove { release, .. } = &mut operation
+            && let register = self.read_register(release.account)
+            && register.fence_epoch.is_multiple_of(u64::from(REPAIR_EPOCH_STEP) << 32)
+        {
+            release.record.fence_epoch = register.fence_epoch;
         }
         let is_unrestricted = self.lacks(TakeoverCondition::ExporterCommitsNoRoute)
             && matches!(operation, RegisterOperation::Renew(_));

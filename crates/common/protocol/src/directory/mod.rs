@@ -4,9 +4,11 @@
 //! what it may request. Requests are pipelined, may complete in any order, and are idempotent.
 
 mod records;
+mod repair;
 mod requests;
 
 pub use records::*;
+pub use repair::*;
 pub use requests::*;
 use serde::{Deserialize, Serialize};
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::repair::*;
 use super::{
     AccountCountPage, Admission, ChangePage, Consistency, NodeStatus, OperationResult, ProbeResult,
     ReceiptUpdate, RelayRecord, Renewal,
@@ -90,13 +91,34 @@ define_requests! {
     CountRelayAccounts -> AccountCountPage,
     ReadClaimDelay -> u64,
     ReportLiveness -> (),
+    CheckedRequest -> Box<CheckedResponse>,
+    RestoreSnapshots -> (),
+    RestoreRoutes -> (),
+    FinishReport -> (),
+    ReadRepair -> Option<RepairStatus>,
+    SkipReports -> (),
+    WriteBackup -> (),
 }
 
 impl Request {
+    /// Returns whether a directory that has lost decisions could answer the request wrongly.
+    pub fn needs_current_history(&self) -> bool {
+        self.needs_leader()
+            && !matches!(
+                self,
+                Self::RestoreSnapshots(_)
+                    | Self::RestoreRoutes(_)
+                    | Self::FinishReport(_)
+                    | Self::ReadRepair(_)
+                    | Self::SkipReports(_)
+                    | Self::RemoveMember(_)
+            )
+    }
+
     /// Returns false if any ready node can answer the request.
     pub fn needs_leader(&self) -> bool {
         match self {
-            Self::GetStatus(_) | Self::ReadChanges(_) => false,
+            Self::GetStatus(_) | Self::ReadChanges(_) | Self::WriteBackup(_) => false,
             Self::ReadRoutes(ReadRoutes { consistency, .. })
             | Self::ReadMirrorRegister(ReadMirrorRegister { consistency, .. })
             | Self::ReadRelay(ReadRelay { consistency, .. }) => {

@@ -32,6 +32,7 @@ impl QueryHandler<'_> {
         let accounts = match *query {
             AdminQuery::GetStatistics => return self.collect_statistics(),
             AdminQuery::ListQueue { peer, ref cursor } => return self.list_queue(peer, cursor),
+            AdminQuery::ListRoutes { after } => return self.list_routes(after),
             AdminQuery::LocateMessage { sender, key } => return self.locate_message(sender, key),
             AdminQuery::DiscardEntries { account, position } => {
                 return self
@@ -114,6 +115,17 @@ impl QueryHandler<'_> {
             }
         }
         Ok(accounts)
+    }
+
+    fn list_routes(&mut self, after: Option<AccountId>) -> Result<AdminResponse> {
+        let (accounts, mut routes) = (self.list_accounts(after, MAX_ADMIN_ROWS)?, Vec::new());
+        for &account in &accounts {
+            match self.transaction.read_entry(account) {
+                Ok(entry) => routes.extend(entry.get_newest_route()),
+                Err(error) => self.transaction.report_damage(error)?,
+            }
+        }
+        Ok(AdminResponse::Routes { routes, cursor: accounts.last().copied() })
     }
 
     fn list_moving_accounts(&mut self) -> Result<BTreeSet<AccountId>> {

@@ -5,8 +5,8 @@ mod answer;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{
-    AccountId, Blob, FlowId, MessageKey, MessageStatus, PlacementStatus, RelayId, Route, Signed,
-    StandbyPreferences,
+    AccountId, Blob, CommittedRoute, FlowId, MessageKey, MessageStatus, PlacementStatus, RelayId,
+    Route, Signed, StandbyPreferences,
 };
 
 pub(crate) use self::answer::QueryHandler;
@@ -28,6 +28,12 @@ pub enum AdminQuery {
         after: Option<AccountId>,
         /// The page size, from 1 to [`MAX_ADMIN_ROWS`].
         limit: usize,
+    },
+    /// Lists the newest stored route of each account in id order, also of those that have left.
+    /// Answered with `Routes`. Unreadable accounts are skipped.
+    ListRoutes {
+        /// The cursor of the previous page.
+        after: Option<AccountId>,
     },
     /// Lists accounts that are arriving or leaving. Answered with `Accounts`.
     ListMoves,
@@ -84,6 +90,13 @@ pub enum AdminResponse {
     Statistics(Statistics),
     /// Accounts.
     Accounts(Vec<AccountSummary>),
+    /// A page of routes.
+    Routes {
+        /// The routes; possibly none, even if more follow.
+        routes: Vec<CommittedRoute>,
+        /// The cursor of the next page, if there may be one.
+        cursor: Option<AccountId>,
+    },
     /// A page of the queue.
     Queue {
         /// The flows; possibly none, even if more follow.
@@ -116,6 +129,16 @@ impl AdminResponse {
         match self {
             Self::Accounts(accounts) => Ok(accounts),
             _ => Err(UnexpectedResponse { expected: "Accounts" }),
+        }
+    }
+
+    /// Returns the routes and the cursor of `Routes`.
+    pub fn into_routes(
+        self,
+    ) -> Result<(Vec<CommittedRoute>, Option<AccountId>), UnexpectedResponse> {
+        match self {
+            Self::Routes { routes, cursor } => Ok((routes, cursor)),
+            _ => Err(UnexpectedResponse { expected: "Routes" }),
         }
     }
 
@@ -175,7 +198,7 @@ impl AccountSummary {
     /// Returns whether `home` needs an [`Input::Departure`](crate::Input::Departure) with `route`.
     pub fn is_superseded_by(&self, home: RelayId, route: &Route) -> bool {
         self.may_be_hosted()
-            && self.route.map_or(route.home != home, |stored| route.rank() > stored.rank())
+            && self.route.map_or(route.home != home, |stored| route.supersedes(&stored))
     }
 
     /// Returns the relays that the standby policy and the standby routes allow, if there are any.

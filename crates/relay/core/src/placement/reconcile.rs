@@ -80,12 +80,14 @@ impl PlacementHandler<'_> {
         let config = self.transaction.config;
         let is_foreign = config.exporter.is_some() && route.home != config.relay;
         let Some(hosting) =
-            entry.hosting.filter(|hosting| is_foreign || route.rank() > hosting.route.rank())
+            entry.hosting.filter(|hosting| is_foreign || route.supersedes(&hosting.route))
         else {
             return Ok(());
         };
         self.transaction.host.update_route(route.route);
-        if route.home == self.transaction.config.relay {
+        if route.home == self.transaction.config.relay
+            || (route.rank() == hosting.route.rank() && !is_foreign)
+        {
             self.reconcile_hosting(&mut entry, &Register::new(route))?;
         } else {
             self.release_copy(&mut entry, route, route.incarnation == hosting.route.incarnation)?;
@@ -226,7 +228,7 @@ impl PlacementHandler<'_> {
         let route = register.route;
         if route.rank() < hosting.route.rank() {
             Ok(())
-        } else if route.rank() == hosting.route.rank() {
+        } else if route.route == hosting.route.route {
             match hosting.fence_epoch {
                 Some(fence_epoch) if register.fence_epoch > fence_epoch => {
                     self.unfence_account(entry)
@@ -248,8 +250,9 @@ impl PlacementHandler<'_> {
             self.restart_timers(*entry.hosting.insert(Hosting { route, ..hosting }))
         } else {
             // Any other successor has not necessarily received this data.
-            let is_moved =
-                hosting.fence_epoch.is_some() && route.incarnation == hosting.route.incarnation;
+            let is_moved = hosting.fence_epoch.is_some()
+                && route.rank() > hosting.route.rank()
+                && route.incarnation == hosting.route.incarnation;
             self.release_copy(entry, route, is_moved)
         }
     }

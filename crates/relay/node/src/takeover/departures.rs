@@ -4,8 +4,8 @@ use anyhow::ensure;
 use futures_util::future::try_join_all;
 use vireo_core::{AdminQuery, Input, MAX_ADMIN_ROWS};
 use vireo_directory_client::DirectoryClient;
-use vireo_protocol::RelayId;
 use vireo_protocol::directory::Consistency;
+use vireo_protocol::{CommittedRoute, Register, RelayId};
 
 use crate::drain::{DrainHost, LeaderDrainHost};
 use crate::partition::{Completion, SharedQueue, wait_for_barriers};
@@ -26,16 +26,22 @@ impl DepartureHost for LeaderDrainHost<'_> {
     }
 }
 
+/// Like [`Input::Departure`], but keeps a read-only copy of an account that was not fenced.
+pub(super) fn create_register_input(route: CommittedRoute) -> Input {
+    Input::Register { account: route.account, register: Some(Register::new(route)) }
+}
+
 /// Compares every account of `home` with the directory. On success, each departure from before the
 /// call is durable. Returns their number.
 pub(super) async fn commit_departures(
     host: &impl DepartureHost,
     home: RelayId,
     directory: &DirectoryClient,
+    create_input: fn(CommittedRoute) -> Input,
 ) -> anyhow::Result<usize> {
     let mut scans = Vec::new();
     for index in 0..host.partition_count() {
-        scans.push(scan_partition(host, index, home, directory));
+        scans.push(scan_partition(host, index, home, directory, create_input));
     }
     Ok(try_join_all(scans).await?.into_iter().sum())
 }
@@ -45,6 +51,7 @@ async fn scan_partition<H: DepartureHost>(
     index: usize,
     home: RelayId,
     directory: &DirectoryClient,
+    create_input: fn(CommittedRoute) -> Input,
 ) -> anyhow::Result<usize> {
     let (mut after, mut departed_count, mut sent_routes) = (None, 0, Vec::new());
     loop {
@@ -69,7 +76,7 @@ async fn scan_partition<H: DepartureHost>(
             ensure!(departures != sent_routes, "the rows of {} are damaged", departures[0].account);
             let queue = host.get_input_queue(index);
             for &route in &departures {
-                queue.push_input(Input::Departure(route), Completion::None);
+                queue.push_input(create_input(route), Completion::None);
             }
             ensure!(
                 wait_for_barriers(std::slice::from_ref(queue)).await,

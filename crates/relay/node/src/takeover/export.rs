@@ -20,6 +20,7 @@ use vireo_storage::Database;
 use super::departures::commit_departures;
 use super::partition::ExportPartitions;
 use crate::Leader;
+use crate::directory_repair::report_routes;
 use crate::drain::{DrainHost, drain_all_accounts};
 
 /// The exports of one term.
@@ -141,8 +142,11 @@ impl Leader {
         partitions: &Arc<ExportPartitions>,
     ) -> anyhow::Result<()> {
         let (host, directory) = (&**partitions, &self.relay.directory);
+        if self.relay.evidence.has_seen_repair() {
+            report_routes(host, directory).await?;
+        }
         let start_time = Instant::now();
-        commit_departures(host, id.relay, directory).await?;
+        commit_departures(host, id.relay, directory, Input::Departure).await?;
         let scan_interval = (start_time.elapsed() * SCAN_PAUSE_FACTOR).max(MIN_SCAN_INTERVAL);
         let account_count = host.collect_statistics().await?.account_count;
         self.report_progress(id, ExportProgress::Exporting(account_count)).await?;
@@ -160,7 +164,7 @@ impl Leader {
         let find_recoveries = async {
             loop {
                 sleep(scan_interval).await;
-                let _ = commit_departures(host, id.relay, directory).await;
+                let _ = commit_departures(host, id.relay, directory, Input::Departure).await;
             }
         };
         let set_count = |count| {

@@ -9,9 +9,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use tokio_util::task::AbortOnDropHandle;
-use vireo_protocol::takeover::{FinishReturn, TakeoverPhase};
+use vireo_core::Input;
+use vireo_protocol::takeover::{FinishReturn, Takeover, TakeoverPhase};
 
-use self::departures::commit_departures;
+use self::departures::{commit_departures, create_register_input};
 pub(crate) use self::export::Exports;
 use crate::Leader;
 use crate::drain::LeaderDrainHost;
@@ -48,9 +49,9 @@ impl Leader {
                     }
                 }
                 takeover => {
-                    let epoch = takeover.map(|takeover| takeover.epoch);
+                    let epoch = takeover.as_ref().map(|takeover| takeover.epoch);
                     if epoch > finished_epoch || relay.lease.get_suspension().is_some() {
-                        match self.finish_return(epoch).await {
+                        match self.finish_return(takeover.as_deref()).await {
                             Ok(()) => finished_epoch = epoch,
                             Err(error) => {
                                 tracing::warn!("cannot return from the takeover yet: {error:#}")
@@ -62,21 +63,24 @@ impl Leader {
         }
     }
 
-    async fn finish_return(self: &Arc<Self>, epoch: Option<u32>) -> anyhow::Result<()> {
+    async fn finish_return(self: &Arc<Self>, takeover: Option<&Takeover>) -> anyhow::Result<()> {
         let relay = &self.relay;
         let suspension = relay.lease.get_suspension();
+        let (create_input, cause): (fn(_) -> _, _) =
+            match takeover.is_some_and(Takeover::follows_repair) {
+                true => (create_register_input, "the directory was repaired"),
+                false => (Input::Departure, "the relay was taken over"),
+            };
         let departed_count =
-            commit_departures(&LeaderDrainHost(self), relay.id, &relay.directory).await?;
+            commit_departures(&LeaderDrainHost(self), relay.id, &relay.directory, create_input)
+                .await?;
         if let Some(suspension) = suspension {
             relay.lease.end_suspension(suspension);
         }
-        if let Some(epoch) = epoch {
+        if let Some(&Takeover { epoch, .. }) = takeover {
             relay.directory.execute_request(FinishReturn { epoch }).await?;
         }
-        tracing::warn!(
-            departed_count,
-            "the relay was taken over, and serves the remaining accounts"
-        );
+        tracing::warn!(departed_count, "{cause}; the relay serves the remaining accounts");
         Ok(())
     }
 }

@@ -1,0 +1,171 @@
+//! The directory's signed evidence of its own history, and the requests that repair a restored
+//! directory from it. See `docs/directory-repair.md`.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, CommittedRoute, FederationId, RelayId, Signable, Signed};
+
+/// Maximum number of routes in one [`RestoreRoutes`], which fits the request size of any client.
+pub const MAX_RESTORED_ROUTE_COUNT: usize = 256;
+/// A page of snapshots ends with the one that reaches this size.
+pub const SNAPSHOT_PAGE_BYTES: usize = 32 << 10;
+/// A sequence number holds its generation above this many bits.
+pub const GENERATION_SHIFT: u32 = 40;
+
+/// The directory's statement that a decision is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryReceipt {
+    /// The signer.
+    pub federation: FederationId,
+    /// The random id of the leadership term that made the decision.
+    pub term_id: u64,
+    /// Rises with each decision.
+    pub sequence: u64,
+}
+
+impl DirectoryReceipt {
+    /// Returns a counter that the start of each repair raises.
+    pub fn get_generation(&self) -> u64 {
+        self.sequence >> GENERATION_SHIFT
+    }
+}
+
+impl Signable for DirectoryReceipt {
+    const DOMAIN: &'static str = "vireo/directory-receipt/1";
+
+    fn get_signer(&self) -> [u8; 32] {
+        self.federation.0
+    }
+}
+
+/// What the directory has decided about one relay: its admission, mirror register and takeover.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelaySnapshot {
+    /// The signer.
+    pub federation: FederationId,
+    /// The relay.
+    pub relay: RelayId,
+    /// The sequence number of the last of those decisions.
+    pub sequence: u64,
+    /// Only the directory decodes it.
+    pub content: Blob,
+}
+
+impl Signable for RelaySnapshot {
+    const DOMAIN: &'static str = "vireo/relay-snapshot/1";
+
+    fn get_signer(&self) -> [u8; 32] {
+        self.federation.0
+    }
+}
+
+/// What each node of a relay keeps in case the directory is restored.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DirectoryEvidence {
+    /// The newest receipt.
+    pub receipt: Option<Signed<DirectoryReceipt>>,
+    /// The newest snapshot of each relay, so at most [`MAX_RELAY_COUNT`](super::MAX_RELAY_COUNT).
+    pub snapshots: BTreeMap<RelayId, Signed<RelaySnapshot>>,
+    /// The highest sequence number in `snapshots`.
+    pub snapshot_sequence: u64,
+}
+
+impl DirectoryEvidence {
+    /// Keeps whatever is newer, because responses arrive in any order.
+    pub fn add_records(
+        &mut self,
+        receipt: Option<Signed<DirectoryReceipt>>,
+        snapshots: Vec<Signed<RelaySnapshot>>,
+    ) {
+        self.receipt = receipt.into_iter().chain(self.receipt).max_by_key(|item| item.sequence);
+        for snapshot in snapshots {
+            self.snapshot_sequence = snapshot.sequence.max(self.snapshot_sequence);
+            let stored = self.snapshots.get(&snapshot.relay);
+            if stored.is_none_or(|stored| stored.sequence < snapshot.sequence) {
+                self.snapshots.insert(snapshot.relay, snapshot);
+            }
+        }
+    }
+}
+
+/// From a relay: another request, which the leader handles only if its history contains `receipt`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckedRequest {
+    /// The caller's [`DirectoryEvidence::receipt`].
+    pub receipt: Option<Signed<DirectoryReceipt>>,
+    /// The caller's [`DirectoryEvidence::snapshot_sequence`].
+    pub snapshot_sequence: u64,
+    /// An encoded [`Request`](super::Request), so that decoding a frame does not recurse.
+    pub request: Blob,
+}
+
+/// The answer to a [`CheckedRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckedResponse {
+    /// An encoded `Result<Response, ApiError>`.
+    pub result: Blob,
+    /// Covers every decision that `result` reports. Absent if the caller has it already.
+    pub receipt: Option<Signed<DirectoryReceipt>>,
+    /// The next snapshots after the caller's, with a lease renewal or a mirror operation.
+    pub snapshots: Vec<Signed<RelaySnapshot>>,
+    /// What the caller must send for a repair.
+    pub requested_report: Option<ReportId>,
+}
+
+/// One of the two reports that a repair needs from each relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReportId {
+    /// The generation that the repair has started.
+    pub generation: u64,
+    /// The content of the report.
+    pub stage: RepairStage,
+}
+
+/// What a repair collects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RepairStage {
+    /// Relay snapshots, which a relay can send before it has opened or restored its store.
+    Snapshots,
+    /// Routes. The mirror registers are current again, so relays can start.
+    Routes,
+}
+
+/// From any client: merges the snapshots in [`RepairStage::Snapshots`], and otherwise does nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreSnapshots(pub Vec<Signed<RelaySnapshot>>);
+
+/// From any client: stores each route that outranks its register. Outside a repair, that needs the
+/// route's home or its exporter, before the home has finished its report.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreRoutes(pub Vec<CommittedRoute>);
+
+/// From a relay that has sent all of a report since it was requested.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinishReport(pub ReportId);
+
+/// From a holder of the federation's key: reads the progress of the repair, if there is one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadRepair;
+
+/// The answer to [`ReadRepair`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairStatus {
+    /// The report that the directory collects.
+    pub report: ReportId,
+    /// The relays that it waits for, up to 16,384.
+    pub missing_relays: Vec<RelayId>,
+}
+
+/// From a holder of the federation's key: ends a stage without the missing relays.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkipReports(pub ReportId);
+
+/// From a holder of the federation's key: copies the answering node's store on its own machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteBackup {
+    /// An absolute path that does not exist.
+    pub output_directory: String,
+}

@@ -1,0 +1,66 @@
+//! The evidence of the directory's decisions that a relay collects with each request.
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use vireo_protocol::directory::{
+    CheckedRequest, CheckedResponse, DirectoryEvidence, ReportId, Request, Response,
+};
+use vireo_protocol::{ApiError, DecodeError, decode, encode};
+
+/// Holds the [`DirectoryEvidence`] of one process.
+#[derive(Default)]
+pub struct Witness {
+    evidence: Mutex<DirectoryEvidence>,
+    requested_report: watch::Sender<Option<ReportId>>,
+    decision_received: Notify,
+}
+
+impl Witness {
+    /// Continues from the `evidence` of an earlier process.
+    pub fn new(evidence: DirectoryEvidence) -> Self {
+        Self { evidence: Mutex::new(evidence), ..Self::default() }
+    }
+
+    /// Returns a copy of the evidence.
+    pub fn get_evidence(&self) -> DirectoryEvidence {
+        self.evidence.lock().clone()
+    }
+
+    /// Returns a receiver of the report that the directory's last response has requested.
+    pub fn subscribe_requested_report(&self) -> watch::Receiver<Option<ReportId>> {
+        self.requested_report.subscribe()
+    }
+
+    /// Waits for new snapshots, or for a new receipt that may cover a decision about this relay's
+    /// own accounts. One that has arrived since the last call counts.
+    pub async fn wait_for_decision(&self) {
+        self.decision_received.notified().await;
+    }
+
+    pub(crate) fn wrap_request(&self, request: &Request) -> CheckedRequest {
+        let request = encode(request).into();
+        let DirectoryEvidence { receipt, snapshot_sequence, .. } = *self.evidence.lock();
+        CheckedRequest { receipt, snapshot_sequence, request }
+    }
+
+    /// Keeps the evidence in `response`, before the caller can act on its result.
+    pub(crate) fn unwrap_response(
+        &self,
+        response: CheckedResponse,
+    ) -> Result<Result<Response, ApiError>, DecodeError> {
+        let CheckedResponse { result, receipt, snapshots, requested_report } = response;
+        let result = decode(&result)?;
+        let is_own_operation =
+            matches!(result, Ok(Response::ApplyOperations(_) | Response::ApplyExportOperations(_)));
+        let has_decision = !snapshots.is_empty()
+            || (receipt.is_some() && (is_own_operation || requested_report.is_some()));
+        self.evidence.lock().add_records(receipt, snapshots);
+        if has_decision {
+            self.decision_received.notify_one();
+        }
+        self.requested_report.send_if_modified(|report| {
+            std::mem::replace(report, requested_report) != requested_report
+        });
+        Ok(result)
+    }
+}

@@ -1,0 +1,220 @@
+//! Repairs a directory that has lost decisions. `docs/directory-repair.md` has the rules.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use vireo_protocol::directory::{
+    Admission, Change, GENERATION_SHIFT, MAX_RELAY_COUNT, RelaySnapshot, RepairStage, RepairStatus,
+    ReportId, Request,
+};
+use vireo_protocol::takeover::{REPAIR_EPOCH_STEP, TakeoverPhase};
+use vireo_protocol::{CommittedRoute, Register, RelayId, Signed, Verified};
+use vireo_state::{ReadError, RowSource, ScanLimit};
+
+use crate::history::read_head;
+use crate::rows::*;
+use crate::{RequestError, Transaction};
+
+/// Every running relay sends a request within this time, because it renews once a second.
+pub const RELAY_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Returns the report that the directory collects, while it is being repaired.
+pub fn read_repair(source: &mut (impl RowSource + ?Sized)) -> Result<Option<ReportId>, ReadError> {
+    let head = read_head(source)?;
+    Ok(head.repair_stage.map(|stage| ReportId { generation: head.get_generation(), stage }))
+}
+
+/// Fails if `request` must wait for a repair.
+pub fn check_request(source: &mut impl RowSource, request: &Request) -> Result<(), RequestError> {
+    let Some(report) = read_repair(source)? else { return Ok(()) };
+    let is_needed_for_start = matches!(
+        request,
+        Request::ReadRelay(_)
+            | Request::ListRelays(_)
+            | Request::PublishDescriptor(_)
+            | Request::ReadMirrorRegister(_)
+            | Request::MirrorOperation(_)
+            | Request::RecordTail(_)
+    );
+    let is_allowed = !request.needs_current_history()
+        || (report.stage == RepairStage::Routes && is_needed_for_start);
+    is_allowed.then_some(()).ok_or(RequestError::Repairing)
+}
+
+/// Returns what `relay` must send. A relay that a repair has skipped still reports its routes.
+pub fn read_requested_report(
+    source: &mut impl RowSource,
+    relay: RelayId,
+) -> Result<Option<ReportId>, ReadError> {
+    let head = read_head(source)?;
+    let stage = head.repair_stage.unwrap_or(RepairStage::Routes);
+    let report = ReportId { generation: head.get_generation(), stage };
+    // Each node of a relay has its own snapshots, so each is asked.
+    let is_requested = stage == RepairStage::Snapshots
+        || (report.generation > 0 && REPORTS.join(&relay.0).read(source)? != Some(report));
+    Ok(is_requested.then_some(report))
+}
+
+impl Transaction<'_> {
+    /// Merges `snapshots` while the directory collects them.
+    pub fn restore_snapshots(
+        &mut self,
+        snapshots: &Verified<Vec<Signed<RelaySnapshot>>>,
+    ) -> Result<(), RequestError> {
+        if read_head(self.state)?.repair_stage == Some(RepairStage::Snapshots) {
+            snapshots.iter().try_for_each(|snapshot| self.merge_snapshot(snapshot))?;
+        }
+        Ok(())
+    }
+
+    /// Stores each of `routes` that outranks its register, and returns their number.
+    pub fn restore_routes(
+        &mut self,
+        caller: RelayId,
+        routes: &Verified<Vec<CommittedRoute>>,
+    ) -> Result<usize, RequestError> {
+        let is_late = read_repair(self.state)?.is_none();
+        let (mut route_count, mut former_homes) = (0, BTreeSet::new());
+        for &route in routes.iter() {
+            let key = REGISTERS.join(&route.account.0);
+            let current = key.read(self.state)?.map(|row| row.route);
+            if current.is_some_and(|current| current.rank() >= route.rank())
+                || (is_late && !self.can_report_late(caller, route.home)?)
+            {
+                continue;
+            }
+            key.write(self.state, &Register::new(route).into());
+            self.append_change(Change::Route { account: route.account, rank: route.rank() })?;
+            former_homes.extend(current.filter(|_| is_late).map(|current| current.home));
+            route_count += 1;
+        }
+        former_homes.into_iter().try_for_each(|home| self.start_repair_epoch(home))?;
+        Ok(route_count)
+    }
+
+    /// Records that `caller` has sent all of `report`, unless that is outdated.
+    pub fn finish_report(&mut self, caller: RelayId, report: ReportId) -> Result<(), RequestError> {
+        let head = read_head(self.state)?;
+        let stage = head.repair_stage.unwrap_or(RepairStage::Routes);
+        if report == (ReportId { generation: head.get_generation(), stage }) {
+            self.get_admission(caller)?.ok_or(RequestError::UnknownRelay(caller))?;
+            REPORTS.join(&caller.0).write(self.state, &report);
+            // A restore must not take back a report, which the relay does not repeat.
+            self.record_decision()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the progress of the repair, if there is one.
+    pub fn read_repair_status(&mut self) -> Result<Option<RepairStatus>, RequestError> {
+        let Some(report) = read_repair(self.state)? else { return Ok(None) };
+        let (mut missing_relays, _) = self.list_missing_relays(report)?;
+        missing_relays.truncate(MAX_LISTED_RELAY_COUNT);
+        Ok(Some(RepairStatus { report, missing_relays }))
+    }
+
+    /// Ends the stage of a repair if no report is missing.
+    pub fn advance_repair(&mut self) -> Result<(), RequestError> {
+        let Some(report) = read_repair(self.state)? else { return Ok(()) };
+        let (missing_relays, has_report) = self.list_missing_relays(report)?;
+        // Relays that were admitted after the backup are unknown until one of them reports.
+        let has_waited = self.host.read_term_clock() >= RELAY_CONTACT_TIMEOUT;
+        if missing_relays.is_empty()
+            && (report.stage == RepairStage::Routes || (has_report && has_waited))
+        {
+            self.end_repair_stage(report)?;
+        }
+        Ok(())
+    }
+
+    /// Ends the stage of `report` with the reports that have arrived, unless it has ended.
+    pub fn end_repair_stage(&mut self, report: ReportId) -> Result<(), RequestError> {
+        if read_repair(self.state)? != Some(report) {
+            return Ok(());
+        }
+        let repair_stage = (report.stage == RepairStage::Snapshots).then_some(RepairStage::Routes);
+        let head = HistoryHead { repair_stage, ..read_head(self.state)? };
+        self.advance_head(head, head.sequence + 1);
+        if repair_stage.is_none() {
+            for row in self.list_relay_rows()? {
+                self.start_repair_epoch(row.relay)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn start_repair(&mut self, generation: u64) -> Result<(), ReadError> {
+        let (sequence, repair_stage) =
+            (generation << GENERATION_SHIFT, Some(RepairStage::Snapshots));
+        let head = HistoryHead { repair_stage, ..read_head(self.state)? };
+        self.advance_head(head, sequence);
+        // The readers of the change feed are at sequence numbers of the lost history.
+        CHANGE_SEQUENCE.write(self.state, &sequence);
+        self.inherit_lost_leases()
+    }
+
+    pub(crate) fn list_relay_rows(&mut self) -> Result<Vec<RelayRow>, ReadError> {
+        let page = RELAYS.scan(self.state, &[], ScanLimit::from_row_count(MAX_RELAY_COUNT))?;
+        Ok(page.decode_rows()?.into_iter().map(|(_, row)| row).collect())
+    }
+
+    /// Also returns whether any relay has finished `report`.
+    fn list_missing_relays(&mut self, report: ReportId) -> Result<(Vec<RelayId>, bool), ReadError> {
+        let (mut missing_relays, mut has_report) = (Vec::new(), false);
+        for RelayRow { relay, admission, .. } in self.list_relay_rows()? {
+            let last_report = REPORTS.join(&relay.0).read(self.state)?;
+            let is_skipped = report.stage == RepairStage::Routes
+                && last_report.is_none_or(|last| last.generation != report.generation);
+            has_report |= last_report == Some(report);
+            if last_report != Some(report)
+                && !is_skipped
+                && admission == Admission::Admitted
+                && self.read_takeover(relay)?.phase != TakeoverPhase::Complete
+            {
+                missing_relays.push(relay);
+            }
+        }
+        Ok((missing_relays, has_report))
+    }
+
+    fn can_report_late(&mut self, caller: RelayId, home: RelayId) -> Result<bool, ReadError> {
+        let generation = read_head(self.state)?.get_generation();
+        let report = ReportId { generation, stage: RepairStage::Routes };
+        Ok(generation > 0
+            && REPORTS.join(&home.0).read(self.state)? != Some(report)
+            && (caller == home || self.read_takeover(home)?.exporter == Some(caller)))
+    }
+
+    /// Voids every release of the accounts of `relay`, because an `AbortMove` may be lost. The
+    /// relay gets no lease until it has compared its accounts with their registers, as after a
+    /// takeover. Its exporter, if it has one, starts again.
+    fn start_repair_epoch(&mut self, relay: RelayId) -> Result<(), ReadError> {
+        let mut takeover = self.read_takeover(relay)?;
+        // Both bounds exceed the epochs that were in use without being in a reported snapshot.
+        let generation_epoch = read_head(self.state)?.get_generation() * EPOCHS_PER_GENERATION;
+        let next_epoch = (takeover.epoch / REPAIR_EPOCH_STEP + 2).saturating_mul(REPAIR_EPOCH_STEP);
+        takeover.epoch = next_epoch.max(generation_epoch.try_into().unwrap_or(u32::MAX));
+        takeover.silence_ms = 0;
+        takeover.phase = match takeover.phase {
+            phase if self.get_admission(relay)? == Some(Admission::Decommissioned) => phase,
+            TakeoverPhase::Inactive => TakeoverPhase::Returning,
+            TakeoverPhase::Complete => TakeoverPhase::Exporting,
+            phase => phase,
+        };
+        if takeover.exporter.is_some() {
+            // The register may be from a history without this takeover, in which the relay continued.
+            let mut register = self.read_mirrors(relay)?;
+            register.epoch += 1;
+            takeover.register_epoch = register.epoch;
+            MIRROR_REGISTERS.join(&relay.0).write(self.state, &register);
+        }
+        self.set_export_listed(&takeover, true)?;
+        self.write_takeover(&takeover);
+        self.append_change(Change::Relay(relay))
+    }
+}
+
+/// Half of a frame.
+const MAX_LISTED_RELAY_COUNT: usize = 16_384;
+/// Leaves room for 4,095 repairs.
+const EPOCHS_PER_GENERATION: u64 = 1 << 20;

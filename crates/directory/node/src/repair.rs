@@ -1,0 +1,305 @@
+//! Checks the receipts that relays present, signs their evidence, and runs repairs and backups.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use vireo_directory_core::{
+    Caller, RELAY_CONTACT_TIMEOUT, RequestError, Transaction, check_request, is_rollback_evidence,
+    queries, read_receipt, read_repair, read_requested_report, read_snapshot_sequence,
+    read_snapshots,
+};
+use vireo_protocol::directory::*;
+use vireo_protocol::{ApiError, ErrorCode, RelayId, Signed, Verify, decode, encode};
+use vireo_replication::ReplicationError;
+use vireo_storage::Reader;
+use vireo_storage::Urgency::Immediate;
+
+use crate::leader::LeaderHandle;
+use crate::service::{Service, convert_request_error, create_unavailable_error, run_work};
+
+/// What this process knows about the evidence that relays hold. Each map has at most one entry for
+/// each relay that the directory has admitted.
+#[derive(Default)]
+pub(crate) struct Witnesses {
+    /// When this node first caught up with its group.
+    ready_time: OnceLock<Instant>,
+    /// The relays that have presented no receipt since the first term of this process began.
+    unchecked_relays: Mutex<Vec<RelayId>>,
+    /// The time of each relay's last lease renewal, and the highest snapshot that it then held.
+    renewals: Mutex<HashMap<RelayId, (Instant, u64)>>,
+    signed_snapshots: Mutex<HashMap<RelayId, Signed<RelaySnapshot>>>,
+}
+
+impl Service {
+    /// Returns whether `leader` may handle requests, or false if its term has ended meanwhile.
+    pub async fn start_term(&self, leader: &LeaderHandle) -> Result<bool, ReplicationError> {
+        let group_id = self.replica.read_group_id()?;
+        let start = move |transaction: &mut Transaction| Ok(transaction.start_term(group_id));
+        let Ok(result) = leader.run_transaction(Immediate, start).await else { return Ok(false) };
+        let result =
+            result.map_err(convert_request_error).and_then(|()| self.load_unchecked_relays());
+        result.map(|()| true).map_err(|error| ReplicationError::Failed(error.detail))
+    }
+
+    fn load_unchecked_relays(&self) -> Result<(), ApiError> {
+        let (mut relays, mut after) = (Vec::new(), None);
+        while self.is_starting() {
+            let page = self.read_applied(|reader| queries::list_relays(reader, after))?;
+            let Some(last) = page.last() else { break };
+            after = Some(last.relay);
+            relays.extend(page.iter().filter_map(|record| Some(record.descriptor.as_ref()?.relay)));
+        }
+        *self.witnesses.unchecked_relays.lock() = relays;
+        Ok(())
+    }
+
+    /// Ends the stages of a repair while this node leads, and logs them on every node.
+    pub async fn monitor_repair(&self) -> Infallible {
+        // An error means that the replica has stopped, and this node with it.
+        let _ = self.replica.subscribe_status().wait_for(|status| status.is_ready).await;
+        self.witnesses.ready_time.get_or_init(Instant::now);
+        let mut logged_report = None;
+        loop {
+            sleep(MONITOR_INTERVAL).await;
+            let Ok(report) = self.read_applied(read_repair) else { continue };
+            match report {
+                _ if report == logged_report => {}
+                Some(ReportId { stage, .. }) => {
+                    tracing::error!(?stage, "{}", RequestError::Repairing)
+                }
+                None => tracing::warn!("the directory is repaired"),
+            }
+            logged_report = report;
+            self.metrics.repairing.set(report.is_some().into());
+            if report.is_some() {
+                // It fails on a follower.
+                let _ =
+                    self.run_on_leader(Immediate, |transaction| transaction.advance_repair()).await;
+            }
+        }
+    }
+
+    /// Fails while the directory is being repaired.
+    pub fn check_repaired(&self) -> Result<(), ApiError> {
+        self.read_applied(read_repair)?.map_or(Ok(()), |_| Err(RequestError::Repairing.into()))
+    }
+
+    /// Handles `request` unless a repair prevents it.
+    pub async fn handle_request(
+        &self,
+        caller: Caller,
+        request: Request,
+    ) -> Result<Response, ApiError> {
+        if let Request::CheckedRequest(checked) = request {
+            let response = self.handle_checked_request(caller, checked).await?;
+            return Ok(Response::CheckedRequest(Box::new(response)));
+        }
+        if request.needs_current_history() {
+            self.get_leader()?;
+            self.admit_request(&request).await?;
+        }
+        self.dispatch_request(caller, request).await
+    }
+
+    async fn handle_checked_request(
+        &self,
+        caller: Caller,
+        checked: CheckedRequest,
+    ) -> Result<CheckedResponse, ApiError> {
+        let (request, federation) = (decode::<Request>(&checked.request)?, self.key.to_id());
+        self.get_leader()?;
+        if let Some(receipt) = checked.receipt
+            && self.read_applied(|reader| is_rollback_evidence(reader, &receipt))?
+        {
+            let receipt = receipt.verify(federation)?;
+            self.run_on_leader(Immediate, move |transaction| transaction.check_receipt(&receipt))
+                .await?;
+        }
+        self.witnesses.unchecked_relays.lock().retain(|&relay| relay != caller.relay);
+        let is_renewal = matches!(request, Request::RenewLease(_));
+        let needs_snapshots = is_renewal || matches!(request, Request::MirrorOperation(_));
+        let result = match self.admit_request(&request).await {
+            Ok(()) => match self.dispatch_request(caller, request).await {
+                // The client fails over only after an error of the whole frame.
+                Err(error) if error.code == ErrorCode::Unavailable => return Err(error),
+                result => result,
+            },
+            Err(error) => Err(error),
+        };
+        let (after, mut snapshots) = (checked.snapshot_sequence, Vec::new());
+        if needs_snapshots && result.is_ok() {
+            snapshots = self.read_applied(|reader| read_snapshots(reader, federation, after))?;
+        }
+        if is_renewal && result.is_ok() {
+            self.witnesses.renewals.lock().insert(caller.relay, (Instant::now(), after));
+        }
+        let receipt = self.read_applied(|reader| read_receipt(reader, federation))?;
+        let is_new = checked.receipt.is_none_or(|presented| *presented != receipt);
+        Ok(CheckedResponse {
+            result: encode(&result).into(),
+            receipt: is_new.then(|| self.key.sign(federation, receipt)),
+            snapshots: snapshots.into_iter().map(|item| self.sign_snapshot(item)).collect(),
+            requested_report: self
+                .read_applied(|reader| read_requested_report(reader, caller.relay))?,
+        })
+    }
+
+    /// Nodes that were all restored from copies look like nodes after a power loss. So a leader that
+    /// has just started first gives the running relays time to present their receipts.
+    async fn admit_request(&self, request: &Request) -> Result<(), ApiError> {
+        loop {
+            let has_waited = !request.needs_current_history() || !self.is_waiting_for_receipts();
+            self.read_applied(|reader| check_request(reader, request))?;
+            if has_waited {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether the leader must not decide anything by itself.
+    pub fn are_decisions_suspended(&self) -> bool {
+        self.get_leader().is_err()
+            || self.is_waiting_for_receipts()
+            || self.check_repaired().is_err()
+    }
+
+    fn is_waiting_for_receipts(&self) -> bool {
+        self.is_starting() && !self.witnesses.unchecked_relays.lock().is_empty()
+    }
+
+    fn is_starting(&self) -> bool {
+        self.witnesses.ready_time.get_or_init(Instant::now).elapsed() < RELAY_CONTACT_TIMEOUT
+    }
+
+    /// Waits, for a bounded time, until the other running relays hold the snapshot of `relay`. That
+    /// relay would not report a decision against it, so a restore could otherwise undo the decision.
+    pub async fn wait_for_witnesses(&self, relay: RelayId) -> Result<(), ApiError> {
+        let sequence = self.read_applied(|reader| read_snapshot_sequence(reader, relay))?;
+        let deadline = Instant::now() + RELAY_CONTACT_TIMEOUT;
+        let is_behind = |(&witness, &(renewal_time, held)): (&RelayId, &(Instant, u64))| {
+            witness != relay && held < sequence && renewal_time.elapsed() < RELAY_CONTACT_TIMEOUT
+        };
+        while Instant::now() < deadline && self.witnesses.renewals.lock().iter().any(is_behind) {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    pub async fn restore_snapshots(
+        &self,
+        _: Caller,
+        RestoreSnapshots(snapshots): RestoreSnapshots,
+    ) -> Result<(), ApiError> {
+        self.get_leader()?;
+        if self.read_applied(read_repair)?.is_none() {
+            return Ok(());
+        }
+        let (snapshot_count, federation) = (snapshots.len(), self.key.to_id());
+        let verify = move || snapshots.verify(federation);
+        let snapshots = run_work(snapshot_count, &self.compute_permits, verify).await??;
+        self.run_on_leader(Immediate, move |transaction| transaction.restore_snapshots(&snapshots))
+            .await
+    }
+
+    pub async fn restore_routes(
+        &self,
+        caller: Caller,
+        RestoreRoutes(mut routes): RestoreRoutes,
+    ) -> Result<(), ApiError> {
+        ApiError::check_limit("route count", routes.len(), MAX_RESTORED_ROUTE_COUNT)?;
+        self.get_leader()?;
+        let (route_count, federation) = (routes.len(), self.key.to_id());
+        let mut reader = self.replica.database().reader();
+        // Nearly all routes are in the backup, and need neither verification nor the writer.
+        let select_lost_routes = move || {
+            let accounts: Vec<_> = routes.iter().map(|route| route.account).collect();
+            let stored = queries::read_routes(&mut reader, &accounts);
+            let mut stored = stored.map_err(convert_request_error)?.into_iter();
+            routes.retain(|route| {
+                stored.next().flatten().is_none_or(|stored| stored.rank() < route.rank())
+            });
+            Ok::<_, ApiError>(routes.verify(federation)?)
+        };
+        let routes = run_work(route_count, &self.compute_permits, select_lost_routes).await??;
+        if !routes.is_empty() {
+            let restore = move |transaction: &mut Transaction| {
+                transaction.restore_routes(caller.relay, &routes)
+            };
+            self.metrics
+                .restored_routes
+                .inc_by(self.run_on_leader(Immediate, restore).await? as u64);
+        }
+        Ok(())
+    }
+
+    pub async fn finish_report(
+        &self,
+        caller: Caller,
+        FinishReport(report): FinishReport,
+    ) -> Result<(), ApiError> {
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.finish_report(caller.relay, report)
+        })
+        .await
+    }
+
+    pub async fn read_repair_status(
+        &self,
+        caller: Caller,
+        _: ReadRepair,
+    ) -> Result<Option<RepairStatus>, ApiError> {
+        self.authorize_administrator(caller)?;
+        while self.is_waiting_for_receipts() && self.check_repaired().is_ok() {
+            sleep(POLL_INTERVAL).await;
+        }
+        self.run_on_leader(Immediate, |transaction| transaction.read_repair_status()).await
+    }
+
+    pub async fn skip_reports(
+        &self,
+        caller: Caller,
+        SkipReports(report): SkipReports,
+    ) -> Result<(), ApiError> {
+        self.authorize_administrator(caller)?;
+        self.run_on_leader(Immediate, move |transaction| transaction.end_repair_stage(report)).await
+    }
+
+    pub async fn write_backup(&self, caller: Caller, request: WriteBackup) -> Result<(), ApiError> {
+        self.authorize_administrator(caller)?;
+        self.check_caught_up()?;
+        let (database, path) =
+            (self.replica.database().clone(), PathBuf::from(request.output_directory));
+        let result = tokio::task::spawn_blocking(move || database.write_backup(&path)).await;
+        result.map_err(create_unavailable_error)?.map_err(|error| {
+            let cause = std::error::Error::source(&error).map(|cause| format!(": {cause}"));
+            let detail = format!("the backup failed: {error}{}", cause.unwrap_or_default());
+            ApiError::new(ErrorCode::InvalidRequest, detail)
+        })
+    }
+
+    /// Signs each snapshot once, although every relay reads it.
+    fn sign_snapshot(&self, snapshot: RelaySnapshot) -> Signed<RelaySnapshot> {
+        let mut cache = self.witnesses.signed_snapshots.lock();
+        let cached = cache.remove(&snapshot.relay).filter(|cached| cached.record == snapshot);
+        let signed = cached.unwrap_or_else(|| self.key.sign(snapshot.federation, snapshot));
+        cache.insert(signed.relay, signed.clone());
+        signed
+    }
+
+    fn read_applied<T, E: Into<RequestError>>(
+        &self,
+        read: impl FnOnce(&mut Reader) -> Result<T, E>,
+    ) -> Result<T, ApiError> {
+        read(&mut self.replica.database().reader())
+            .map_err(|error| convert_request_error(error.into()))
+    }
+}
+
+const MONITOR_INTERVAL: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);

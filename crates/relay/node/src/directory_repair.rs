@@ -1,0 +1,183 @@
+//! Keeps the evidence of the directory's decisions, and reports it to a directory that has lost
+//! them. See `docs/directory-repair.md`.
+//!
+//! The evidence is in files beside the store, because a start needs the directory before it can
+//! restore the store, and because a graceful stop changes the mirror register after its last commit.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use vireo_core::AdminQuery;
+use vireo_directory_client::{DirectoryClient, Witness};
+use vireo_protocol::directory::*;
+use vireo_protocol::{FederationId, Verify, encode};
+use vireo_storage::{StoreError, read_checked_file, write_checked_file};
+
+use crate::Relay;
+use crate::drain::{DrainHost, LeaderDrainHost};
+
+/// The evidence of this node, in memory and on disk.
+pub(crate) struct EvidenceStore {
+    pub witness: Arc<Witness>,
+    data_directory: PathBuf,
+    /// The content of the files; locked while they are written.
+    saved: Mutex<DirectoryEvidence>,
+}
+
+impl EvidenceStore {
+    /// Starts without evidence if the files are unusable. The directory sends all of it again.
+    pub fn open(data_directory: &Path, federation: FederationId) -> Arc<Self> {
+        let evidence = read_evidence(data_directory, federation).unwrap_or_else(|error| {
+            tracing::warn!("ignoring the stored evidence of the directory's decisions: {error:#}");
+            DirectoryEvidence::default()
+        });
+        Arc::new(Self {
+            witness: Arc::new(Witness::new(evidence.clone())),
+            data_directory: data_directory.to_owned(),
+            saved: Mutex::new(evidence),
+        })
+    }
+
+    /// Writes what has changed. After a failure the relay continues, because others hold it too.
+    pub async fn save_evidence(self: &Arc<Self>) {
+        let store = self.clone();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || store.write_files()).await {
+            tracing::warn!(%error, "cannot save the evidence of the directory's decisions");
+        }
+    }
+
+    /// Returns whether the directory has ever started a repair.
+    pub fn has_seen_repair(&self) -> bool {
+        self.witness.get_evidence().receipt.is_some_and(|receipt| receipt.get_generation() > 0)
+    }
+
+    /// The receipt is first, so that it covers the snapshots after any crash.
+    fn write_files(&self) -> Result<(), StoreError> {
+        let mut saved = self.saved.lock();
+        let evidence = self.witness.get_evidence();
+        if let Some(receipt) = evidence.receipt.filter(|_| evidence.receipt != saved.receipt) {
+            write_checked_file(&self.data_directory.join(RECEIPT_FILE_NAME), &receipt)?;
+        }
+        if evidence.snapshot_sequence != saved.snapshot_sequence {
+            let snapshots = Vec::from_iter(evidence.snapshots.values());
+            write_checked_file(&self.data_directory.join(SNAPSHOTS_FILE_NAME), &snapshots)?;
+        }
+        *saved = evidence;
+        Ok(())
+    }
+}
+
+fn read_evidence(directory: &Path, federation: FederationId) -> anyhow::Result<DirectoryEvidence> {
+    let mut evidence = DirectoryEvidence::default();
+    let receipt = read_checked_file(&directory.join(RECEIPT_FILE_NAME))?;
+    if receipt.is_some() {
+        let snapshots = read_checked_file(&directory.join(SNAPSHOTS_FILE_NAME))?;
+        evidence.add_records(receipt, snapshots.unwrap_or_default());
+    }
+    evidence.receipt.verify(federation)?;
+    Ok(evidence)
+}
+
+impl Relay {
+    /// Never returns. Followers run it too, because any node may hold the newest evidence.
+    pub(crate) async fn witness_directory(&self) -> ! {
+        let save_evidence = async {
+            loop {
+                let _ = timeout(MAX_SAVE_INTERVAL, self.evidence.witness.wait_for_decision()).await;
+                self.evidence.save_evidence().await;
+                sleep(MIN_SAVE_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            never = save_evidence => never,
+            never = self.send_reports() => never,
+        }
+    }
+
+    async fn send_reports(&self) -> ! {
+        let mut requests = self.evidence.witness.subscribe_requested_report();
+        let mut finished_report = None;
+        loop {
+            let request = requests.wait_for(|report| *report > finished_report).await;
+            let report = request.ok().and_then(|report| *report).expect("the witness is alive");
+            match self.send_report(report).await {
+                Ok(()) => {
+                    tracing::warn!(stage = ?report.stage, "the directory has lost decisions; sent this relay's report for its repair");
+                    finished_report = Some(report);
+                }
+                Err(error) => {
+                    tracing::debug!("cannot report to the directory's repair yet: {error:#}");
+                    sleep(REPORT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn send_report(&self, report: ReportId) -> anyhow::Result<()> {
+        match report.stage {
+            RepairStage::Snapshots => self.report_snapshots().await?,
+            RepairStage::Routes => {
+                report_routes(&LeaderDrainHost(&self.get_leader()?), &self.directory).await?
+            }
+        }
+        Ok(self.directory.execute_request(FinishReport(report)).await?)
+    }
+
+    async fn report_snapshots(&self) -> anyhow::Result<()> {
+        let (mut page, mut byte_count) = (Vec::new(), 0);
+        for snapshot in self.evidence.witness.get_evidence().snapshots.into_values() {
+            byte_count += encode(&snapshot).len();
+            page.push(snapshot);
+            if byte_count >= SNAPSHOT_PAGE_BYTES {
+                self.directory.execute_request(RestoreSnapshots(std::mem::take(&mut page))).await?;
+                byte_count = 0;
+            }
+        }
+        Ok(self.directory.execute_request(RestoreSnapshots(page)).await?)
+    }
+}
+
+/// Sends the newest stored route of every account that `host` serves or has served.
+pub(crate) async fn report_routes(
+    host: &impl DrainHost,
+    directory: &DirectoryClient,
+) -> anyhow::Result<()> {
+    let mut scans = Vec::new();
+    for index in 0..host.partition_count() {
+        scans.push(report_partition(host, index, directory));
+    }
+    try_join_all(scans).await.map(drop)
+}
+
+async fn report_partition(
+    host: &impl DrainHost,
+    index: usize,
+    directory: &DirectoryClient,
+) -> anyhow::Result<()> {
+    let mut after = None;
+    loop {
+        let query = AdminQuery::ListRoutes { after };
+        let (routes, cursor) = host.query_partition(index, query).await?.into_routes()?;
+        let mut calls = Vec::new();
+        for chunk in routes.chunks(MAX_RESTORED_ROUTE_COUNT) {
+            calls.push(directory.execute_request(RestoreRoutes(chunk.to_vec())));
+        }
+        try_join_all(calls).await?;
+        if cursor.is_none() {
+            return Ok(());
+        }
+        after = cursor;
+    }
+}
+
+const RECEIPT_FILE_NAME: &str = "directory-receipt";
+const SNAPSHOTS_FILE_NAME: &str = "directory-snapshots";
+/// Bounds the fsyncs of a relay on which accounts arrive and leave all the time.
+const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// For receipts of decisions about other relays' accounts.
+const MAX_SAVE_INTERVAL: Duration = Duration::from_mins(1);
+const REPORT_RETRY_DELAY: Duration = Duration::from_millis(500);

@@ -1,0 +1,103 @@
+//! A directory that is restored from copies is repaired by the relays' processes.
+
+use serde_json::{Value, json};
+use vireo_cluster::Node;
+use vireo_faults::copy_directory;
+use vireo_protocol::RelayId;
+
+use crate::support::{CliOutput, TIMEOUT, TestFederation, run_cli, stop_node, wait_until};
+
+#[tokio::test]
+async fn copies_of_all_nodes_lose_no_registration_move_or_revocation() {
+    let federation = TestFederation::start(2).await;
+    let nodes = federation.cluster().directory_nodes();
+    let [first, second] = [0, 1].map(|index| federation.get_relay(index).id);
+    let revoked = vireo_protocol::SecretKey::generate().to_id::<RelayId>().to_string();
+    run_command(&nodes[0], &["admit", &revoked]).await.expect_success();
+    let moved = federation.create_account(0).await;
+    let get_copy = |node: &Node| node.root_directory.join("copy");
+    let restart_nodes = async |change_disk: &dyn Fn(&Node)| {
+        for node in nodes {
+            node.kill().await.unwrap();
+        }
+        for node in nodes {
+            change_disk(node);
+            node.start().unwrap();
+        }
+    };
+    restart_nodes(&|node| copy_directory(&node.data_directory, &get_copy(node)).unwrap()).await;
+    federation.look_up_route(moved.id).await;
+
+    let registered = federation.create_account(0).await;
+    moved.move_to(second).await.unwrap();
+    registered.deliver_text(moved.id, "before").await;
+    run_command(&nodes[0], &["revoke", &revoked]).await.expect_success();
+    restart_nodes(&|node| copy_directory(&get_copy(node), &node.data_directory).unwrap()).await;
+
+    // The first answers after the restore are already right.
+    assert_eq!(federation.look_up_route(registered.id).await, Some(registered.route()));
+    assert_eq!(federation.look_up_route(moved.id).await.unwrap().home, second);
+    let relays = run_command(&nodes[0], &["relays"]).await.expect_success();
+    let record = relays.iter().find(|record| record["relay"] == revoked).unwrap();
+    assert_eq!(record["admission"], "revoked");
+
+    registered.move_to(second).await.unwrap();
+    moved.move_to(first).await.unwrap();
+    registered.deliver_text(moved.id, "after").await;
+    assert_eq!(moved.read_texts().await, ["before", "after"]);
+    assert_eq!(federation.list_serving_relays(&moved).await, [first]);
+}
+
+#[tokio::test]
+async fn backup_waits_for_a_stopped_relay_which_reports_after_it_was_skipped() {
+    let federation =
+        TestFederation::start_with(3, |spec| spec.cluster.directory_voter_count = 1).await;
+    let (node, stopped) = (&federation.cluster().directory_nodes()[0], federation.get_relay(2));
+    let backup = federation.root_directory().join("backup");
+    let write_backup = async || run_command(node, &["backup", backup.to_str().unwrap()]).await;
+    let sender = federation.create_account(0).await;
+    write_backup().await.expect_success();
+    assert!(!write_backup().await.is_success, "an existing backup was replaced");
+
+    // The restart leaves the backup with an outdated mirror register.
+    stop_node(&stopped.nodes[0]).await;
+    stopped.nodes[0].start().unwrap();
+    federation.wait_for_descriptors().await;
+    let recipient = federation.create_account(2).await;
+    sender.deliver_text(recipient.id, "before").await;
+    // Returns once the other relays hold all snapshots.
+    let unused = vireo_protocol::SecretKey::generate().to_id::<RelayId>().to_string();
+    for command in ["admit", "revoke"] {
+        run_command(node, &[command, &unused]).await.expect_success();
+    }
+    node.kill().await.unwrap();
+    stopped.nodes[0].kill().await.unwrap();
+    std::fs::remove_dir_all(&stopped.nodes[0].data_directory).unwrap();
+
+    copy_directory(&backup, &node.data_directory).unwrap();
+    run_command(node, &["force-bootstrap", "--yes"]).await.expect_success();
+    node.start().unwrap();
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [stopped.id] })).await;
+    assert!(!node.is_ready().await);
+    run_command(node, &["status"]).await.expect_error("repairing");
+    run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
+    wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
+    assert_eq!(federation.look_up_route(recipient.id).await, None);
+
+    stopped.nodes[0].start().unwrap();
+    stopped.nodes[0].wait_until_ready(TIMEOUT).await.unwrap();
+    wait_until(async || federation.look_up_route(recipient.id).await.is_some()).await;
+    recipient.move_to(federation.get_relay(1).id).await.unwrap();
+    sender.deliver_text(recipient.id, "after").await;
+    assert_eq!(recipient.read_texts().await, ["before", "after"]);
+}
+
+async fn wait_for_repair(node: &Node, expected: Value) {
+    wait_until(async || run_command(node, &["repair"]).await.lines.first() == Some(&expected))
+        .await;
+}
+
+async fn run_command(node: &Node, arguments: &[&str]) -> CliOutput {
+    let config = ["--config", node.config_path.to_str().unwrap()];
+    run_cli(&[&["directory"], arguments, &config].concat(), "").await
+}
