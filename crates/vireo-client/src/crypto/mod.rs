@@ -2,6 +2,7 @@
 
 pub(crate) mod fallback;
 pub(crate) mod inheritance;
+mod lookahead;
 pub(crate) mod opener;
 pub(crate) mod payload;
 pub(crate) mod prekeys;

@@ -12,6 +12,7 @@ use vireo_protocol::{AccountId, DeviceId, EncryptionKey, Timestamp};
 use vodozemac::olm::{Account, OlmMessage, Session, SessionConfig};
 
 use super::fallback::load_stored_key;
+use super::lookahead::{ContentKey, Lookahead};
 use super::payload::{SessionTag, WrappedKey};
 use super::prekeys::{decode_pickle, encode_pickle, load_olm_account, store_olm_account};
 use crate::Result;
@@ -32,6 +33,9 @@ pub(super) struct Ratchets<'a> {
     accounts: HashMap<DeviceId, Account>,
     sessions: HashMap<SessionId, LoadedSession>,
     sending_tags: HashMap<Peer, SessionTag>,
+    /// The index of the last message that this transaction has sent to each peer.
+    chain_indexes: HashMap<Peer, u64>,
+    lookaheads: HashMap<SessionId, Lookahead>,
     use_count: u64,
 }
 
@@ -76,8 +80,18 @@ struct LoadedSession {
 
 impl<'a> Ratchets<'a> {
     pub fn new(database: &'a Connection, device: DeviceId, now: Timestamp) -> Self {
-        let (accounts, sessions, sending_tags) = Default::default();
-        Self { database, device, now, accounts, sessions, sending_tags, use_count: 0 }
+        let (accounts, sessions, sending_tags, chain_indexes, lookaheads) = Default::default();
+        Self {
+            database,
+            device,
+            now,
+            accounts,
+            sessions,
+            sending_tags,
+            chain_indexes,
+            lookaheads,
+            use_count: 0,
+        }
     }
 
     /// Selects a session with `peer` on which `run_id` can send, if there is one: the most recently
@@ -136,23 +150,49 @@ impl<'a> Ratchets<'a> {
         content_key: &[u8; 32],
     ) -> Option<WrappedKey> {
         let session_tag = *self.sending_tags.get(&peer)?;
-        let loaded = self.sessions.get_mut(&(self.device, peer, session_tag))?;
-        let message = loaded.session.encrypt(content_key).ok();
+        let id = (self.device, peer, session_tag);
+        let prepared = self.lookaheads.get(&id).and_then(|ahead| ahead.take_message(content_key));
+        let loaded = self.sessions.get_mut(&id)?;
+        let message = prepared.or_else(|| {
+            if let Some(lookahead) = self.lookaheads.remove(&id) {
+                loaded.session = lookahead.into_session();
+            }
+            loaded.session.encrypt(content_key).ok()
+        });
         self.use_count += 1;
         loaded.use_index = self.use_count;
         if loaded.run_id.replace(run.id).is_none() && loaded.is_new {
             run.peers.insert(peer, ());
         }
-        loaded.can_send = match &message {
-            Some(OlmMessage::Normal(message)) => message.chain_index() < MAX_CHAIN_INDEX,
-            Some(OlmMessage::PreKey(message)) => message.message().chain_index() < MAX_CHAIN_INDEX,
-            None => false,
+        let chain_index = match &message {
+            Some(OlmMessage::Normal(message)) => message.chain_index(),
+            Some(OlmMessage::PreKey(message)) => message.message().chain_index(),
+            None => MAX_CHAIN_INDEX,
         };
+        self.chain_indexes.insert(peer, chain_index);
+        loaded.can_send = chain_index < MAX_CHAIN_INDEX;
         if !loaded.can_send {
             self.sending_tags.remove(&peer);
         }
         let (message_type, message) = message?.to_parts();
         Some(WrappedKey { device: peer.device, session_tag, message_type, message: message.into() })
+    }
+
+    /// Returns how many more messages fit the chain on which this transaction has sent to `peer`.
+    pub fn get_chain_capacity(&self, peer: Peer) -> usize {
+        let index = self.chain_indexes.get(&peer);
+        index.map_or(0, |index| MAX_CHAIN_INDEX.saturating_sub(*index) as usize)
+    }
+
+    /// Prepares the next calls of [`Self::wrap_key`] for `peer`. The peer skips unused keys.
+    pub fn start_lookahead(&mut self, peer: Peer, content_keys: Vec<ContentKey>) {
+        if let Some(id) = self.sending_tags.get(&peer).map(|tag| (self.device, peer, *tag))
+            && let (Some(loaded), Entry::Vacant(entry)) =
+                (self.sessions.get(&id), self.lookaheads.entry(id))
+            && let Some(lookahead) = Lookahead::start(&loaded.session, content_keys)
+        {
+            entry.insert(lookahead);
+        }
     }
 
     /// Unwraps a content key from `peer`. The inner error says why the key is unreadable.
@@ -209,7 +249,10 @@ impl<'a> Ratchets<'a> {
         }))
     }
 
-    pub fn store_changes(self) -> Result<()> {
+    pub fn store_changes(mut self) -> Result<()> {
+        for (id, lookahead) in self.lookaheads {
+            self.sessions.entry(id).and_modify(|loaded| loaded.session = lookahead.into_session());
+        }
         for (owner, account) in &self.accounts {
             store_olm_account(self.database, *owner, account)?;
         }

@@ -4,12 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use rusqlite::Connection;
+use vireo_protocol::limits::MAX_PROOF_LENGTH;
 use vireo_protocol::{
     AccountId, Device, DeviceList, EncryptionKey, Envelope, FederationId, FlowId, Message,
     MessageKey, Prekey, SecretKey, Signed, Timestamp, encode,
 };
 
 use super::fallback::{StoredKey, clear_session_request, load_stored_key, replace_stored_key};
+use super::lookahead::ContentKey;
 use super::payload::{
     Extension, Header, MessageId, Notice, Payload, Purpose, RepairToken, encrypt_once,
 };
@@ -67,6 +69,8 @@ pub(crate) struct Sealer<'a> {
     flow_keys: HashMap<AccountId, MessageKey>,
     /// For the next envelope.
     extensions: Vec<Extension>,
+    /// The keys of the next messages, which other threads are wrapping.
+    content_keys: std::vec::IntoIter<ContentKey>,
     row_ids: Vec<RowId>,
     messages: Vec<Message>,
 }
@@ -83,6 +87,7 @@ impl<'a> Sealer<'a> {
             requesting_peers: Vec::new(),
             flow_keys: HashMap::new(),
             extensions: Vec::new(),
+            content_keys: Default::default(),
             row_ids: Vec::new(),
             messages: Vec::new(),
         })
@@ -167,6 +172,18 @@ impl<'a> Sealer<'a> {
         encode(&fallback)
     }
 
+    /// Announces that the next `row_count` rows are for the same `devices` as the last one.
+    pub fn expect_rows(&mut self, account: AccountId, devices: &[Device], row_count: usize) {
+        let peers = devices.iter().map(|device| Peer { account, device: device.id });
+        let capacities = peers.clone().map(|peer| self.ratchets.get_chain_capacity(peer));
+        let key_count = capacities.fold(row_count, usize::min);
+        if key_count >= MIN_LOOKAHEAD_ROWS {
+            let content_keys: Vec<ContentKey> = (0..key_count).map(|_| rand::random()).collect();
+            peers.for_each(|peer| self.ratchets.start_lookahead(peer, content_keys.clone()));
+            self.content_keys = content_keys.into_iter();
+        }
+    }
+
     /// Assigns the next key and encrypts `content` for those of `devices` with a selected session.
     /// A notice stays unencrypted.
     pub fn encrypt_row(
@@ -185,7 +202,7 @@ impl<'a> Sealer<'a> {
             device: self.sender.device_key.to_id(),
             recipient,
         };
-        let content_key = rand::random();
+        let content_key = self.content_keys.next().unwrap_or_else(rand::random);
         let (mut wrapped_keys, mut transient_tags) = (Vec::new(), Vec::new());
         for peer in devices.iter().map(|device| Peer { account: recipient, device: device.id }) {
             if let Some(wrapped) = self.ratchets.wrap_key(peer, &self.sender.run, &content_key) {
@@ -218,19 +235,28 @@ impl<'a> Sealer<'a> {
         let payload = Payload { purpose, sender_devices, wrapped_keys, ciphertext };
         self.row_ids.push(id);
         self.messages.push(Message { flow, key, ciphertext: encode(&payload).into() });
+        if self.messages.len() == 1 << MAX_PROOF_LENGTH {
+            self.store_envelopes()?;
+        }
         Ok(key)
     }
 
-    /// Signs and stores the envelopes, and stores the ratchets that produced them.
-    pub fn store_changes(self) -> Result<()> {
+    fn store_envelopes(&mut self) -> Result<()> {
         let Sender { federation, device_key, incarnation, .. } = self.sender;
         let envelopes = Envelope::sign_batch(&self.messages, *federation, device_key);
-        for (id, envelope) in self.row_ids.into_iter().zip(&envelopes) {
+        self.messages.clear();
+        for (id, envelope) in self.row_ids.drain(..).zip(&envelopes) {
             store_envelope(self.database, id, envelope, *incarnation)?;
         }
         if !envelopes.is_empty() {
             self.last_key.store(self.database)?;
         }
+        Ok(())
+    }
+
+    /// Signs and stores the remaining envelopes, and stores the ratchets.
+    pub fn store_changes(mut self) -> Result<()> {
+        self.store_envelopes()?;
         for (recipient, key) in self.flow_keys {
             let sql = "REPLACE INTO outgoing_flows VALUES (?, ?)";
             self.database.execute_cached(sql, (recipient.0, key.0))?;
@@ -244,3 +270,6 @@ pub(crate) fn load_flow_key(database: &Connection, recipient: AccountId) -> Resu
     let sql = "SELECT last_key FROM outgoing_flows WHERE recipient = ?";
     Ok(database.query_value(sql, [recipient.0])?.unwrap_or(MessageKey::MIN))
 }
+
+/// Fewer messages do not repay the start of a thread.
+const MIN_LOOKAHEAD_ROWS: usize = 32;

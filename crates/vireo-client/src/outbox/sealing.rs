@@ -148,10 +148,38 @@ impl Batch<'_> {
                 }
             }
             cost += compute_cost(&row.content);
+            let is_first_message = last_id == 0 && row.job.is_none() && row.addressee_key.is_none();
             last_id = row.id;
             self.seal_row(account, &devices, row)?;
+            if is_first_message && cost < allowance {
+                let row_count =
+                    self.count_following_messages(account, last_id, allowance - cost)?;
+                self.sealer.expect_rows(account, &devices, row_count);
+            }
         }
         Ok((cost, None))
+    }
+
+    /// Counts the consecutive rows above `after` that are for all devices and fit `allowance`.
+    fn count_following_messages(
+        &self,
+        account: AccountId,
+        after: table::RowId,
+        allowance: usize,
+    ) -> Result<usize> {
+        let mut statement = self.database.prepare_cached(
+            "SELECT job IS NULL AND addressee_key IS NULL, length(content)
+             FROM outbox_queued CROSS JOIN outbox USING (id) WHERE recipient = ? AND id > ? ORDER BY id",
+        )?;
+        let (mut rows, mut row_count, mut cost) = (statement.query((account.0, after))?, 0, 0);
+        while cost < allowance
+            && let Some(row) = rows.next()?
+            && row.get(0)?
+        {
+            cost += compute_cost(&[]) + row.get::<_, usize>(1)?;
+            row_count += 1;
+        }
+        Ok(row_count)
     }
 
     fn seal_row(
