@@ -94,6 +94,18 @@ pub(crate) fn create_prekey_upload(
 
 pub(super) fn load_olm_account(database: &Connection, owner: DeviceId) -> Result<Account> {
     let sql = "SELECT pickle FROM olm_accounts WHERE owner = ?";
+    query_olm_account(database, sql, owner)
+}
+
+/// Loads an account that only starts sessions, and must not be stored. It omits the one-time keys,
+/// because loading each costs a scalar multiplication.
+pub(super) fn load_outbound_account(database: &Connection, owner: DeviceId) -> Result<Account> {
+    let sql = "SELECT json_replace(pickle, '$.one_time_keys.private_keys', json_object())
+               FROM olm_accounts WHERE owner = ?";
+    query_olm_account(database, sql, owner)
+}
+
+fn query_olm_account(database: &Connection, sql: &str, owner: DeviceId) -> Result<Account> {
     let row = database.query_rows::<(String,)>(sql, [owner.0])?.pop();
     Ok(Account::from_pickle(decode_pickle(&row.ok_or_else(create_missing_keys_error)?.0)?))
 }

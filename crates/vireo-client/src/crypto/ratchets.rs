@@ -14,7 +14,9 @@ use vodozemac::olm::{Account, OlmMessage, Session, SessionConfig};
 use super::fallback::load_stored_key;
 use super::lookahead::{ContentKey, Lookahead};
 use super::payload::{SessionTag, WrappedKey};
-use super::prekeys::{decode_pickle, encode_pickle, load_olm_account, store_olm_account};
+use super::prekeys::{
+    decode_pickle, encode_pickle, load_olm_account, load_outbound_account, store_olm_account,
+};
 use crate::Result;
 use crate::profile::sql::{Encoded, Statements};
 
@@ -31,6 +33,7 @@ pub(super) struct Ratchets<'a> {
     /// The time on the home's clock.
     pub now: Timestamp,
     accounts: HashMap<DeviceId, Account>,
+    outbound_account: Option<Account>,
     sessions: HashMap<SessionId, LoadedSession>,
     sending_tags: HashMap<Peer, SessionTag>,
     /// The index of the last message that this transaction has sent to each peer.
@@ -90,6 +93,7 @@ impl<'a> Ratchets<'a> {
             sending_tags,
             chain_indexes,
             lookaheads,
+            outbound_account: None,
             use_count: 0,
         }
     }
@@ -122,7 +126,10 @@ impl<'a> Ratchets<'a> {
         let is_transient = !run.peers.contains_key(&peer) && self.has_unanswered_session(peer)?;
         let kind =
             if is_transient { SessionKind::TransientOutbound } else { SessionKind::Permanent };
-        let account = self.load_account(self.device)?;
+        let account = match &mut self.outbound_account {
+            Some(account) => account,
+            absent => absent.insert(load_outbound_account(self.database, self.device)?),
+        };
         if let Ok(session) =
             account.create_outbound_session(SESSION_CONFIG, identity_key.0.into(), prekey.0.into())
         {
