@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use vireo_protocol::limits::{MAX_ACTIVE_DEVICES, MAX_CIPHERTEXT_BYTES};
 use vireo_protocol::{AccountId, Cursor, Message, Prekey, SecretKey, Timestamp, decode, encode};
-use vodozemac::olm::OlmMessage;
+use vodozemac::olm::{OlmMessage, PreKeyMessage};
 
 use super::fallback::{HomeState, record_publication, rotate_fallback_key};
-use super::payload::Payload;
-use super::prekeys::create_prekey_upload;
+use super::payload::{Payload, Purpose};
+use super::prekeys::{
+    create_prekey_upload, generate_one_time_keys, load_olm_account, load_outbound_account,
+};
 use super::ratchets::{Run, delete_obsolete_keys};
 use super::sealer::Sealer;
 use crate::devices::MAX_REVOKED_DEVICES;
@@ -373,4 +375,51 @@ fn concurrent_runs_start_at_most_two_sessions_each() {
         tags.insert(decode::<Payload>(&message.ciphertext).unwrap().wrapped_keys[0].session_tag);
     }
     assert!(tags.len() <= 2 * runs.len(), "{} sessions", tags.len());
+}
+
+#[test]
+fn lookahead_uses_each_chain_index_once_however_many_rows_follow() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    assert_exchange(&alice, &bob);
+    let (sender, account) = (alice.to_sender(), bob.identity.account);
+    let devices = [bob.identity.to_device()];
+    let mut indexes = Vec::new();
+    // As many rows as announced, fewer, more, and one among them that is for no device.
+    for (row_count, omitted_row) in [(51, None), (10, None), (200, None), (51, Some(20)), (1, None)]
+    {
+        let mut sealer = Sealer::new(&alice.database, &sender).unwrap();
+        assert_eq!(sealer.select_sessions(account, &devices).unwrap(), []);
+        for id in 0..row_count {
+            let devices = if Some(id) == omitted_row { &[][..] } else { &devices };
+            sealer.encrypt_row(id, account, devices, Purpose::Message, b"text").unwrap();
+            if id == 0 {
+                sealer.expect_rows(account, devices, 50);
+            }
+        }
+        sealer.store_changes().unwrap();
+        for (id, message) in (0..).zip(alice.take_sealed_messages()) {
+            if Some(id) != omitted_row {
+                assert_eq!(bob.open_message(&message).unwrap(), "text");
+                let wrapped =
+                    decode::<Payload>(&message.ciphertext).unwrap().wrapped_keys.remove(0);
+                indexes.push(
+                    PreKeyMessage::from_bytes(&wrapped.message).unwrap().message().chain_index(),
+                );
+            }
+        }
+    }
+    assert!(indexes.is_sorted_by(|first, second| first < second), "{indexes:?}");
+    // Only unused keys leave a gap.
+    assert_eq!(indexes[60..62], [61, 103]);
+}
+
+#[test]
+fn starting_a_session_neither_loads_nor_loses_the_one_time_keys() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    let device = alice.identity.to_device().id;
+    generate_one_time_keys(&alice.database, device, 3).unwrap();
+    assert_exchange(&alice, &bob);
+    let accounts =
+        [load_outbound_account, load_olm_account].map(|load| load(&alice.database, device));
+    assert_eq!(accounts.map(|account| account.unwrap().stored_one_time_key_count()), [0, 3]);
 }
