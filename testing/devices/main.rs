@@ -1,5 +1,6 @@
 //! Drives the client library, one process for each device, through restores, imports, links,
 //! revocations, moves, recoveries, clock steps, kills and slow links, and checks the plaintexts.
+//! Meanwhile relays are paused, killed and taken over.
 //!
 //! `VIREO_SEEDS=FIRST..END` selects the seeds, and `VIREO_CONCURRENT_SEEDS` how many run at once.
 
@@ -8,20 +9,22 @@ mod device;
 mod envelopes;
 mod history;
 mod proxy;
+mod relay_faults;
 mod scenario;
 mod worker;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-use vireo_cluster::{Cluster, ClusterSpec, Signal};
+use vireo_cluster::{Cluster, ClusterSpec};
 
 use crate::checker::tests::assert_corruptions_are_detected;
 use crate::checker::{ACCEPTED, SHOWN, Summary};
+use crate::relay_faults::{RELAY_COUNT, kill_relays_periodically, pause_relay_periodically};
 use crate::scenario::{Outcome, run_scenario};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -37,8 +40,14 @@ async fn every_accepted_message_is_shown_once_or_reported_as_failed() {
     let spec = ClusterSpec::new(env!("CARGO_BIN_EXE_vireo"), directory.path(), RELAY_COUNT);
     let cluster = Arc::new(Cluster::create(&spec).unwrap());
     cluster.start().await.unwrap();
+    cluster.wait_until_mirrored().await.unwrap();
 
     let _pauses = AbortOnDropHandle::new(tokio::spawn(pause_relay_periodically(cluster.clone())));
+    let stop = CancellationToken::new();
+    let mut kills = AbortOnDropHandle::new(tokio::spawn(kill_relays_periodically(
+        cluster.clone(),
+        stop.clone(),
+    )));
     let (mut seeds, mut scenarios) = (first_seed..end_seed, JoinSet::new());
     let (mut summary, mut failed_seeds) = (Summary::default(), Vec::new());
     loop {
@@ -46,7 +55,11 @@ async fn every_accepted_message_is_shown_once_or_reported_as_failed() {
             let cluster = cluster.clone();
             scenarios.spawn(async move { (seed, run_scenario(&cluster, seed).await) });
         }
-        let Some(result) = scenarios.join_next().await else { break };
+        let result = tokio::select! {
+            result = scenarios.join_next() => result,
+            result = &mut kills => panic!("a relay fault did not end: {:?}", result.unwrap().err()),
+        };
+        let Some(result) = result else { break };
         let (seed, outcome) = result.unwrap();
         if !outcome.violations.is_empty() {
             print_failure(seed, &outcome);
@@ -56,6 +69,8 @@ async fn every_accepted_message_is_shown_once_or_reported_as_failed() {
         }
         summary.add_summary(outcome.summary);
     }
+    stop.cancel();
+    summary.add_summary(kills.await.unwrap().unwrap());
     for (name, count) in &summary.0 {
         println!("{count:8} {name}");
     }
@@ -65,14 +80,6 @@ async fn every_accepted_message_is_shown_once_or_reported_as_failed() {
         shown_count * 100 >= accepted_count * MIN_SHOWN_PERCENT,
         "only {shown_count} of {accepted_count} messages were shown"
     );
-}
-
-/// Keeps messages and key queries waiting at the other relays, so that recoveries overtake them.
-async fn pause_relay_periodically(cluster: Arc<Cluster>) {
-    for (delay_s, signal) in [(7, Signal::STOP), (3, Signal::CONT)].into_iter().cycle() {
-        tokio::time::sleep(Duration::from_secs(delay_s)).await;
-        cluster.relays()[RELAY_COUNT - 1].nodes[0].send_signal(signal).unwrap();
-    }
 }
 
 /// Prints the violations, and writes the log with indexes in place of ids.
@@ -97,6 +104,5 @@ fn print_failure(seed: u64, Outcome { history, violations, log, .. }: &Outcome) 
     println!("{text}log: {}", path.display());
 }
 
-const RELAY_COUNT: usize = 3;
 /// Each failure needs a cause in its history. This bounds their sum as well.
 const MIN_SHOWN_PERCENT: usize = 80;
