@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vireo_client::{AccountId, Cursor, DeviceId, Entry, EntryKind, MessageKey, SentStatus};
+use vireo_client::{
+    AccountId, Cursor, DeviceId, Entry, EntryKind, MessageKey, RepairFailure, SentStatus,
+};
 
 use crate::envelopes::StoredEnvelope;
 
@@ -125,6 +127,8 @@ pub fn get_failed_key(kind: &EntryKind, account: AccountId) -> Option<(AccountId
         EntryKind::Expired { recipient, key, .. }
         | EntryKind::Unknown { recipient, key }
         | EntryKind::SendFailed { recipient, key, .. } => Some((recipient, key)),
+        // This is the reader's entry, also for a message to the own account.
+        EntryKind::RepairFailed { reason: RepairFailure::AlreadyRead, .. } => None,
         EntryKind::RepairFailed { sender, recipient, key, .. } if sender == account => {
             Some((recipient, key))
         }
