@@ -49,12 +49,13 @@ impl Checker<'_> {
         has_no_addressee_left || has_only_copies || may_have_lost_request
     }
 
-    /// Returns whether a device of the recipient was removed after the message was issued.
+    /// Returns whether a device of the recipient was removed after the message was issued. One
+    /// whose link did not return may have run before its removal.
     fn has_removed_reader(&self, index: usize) -> bool {
         let message = &self.history.messages[index];
         self.history.devices.iter().enumerate().any(|(device_index, device)| {
             device.account_index == message.recipient_index
-                && self.has_been_removed(device_index)
+                && (self.has_been_removed(device_index) || device.id.is_none())
                 && (self.is_reinstated(device_index)
                     || device.revoked_at.is_none_or(|time| time > message.issued_at))
         })

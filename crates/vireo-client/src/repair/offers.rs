@@ -60,7 +60,10 @@ impl Repairs<'_> {
                        WHERE recipient = ?1 AND message_id = ?2";
             let parameters =
                 (recipient.0, id.0, device.0, MAX_ACTIVE_DEVICES * size_of::<DeviceId>());
-            if self.database.execute_cached(sql, parameters)? == 0 {
+            // The offer of a read message ends without a change, so each late answer would repeat it.
+            if self.database.execute_cached(sql, parameters)? == 0
+                && self.list_readers(recipient, id)?.is_empty()
+            {
                 let sql = "SELECT message_id FROM sent WHERE message_id = ? AND device IS NULL";
                 unoffered.extend(self.query_ids(sql, [id.0])?);
             }

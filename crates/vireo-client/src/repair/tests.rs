@@ -356,3 +356,16 @@ fn reader_that_never_replies_sends_one_receipt_for_25_messages_and_four_a_day() 
     }
     assert_eq!(receipt_count, message_count / 25 + 4);
 }
+
+#[test]
+fn read_message_that_two_devices_lack_is_offered_once_and_not_reported() {
+    let fixture = Fixture::new();
+    let (original, repairs) = (fixture.store_message(1), fixture.to_repairs(Duration::ZERO));
+    fixture.store_receipt(original.key, 1, 1);
+    fixture.database.execute_batch("DELETE FROM addressees").unwrap();
+    repairs.offer_messages_since(fixture.addressee.account, START_TIME).unwrap();
+    for device in [fixture.addressee, fixture.new_device] {
+        repairs.handle_offer_answer(device, &[], &[original.id]).unwrap();
+    }
+    assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::Offer { .. })]));
+}
