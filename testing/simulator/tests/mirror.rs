@@ -34,6 +34,7 @@ fn exhaustive_search_finds_a_violation_only_without_a_condition() {
         fence_count: 1,
         store_fault_count: 0,
         takeover_count: 0,
+        catch_up: false,
         without: None,
     };
     check_mirror_model(bounds).unwrap_or_else(|trace| panic!("{trace}"));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use toml::toml;
-use vireo_faults::Fault;
+use vireo_faults::{Fault, Target};
 use vireo_mirror_source::SourceState;
 use vireo_protocol::mirror::MirrorKind;
 
@@ -24,6 +24,37 @@ async fn failed_mirror_is_replaced() {
         federation.remove_fault(active).await.unwrap();
     }
     // The last backfill may be incomplete, so this restore may read from two mirrors.
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn restarted_mirror_gets_only_the_missed_commits_and_then_suffices_for_a_restore() {
+    let federation = TestFederation::start_with(2, |spec| {
+        // The backfill to the replacement takes about a minute.
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_bandwidth_mbit_s = 1 };
+    })
+    .await;
+    find_mirror(&federation).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    for _ in 0..6 {
+        messages.save_messages(20, 60_000).await;
+    }
+    for restart_count in 1..=2 {
+        messages.assert_complete().await;
+        let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+        messages.save_messages(3, 20).await;
+        federation.remove_fault(outage).await.unwrap();
+        // Commits continue during the catch-up.
+        wait_until(async || {
+            messages.save_messages(1, 20).await;
+            is_protected_by(&wait_for_status(node, |_| true).await, MirrorKind::Relay)
+        })
+        .await;
+        let log = std::fs::read_to_string(node.log_path()).unwrap();
+        assert!(log.matches("has caught up").count() >= restart_count);
+    }
+    let _partition =
+        federation.inject_fault(Fault::MirrorPartition, &[Target::Directory]).await.unwrap();
     messages.assert_survives_erasure(&federation).await;
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use vireo_mirror_rules::{Coverage, SegmentCopy, Trim};
+use vireo_mirror_rules::{Coverage, SegmentCopy, Trim, list_abandoned_parts};
 use vireo_protocol::mirror::{
     MirrorOffer, MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest,
 };
@@ -115,7 +115,10 @@ impl Backfill<'_> {
 
         let target_index = self.update_usage(&offer, &coverage, &copies);
 
-        let trims = coverage.list_trims(&copies);
+        let trims = match coverage.is_complete || self.damaged_count > 0 {
+            true => coverage.list_trims(&copies),
+            false => list_abandoned_parts(&register, &copies),
+        };
         if trims != self.sent_trims {
             for Trim { segment, through_index, part_ids } in trims.clone() {
                 connection

@@ -5,8 +5,10 @@
 //! copies complete and small (`backfill`), and replaces a mirror that fails (`serve`, `placement`).
 
 mod backfill;
+mod catch_up;
 mod client;
 mod config;
+mod download;
 mod export;
 mod first_segment;
 mod link;

@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use vireo_mirror_rules::{ChainKey, LocalLog, Record, Source};
-use vireo_protocol::mirror::{FRAME_BLOCK_BYTES, SegmentId};
+use vireo_protocol::mirror::{FRAME_BLOCK_BYTES, LogPosition, SegmentId};
 use vireo_storage::{CommitError, CommitLog, CommitQueue, Database, Group, StoreError};
 
 use crate::local::add_head;
@@ -37,6 +37,8 @@ struct State {
     entries: VecDeque<Entry>,
     entry_bytes: usize,
     released_sequence: u64,
+    /// The entries after this one are kept for the next segment, within the same limit.
+    retained_sequence: Option<u64>,
     /// The current segment, and the sequence that each of its mirrors has synced.
     synced_sequences: (SegmentId, Vec<u64>),
     is_closed: bool,
@@ -73,6 +75,7 @@ impl Pipeline {
                 entries: VecDeque::new(),
                 entry_bytes: 0,
                 released_sequence: 0,
+                retained_sequence: None,
                 synced_sequences: (SegmentId(0), Vec::new()),
                 is_closed: false,
             }),
@@ -95,10 +98,29 @@ impl Pipeline {
         self.update_state(|state| update(&mut state.rules))
     }
 
+    /// Returns the confirmed position, and keeps the later entries for the next segment.
+    pub fn retain_later_entries(&self) -> LogPosition {
+        self.update_state(|state| {
+            state.retained_sequence = Some(state.rules.confirmed_sequence());
+            state.rules.confirmed_position()
+        })
+    }
+
+    /// Returns whether all of those are present, with room for the commits during a switch.
+    pub fn has_retained_entries(&self) -> bool {
+        let state = self.state.lock();
+        state.retained_sequence.is_some() && state.entry_bytes <= MAX_RETAINED_BYTES / 2
+    }
+
+    pub fn release_retained_entries(&self) {
+        self.update_state(|state| state.retained_sequence = None);
+    }
+
     /// Prepares for the links of a new segment. Returns the sequence after which they start.
     pub fn start_segment(&self, segment: SegmentId, mirror_count: usize) -> u64 {
         let mut state = self.state.lock();
         state.synced_sequences = (segment, vec![state.released_sequence; mirror_count]);
+        state.retained_sequence = None;
         state.released_sequence
     }
 
@@ -235,7 +257,8 @@ impl Pipeline {
 impl State {
     /// Keeps a confirmed entry only for a mirror that lags, and only up to a limit.
     fn release_entries(&mut self) {
-        let slowest_sequence = self.synced_sequences.1.iter().copied().min().unwrap_or(u64::MAX);
+        let sequences = self.synced_sequences.1.iter().copied().chain(self.retained_sequence);
+        let slowest_sequence = sequences.min().unwrap_or(u64::MAX);
         while self.released_sequence < self.rules.confirmed_sequence()
             && (self.released_sequence < slowest_sequence || self.entry_bytes > MAX_RETAINED_BYTES)
             && let Some(entry) = self.entries.pop_front()
@@ -243,6 +266,7 @@ impl State {
             self.entry_bytes -= entry.get_size();
             self.released_sequence += 1;
         }
+        self.retained_sequence.take_if(|&mut sequence| sequence < self.released_sequence);
     }
 }
 
@@ -268,4 +292,4 @@ impl Entry {
 }
 
 const ENTRY_OVERHEAD_BYTES: usize = 128;
-const MAX_RETAINED_BYTES: usize = 16 << 20;
+const MAX_RETAINED_BYTES: usize = 32 << 20;

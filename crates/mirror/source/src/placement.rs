@@ -114,8 +114,12 @@ impl Placement {
         self.candidates.get(address)?.is_on_own_machine
     }
 
+    /// The failures before the next probe count as one, so that the backoff follows the outage's length.
     pub fn record_failure(&mut self, address: &MirrorAddress, now: Instant) {
         let candidate = self.candidates.entry(address.clone()).or_default();
+        if candidate.failure_count > 0 && candidate.next_probe_at > Some(now) {
+            return;
+        }
         candidate.next_probe_at = Some(now + PROBE_BACKOFF.compute_delay(candidate.failure_count));
         candidate.failure_count += 1;
     }
@@ -124,6 +128,11 @@ impl Placement {
     pub fn add_penalty(&mut self, address: &MirrorAddress, level_count: u32, now: Instant) {
         let candidate = self.candidates.entry(address.clone()).or_default();
         candidate.penalty = Some((candidate.get_penalty(now) + level_count, now));
+    }
+
+    /// Returns false while a penalty lasts, and for a mirror that is no longer a candidate.
+    pub fn may_return(&self, address: &MirrorAddress) -> bool {
+        self.candidates.get(address).is_some_and(|candidate| !candidate.is_avoided())
     }
 
     pub fn has_penalty(&self, address: &MirrorAddress, now: Instant) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 use vireo_mirror_rules::RegisterOutcome;
 use vireo_protocol::mirror::{MirrorOperation, MirrorRegister, SegmentId};
@@ -25,7 +25,7 @@ pub(crate) struct Supervisor<'a> {
     /// The links and the maintenance of the current segment.
     tasks: JoinSet<()>,
     /// Kept until it is proposed, so that abandoned switches leave one empty segment on a mirror.
-    pub next_segment: SegmentId,
+    pub next_segment: Mutex<SegmentId>,
     /// The times of the last switches.
     pub switch_times: VecDeque<Instant>,
     /// When a damaged store may be repaired.
@@ -64,7 +64,7 @@ impl MirrorSource {
             pipeline: threads.pipeline.clone(),
             register: Arc::default(),
             tasks: JoinSet::new(),
-            next_segment: SegmentId(rand::random()),
+            next_segment: Mutex::new(SegmentId(rand::random())),
             switch_times: VecDeque::new(),
             repair_at,
         };
@@ -130,9 +130,14 @@ impl Supervisor<'_> {
         Ok(())
     }
 
+    pub fn discard_next_segment(&self) {
+        *self.next_segment.lock() = SegmentId(rand::random());
+    }
+
     /// Makes `mirrors` the current ones. With none, it records a graceful stop.
     pub async fn append_segment(&mut self, mirrors: Vec<OpenMirror>) -> Result<(), SourceError> {
-        let id = std::mem::replace(&mut self.next_segment, SegmentId(rand::random()));
+        let id = mirrors.first().map_or(SegmentId(rand::random()), |mirror| mirror.handle.id);
+        self.discard_next_segment();
         let quorum = self.source.options.config.quorum.min(mirrors.len());
         let segment_mirrors: Vec<_> = mirrors.iter().map(OpenMirror::to_segment_mirror).collect();
         let segment = self.pipeline.update_rules(|rules| {
@@ -165,6 +170,8 @@ impl Supervisor<'_> {
 
     fn start_segment(&mut self, register: MirrorRegister, mirrors: Vec<OpenMirror>) {
         let (source, mut links) = (self.source, Vec::new());
+        let backfill_delay = self.compute_backfill_delay(&mirrors);
+        let previous_links = source.list_links();
         let synced_sequence = mirrors
             .first()
             .map_or(0, |first| self.pipeline.start_segment(first.handle.id, mirrors.len()));
@@ -178,7 +185,12 @@ impl Supervisor<'_> {
                 link.clone(),
                 connection,
             ));
-            self.tasks.spawn(source.clone().run_backfill(link.clone(), self.register.clone()));
+            let is_new = previous_links.iter().all(|previous| previous.address != link.address);
+            let backfill = source.clone().run_backfill(link.clone(), self.register.clone());
+            self.tasks.spawn(async move {
+                sleep(if is_new { backfill_delay } else { Duration::ZERO }).await;
+                backfill.await
+            });
             links.push(link);
         }
         let state = if links.is_empty() { SourceState::Unmirrored } else { SourceState::Copying };

@@ -4,11 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vireo_protocol::mirror::{MAX_SEGMENT_COUNT, MirrorAddress, MirrorRefusal};
 use vireo_reliability::Backoff;
 
 use crate::RETRY_BACKOFF;
+use crate::catch_up::CatchUp;
 use crate::client::MirrorError;
 use crate::link::{Link, LinkState};
 use crate::serve::{Supervisor, WriterEnd};
@@ -28,6 +30,7 @@ impl Supervisor<'_> {
                 biased;
                 () = self.wait_for_change(is_stalled) => {
                     self.source.update_status(|status| status.wait_reason = None);
+                    self.pipeline.release_retained_entries();
                     continue;
                 }
                 mirrors = prepare_switch => mirrors?,
@@ -36,9 +39,12 @@ impl Supervisor<'_> {
                 return Err(WriterEnd::Restart);
             }
             self.penalize_failed_mirrors();
+            let needs_backfill = !self.pipeline.has_retained_entries();
             self.append_segment(mirrors).await?;
             self.source.update_status(|status| status.switch_count += 1);
-            self.switch_times.push_front(Instant::now());
+            if needs_backfill {
+                self.switch_times.push_front(Instant::now());
+            }
             self.switch_times.truncate(MAX_COUNTED_SWITCH_COUNT);
         }
     }
@@ -79,12 +85,15 @@ impl Supervisor<'_> {
 
     /// Waits, while commits continue, until better mirrors have opened the next segment.
     async fn prepare_improvement(&self) -> Result<Vec<OpenMirror>, WriterEnd> {
+        // The pipeline retains entries for one catch-up at a time.
+        let catch_up_lock = Mutex::new(());
         let find_mirrors = async {
             loop {
                 sleep(IMPROVEMENT_INTERVAL).await;
                 self.check_store()?;
                 let excess_count = self.count_excess_switches(IMPROVEMENT_WINDOW);
                 let delay = IMPROVEMENT_BACKOFF.compute_delay(excess_count);
+                let Ok(_guard) = catch_up_lock.try_lock() else { continue };
                 if self.switch_times.front().is_none_or(|time| time.elapsed() >= delay)
                     && let Some(mirrors) = self.open_better_mirrors().await?
                 {
@@ -110,7 +119,33 @@ impl Supervisor<'_> {
         tokio::select! {
             result = find_mirrors => result,
             result = replace_slow_mirrors => result,
+            result = self.open_returned_mirror(&catch_up_lock) => result,
             result = watch_register => result,
+        }
+    }
+
+    /// Waits until a former mirror has returned during the backfill to its replacement, and has
+    /// caught up.
+    async fn open_returned_mirror(
+        &self,
+        catch_up_lock: &Mutex<()>,
+    ) -> Result<Vec<OpenMirror>, WriterEnd> {
+        let start_time = Instant::now();
+        loop {
+            sleep((start_time.elapsed() / 16).clamp(MIN_RETURN_INTERVAL, MAX_RETURN_INTERVAL))
+                .await;
+            let Some(candidates) = self.find_returned_mirror().await else { continue };
+            let (_guard, returned) = (catch_up_lock.lock().await, candidates[0].clone());
+            let mirror_count = candidates.len();
+            if let Some(mut mirrors) = self.open_segment(candidates, IMPROVEMENT_DELAY).await?
+                && mirrors.len() == mirror_count
+                && let Some(mirror) = mirrors.iter_mut().find(|mirror| mirror.address == returned)
+                && self.source.have_recovered(&[mirror]).await
+                && self.catch_up(mirror).await == CatchUp::Done
+            {
+                return Ok(mirrors);
+            }
+            self.source.placement.lock().add_penalty(&returned, 1, Instant::now());
         }
     }
 
@@ -129,12 +164,16 @@ impl Supervisor<'_> {
             candidates = self.source.placement.lock().list_replacements(&working_mirrors);
         }
         let mirrors = self.open_segment(candidates, IMPROVEMENT_DELAY).await?;
-        if let Some(mirrors) = mirrors {
+        if let Some(mut mirrors) = mirrors {
             let new_mirrors: Vec<_> =
                 mirrors.iter().filter(|mirror| is_new(&mirror.address)).collect();
-            if is_needed
-                || (!new_mirrors.is_empty() && self.source.have_recovered(&new_mirrors).await)
+            let mut is_ready = is_needed
+                || (!new_mirrors.is_empty() && self.source.have_recovered(&new_mirrors).await);
+            if is_ready && let Some(mirror) = mirrors.iter_mut().find(|item| is_new(&item.address))
             {
+                is_ready = self.catch_up(mirror).await != CatchUp::Failed;
+            }
+            if is_ready {
                 return Ok(Some(mirrors));
             }
         }
@@ -213,9 +252,9 @@ impl Supervisor<'_> {
         delay: Duration,
     ) -> Result<Option<Vec<OpenMirror>>, WriterEnd> {
         let epoch = self.pipeline.update_rules(|rules| rules.next_epoch());
+        let id = *self.next_segment.lock();
         let open_mirrors = async {
-            let result =
-                self.source.open_mirrors(self.next_segment, epoch, candidates, delay).await;
+            let result = self.source.open_mirrors(id, epoch, candidates, delay).await;
             Ok(result.map_err(|reason| self.source.set_wait_reason(reason)).ok())
         };
         Ok(tokio::try_join!(open_mirrors, self.check_register())?.0)
@@ -270,6 +309,9 @@ const GRACE_WINDOW: Duration = Duration::from_secs(30);
 const IMPROVEMENT_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(10));
 const IMPROVEMENT_WINDOW: Duration = Duration::from_hours(2);
 const IMPROVEMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// Between these limits, a former mirror is polled the more rarely the longer it has been away.
+const MIN_RETURN_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_RETURN_INTERVAL: Duration = Duration::from_secs(10);
 const REGISTER_INTERVAL: Duration = Duration::from_mins(1);
 const EXPECTED_SWITCH_COUNT: usize = 4;
 const MAX_COUNTED_SWITCH_COUNT: usize = 16;

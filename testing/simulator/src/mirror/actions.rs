@@ -1,13 +1,9 @@
 //! The steps of the simulated system. One that is not possible changes nothing.
 
 use vireo_mirror_rules::{
-    Adoption, Catalog, Coverage, LocalLog, Mirror, PartLabel, RegisterOutcome, Source,
-    apply_operation,
+    Adoption, Catalog, LocalLog, Mirror, RegisterOutcome, Source, apply_operation,
 };
-use vireo_protocol::encode;
-use vireo_protocol::mirror::{
-    LogPosition, MirrorOperation, MirrorRegister, SegmentHandle, SegmentId, StoredPart,
-};
+use vireo_protocol::mirror::{LogPosition, MirrorOperation, MirrorRegister, SegmentId};
 
 use super::Condition;
 use super::world::{
@@ -64,10 +60,14 @@ pub(super) enum Action {
         mirrors: u8,
         copies_checkpoint: bool,
     },
-    /// Uploads a checkpoint, and trims what it replaces.
+    CatchUp {
+        machine: usize,
+        mirrors: u8,
+    },
     Backfill {
         machine: usize,
         slot: usize,
+        is_partial: bool,
     },
     DropSegments {
         machine: usize,
@@ -113,7 +113,7 @@ impl Action {
             Self::Start { .. } => (9, 8),
             Self::Seal { .. } => (10, 16),
             Self::Adopt { .. } => (11, 16),
-            Self::Backfill { .. } => (12, 8),
+            Self::Backfill { is_partial: false, .. } => (12, 8),
             Self::DropSegments { .. } => (13, 8),
             Self::DeleteUnlisted { .. } => (14, 2),
             Self::RestartMirror { .. } => (15, 1),
@@ -125,6 +125,8 @@ impl Action {
             Self::RecordTail { .. } => (21, 1),
             Self::Restore { .. } => (22, 32),
             Self::DamageStore | Self::CommitUnmirrored => (23, 1),
+            Self::Backfill { .. } => (24, 4),
+            Self::CatchUp { .. } => (25, 1),
         }
     }
 }
@@ -196,10 +198,17 @@ impl World {
                     if writer.synced_count < writer.entries.len() {
                         actions.push(Action::SyncLocal { machine });
                     }
-                    let sets = mirror_sets.chain([0]).filter(|_| has_segments);
+                    let sets = mirror_sets.clone().chain([0]).filter(|_| has_segments);
                     actions.extend(sets.map(|mirrors| Action::Switch { machine, mirrors }));
                     let slots = 0..segment.mirrors.len();
-                    actions.extend(slots.map(|slot| Action::Backfill { machine, slot }));
+                    let backfill =
+                        |is_partial| move |slot| Action::Backfill { machine, slot, is_partial };
+                    actions.extend(slots.clone().map(backfill(false)));
+                    if self.bounds.catch_up {
+                        actions.extend(slots.map(backfill(true)));
+                        let sets = mirror_sets.filter(|_| has_segments);
+                        actions.extend(sets.map(|mirrors| Action::CatchUp { machine, mirrors }));
+                    }
                     actions.push(Action::DropSegments { machine });
                 }
             }
@@ -272,7 +281,10 @@ impl World {
             Action::Adopt { machine, mirrors, copies_checkpoint } => {
                 self.adopt_log(machine, mirrors, copies_checkpoint)?;
             }
-            Action::Backfill { machine, slot } => self.backfill_mirror(machine, slot)?,
+            Action::CatchUp { machine, mirrors } => self.catch_up_mirrors(machine, mirrors)?,
+            Action::Backfill { machine, slot, is_partial } => {
+                self.backfill_mirror(machine, slot, is_partial)?
+            }
             Action::DropSegments { machine } => self.drop_segments(machine)?,
             Action::DeleteUnlisted { mirror, is_stale } => {
                 let mut register = self.read_register(is_stale);
@@ -426,44 +438,6 @@ impl World {
         Some(())
     }
 
-    fn backfill_mirror(&mut self, machine: usize, slot: usize) -> Option<()> {
-        let writer = self.get_writer(machine)?;
-        let (register, confirmed) = (writer.register.clone(), writer.source.confirmed_position());
-        let segment = register.segments.last()?;
-        let (mirror, handle) = (
-            get_node_index(&segment.mirrors[slot]),
-            create_handle(segment, &segment.mirrors[slot]),
-        );
-        let copies = self.list_copies(&register, [mirror]);
-        let mut parts = copies.iter().flat_map(|copy| &copy.parts);
-        if confirmed.index > 0 && parts.all(|part| part.label.index < confirmed.index) {
-            upload_checkpoint(&mut self.mirrors[mirror].rules, handle, confirmed)?;
-        }
-        let copies = self.list_copies(&register, [mirror]);
-        let coverage = Coverage::compute_for_mirror(&copies, segment);
-        for trim in coverage.list_trims(&copies) {
-            let rules = &mut self.mirrors[mirror].rules;
-            rules
-                .trim_segment(RELAY, handle, trim.segment, trim.through_index, trim.part_ids)
-                .ok()?;
-        }
-        Some(())
-    }
-
-    fn drop_segments(&mut self, machine: usize) -> Option<()> {
-        let register = self.get_writer(machine)?.register.clone();
-        let last = register.segments.last()?;
-        let mut needed_epoch = last.epoch;
-        for mirror in last.mirrors.iter().filter(|_| !self.lacks(Condition::BackfillBeforeDrop)) {
-            let copies = self.list_copies(&register, [get_node_index(mirror)]);
-            let coverage = Coverage::compute_for_mirror(&copies, last);
-            needed_epoch = needed_epoch.min(coverage.get_first_needed_epoch());
-        }
-        let first_retained = register.segments.iter().find(|item| item.epoch >= needed_epoch)?.id;
-        let operation = MirrorOperation::DropBefore { epoch: register.epoch, first_retained };
-        apply_operation(&mut self.register, operation).ok().map(drop)
-    }
-
     fn restart_mirror(&mut self, mirror: usize, catalog: Catalog) {
         self.bounds.mirror_restart_count -= 1;
         let boot_id =
@@ -497,17 +471,4 @@ impl World {
     pub fn add_fault(&mut self, disk: Disk) -> Option<()> {
         (*self.faulty_disk.get_or_insert(disk) == disk).then_some(())
     }
-}
-
-/// Adds one part that covers every key. Its label's `tail` records the state that it holds.
-pub(super) fn upload_checkpoint(
-    mirror: &mut Mirror,
-    handle: SegmentHandle,
-    state: LogPosition,
-) -> Option<()> {
-    let label = PartLabel { index: state.index, tail: state, ..PartLabel::default() };
-    let id = mirror.allocate_file(RELAY, handle).ok()?;
-    mirror
-        .add_part(RELAY, handle, StoredPart { id, byte_count: 1, label: encode(&label).into() })
-        .ok()
 }

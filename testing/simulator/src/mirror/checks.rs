@@ -87,6 +87,9 @@ impl World {
             // A timeout: a writer switches its mirrors, and a start reads the register again.
             let is_timeout = round % TIMEOUT_ROUND_COUNT == 0;
             let is_starting = matches!(self.machines[owner].process, Process::Starting(_));
+            if round > MAX_RECOVERY_ROUND_COUNT / 2 {
+                self.declare_erased_copies_lost(owner);
+            }
             for action in self.list_actions() {
                 let is_taken = match action {
                     Action::Write { is_barrier, .. } => round % 4 == 0 && !is_barrier,
@@ -96,6 +99,7 @@ impl World {
                     Action::RestartMirror { .. }
                     | Action::TakeSnapshot(_)
                     | Action::TakeOver
+                    | Action::CatchUp { .. }
                     | Action::DamageStore
                     | Action::CommitUnmirrored
                     | Action::RecordTail { .. }

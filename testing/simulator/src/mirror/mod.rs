@@ -7,6 +7,7 @@
 mod actions;
 mod checks;
 mod export;
+mod maintenance;
 mod start;
 mod world;
 
@@ -50,6 +51,9 @@ pub struct MirrorBounds {
     /// Takeovers, before which mirrors can record their tails.
     #[arg(long, default_value_t = 0)]
     pub takeover_count: u8,
+    /// Also lets former mirrors catch up, and backfills stop halfway.
+    #[arg(long)]
+    pub catch_up: bool,
     /// Removes one condition from the rules.
     #[arg(long)]
     pub without: Option<Condition>,
@@ -89,6 +93,8 @@ pub enum Condition {
     ProofBeforeClear,
     /// Older segments are dropped only after the backfill.
     BackfillBeforeDrop,
+    /// Parts before a gap in the log stay if they once completed a copy.
+    KeepCompletedParts,
     /// A mirror deletes a segment only once the register has reached its epoch.
     DeleteAfterDecision,
     /// An exporter trusts the tail of one mirror only if that has not restarted.
@@ -194,6 +200,7 @@ const WALK_BOUNDS: MirrorBounds = MirrorBounds {
     fence_count: 40,
     store_fault_count: 10,
     takeover_count: 0,
+    catch_up: true,
     without: None,
 };
 

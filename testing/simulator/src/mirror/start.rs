@@ -4,7 +4,8 @@ use vireo_mirror_rules::{Adoption, LocalLog, LocalState, StartStep, Startup, app
 use vireo_protocol::mirror::{LogPosition, MirrorOperation, SegmentHandle, SegmentId};
 
 use super::Condition;
-use super::actions::{Action, upload_checkpoint};
+use super::actions::Action;
+use super::maintenance::upload_checkpoint;
 use super::world::{
     Disk, LocalDisk, Process, RELAY, World, Writer, create_header, get_node_index, get_prefix,
     is_prefix,
@@ -58,6 +59,23 @@ impl World {
             rules.seal_segments(RELAY, segment.epoch);
         }
         startup.handle_sealed(slot, &rules.catalog().list_segments(RELAY));
+        Some(())
+    }
+
+    /// The operator's `declare-lost`, for the awaited mirrors whose disks have lost the last segment.
+    /// Such a disk can fail while a proposal is undecided, and the relay's own disk after that.
+    pub fn declare_erased_copies_lost(&mut self, machine: usize) -> Option<()> {
+        let (_, StartStep::Seal) = self.choose_step(machine)? else { return None };
+        let Process::Starting(startup) = &mut self.machines[machine].process else { return None };
+        let segment = startup.register().segments.last()?.clone();
+        for (slot, mirror) in segment.mirrors.iter().enumerate() {
+            let rules = &self.mirrors[get_node_index(mirror)].rules;
+            if rules.boot_id() != mirror.boot_id
+                && rules.catalog().list_segments(RELAY).iter().all(|item| item.id != segment.id)
+            {
+                startup.handle_declared_loss(slot);
+            }
+        }
         Some(())
     }
 

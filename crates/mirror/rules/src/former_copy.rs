@@ -1,0 +1,66 @@
+//! What the earlier segments on one mirror are still worth.
+
+use std::collections::BTreeSet;
+
+use vireo_protocol::mirror::MirrorRegister;
+
+use crate::{Coverage, SegmentCopy, Trim};
+
+/// What a mirror that the relay has left holds without a gap. It counts again once the mirror has
+/// the records after `last_index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FormerCopy {
+    /// The last record that is not void.
+    pub last_index: u64,
+    /// Whether it gives the whole state at `last_index`.
+    pub is_complete: bool,
+    /// The size of its parts.
+    pub part_bytes: u64,
+}
+
+impl FormerCopy {
+    /// Returns `None` if the mirror's `copies` would save no part of a backfill.
+    pub fn find(register: &MirrorRegister, copies: &[SegmentCopy]) -> Option<Self> {
+        let copies: Vec<_> = copies.iter().filter(|copy| !copy.is_damaged).cloned().collect();
+        let mut segments = register.segments.iter();
+        let segment = segments.rfind(|item| copies.iter().any(|copy| copy.segment == item.id))?;
+        let Coverage { is_complete, parts, target_index, .. } =
+            Coverage::compute_for_mirror(&copies, segment);
+        let part_bytes = parts.iter().map(|(_, part)| part.byte_count).fold(0, u64::saturating_add);
+        (is_complete || part_bytes > 0).then_some(Self {
+            last_index: target_index,
+            is_complete,
+            part_bytes,
+        })
+    }
+}
+
+/// Returns the parts among one mirror's `copies` that interrupted backfills have left.
+///
+/// A gap in the log separates them from the last segment. Parts that once completed a copy stay,
+/// because a restore may need them together with the logs of later mirrors.
+pub fn list_abandoned_parts(register: &MirrorRegister, copies: &[SegmentCopy]) -> Vec<Trim> {
+    let mut copies = copies.to_vec();
+    copies.sort_by_key(|copy| copy.epoch);
+    let last_epoch = register.segments.last().map_or(0, |segment| segment.epoch);
+    let mut needed_ids = BTreeSet::new();
+    for segment in &register.segments {
+        let Ok(index) = copies.binary_search_by_key(&segment.epoch, |copy| copy.epoch) else {
+            continue;
+        };
+        let coverage = Coverage::compute_for_mirror(&copies[..=index], segment);
+        if coverage.is_complete || segment.epoch == last_epoch {
+            needed_ids.extend(coverage.parts.iter().map(|(_, part)| part.id));
+        }
+    }
+    let create_trim = |copy: &SegmentCopy| {
+        let ids = copy.parts.iter().map(|part| part.id);
+        let part_ids: Vec<_> = ids.filter(|id| !needed_ids.contains(id)).collect();
+        (copy.epoch < last_epoch && !part_ids.is_empty()).then_some(Trim {
+            segment: copy.segment,
+            through_index: 0,
+            part_ids,
+        })
+    };
+    copies.iter().filter_map(create_trim).collect()
+}

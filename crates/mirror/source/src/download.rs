@@ -1,0 +1,169 @@
+//! Finds data on the mirrors that a register lists, and reads it.
+
+use std::collections::BTreeSet;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::sync::mpsc;
+use vireo_mirror_rules::{Coverage, IntegrityError, Record, SegmentCopy};
+use vireo_protocol::mirror::{
+    FRAME_BLOCK_BYTES, LogPosition, MirrorAddress, MirrorRegister, MirrorRequest, ReadRange,
+    SegmentId,
+};
+
+use crate::client::{Connection, MirrorError};
+use crate::restore::RestoreError;
+use crate::transfer::PlannedRead;
+use crate::{MirrorSource, SourceError};
+
+/// Names what one mirror holds of one segment.
+pub(crate) type CopyId = (MirrorAddress, SegmentId);
+/// The authentic records of one frame, or `None` after the last of a complete download.
+pub(crate) type Frame = Option<Vec<Record>>;
+
+pub(crate) struct Plan {
+    pub reads: Vec<PlannedRead>,
+    /// The local tail, if the first record must follow it.
+    pub prefix: Option<LogPosition>,
+}
+
+impl Plan {
+    /// Returns an upper bound on the size of the reads, as far as the mirrors report it truthfully.
+    pub fn sum_bytes(&self) -> u64 {
+        self.reads.iter().map(|read| read.byte_count).fold(0, u64::saturating_add)
+    }
+}
+
+/// A plan, and a connection to each mirror that it reads.
+pub(crate) struct Download<'a> {
+    source: &'a MirrorSource,
+    pub plan: Plan,
+    target: LogPosition,
+    connections: Vec<(MirrorAddress, Connection)>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum DownloadError {
+    #[error("the local log has forked from the confirmed one")]
+    Forked,
+    #[error("cannot read from {mirror}: {error}")]
+    Read { mirror: MirrorAddress, segment: SegmentId, error: MirrorError },
+}
+
+impl MirrorSource {
+    /// Asks the mirrors of `register` what they hold, until `select_reads` finds a plan in the data
+    /// for `target`. Damaged copies are the last resort, and then `failed_copies` in their order.
+    pub(crate) async fn plan_download(
+        &self,
+        register: &MirrorRegister,
+        target: LogPosition,
+        failed_copies: &[CopyId],
+        select_reads: impl Fn(&Coverage) -> Result<Option<Plan>, SourceError>,
+    ) -> Result<Download<'_>, RestoreError> {
+        let mut answers = FuturesUnordered::new();
+        for mirror in list_mirrors(register) {
+            answers.push(async move {
+                let list_segments = async {
+                    let mut connection = self.connect(&mirror).await?;
+                    Ok((connection.fetch_segments(MirrorRequest::ListSegments).await?, connection))
+                };
+                (list_segments.await, mirror)
+            });
+        }
+        let select_reads = |copies: &[_]| select_reads(&Coverage::compute(copies, target.index));
+        let (mut connections, mut failures) = (Vec::new(), Vec::new());
+        let (mut copies, mut suspect_copies) = (Vec::<SegmentCopy>::new(), Vec::new());
+        let mut plan = select_reads(&copies)?;
+        while plan.is_none()
+            && let Some((answer, mirror)) = answers.next().await
+        {
+            let (summaries, connection) = match answer {
+                Ok(answer) => answer,
+                Err(error) => {
+                    failures.push((mirror, error));
+                    continue;
+                }
+            };
+            for copy in self.convert_summaries(register, connections.len(), &summaries) {
+                let is_copy = |id: &CopyId| (&id.0, id.1) == (&mirror, copy.segment);
+                match failed_copies.iter().position(is_copy) {
+                    None if !copy.is_damaged => copies.push(copy),
+                    rank => suspect_copies.push((rank, copy)),
+                }
+            }
+            connections.push((mirror, connection));
+            plan = select_reads(&copies)?;
+        }
+        // The damage may lie outside the needed data, or have been repaired.
+        suspect_copies.sort_by_key(|&(rank, _)| rank);
+        let mut suspect_copies = suspect_copies.into_iter();
+        while plan.is_none()
+            && let Some((_, copy)) = suspect_copies.next()
+        {
+            copies.push(copy);
+            plan = select_reads(&copies)?;
+        }
+        failures.sort_by(|first, second| first.0.cmp(&second.0));
+        match plan {
+            Some(plan) => Ok(Download { source: self, plan, target, connections }),
+            None if failures.is_empty() => Err(RestoreError::Incomplete(target.index)),
+            None => Err(RestoreError::Unreachable(failures)),
+        }
+    }
+}
+
+impl Download<'_> {
+    /// Sends the frames to `output`, which holds `MAX_QUEUED_FRAME_COUNT`, and their sizes to
+    /// `report_bytes`.
+    pub async fn read_frames(
+        mut self,
+        output: mpsc::Sender<Frame>,
+        mut report_bytes: impl FnMut(usize),
+    ) -> Result<(), DownloadError> {
+        let (mut log_tail, target) = (self.plan.prefix, self.target);
+        for read in self.plan.reads {
+            let (mirror, connection) = &mut self.connections[read.mirror_index];
+            let convert_error = |error| DownloadError::Read {
+                mirror: mirror.clone(),
+                segment: read.segment,
+                error,
+            };
+            let mut reader =
+                self.source.start_read(connection, read).await.map_err(convert_error)?;
+            while let Some(records) = reader.receive_records().await.map_err(convert_error)? {
+                // The decoder checks the chain within one read.
+                if let (ReadRange::Log { .. }, Some(first), Some(last)) =
+                    (read.range, records.first(), records.last())
+                {
+                    let (index, tail) = (first.position().index, last.position());
+                    let has_gap = log_tail.is_some_and(|tail| tail != first.previous_position());
+                    if has_gap && log_tail == self.plan.prefix {
+                        return Err(DownloadError::Forked);
+                    } else if has_gap || (tail.index == target.index && tail != target) {
+                        return Err(convert_error(IntegrityError::Missing(index).into()));
+                    }
+                    log_tail = Some(tail);
+                }
+                let byte_count = records.iter().map(|record| record.payload().len()).sum();
+                report_bytes(byte_count);
+                // A record can be much larger than a frame, and then waits for as many free slots.
+                let slot_count = (byte_count / FRAME_BLOCK_BYTES).min(MAX_QUEUED_FRAME_COUNT);
+                drop(output.reserve_many(slot_count).await);
+                if output.send(Some(records)).await.is_err() {
+                    // The receiver reports its own error.
+                    return Ok(());
+                }
+            }
+        }
+        let _ = output.send(None).await;
+        Ok(())
+    }
+}
+
+/// Returns each mirror of `register` once.
+pub(crate) fn list_mirrors(register: &MirrorRegister) -> BTreeSet<MirrorAddress> {
+    let mirrors = register.segments.iter().flat_map(|segment| &segment.mirrors);
+    mirrors.map(|mirror| mirror.address.clone()).collect()
+}
+
+pub(crate) const MAX_QUEUED_FRAME_COUNT: usize = 16;
