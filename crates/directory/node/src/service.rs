@@ -466,7 +466,7 @@ pub(crate) async fn run_work<T: Send + 'static>(
 
 pub(crate) fn convert_request_error(error: RequestError) -> ApiError {
     if let RequestError::Read(error) = &error {
-        tracing::error!(%error, "cannot read a row; erase this node's data directory to rebuild it");
+        tracing::error!(%error, "cannot read a row; erase this node's data directory except mirror/ to rebuild it");
     }
     error.into()
 }

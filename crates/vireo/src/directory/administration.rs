@@ -12,6 +12,7 @@ use vireo_protocol::{FederationInfo, RelayId};
 use vireo_replication::NotReady;
 
 use crate::error::CodedError;
+use crate::operator::dependents::{join_relay_ids, list_dependent_relays};
 use crate::output::Output;
 
 pub(super) struct Administrator {
@@ -108,10 +109,19 @@ impl Administrator {
                 format!("{address:?} is not a node of the directory; see `vireo directory status`")
             )
         );
+        let dependents =
+            list_dependent_relays(&self.client, |mirror| mirror.address == address, &[], false);
+        let exception = match &dependents.await?[..] {
+            [] => String::new(),
+            relays => format!(
+                ", but keep mirror/ until each of these relays has another mirror: {}",
+                join_relay_ids(relays, ", ")
+            ),
+        };
         self.client.remove_member(address.clone()).await?;
         self.output.print_result(
             &json!({ "removed": address }),
-            format_args!("Removed {address}. Stop its process and delete its files."),
+            format_args!("Removed {address}. Stop its process and delete its files{exception}."),
         )
     }
 

@@ -122,7 +122,9 @@ async fn check_losses(
         let detail = describe_account_loss(account_count, &register, &config.data_directory);
         losses.push(("accounts_remaining", detail));
     }
-    let dependents = list_dependent_relays(client, relay, &options.discard_copy_of, true).await?;
+    let dependents =
+        list_dependent_relays(client, |mirror| mirror.key == relay, &options.discard_copy_of, true)
+            .await?;
     if !dependents.is_empty() {
         losses.push(("mirrored_relays_remaining", describe_copy_loss(&dependents)));
     }

@@ -1,4 +1,4 @@
-//! The relays that depend on this relay's mirror.
+//! The relays that depend on a mirror.
 
 use std::time::{Duration, Instant};
 
@@ -7,15 +7,15 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use vireo_directory_client::DirectoryClient;
 use vireo_protocol::RelayId;
 use vireo_protocol::directory::{Consistency, ReadClaimDelay};
-use vireo_protocol::mirror::Segment;
+use vireo_protocol::mirror::{MirrorAddress, Segment};
 use vireo_protocol::takeover::{ReadTakeover, TakeoverPhase};
 
-/// Returns the relays that commit to `mirror`, or are down and have data there that no takeover has moved.
+/// Returns the relays that commit to the mirror, or are down and have data there that no takeover has moved.
 ///
 /// A running relay leaves a mirror that has stopped or drains, which `should_wait` waits for.
-pub(super) async fn list_dependent_relays(
+pub(crate) async fn list_dependent_relays(
     client: &DirectoryClient,
-    mirror: RelayId,
+    is_mirror: impl Fn(&MirrorAddress) -> bool,
     ignored_relays: &[RelayId],
     should_wait: bool,
 ) -> Result<Vec<RelayId>> {
@@ -24,7 +24,7 @@ pub(super) async fn list_dependent_relays(
     relays.retain(|relay| !ignored_relays.contains(relay));
     loop {
         let reads = stream::iter(relays).map(async |relay| {
-            anyhow::Ok(is_dependent(client, relay, mirror).await?.then_some(relay))
+            anyhow::Ok(is_dependent(client, relay, &is_mirror).await?.then_some(relay))
         });
         let results: Vec<_> = reads.buffered(MAX_CONCURRENT_READ_COUNT).try_collect().await?;
         relays = results.into_iter().flatten().collect();
@@ -36,15 +36,19 @@ pub(super) async fn list_dependent_relays(
 }
 
 /// Joins the ids of `relays` with `separator`.
-pub(super) fn join_relay_ids(relays: &[RelayId], separator: &str) -> String {
+pub(crate) fn join_relay_ids(relays: &[RelayId], separator: &str) -> String {
     Vec::from_iter(relays.iter().map(ToString::to_string)).join(separator)
 }
 
-async fn is_dependent(client: &DirectoryClient, relay: RelayId, mirror: RelayId) -> Result<bool> {
+async fn is_dependent(
+    client: &DirectoryClient,
+    relay: RelayId,
+    is_mirror: impl Fn(&MirrorAddress) -> bool,
+) -> Result<bool> {
     let register = client.read_mirror_register(relay, Consistency::Linearizable).await?;
     let segments = register.map(|(_, register)| register.segments).unwrap_or_default();
     let lists_mirror =
-        |segment: &Segment| segment.mirrors.iter().any(|listed| listed.address.key == mirror);
+        |segment: &Segment| segment.mirrors.iter().any(|listed| is_mirror(&listed.address));
     if !segments.iter().any(lists_mirror) {
         return Ok(false);
     }

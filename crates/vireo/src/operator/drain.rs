@@ -68,7 +68,8 @@ pub(super) async fn run_command(node: &Node, options: Options) -> Result<()> {
 /// Suggests a decommission only if no other relay depends on this one's mirror.
 async fn print_completion(node: &Node, progress: DrainProgress, should_wait: bool) -> Result<()> {
     let (client, relay) = create_directory_client(&node.config)?;
-    let dependents = list_dependent_relays(&client, relay, &[], should_wait).await;
+    let dependents =
+        list_dependent_relays(&client, |mirror| mirror.key == relay, &[], should_wait).await;
     let mut value = json!(progress);
     value["mirrored_relays"] = json!(dependents.as_ref().ok());
     let next_step = match dependents {

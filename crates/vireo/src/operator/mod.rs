@@ -4,7 +4,7 @@ mod accounts;
 mod backup;
 mod data_directory;
 mod decommission;
-mod dependents;
+pub(crate) mod dependents;
 mod doctor;
 mod drain;
 mod init;

@@ -129,8 +129,8 @@ impl Leader {
         if let Some(receipt) = &assignment.receipt {
             ensure!(
                 vireo_lease::contains_receipt(&mut replica.database().reader(), receipt)?,
-                "the mirrors' copy is older than the relay's last receipt. If the relay's disk will \
-                 never return, run `vireo directory declare-lost --with-mirrors`"
+                "the mirrors' copy is older than the relay's last receipt. Start the relay from its \
+                 own disk, or start a mirror that has the later commits; see docs/takeover.md"
             );
         }
         Ok(replica)
