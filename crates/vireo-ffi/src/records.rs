@@ -39,6 +39,7 @@ pub enum ExpiryReason {
     AccountNotFound,
     SenderBlocked,
     AccountClosed,
+    InvalidSignature,
 }
 
 /// A message to send.

@@ -64,6 +64,10 @@ pub fn create_envelope(flow: FlowId, key: MessageKey, content: u8) -> Envelope {
     }
 }
 
+pub fn has_valid_signature(envelope: &Envelope) -> bool {
+    envelope.signature == SIGNATURE
+}
+
 pub fn create_move(route: Route) -> Placement {
     Placement { route: sign_record(route), initial_state: None }
 }

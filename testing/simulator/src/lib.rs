@@ -11,6 +11,8 @@ mod checker;
 mod damage;
 mod directory;
 mod fixtures;
+#[cfg(test)]
+mod invalid_envelopes;
 mod mirror;
 mod model;
 mod modified_export;

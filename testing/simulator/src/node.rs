@@ -10,13 +10,15 @@ use vireo_core::{
 };
 use vireo_link::Link;
 use vireo_protocol::{
-    AccountId, AccountRequest, AccountResponse, ApiError, DeviceId, RelayId, Release, Route,
-    RouteRank, Signed, Verified,
+    AccountId, AccountRequest, AccountResponse, ApiError, DeviceId, Envelope, FlowOperation,
+    InvalidSignature, PeerMessage, RelayId, Release, Route, RouteRank, Signed, Verified,
 };
 use vireo_state::{Keyspace, MemoryState};
 
 use crate::damage::{CacheMisses, DamagedState, KeyRange};
-use crate::fixtures::{START_TIME, create_device_id, is_relay_id, sign_record};
+use crate::fixtures::{
+    START_TIME, create_device_id, has_valid_signature, is_relay_id, sign_record,
+};
 
 /// How often each rule has fired, by discriminant.
 pub type RuleCounts = [u64; Rule::ALL.len()];
@@ -136,6 +138,14 @@ impl Node {
     }
 
     pub fn handle_input(&mut self, input: &Input, batch: &mut Batch) {
+        if let Input::Peer { message: PeerMessage::FlowRequest(request), .. } = input
+            && let FlowOperation::Deliver { envelope, .. } = &request.operation
+            && !has_valid_signature(envelope)
+        {
+            let refusal = input.create_refusal(InvalidSignature { domain: "envelope" }.into());
+            let create_effect = |output| Effect { output, request: None, has_failed_read: false };
+            return batch.effects.extend(refusal.map(create_effect));
+        }
         self.handle_inputs(std::slice::from_ref(input), batch);
     }
 
@@ -256,6 +266,7 @@ impl Node {
                 account,
                 device: create_device_id(0),
                 request,
+                checks: Default::default(),
             })
             .pop()
         {
@@ -377,6 +388,10 @@ impl Host for NodeHost<'_> {
 
     fn sign_release(&mut self, release: Release) -> Signed<Release> {
         sign_record(release)
+    }
+
+    fn verify_envelope(&mut self, envelope: &Envelope) -> bool {
+        has_valid_signature(envelope)
     }
 
     fn record_rule(&mut self, rule: Rule) {

@@ -71,6 +71,7 @@ impl RelayPair {
             account,
             device: create_device_id(device_index),
             request,
+            checks: Default::default(),
         };
         self.deliver_input(get_relay_index(home), Some(input), |_| {});
     }
@@ -96,7 +97,7 @@ impl RelayPair {
     }
 
     /// Handles `input`, polls, and delivers everything that results. Panics on a busy loop.
-    fn deliver_input(
+    pub fn deliver_input(
         &mut self,
         index: usize,
         input: Option<Input>,

@@ -80,6 +80,8 @@ pub enum ExpiryReason {
     SenderBlocked,
     /// The recipient has closed the account.
     AccountClosed,
+    /// The envelope's signature is invalid. Only a faulty device causes this.
+    InvalidSignature,
 }
 
 /// Consecutive entries of a timeline.

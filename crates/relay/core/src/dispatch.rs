@@ -47,7 +47,7 @@ impl StateMachines {
 
     pub fn handle_input(&mut self, transaction: &mut Transaction<'_>, input: &Input) -> Result {
         transaction.run_atomically(|transaction| match *input {
-            Input::Request { request_id, account, device, ref request } => handle_request(
+            Input::Request { request_id, account, device, ref request, .. } => handle_request(
                 transaction,
                 &mut self.scheduler,
                 request_id,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vireo_protocol::{
-    AccountId, FlowId, MessageKey, RelayId, Release, Route, RouteRank, Signed, Timestamp,
+    AccountId, Envelope, FlowId, MessageKey, RelayId, Release, Route, RouteRank, Signed, Timestamp,
 };
 
 use crate::Rule;
@@ -60,6 +60,9 @@ pub trait Host {
 
     /// Signs `release` with the relay's key.
     fn sign_release(&mut self, release: Release) -> Signed<Release>;
+
+    /// Returns whether the signature of `envelope` is valid.
+    fn verify_envelope(&mut self, envelope: &Envelope) -> bool;
 
     /// Counts one application of `rule`.
     fn record_rule(&mut self, rule: Rule);

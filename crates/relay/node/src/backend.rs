@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::api::{Backend, Invites, Reply, Sessions};
 use futures_util::future::BoxFuture;
 use tokio::time::{Instant, timeout_at};
-use vireo_core::{Input, RequestId};
+use vireo_core::{Input, RequestChecks, RequestId};
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, InitialSettings, KeyBundle, KeyQuery,
     MoveOrRecover, Placement, Receipt, RelayInfo, Signed,
@@ -63,6 +63,7 @@ impl Backend for Relay {
         account: AccountId,
         device: DeviceId,
         request: AccountRequest,
+        checks: RequestChecks,
         reply: Reply,
     ) {
         self.forward_request(reply, |request_id| Input::Request {
@@ -70,6 +71,7 @@ impl Backend for Relay {
             account,
             device,
             request,
+            checks,
         });
     }
 

@@ -60,5 +60,6 @@ pub(super) fn describe_expiry(reason: ExpiryReason) -> &'static str {
         ExpiryReason::AccountNotFound => "the recipient's account does not exist",
         ExpiryReason::SenderBlocked => "the recipient has blocked this account",
         ExpiryReason::AccountClosed => "the recipient's account is closed",
+        ExpiryReason::InvalidSignature => "the sending device's signature is invalid",
     }
 }

@@ -109,6 +109,7 @@ impl State {
                     account: route.account,
                     device,
                     request: create_policy_request(route),
+                    checks: Default::default(),
                 };
                 state.run_node(index, Some(input)).expect("a policy violates nothing");
             }
@@ -269,8 +270,13 @@ impl State {
             after: None,
             incarnation: route.incarnation,
         });
-        let input =
-            Input::Request { request_id: 0, account: flow.sender, device: flow.device, request };
+        let input = Input::Request {
+            request_id: 0,
+            account: flow.sender,
+            device: flow.device,
+            request,
+            checks: Default::default(),
+        };
         self.run_node(get_relay_index(route.home), Some(input))?;
         if self
             .checkers

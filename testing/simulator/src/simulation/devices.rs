@@ -319,7 +319,13 @@ impl Simulation {
         request: AccountRequest,
     ) -> RequestId {
         let request_id = self.clients.requests.len() as RequestId;
-        self.clients.requests.push(Input::Request { request_id, account, device, request });
+        self.clients.requests.push(Input::Request {
+            request_id,
+            account,
+            device,
+            request,
+            checks: Default::default(),
+        });
         self.transmit_request(request_id);
         request_id
     }

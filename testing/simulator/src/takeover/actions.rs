@@ -94,7 +94,13 @@ impl World {
                 let (device, request) = (create_device_id(0), create_policy_request(route));
                 self.run_node(
                     get_relay_index(route.home),
-                    Some(Input::Request { request_id: 0, account, device, request }),
+                    Some(Input::Request {
+                        request_id: 0,
+                        account,
+                        device,
+                        request,
+                        checks: Default::default(),
+                    }),
                 );
             }
             Action::StopRenewals => self.is_silent = true,
@@ -321,6 +327,7 @@ impl World {
                 account: sender,
                 device,
                 request,
+                checks: Default::default(),
             }),
         );
     }

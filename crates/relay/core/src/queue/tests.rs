@@ -54,5 +54,11 @@ fn cache_miss_parks_only_its_account_and_the_barriers_after_its_claim() {
 
 fn create_request(account: AccountId) -> Input {
     let request = AccountRequest::GetAccount;
-    Input::Request { request_id: 0, account, device: DeviceId([0; 32]), request }
+    Input::Request {
+        request_id: 0,
+        account,
+        device: DeviceId([0; 32]),
+        request,
+        checks: Default::default(),
+    }
 }

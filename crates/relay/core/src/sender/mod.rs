@@ -2,6 +2,7 @@
 
 mod backlog;
 mod expiry;
+mod invalid_envelopes;
 mod outbox;
 mod routing;
 mod scheduler;

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::backlog::Backlog;
+use super::invalid_envelopes::FaultySenders;
 use super::outbox::OutboxEntry;
 use crate::TrafficClass;
 use crate::store::OutboxId;
@@ -15,6 +16,7 @@ use vireo_protocol::{MessageKey, RelayId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Scheduler {
+    pub(super) faulty_senders: FaultySenders,
     pub(super) flows: BTreeMap<OutboxId, LoadedFlow>,
     /// Each key is the home of a committed route, a known relay that an import named,
     /// `UNROUTED_PEER` or `UNKNOWN_PEER`. The directory's `MAX_RELAY_COUNT` therefore bounds them.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use vireo_protocol::{Envelope, FlowOperation, FlowRequest, MessageKey, PeerMessage, RelayId};
 use vireo_state::{ReadError, ScanLimit};
 
+use super::invalid_envelopes::FAULTY_SENDER_WINDOW;
 use super::outbox::Outbox;
 use super::scheduler::{LoadedFlow, Phase, Scheduler};
 use crate::store::{Destination, OutboxId, OutgoingFlow};
@@ -145,11 +146,16 @@ impl Scheduler {
         let (class, in_flight_count) = (loaded.class, loaded.in_flight.len());
         let mut previous_key = loaded.in_flight.back().map(|entry| entry.key);
         let unsent_count = (outbox.flow.pending_count as usize).saturating_sub(in_flight_count);
-        let allowed_count = unsent_count.min(loaded.window.saturating_sub(in_flight_count));
+        let mut allowed_count = unsent_count.min(loaded.window.saturating_sub(in_flight_count));
+        let is_faulty =
+            self.faulty_senders.contains(id.flow.sender, outbox.account.transaction.runtime);
+        if is_faulty {
+            allowed_count = allowed_count.min(FAULTY_SENDER_WINDOW.saturating_sub(in_flight_count));
+        }
         if allowed_count == 0 {
             return Ok(());
         }
-        let envelopes = self.read_unsent(
+        let mut envelopes = self.read_unsent(
             outbox,
             previous_key.unwrap_or_default(),
             unsent_count,
@@ -166,6 +172,14 @@ impl Scheduler {
             } else {
                 Ok(())
             };
+        }
+
+        if is_faulty {
+            allowed_count = self.verify_unsent(outbox, &envelopes, in_flight_count == 0)?;
+            envelopes.truncate(allowed_count);
+            if envelopes.is_empty() {
+                return Ok(());
+            }
         }
 
         self.get_loaded_flow(id).earlier_keys.clear();

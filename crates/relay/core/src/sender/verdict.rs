@@ -74,6 +74,10 @@ impl Scheduler {
                 }
             }
             _ if !is_current => {}
+            (Verdict::Refused, Some(_)) if outbox.is_envelope_invalid(reply.key)? => {
+                self.faulty_senders.insert(id.flow.sender, outbox.account.transaction.runtime);
+                self.restart_flow(id, None);
+            }
             (Verdict::Moving, _) => self.retry_flow(outbox, TRANSIENT_REFUSAL),
             (Verdict::OutOfOrder | Verdict::Expired(_), _) => {
                 self.retry_flow(outbox, BROKEN_PIPELINE)

@@ -53,6 +53,7 @@ fn explain_status(status: MessageStatus) -> &'static str {
             ExpiryReason::AccountNotFound => "the recipient is not registered",
             ExpiryReason::SenderBlocked => "the recipient has blocked the sender",
             ExpiryReason::AccountClosed => "the recipient has closed the account",
+            ExpiryReason::InvalidSignature => "the device's signature is invalid",
         },
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use vireo_core::RequestChecks;
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, InitialSettings, KeyBundle, KeyQuery,
     MoveOrRecover, Placement, Receipt, RelayInfo, Signed,
@@ -33,6 +34,7 @@ pub trait Backend: Send + Sync + 'static {
         account: AccountId,
         device: DeviceId,
         request: AccountRequest,
+        checks: RequestChecks,
         reply: Reply,
     );
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use vireo_core::RequestChecks;
 use vireo_protocol::limits::{MAX_FRAME_BYTES, MAX_PAGE_ENTRIES};
 use vireo_protocol::{
     AccountRequest, AccountResponse, ApiError, ClientFrame, ErrorCode, Login, Nonce, ReadTimeline,
@@ -77,7 +78,8 @@ impl Dispatcher {
         let read = ReadTimeline { after: request.after, limit: MAX_PAGE_ENTRIES, archived: false };
         match self.get_caller() {
             Ok(caller) => {
-                self.service.send_request(caller, AccountRequest::ReadTimeline(read), reply)
+                let request = AccountRequest::ReadTimeline(read);
+                self.service.send_request(caller, request, RequestChecks::All, reply)
             }
             Err(error) => reply.send(Err(error)),
         }
@@ -132,7 +134,7 @@ impl Dispatcher {
             Request::Account(request) => {
                 let caller = self.authorize_request(&request)?;
                 let reply = Reply::to_request(&self.session, request_id, reserved_bytes);
-                self.service.send_request(caller, request, reply);
+                self.service.send_request(caller, request, RequestChecks::All, reply);
                 return Ok(());
             }
             Request::Subscribe(after) => {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use vireo_core::{Host, LinkState, Reachability, Rule, TrafficClass};
-use vireo_protocol::{AccountId, FlowId, MessageKey, RelayId, Release, Route, RouteRank, Signed};
+use vireo_protocol::{
+    AccountId, Envelope, FlowId, MessageKey, RelayId, Release, Route, RouteRank, Signed, Verify,
+};
 
 use super::ServingRole;
 
@@ -58,6 +60,10 @@ impl Host for ServingRole {
 
     fn sign_release(&mut self, release: Release) -> Signed<Release> {
         self.leader.relay.key.sign(self.leader.relay.federation, release)
+    }
+
+    fn verify_envelope(&mut self, envelope: &Envelope) -> bool {
+        envelope.verify(self.leader.relay.federation).is_ok()
     }
 
     fn record_rule(&mut self, rule: Rule) {

@@ -15,8 +15,8 @@ use vireo_core::{
 use vireo_protocol::directory::MAX_OPERATION_COUNT;
 use vireo_protocol::takeover::{ApplyExportOperations, TakeoverId};
 use vireo_protocol::{
-    AccountId, ApiError, ErrorCode, FederationId, RegisterOperation, RelayId, Release, Route,
-    RouteRank, Signed, Timestamp,
+    AccountId, ApiError, Envelope, ErrorCode, FederationId, RegisterOperation, RelayId, Release,
+    Route, RouteRank, Signed, Timestamp, Verify,
 };
 use vireo_storage::{CommitQueue, Urgency, Writer};
 
@@ -211,6 +211,10 @@ impl Host for ExportRole<'_> {
 
     fn sign_release(&mut self, release: Release) -> Signed<Release> {
         self.0.leader.relay.key.sign(self.0.leader.relay.federation, release)
+    }
+
+    fn verify_envelope(&mut self, envelope: &Envelope) -> bool {
+        envelope.verify(self.federation()).is_ok()
     }
 
     fn record_rule(&mut self, rule: Rule) {

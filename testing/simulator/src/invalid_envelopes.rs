@@ -1,0 +1,80 @@
+//! Scripted runs with envelopes that the sender's home has saved without a signature check.
+
+use std::time::Duration;
+
+use vireo_core::{Input, LinkState};
+use vireo_protocol::{
+    AccountRequest, AccountResponse, ExpiryReason, FlowId, FlowOperation, FlowReply, MessageKey,
+    MessageStatus, PeerMessage, Signature, Submit, Verdict,
+};
+
+use crate::fixtures::{create_device_id, create_envelope, create_relay_id, has_valid_signature};
+use crate::relay_pair::{ACCOUNTS, RelayPair};
+
+#[test]
+fn only_invalid_envelopes_expire_and_none_is_transmitted_after_the_first_refusal() {
+    let validities = Vec::from_iter((0..200).map(|index| index % 50 < 3 || index % 50 == 4));
+    let (mut pair, keys) = queue_messages(&validities);
+    let mut attempts = Vec::new();
+    pair.deliver_input(0, Some(Input::CreditAvailable(create_relay_id(1))), |input| {
+        if let Input::Peer { message: PeerMessage::FlowRequest(request), .. } = input
+            && let FlowOperation::Deliver { envelope, .. } = &request.operation
+        {
+            attempts.extend((!has_valid_signature(envelope)).then_some(request.attempt));
+        }
+    });
+    attempts.dedup();
+    assert_eq!(attempts.len(), 1);
+    pair.run_for(Duration::from_secs(30));
+    for (key, is_valid) in keys.into_iter().zip(validities) {
+        let expected = match is_valid {
+            true => MessageStatus::Delivered,
+            false => MessageStatus::Expired(ExpiryReason::InvalidSignature),
+        };
+        assert_status(&mut pair, key, expected);
+    }
+}
+
+#[test]
+fn valid_envelope_outlasts_a_refusal() {
+    let (mut pair, keys) = queue_messages(&[true]);
+    pair.deliver_input(0, Some(Input::CreditAvailable(create_relay_id(1))), |input| {
+        if let Input::Peer { message: PeerMessage::FlowReply(FlowReply { verdict, .. }), .. } =
+            input
+        {
+            *verdict = Verdict::Refused;
+        }
+    });
+    assert_status(&mut pair, keys[0], MessageStatus::Pending);
+    pair.run_for(Duration::from_secs(3));
+    assert_status(&mut pair, keys[0], MessageStatus::Delivered);
+}
+
+/// Saves one message for each element of `validities` while the link is not up, and then raises it.
+fn queue_messages(validities: &[bool]) -> (RelayPair, Vec<MessageKey>) {
+    let (mut pair, [sender, recipient, _]) = (RelayPair::new(), ACCOUNTS);
+    assert!(pair.move_account(recipient, |_| {}));
+    pair.nodes[0].shared.link_states.insert(create_relay_id(1), LinkState::Connecting);
+    let (flow, mut keys) = (FlowId { sender, device: create_device_id(0), recipient }, Vec::new());
+    for (index, &is_valid) in validities.iter().enumerate() {
+        let key = MessageKey::new(
+            pair.nodes[0].runtime.now + Duration::from_millis(index as u64),
+            [0; 10],
+        );
+        let mut envelope = create_envelope(flow, key, 0);
+        if !is_valid {
+            envelope.signature = Signature([1; 64]);
+        }
+        let submit = Submit { envelope, after: None, incarnation: 1 };
+        pair.send_request(sender, 0, AccountRequest::Submit(submit));
+        keys.push(key);
+    }
+    pair.nodes[0].shared.link_states.clear();
+    (pair, keys)
+}
+
+#[track_caller]
+fn assert_status(pair: &mut RelayPair, key: MessageKey, expected: MessageStatus) {
+    let response = pair.nodes[0].read_account(ACCOUNTS[0], AccountRequest::GetStatus(key));
+    assert_eq!(response, Ok(AccountResponse::Status(expected)), "{key}");
+}
