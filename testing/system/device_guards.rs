@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use vireo_protocol::{
-    AccountRequest, Cursor, ErrorCode, InitialState, KeyQuery, MessageKey, Placement, Request,
-    SecretKey, Timestamp,
+    AccountRequest, Cursor, ErrorCode, ExpiryReason, InitialState, KeyQuery, MessageKey,
+    MessageStatus, Placement, Request, SecretKey, Timestamp,
     limits::{MAX_ACTIVE_DEVICES, MAX_CIPHERTEXT_BYTES, MAX_FRAME_BYTES, MAX_STANDBY_ROUTES},
 };
 
@@ -94,11 +94,8 @@ async fn route_signed_by_another_key_is_refused() {
 async fn invalid_submits_name_their_cause_and_do_not_affect_the_pipeline() {
     let federation = TestFederation::start(1).await;
     let alice = federation.create_account(0).await;
-    let mut modified = alice.sign_envelope(alice.id, generate_key(), "signed");
-    modified.message.ciphertext = "modified".into();
     let future_key = MessageKey::new(Timestamp::now() + Duration::from_hours(1), [0; 10]);
     let cases = [
-        (modified, Some(ErrorCode::InvalidSignature)),
         (
             alice.sign_envelope(alice.id, MessageKey([1; 16]), "not a UUIDv7"),
             Some(ErrorCode::InvalidRequest),
@@ -124,8 +121,48 @@ async fn invalid_submits_name_their_cause_and_do_not_affect_the_pipeline() {
     expected_codes.sort();
     codes.sort();
     assert_eq!(codes, expected_codes);
-    alice.wait_for_resolution(cases[4].0.message.key).await;
+    alice.wait_for_resolution(cases[3].0.message.key).await;
     assert_eq!(alice.read_texts().await, ["valid"]);
+}
+
+#[tokio::test]
+async fn envelope_with_an_invalid_signature_expires_and_later_ones_are_refused() {
+    let federation = TestFederation::start(2).await;
+    for recipient_relay_index in [0, 1] {
+        let alice = federation.create_account(0).await;
+        let bob = federation.create_account(recipient_relay_index).await;
+        let create_invalid_envelope = || {
+            let mut envelope = alice.sign_envelope(bob.id, generate_key(), "signed");
+            envelope.message.ciphertext = "modified".into();
+            envelope
+        };
+        let mut socket = RawSocket::log_in(federation.get_relay(0), &alice).await.unwrap();
+        let envelope = create_invalid_envelope();
+        socket.submit_envelope(&envelope).await.unwrap();
+        let status = alice.wait_for_resolution(envelope.message.key).await;
+        assert_eq!(status, MessageStatus::Expired(ExpiryReason::InvalidSignature));
+        let error = socket.submit_envelope(&create_invalid_envelope()).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidSignature);
+        assert_eq!(socket.submit_envelope(&envelope).await.unwrap().into_saved(), Ok(status));
+        alice.deliver_text(bob.id, "valid").await;
+        assert_eq!(bob.read_texts().await, ["valid"]);
+    }
+}
+
+#[tokio::test]
+async fn envelope_from_a_proxied_session_is_verified_before_it_is_saved() {
+    let federation = TestFederation::start(1).await;
+    let (alice, relay) = (federation.create_account(0).await, federation.get_relay(0));
+    federation.get_node(0).update_config(toml::toml! { api.tls = "proxy" }).unwrap();
+    federation.restart_relay(vireo_faults::Fault::ProcessKill, 0).await;
+    let mut socket = RawSocket::open_url(relay, &relay.url.replace("https", "http")).await.unwrap();
+    socket.send_request(socket.sign_login(&alice)).await.unwrap();
+    let mut envelope = alice.sign_envelope(alice.id, generate_key(), "signed");
+    envelope.message.ciphertext = "modified".into();
+    assert_eq!(
+        socket.submit_envelope(&envelope).await.unwrap_err().code,
+        ErrorCode::InvalidSignature
+    );
 }
 
 #[tokio::test]

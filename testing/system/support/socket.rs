@@ -9,6 +9,7 @@ use tokio_tungstenite::{
     WebSocketStream, client_async,
     tungstenite::{Message, WebSocket, protocol::Role},
 };
+use tokio_util::either::Either;
 use vireo_cluster::Relay;
 use vireo_protocol::{
     AccountRequest, ApiError, ClientFrame, Envelope, ErrorCode, FederationId, Login, Nonce,
@@ -26,7 +27,7 @@ pub struct RawSocket {
     last_request_id: u64,
 }
 
-type Stream = WebSocketStream<TlsStream<TcpStream>>;
+type Stream = WebSocketStream<Either<TlsStream<TcpStream>, TcpStream>>;
 
 impl RawSocket {
     /// Connects to the first node of `relay` and reads its `Hello`.
@@ -36,14 +37,24 @@ impl RawSocket {
 
     /// Returns `unavailable` if the node answers the upgrade with status 503.
     async fn try_connect(relay: &Relay) -> Result<Self, ApiError> {
-        let address = relay.url.strip_prefix("https://").unwrap();
+        Self::open_url(relay, &relay.url).await
+    }
+
+    /// Connects without TLS if `url` has the scheme `http`.
+    pub async fn open_url(relay: &Relay, url: &str) -> Result<Self, ApiError> {
+        let (scheme, address) = url.split_once("://").unwrap();
         let connector = TlsConnector::from(Arc::new(vireo_transport::build_device_client_config(
             Some(relay.id.0),
         )));
         let upgrade = apply_timeout(async {
             let stream = TcpStream::connect(address).await.unwrap();
             stream.set_nodelay(true).unwrap();
-            let stream = connector.connect("127.0.0.1".try_into().unwrap(), stream).await.unwrap();
+            let stream = match scheme {
+                "http" => Either::Right(stream),
+                _ => Either::Left(
+                    connector.connect("127.0.0.1".try_into().unwrap(), stream).await.unwrap(),
+                ),
+            };
             client_async(format!("wss://{address}/v1/socket"), stream).await
         })
         .await;

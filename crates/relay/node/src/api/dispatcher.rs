@@ -134,7 +134,12 @@ impl Dispatcher {
             Request::Account(request) => {
                 let caller = self.authorize_request(&request)?;
                 let reply = Reply::to_request(&self.session, request_id, reserved_bytes);
-                self.service.send_request(caller, request, RequestChecks::All, reply);
+                // A proxy that terminates TLS can add frames to a logged-in session.
+                let checks = match self.client.is_proxied {
+                    true => RequestChecks::All,
+                    false => RequestChecks::ExceptEnvelope,
+                };
+                self.service.send_request(caller, request, checks, reply);
                 return Ok(());
             }
             Request::Subscribe(after) => {

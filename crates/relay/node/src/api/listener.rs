@@ -47,6 +47,8 @@ impl<T: AsyncRead + AsyncWrite + Send> Transport for T {}
 pub(crate) struct Client {
     pub address: IpAddr,
     pub arrivals: ArrivalMonitor,
+    /// Whether another process terminates TLS.
+    pub is_proxied: bool,
     permit: Arc<ConnectionPermit>,
 }
 
@@ -89,8 +91,12 @@ pub(crate) async fn accept_connections(
             continue;
         }
         let (address, stream) = (address.ip(), MonitoredStream::new(stream));
-        let client =
-            Client { address, arrivals: stream.monitor().clone(), permit: Arc::new(permit) };
+        let client = Client {
+            address,
+            arrivals: stream.monitor().clone(),
+            is_proxied: tls_config.is_none(),
+            permit: Arc::new(permit),
+        };
         let (tls_config, handshakes, router) =
             (tls_config.clone(), handshakes.clone(), router.clone());
         tokio::spawn(async move {
@@ -117,7 +123,6 @@ async fn serve_connection(
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(WRITE_STALL_TIMEOUT));
     let stream = Box::pin(stream);
-    let is_proxied = tls_config.is_none();
     let stream: Stream = match tls_config {
         Some(config) => accept_tls(stream, config, handshakes, &client.permit.metrics).await?,
         None => stream,
@@ -125,7 +130,9 @@ async fn serve_connection(
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<_>| {
         let mut client = client.clone();
-        if is_proxied && let Some(address) = get_forwarded_address(request.headers()) {
+        if client.is_proxied
+            && let Some(address) = get_forwarded_address(request.headers())
+        {
             client.address = address;
         }
         request.extensions_mut().insert(client);
