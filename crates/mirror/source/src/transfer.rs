@@ -183,18 +183,16 @@ fn encode_part(
     let mut batches = database.read_checkpoint(&start_key);
     let store_bytes = database.collect_statistics().disk_bytes;
     let part_bytes = (store_bytes / PART_COUNT).clamp(MIN_PART_BYTES, MAX_PART_BYTES);
-    let (mut tail, mut byte_count) = (LogPosition { index: 0, hash: rand::random() }, 0);
-    while byte_count < part_bytes
-        && let Some(batch) = batches.next().transpose()?
-    {
-        byte_count += batch.len() as u64;
-        let record = chain_key.create_record(tail, batch);
+    batches.limit_bytes(part_bytes);
+    let mut tail = LogPosition { index: 0, hash: rand::random() };
+    for batch in &mut batches {
+        let record = chain_key.create_record(tail, batch?);
         tail = record.position();
         for blocks in encrypt_frames(cipher, &[record]) {
             send_request(MirrorRequest::WritePart { handle, blocks })?;
         }
     }
-    let (index, end_key) = (batches.position().index, batches.peek_key()?);
+    let (index, end_key) = (batches.position().index, batches.find_end_key()?);
     let label =
         PartLabel { format_version: FORMAT_VERSION, index, start_key, end_key, tail, store_bytes };
     send_request(MirrorRequest::FinishPart { handle, label: cipher.encrypt_value(&label) })?;

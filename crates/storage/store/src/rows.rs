@@ -8,7 +8,6 @@ use crate::StoreError;
 
 /// A key with its value, or with `None` if this layer deletes it.
 pub(crate) type Change = (Bytes, Option<Bytes>);
-pub(crate) type RowResult = Result<(Bytes, Bytes), StoreError>;
 
 /// Returns the first 16 bytes of `key`, padded with zeros. Unequal prefixes order as their keys do.
 pub(crate) fn get_key_prefix(key: &[u8]) -> u128 {

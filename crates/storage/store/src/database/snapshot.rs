@@ -1,8 +1,8 @@
 //! Streams a checkpoint to another database, for replication, mirrors and backup.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::io::ErrorKind;
-use std::iter::Peekable;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -13,22 +13,23 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::manifest::Manifest;
 use super::reader::Layers;
-use crate::batch::append_put;
-use crate::engine::Engine;
+use crate::engine::{Engine, RowScan};
 use crate::files::rename_durably;
-use crate::rows::RowResult;
 use crate::{Database, FORMAT_VERSION, Position, StoreConfig, StoreError};
 
-/// A chunk ends with the row that reaches this length.
+/// A chunk ends with the rows that reach this length.
 const CHUNK_BYTES: usize = 1 << 20;
 const BACKUP_CONFIG: StoreConfig = StoreConfig { memory_mib: Some(128) };
 
 /// The rows of a checkpoint as write batches. Its table files stay on disk until it is dropped.
 ///
-/// Rows are ordered by their *full key*: the number of the keyspace, followed by the key.
+/// It covers a range of *full keys*: the number of the keyspace, followed by the key. Rows with long
+/// values are not in that order.
 pub struct CheckpointBatches {
     manifest: Manifest,
-    rows: Peekable<Box<dyn Iterator<Item = (Keyspace, RowResult)> + Send>>,
+    /// The unfinished keyspaces, or the first error.
+    scans: Result<VecDeque<RowScan>, StoreError>,
+    remaining_bytes: u64,
 }
 
 impl CheckpointBatches {
@@ -37,27 +38,44 @@ impl CheckpointBatches {
         self.manifest.checkpoint.clone()
     }
 
-    /// Returns the full key of the next row, if there is one.
-    pub fn peek_key(&mut self) -> Result<Option<Vec<u8>>, StoreError> {
-        let Some((keyspace, row)) = self.rows.peek().cloned() else { return Ok(None) };
-        Ok(Some([&[keyspace as u8][..], &row?.0].concat()))
+    /// Ends the range with the row that brings the keys and values to `byte_count`.
+    pub fn limit_bytes(&mut self, byte_count: u64) {
+        self.remaining_bytes = byte_count;
+    }
+
+    /// Returns the full key at which the range ends, if it does. Call it after the last batch.
+    pub fn find_end_key(self) -> Result<Option<Vec<u8>>, StoreError> {
+        for mut scan in self.scans? {
+            let keyspace = scan.keyspace() as u8;
+            if let Some(key) = scan.peek_key()? {
+                return Ok(Some([&[keyspace], key].concat()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_batch(&mut self) -> Result<Option<Bytes>, StoreError> {
+        let scans = self.scans.as_mut().map_err(|error| error.clone())?;
+        let mut batch = Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 4);
+        while batch.len() < CHUNK_BYTES
+            && let Some(scan) = scans.front_mut()
+        {
+            match scan.append_rows(&mut batch, &mut self.remaining_bytes)? {
+                true => {}
+                false if self.remaining_bytes == 0 => break,
+                false => drop(scans.pop_front()),
+            }
+        }
+        Ok((!batch.is_empty()).then(|| batch.into()))
     }
 }
 
+/// It repeats an error for ever, so that no caller takes the rows before it for all.
 impl Iterator for CheckpointBatches {
     type Item = Result<Bytes, StoreError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let mut batch = Vec::new();
-        while batch.len() < CHUNK_BYTES
-            && let Some((keyspace, row)) = self.rows.next()
-        {
-            match row {
-                Ok((key, value)) => append_put(&mut batch, keyspace, &key, &value),
-                Err(error) => return Some(Err(error)),
-            }
-        }
-        (!batch.is_empty()).then(|| Ok(batch.into()))
+        self.read_batch().inspect_err(|error| self.scans = Err(error.clone())).transpose()
     }
 }
 
@@ -134,16 +152,12 @@ impl Database {
         let manifest = self.shared.progress.lock().manifest.clone();
         let engine = self.shared.get_engine();
         let (&first_keyspace, mut start) = start_key.split_first().unwrap_or((&0, &[]));
-        let mut keyspaces = Vec::new();
-        for keyspace in Keyspace::ALL.into_iter().skip(first_keyspace.into()) {
-            let rows = engine.get_tree(keyspace).iterate_rows(std::mem::take(&mut start));
-            keyspaces.push(rows.map(move |row| (keyspace, row)));
-        }
+        let keyspaces = Keyspace::ALL.into_iter().skip(first_keyspace.into());
+        let scans = keyspaces
+            .map(|keyspace| engine.get_tree(keyspace).scan_rows(std::mem::take(&mut start)));
         // After a failed checkpoint the engine's rows do not match `manifest`.
-        let failure = self.shared.check_failure().err().map(|e| (Keyspace::Records, Err(e)));
-        let rows: Box<dyn Iterator<Item = _> + Send> =
-            Box::new(failure.into_iter().chain(keyspaces.into_iter().flatten()));
-        CheckpointBatches { manifest, rows: rows.peekable() }
+        let scans = self.shared.check_failure().map(|()| scans.collect());
+        CheckpointBatches { manifest, scans, remaining_bytes: u64::MAX }
     }
 
     /// Atomically replaces the whole state with the `chunks` of a [`Snapshot`].

@@ -31,31 +31,42 @@ impl BlobReader {
     /// Returns the value of `key`, whose table entry holds `pointer`.
     pub fn read_blob(&self, key: &[u8], pointer: &[u8]) -> lsm_tree::Result<Bytes> {
         let BlobPointer { offset, file_id, length } = BlobPointer::decode(pointer)?;
-        let path = self.files.get(&file_id).ok_or(Error::InvalidHeader("blob file id"))?.path();
-        let file =
-            self.open_files.get_or_insert_with(&file_id, || File::open(path).map(Arc::new))?;
-        let mut blob = vec![0; HEADER_BYTES + key.len() + length as usize];
+        let file = self
+            .open_files
+            .get_or_insert_with(&file_id, || self.open_file(file_id).map(Arc::new))?;
+        let mut blob = vec![0; get_blob_length(key.len(), length)];
         file.read_exact_at(&mut blob, offset)?;
-        let expected = Checksum::from_raw((&blob[CHECKSUM_OFFSET..]).get_u128_le());
-        let got = Checksum::from_raw(xxh3_128(&blob[HEADER_BYTES..]));
-        if got != expected {
-            return Err(Error::ChecksumMismatch { got, expected });
-        }
-        if !blob[HEADER_BYTES..].starts_with(key) {
-            return Err(Error::InvalidHeader("blob key"));
-        }
-        let mut value = Bytes::from(blob);
-        value.advance(HEADER_BYTES + key.len());
-        Ok(value)
+        let blob = Bytes::from(blob);
+        Ok(blob.slice_ref(verify_blob(&blob, key)?))
     }
+
+    pub fn open_file(&self, file_id: u64) -> lsm_tree::Result<File> {
+        Ok(File::open(
+            self.files.get(&file_id).ok_or(Error::InvalidHeader("blob file id"))?.path(),
+        )?)
+    }
+}
+
+pub(super) fn get_blob_length(key_length: usize, value_length: u32) -> usize {
+    HEADER_BYTES + key_length + value_length as usize
+}
+
+/// Returns the value in `blob`, which must be intact and belong to `key`.
+pub(super) fn verify_blob<'a>(blob: &'a [u8], key: &[u8]) -> lsm_tree::Result<&'a [u8]> {
+    let expected = Checksum::from_raw((&blob[CHECKSUM_OFFSET..]).get_u128_le());
+    let got = Checksum::from_raw(xxh3_128(&blob[HEADER_BYTES..]));
+    if got != expected {
+        return Err(Error::ChecksumMismatch { got, expected });
+    }
+    blob[HEADER_BYTES..].strip_prefix(key).ok_or(Error::InvalidHeader("blob key"))
 }
 
 /// The table entry of a value that is stored in a blob file.
 #[derive(Deserialize)]
 pub(super) struct BlobPointer {
-    offset: u64,
+    pub offset: u64,
     pub file_id: u64,
-    length: u32,
+    pub length: u32,
 }
 
 impl BlobPointer {

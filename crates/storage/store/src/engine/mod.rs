@@ -6,6 +6,7 @@ mod blobs;
 mod bulk_load;
 mod quarantine;
 mod relocation;
+mod scan;
 mod tree;
 mod tuning;
 mod view;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use lsm_tree::{Cache, Config, DescriptorTable};
 use rustix::process::{Resource, getrlimit};
+pub(crate) use scan::RowScan;
 use tree::Tree;
 use vireo_state::Keyspace;
 

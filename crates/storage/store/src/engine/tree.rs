@@ -10,15 +10,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use itertools::izip;
-use lsm_tree::{
-    AbstractTree, AnyTree, BlobFile, Config, Guard, InternalValue, SeqNo, Table, ValueType,
-};
+use lsm_tree::{AbstractTree, AnyTree, BlobFile, Config, InternalValue, SeqNo, Table, ValueType};
 use parking_lot::{Mutex, RwLock};
 use vireo_state::{Keyspace, ScanLimit};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::quarantine;
 use super::relocation::BlobRelocator;
+use super::scan::RowScan;
 use super::tuning::{create_strategy, get_table_bytes, tune_tables};
 use super::view::View;
 use crate::StoreError;
@@ -26,7 +25,7 @@ use crate::config::{MIB, MemoryBudget};
 use crate::error::is_unreadable;
 use crate::files::{create_directory, list_numbered_entries};
 use crate::reclamation::drop_after_readers;
-use crate::rows::{Change, RowResult};
+use crate::rows::Change;
 
 /// Tombstones trigger a full compaction only in trees up to this size, since it rewrites them.
 const MAX_FULL_COMPACTION_BYTES: u64 = 1024 * MIB;
@@ -123,11 +122,12 @@ impl Tree {
             .map_err(convert_read_error(self.path(), &self.has_damaged_read))
     }
 
-    /// Iterates over the present rows from `start` on, whatever is written later.
-    pub fn iterate_rows(&self, start: &[u8]) -> impl Iterator<Item = RowResult> + Send + use<> {
+    /// Returns the present rows from `start` on, whatever is written later.
+    pub fn scan_rows(&self, start: &[u8]) -> RowScan {
         let (path, has_damaged_read) = (self.path().to_owned(), self.has_damaged_read.clone());
-        let rows = self.inner.range(start.., SeqNo::MAX, None).map(read_row);
-        rows.map(move |row| row.map_err(convert_read_error(&path, &has_damaged_read)))
+        let convert_error = move |error| convert_read_error(&path, &has_damaged_read)(error);
+        // An update waits for the readers of `self.view`.
+        RowScan::new(self.keyspace, View::from_tree(&self.inner), start, self.budget, convert_error)
     }
 
     pub fn has_found_damage(&self) -> bool {
@@ -325,11 +325,6 @@ fn list_tables(tree: &AnyTree, (tables, blob_files): UnlistedTables) -> lsm_tree
         quarantine::move_to_last_level(tree, 0)?;
     }
     Ok(())
-}
-
-fn read_row(guard: impl Guard) -> lsm_tree::Result<(Bytes, Bytes)> {
-    let (key, value) = guard.into_inner()?;
-    Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
 }
 
 fn convert_read_error(

@@ -14,7 +14,7 @@ use vireo_state::ScanLimit;
 use super::blobs::{BlobPointer, BlobReader};
 use crate::rows::{Change, merge_changes};
 
-type EntryResult = lsm_tree::Result<InternalValue>;
+pub(super) type EntryResult = lsm_tree::Result<InternalValue>;
 
 /// An immutable copy of a tree's table list. It keeps the listed files on disk.
 pub(crate) struct View {
@@ -92,6 +92,22 @@ impl View {
         collect_present_rows(merge_changes(changes, stored_rows), limit)
     }
 
+    pub(super) fn blobs(&self) -> &BlobReader {
+        &self.blobs
+    }
+
+    /// Iterates over the newest entry of each key from `start` on. The caller must keep the view.
+    pub(super) fn iterate_entries(
+        &self,
+        start: &[u8],
+    ) -> impl Iterator<Item = EntryResult> + Send + use<> {
+        let read_run = |run: &Vec<Table>| {
+            let (tables, start) = (Vec::from(skip_tables_below(run, start)), UserKey::from(start));
+            Box::new(tables.into_iter().flat_map(move |table| table.range(start.clone()..)))
+        };
+        MvccStream::new(Merger::new(self.runs.iter().map(read_run).collect()))
+    }
+
     /// Iterates over the entries of `key`, newest first.
     fn iterate_versions(&self, key: &[u8]) -> impl Iterator<Item = EntryResult> {
         let key_hash = Builder::get_hash(key);
@@ -133,8 +149,11 @@ fn collect_present_rows(
 
 /// Returns the tables of `run` that may hold a key in `first_key..=last_key`.
 fn select_tables<'a>(run: &'a [Table], first_key: &[u8], last_key: &[u8]) -> &'a [Table] {
-    let tables =
-        &run[run.partition_point(|table| &table.metadata.key_range.max()[..] < first_key)..];
+    let tables = skip_tables_below(run, first_key);
     let is_in_range = |table: &&Table| &table.metadata.key_range.min()[..] <= last_key;
     &tables[..tables.iter().take_while(is_in_range).count()]
+}
+
+fn skip_tables_below<'a>(run: &'a [Table], key: &[u8]) -> &'a [Table] {
+    &run[run.partition_point(|table| &table.metadata.key_range.max()[..] < key)..]
 }
