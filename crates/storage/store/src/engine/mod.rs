@@ -4,6 +4,7 @@
 
 mod blobs;
 mod bulk_load;
+mod levels;
 mod quarantine;
 mod relocation;
 mod scan;

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use lsm_tree::compaction::{MoveDown, PullDown};
 use lsm_tree::{AbstractTree, AnyTree, SeqNo};
 
+use crate::config::{MIB, MemoryBudget};
+
 /// The table list allows 255 runs in a level, and checkpoints may add 64 while the tables move.
 const MAX_QUARANTINED_RUNS: usize = 190;
 /// The number of runs that are merged out of level 0, and the size ratio of the levels below.
@@ -35,16 +37,17 @@ pub(super) fn quarantine_tables(tree: &AnyTree) -> lsm_tree::Result<bool> {
     Ok(true)
 }
 
-/// Merges one level above the last into the next, if that is due.
-pub(super) fn compact_upper_levels(tree: &AnyTree, table_bytes: u64) -> lsm_tree::Result<()> {
+/// Merges one level above the last into the next, and returns false if none is due.
+pub(super) fn compact_upper_levels(tree: &AnyTree, budget: MemoryBudget) -> lsm_tree::Result<bool> {
+    let table_bytes = (budget.write_buffer_bytes / 16).max(MIB);
     let version = tree.current_version();
     let mut levels = (0..get_last_level(tree) - 1).zip(version.iter_levels());
     let full_level = levels.find(|(index, level)| match index {
         0 => level.run_count() as u64 >= LEVEL_RATIO,
         _ => level.size() > table_bytes * LEVEL_RATIO.pow(u32::from(*index)),
     });
-    let Some((index, _)) = full_level else { return Ok(()) };
-    tree.compact(Arc::new(PullDown(index, index + 1)), SeqNo::MAX)
+    let Some((index, _)) = full_level else { return Ok(false) };
+    tree.compact(Arc::new(PullDown(index, index + 1)), SeqNo::MAX).map(|()| true)
 }
 
 pub(super) fn move_to_last_level(tree: &AnyTree, level: u8) -> lsm_tree::Result<()> {

@@ -15,10 +15,11 @@ use parking_lot::{Mutex, RwLock};
 use vireo_state::{Keyspace, ScanLimit};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::levels::{self, TABLE_BYTES};
 use super::quarantine;
 use super::relocation::BlobRelocator;
 use super::scan::RowScan;
-use super::tuning::{create_strategy, get_table_bytes, tune_tables};
+use super::tuning::{get_max_run_count, tune_tables};
 use super::view::View;
 use crate::StoreError;
 use crate::config::{MIB, MemoryBudget};
@@ -191,17 +192,15 @@ impl Tree {
     }
 
     fn run_due_compaction(&self) -> Result<bool, StoreError> {
-        let has_compacted = self.update_tables(|tree| {
-            let version = tree.current_version().id();
-            let table_bytes = self.get_target_table_bytes();
-            if self.is_quarantined() {
-                quarantine::compact_upper_levels(tree, table_bytes)?;
-            } else {
-                tree.compact(Arc::new(create_strategy(table_bytes, self.keyspace)), SeqNo::MAX)?;
-            }
-            Ok(tree.current_version().id() != version)
-        })?;
-        Ok(has_compacted || (!self.is_quarantined() && self.reclaim_space()?))
+        if self.is_quarantined() {
+            return self.update_tables(|tree| quarantine::compact_upper_levels(tree, self.budget));
+        }
+        let max_run_count = get_max_run_count(self.keyspace, self.sum_table_bytes());
+        Ok(self.compact_next_level(max_run_count)? || self.reclaim_space()?)
+    }
+
+    pub(super) fn compact_next_level(&self, max_run_count: usize) -> Result<bool, StoreError> {
+        self.update_tables(|tree| levels::compact_next_level(tree, max_run_count))
     }
 
     /// Excludes the present tables from later compactions. Returns false if that is impossible.
@@ -223,12 +222,12 @@ impl Tree {
             let disk_bytes = tree.disk_space();
             let has_many_tombstones = tree.tombstone_count() * 5 > tree.approximate_len() as u64;
             if has_many_tombstones && self.sum_table_bytes() <= MAX_FULL_COMPACTION_BYTES {
-                tree.major_compact(self.get_target_table_bytes(), SeqNo::MAX)?;
+                tree.major_compact(TABLE_BYTES, SeqNo::MAX)?;
             }
             // A compaction frees only the bodies that an earlier compaction found to be deleted.
             if tree.stale_blob_bytes() * 3 > tree.disk_space() {
-                self.relocator.relocate_values(tree, self.get_target_table_bytes())?;
-                tree.major_compact(self.get_target_table_bytes(), SeqNo::MAX)?;
+                self.relocator.relocate_values(tree, TABLE_BYTES)?;
+                tree.major_compact(TABLE_BYTES, SeqNo::MAX)?;
             }
             Ok(tree.disk_space() < disk_bytes)
         })
@@ -241,10 +240,6 @@ impl Tree {
 
     pub fn get_disk_bytes(&self) -> u64 {
         self.disk_bytes.load(Ordering::Relaxed)
-    }
-
-    fn get_target_table_bytes(&self) -> u64 {
-        get_table_bytes(self.budget, self.keyspace, self.sum_table_bytes())
     }
 
     /// Returns the size of the tree without its blob files.

@@ -1,6 +1,5 @@
 //! The engine's parameters for each keyspace. `journal/storage-speed.md` has the measurements.
 
-use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{
     BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy,
     RestartIntervalPolicy,
@@ -8,12 +7,10 @@ use lsm_tree::config::{
 use lsm_tree::{CompressionType, Config, KvSeparationOptions};
 use vireo_state::Keyspace;
 
-use crate::config::{MIB, MemoryBudget};
+use crate::config::MIB;
 
 /// Longer values are message bodies. They go to blob files, which compaction does not rewrite.
 const MIN_BLOB_BYTES: u32 = 200;
-/// The engine chooses a compaction in time that is quadratic in the number of tables.
-const TARGET_TABLE_COUNT: u64 = 2048;
 
 pub(super) fn tune_tables(config: Config, keyspace: Keyspace) -> Config {
     // `Records` is read on the hot path, so its indexes and filters stay in memory, at about 4 bytes
@@ -44,21 +41,12 @@ pub(super) fn tune_tables(config: Config, keyspace: Keyspace) -> Config {
     }
 }
 
-/// Returns the size at which a compaction starts a new table.
-///
-/// Every merge of level 0 rewrites level 1, which holds as many tables as level 0 may. This size
-/// is therefore near the keyspace's share of a checkpoint, until that would give too many files.
-pub(super) fn get_table_bytes(budget: MemoryBudget, keyspace: Keyspace, total_bytes: u64) -> u64 {
-    let divisor = if keyspace == Keyspace::Records { 8 } else { 32 };
-    (budget.write_buffer_bytes / divisor).max(total_bytes / TARGET_TABLE_COUNT).clamp(MIB, 64 * MIB)
-}
-
-pub(super) fn create_strategy(table_bytes: u64, keyspace: Keyspace) -> Leveled {
-    // More tables in level 0 mean less compaction and slower reads.
-    let level_0_table_count = match keyspace {
+/// Returns the number of runs at which level 0 is merged. More mean less compaction and slower reads.
+pub(super) fn get_max_run_count(keyspace: Keyspace, table_bytes: u64) -> usize {
+    match keyspace {
         Keyspace::Queues => 4,
         Keyspace::Records | Keyspace::Timelines => 8,
-        Keyspace::MessageKeys => 16,
-    };
-    Leveled::default().with_l0_threshold(level_0_table_count).with_table_target_size(table_bytes)
+        // A small tree is cheap to rewrite, and the collection of its keys scans every run.
+        Keyspace::MessageKeys => (table_bytes / (32 * MIB)).clamp(8, 32) as usize,
+    }
 }
