@@ -226,16 +226,23 @@ async fn checkpoints_replace_the_log_on_the_mirror_and_restore_any_older_disk() 
     let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
     let backup = federation.root_directory().join("backup");
     node.run_admin_command(&["backup", backup.to_str().unwrap()]).await.unwrap();
-    // The log has each message twice: in the outbox, and in the timeline.
+    // The log has each local message twice, in the outbox and in the timeline, and also the remote
+    // ones, which the store does not keep.
     let (message_count, length) = (400, 60_000);
+    let (recipient, remote_texts) =
+        (federation.create_account(1).await, vec!["x".repeat(length); 15]);
     for _ in 0..message_count / 20 {
         messages.save_messages(20, length).await;
+        messages.account.send_texts(recipient.id, &remote_texts).await;
     }
     messages.assert_complete().await;
+    // A backup writes a checkpoint, which would otherwise follow after 30 s.
+    let second_backup = federation.root_directory().join("second-backup");
+    node.run_admin_command(&["backup", second_backup.to_str().unwrap()]).await.unwrap();
     wait_until(async || {
         let files = list_block_files(federation.get_node(1));
         let mirror_bytes: u64 = files.iter().flat_map(fs::metadata).map(|file| file.len()).sum();
-        mirror_bytes < (message_count * length) as u64 * 9 / 5
+        mirror_bytes < (message_count * length) as u64 * 9 / 4
     })
     .await;
     assert!(fetch_status(node).await.unwrap().mirror.unwrap().checkpoint_bytes > 4 << 20);

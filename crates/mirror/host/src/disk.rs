@@ -296,6 +296,7 @@ mod tests {
             end_key: Some(vec![7]),
             tail: record.position(),
             store_bytes: 8,
+            log_index: None,
         };
         rules.append_block(SOURCE, handle, block.header, 9).unwrap();
         let id = rules.allocate_file(SOURCE, handle).unwrap();

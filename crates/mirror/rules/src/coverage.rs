@@ -4,10 +4,13 @@
 //! parts of different indexes that cover every key, followed by the log since the oldest of them,
 //! give exactly the state at the end of that log. A checkpoint can therefore be replaced part by
 //! part, and a mirror never holds two whole ones.
+//!
+//! A part may also omit the rows that were last written after an earlier index. It then needs the
+//! log since that index, which has those rows.
 
 use std::cmp::Reverse;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use vireo_protocol::mirror::{
     LogPosition, MirrorRegister, Segment, SegmentId, SegmentSummary, StoredPart,
 };
@@ -27,6 +30,22 @@ pub struct PartLabel {
     pub tail: LogPosition,
     /// The size of the source's store at that time.
     pub store_bytes: u64,
+    /// The part may omit each row that was last written after this index. The field is absent if it
+    /// omits none, as in the labels of store format 2.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_if_present")]
+    pub log_index: Option<u64>,
+}
+
+impl PartLabel {
+    /// Returns the index after which the part needs the log.
+    pub fn get_log_index(&self) -> u64 {
+        self.log_index.unwrap_or(self.index)
+    }
+}
+
+/// A label is authenticated before it is decoded, so the only error is its end.
+fn deserialize_if_present<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Error> {
+    Ok(Option::deserialize(input).unwrap_or(None))
 }
 
 /// A part whose label is authentic.
@@ -152,9 +171,13 @@ impl<'a> Coverage<'a> {
         let mut candidates: Vec<_> = copies
             .iter()
             .flat_map(|copy| copy.parts.iter().map(move |part| (copy, part)))
-            .filter(|(_, part)| (log_start_index..=target_index).contains(&part.label.index))
+            .filter(|(_, part)| {
+                log_start_index <= part.label.get_log_index() && part.label.index <= target_index
+            })
             .collect();
-        candidates.sort_by_key(|(copy, part)| Reverse((part.label.index, copy.epoch, part.id)));
+        candidates.sort_by_key(|(copy, part)| {
+            Reverse((part.label.get_log_index(), part.label.index, copy.epoch, part.id))
+        });
         let mut gaps = vec![(Bound::Key(&[]), Bound::End)];
         let (mut parts, mut next_key) = (Vec::new(), Vec::new());
         let mut checkpoint_index = log_start_index;
@@ -165,7 +188,7 @@ impl<'a> Coverage<'a> {
                 parts.push((copy, part));
                 match gaps.first() {
                     Some((Bound::Key(key), _)) => next_key = key.to_vec(),
-                    _ => checkpoint_index = part.label.index,
+                    _ => checkpoint_index = part.label.get_log_index(),
                 }
             }
         }
@@ -199,6 +222,15 @@ impl<'a> Coverage<'a> {
         let ranges = ranges
             .map(|&range| LogRange { first_index: range.first_index.max(index + 1), ..range });
         (index >= self.log_start_index).then(|| ranges.collect())
+    }
+
+    /// Returns the sizes of the parts and of the log that a restore from `copies` needs.
+    pub fn sum_needed_bytes(&self, copies: &[SegmentCopy]) -> (u64, u64) {
+        let needed_copies = copies.iter().filter(|copy| copy.last_index > self.checkpoint_index);
+        (
+            self.parts.iter().map(|(_, part)| part.byte_count).fold(0, u64::saturating_add),
+            needed_copies.map(|copy| copy.log_bytes).fold(0, u64::saturating_add),
+        )
     }
 
     /// Returns the lowest epoch of a segment that the register must keep: 0 unless the coverage is
@@ -266,6 +298,16 @@ mod tests {
         assert_eq!((coverage.is_complete, indexes), (true, vec![25, 12, 14]));
         assert_eq!((coverage.checkpoint_index, &coverage.next_key[..]), (12, &b"h"[..]));
         assert_eq!(coverage.get_first_needed_epoch(), 1);
+    }
+
+    #[test]
+    fn label_has_a_log_index_only_if_it_omits_rows() {
+        for (log_index, suffix) in [(None, &[][..]), (Some(5), &[1, 5])] {
+            let label = PartLabel { format_version: 2, index: 7, log_index, ..Default::default() };
+            let expected_bytes = [&[2, 7, 0, 0, 0, 0, 0], suffix].concat();
+            assert_eq!(vireo_protocol::encode(&label), expected_bytes);
+            assert_eq!(vireo_protocol::decode(&expected_bytes), Ok(label));
+        }
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Keeps each mirror's copy complete, intact and under twice the size of the store.
+//! Keeps each mirror's copy complete, intact and within a multiple of the size of the store.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use vireo_mirror_rules::{Coverage, SegmentCopy, Trim, list_abandoned_parts};
+use vireo_mirror_rules::{Coverage, Refresh, SegmentCopy, Trim, list_abandoned_parts};
 use vireo_protocol::mirror::{
     MirrorOffer, MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest,
 };
@@ -144,16 +144,20 @@ impl Backfill<'_> {
             }
             return Ok(is_applied);
         }
-        let store_bytes = database.collect_statistics().disk_bytes;
-        let is_refresh_due = checkpoint_index > coverage.checkpoint_index
-            && (target_index.is_some()
-                || register.segments.len() > MAX_IDLE_SEGMENT_COUNT
-                || is_oversized(&coverage, &copies, store_bytes));
+        let statistics = database.collect_statistics();
+        // About half of a commit's bytes reach the tables.
+        let store_bytes = statistics.disk_bytes + statistics.unflushed_bytes / 2;
+        let min_log_index = match register.segments.len() > MAX_IDLE_SEGMENT_COUNT {
+            true => checkpoint_index,
+            false => target_index.unwrap_or(0),
+        };
+        let refresh = Refresh::plan(&coverage, &copies, store_bytes, min_log_index)
+            .filter(|_| checkpoint_index > coverage.checkpoint_index);
         // A lagging mirror cannot use a part that is ahead of its log.
-        let is_due =
-            (!coverage.is_complete || is_refresh_due) && checkpoint_index <= coverage.target_index;
+        let is_due = (!coverage.is_complete || refresh.is_some())
+            && checkpoint_index <= coverage.target_index;
         if is_due {
-            source.upload_part(connection, handle, coverage.next_key).await?;
+            source.upload_part(connection, handle, coverage.next_key, refresh).await?;
         }
         Ok(is_due)
     }
@@ -166,7 +170,7 @@ impl Backfill<'_> {
         copies: &[SegmentCopy],
     ) -> Option<u64> {
         let database = &self.source.options.database;
-        let (part_bytes, log_bytes) = sum_needed_bytes(coverage, copies);
+        let (part_bytes, log_bytes) = coverage.sum_needed_bytes(copies);
         let store_bytes = database.collect_statistics().disk_bytes;
         // A draining mirror offers nothing, but still accepts commits.
         let usage = (offer.available_bytes > 0).then(|| {
@@ -226,31 +230,8 @@ impl Backfill<'_> {
     }
 }
 
-/// Returns whether the log has outgrown the store, or the store has shrunk since a part was sent.
-fn is_oversized(coverage: &Coverage, copies: &[SegmentCopy], store_bytes: u64) -> bool {
-    // Parts lack the tables' prefix compression, so they can be larger than the store.
-    let (part_bytes, log_bytes) = sum_needed_bytes(coverage, copies);
-    let former_bytes = coverage.parts.iter().map(|(_, part)| part.label.store_bytes).max();
-    // The log stays until the last old part is replaced, by when the parts have the store's size.
-    let max_log_bytes =
-        (store_bytes / 8 * 15).saturating_sub(part_bytes.max(store_bytes)).max(store_bytes / 4);
-    log_bytes > max_log_bytes.max(MIN_EXCESS_BYTES)
-        || former_bytes.unwrap_or(0) > store_bytes + (store_bytes / 5).max(MIN_EXCESS_BYTES)
-}
-
-/// Returns the sizes of the parts and of the log that `coverage` uses.
-fn sum_needed_bytes(coverage: &Coverage, copies: &[SegmentCopy]) -> (u64, u64) {
-    let needed_copies = copies.iter().filter(|copy| copy.last_index > coverage.checkpoint_index);
-    (
-        coverage.parts.iter().map(|(_, part)| part.byte_count).fold(0, u64::saturating_add),
-        needed_copies.map(|copy| copy.log_bytes).fold(0, u64::saturating_add),
-    )
-}
-
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const DROP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_mins(1);
-/// Less than this is not worth a new checkpoint.
-const MIN_EXCESS_BYTES: u64 = 32 << 20;
 /// Restarts add segments to a copy that is complete. Above this number, a checkpoint replaces them.
 const MAX_IDLE_SEGMENT_COUNT: usize = 32;

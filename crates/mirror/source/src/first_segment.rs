@@ -122,7 +122,8 @@ impl<'a> FirstSegment<'a> {
                 run_blocking(move || database.write_checkpoint()).await?;
                 let mut next_key = Some(Vec::new());
                 while let Some(start_key) = next_key {
-                    next_key = self.source.upload_part(connection, *handle, start_key).await?;
+                    next_key =
+                        self.source.upload_part(connection, *handle, start_key, None).await?;
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use tokio::sync::mpsc;
 use vireo_mirror_rules::{
     ChainKey, Cipher, Coverage, IntegrityError, LogRange, PartLabel, Record, RecordDecoder,
-    SegmentCopy,
+    Refresh, SegmentCopy,
 };
 use vireo_protocol::mirror::{
     Block, FRAME_BLOCK_BYTES, LogPosition, MirrorRegister, MirrorRequest, MirrorResponse,
@@ -90,12 +90,13 @@ impl MirrorSource {
     }
 
     /// Sends the rows of the last checkpoint from `start_key` on as one part. Returns the key at
-    /// which the next part starts, or `None` after the last row.
+    /// which the next part starts, or `None` after the last row. With `refresh`, it may omit rows.
     pub(crate) async fn upload_part(
         &self,
         connection: &mut Connection,
         handle: SegmentHandle,
         start_key: Vec<u8>,
+        refresh: Option<Refresh>,
     ) -> Result<Option<Vec<u8>>, MirrorError> {
         let (request_sender, mut requests) = mpsc::channel(2);
         let (database, chain_key) = (self.options.database.clone(), self.chain_key.clone());
@@ -103,7 +104,7 @@ impl MirrorSource {
         let encode = pin!(run_blocking(move || {
             let send_request =
                 |request| request_sender.blocking_send(request).map_err(|_| MirrorError::Silent);
-            encode_part(&database, &chain_key, &cipher, handle, start_key, send_request)
+            encode_part(&database, &chain_key, &cipher, handle, start_key, refresh, send_request)
         }));
         let (window, mut unanswered) = mpsc::channel(UPLOAD_WINDOW_FRAME_COUNT);
         let Connection { requests: writer, responses } = connection;
@@ -178,12 +179,25 @@ fn encode_part(
     cipher: &Cipher,
     handle: SegmentHandle,
     start_key: Vec<u8>,
+    refresh: Option<Refresh>,
     send_request: impl Fn(MirrorRequest) -> Result<(), MirrorError>,
 ) -> Result<Option<Vec<u8>>, MirrorError> {
-    let mut batches = database.read_checkpoint(&start_key);
     let store_bytes = database.collect_statistics().disk_bytes;
     let part_bytes = (store_bytes / PART_COUNT).clamp(MIN_PART_BYTES, MAX_PART_BYTES);
-    batches.limit_bytes(part_bytes);
+    let open_range = || {
+        let mut batches = database.read_checkpoint(&start_key);
+        batches.limit_bytes(part_bytes);
+        batches
+    };
+    let mut batches = open_range();
+    let index = batches.position().index;
+    let log_index = match refresh {
+        Some(refresh) => refresh.choose_log_index(index, &open_range().sample_rows()?),
+        None => None,
+    };
+    if let Some(log_index) = log_index {
+        batches.omit_rows_after(log_index);
+    }
     let mut tail = LogPosition { index: 0, hash: rand::random() };
     for batch in &mut batches {
         let record = chain_key.create_record(tail, batch?);
@@ -192,9 +206,16 @@ fn encode_part(
             send_request(MirrorRequest::WritePart { handle, blocks })?;
         }
     }
-    let (index, end_key) = (batches.position().index, batches.find_end_key()?);
-    let label =
-        PartLabel { format_version: FORMAT_VERSION, index, start_key, end_key, tail, store_bytes };
+    let end_key = batches.find_end_key()?;
+    let label = PartLabel {
+        format_version: FORMAT_VERSION,
+        index,
+        start_key,
+        end_key,
+        tail,
+        store_bytes,
+        log_index,
+    };
     send_request(MirrorRequest::FinishPart { handle, label: cipher.encrypt_value(&label) })?;
     Ok(label.end_key)
 }

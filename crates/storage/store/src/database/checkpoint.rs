@@ -46,6 +46,7 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
         return Ok(());
     }
     let (position, mut manifest) = (progress.applied.clone(), progress.manifest.clone());
+    let flushed_bytes = progress.statistics.unflushed_bytes;
     let (memtable, engine) = (shared.layers.load().active.clone(), shared.get_engine());
     shared.layers.store(Layers::new(Some(memtable.clone()), engine.clone()));
     (progress.active_bytes, progress.active_log_bytes) = (0, 0);
@@ -53,12 +54,11 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     drop(progress);
 
     manifest.max_written_index = manifest.max_written_index.max(position.index);
+    let sequence = manifest.allocate_sequence(engine.get_next_sequence());
     shared.retry_while_disk_full(|| manifest.write_to(&shared.directory))?;
     for keyspace in Keyspace::ALL {
         shared.retry_while_disk_full(|| {
-            engine
-                .get_tree(keyspace)
-                .write_changes(position.index, memtable.iterate_keyspace(keyspace))
+            engine.get_tree(keyspace).write_changes(sequence, memtable.iterate_keyspace(keyspace))
         })?;
     }
     manifest.checkpoint = position;
@@ -69,6 +69,7 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     shared.layers.store(Arc::new(Layers { active, frozen: None, engine }));
     progress.manifest = manifest;
     progress.statistics.checkpoint_count += 1;
+    progress.statistics.unflushed_bytes -= flushed_bytes;
     shared.progress_changed.notify_all();
     drop(progress);
     drop_after_readers(memtable);

@@ -31,19 +31,35 @@ pub(super) struct Manifest {
     /// No keyspace contains a commit above this index. It exceeds `checkpoint.index` while a
     /// checkpoint is written, because the keyspaces are updated one after another.
     pub max_written_index: u64,
+    /// A row with the engine's sequence number `sequence_offset + n` was written after commit `n`.
+    /// `None` until the first checkpoint, because older rows have other numbers.
+    pub sequence_offset: Option<u64>,
 }
 
 impl Manifest {
     /// Returns the stored format version and the manifest.
     pub fn read_from(directory: &Path) -> Result<Option<(u32, Self)>, StoreError> {
         let path = directory.join(FILE_NAME);
-        if let Some(found) = read_checked_file::<u32>(&path)?
-            && found > FORMAT_VERSION
-        {
-            let path = directory.to_owned();
-            return Err(StoreError::NewerFormat { path, found, supported: FORMAT_VERSION });
+        match read_checked_file::<u32>(&path)? {
+            Some(found) if found > FORMAT_VERSION => {
+                let path = directory.to_owned();
+                Err(StoreError::NewerFormat { path, found, supported: FORMAT_VERSION })
+            }
+            Some(..=2) => Ok(read_checked_file(&path)?.map(|fields| {
+                let (version, generation, checkpoint, max_written_index) = fields;
+                (version, Self { generation, checkpoint, max_written_index, ..Self::default() })
+            })),
+            _ => read_checked_file(&path),
         }
-        read_checked_file(&path)
+    }
+
+    /// Returns a sequence number of at least `min_sequence` for rows that were written after the
+    /// checkpoint. The offset never falls, so its statement stays true for earlier rows.
+    pub fn allocate_sequence(&mut self, min_sequence: u64) -> u64 {
+        let min_offset = min_sequence.saturating_sub(self.checkpoint.index);
+        let offset = self.sequence_offset.unwrap_or(min_sequence).max(min_offset);
+        self.sequence_offset = Some(offset);
+        offset + self.checkpoint.index
     }
 
     pub fn write_to(&self, directory: &Path) -> Result<(), StoreError> {

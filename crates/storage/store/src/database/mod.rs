@@ -52,6 +52,8 @@ pub struct Statistics {
     pub commit_count: u64,
     /// Total length of those commits.
     pub commit_bytes: u64,
+    /// The part of `commit_bytes` that no checkpoint contains yet.
+    pub unflushed_bytes: u64,
     /// Completed checkpoints.
     pub checkpoint_count: u64,
     /// Time for which commits waited because the write buffer was full.
@@ -139,6 +141,7 @@ impl Database {
         progress.applied = Position { index, metadata };
         progress.statistics.commit_count += u64::from(!payload.is_empty());
         progress.statistics.commit_bytes += payload.len() as u64;
+        progress.statistics.unflushed_bytes += payload.len() as u64;
         if !was_due && shared.is_checkpoint_due(&progress) {
             shared.progress_changed.notify_all();
         }

@@ -19,6 +19,7 @@ use crate::{Database, FORMAT_VERSION, Position, StoreConfig, StoreError};
 
 /// A chunk ends with the rows that reach this length.
 const CHUNK_BYTES: usize = 1 << 20;
+const MAX_SAMPLE_COUNT: usize = 1 << 16;
 const BACKUP_CONFIG: StoreConfig = StoreConfig { memory_mib: Some(128) };
 
 /// The rows of a checkpoint as write batches. Its table files stay on disk until it is dropped.
@@ -30,6 +31,8 @@ pub struct CheckpointBatches {
     /// The unfinished keyspaces, or the first error.
     scans: Result<VecDeque<RowScan>, StoreError>,
     remaining_bytes: u64,
+    /// The range ends with its first keyspace.
+    has_one_keyspace: bool,
 }
 
 impl CheckpointBatches {
@@ -41,6 +44,31 @@ impl CheckpointBatches {
     /// Ends the range with the row that brings the keys and values to `byte_count`.
     pub fn limit_bytes(&mut self, byte_count: u64) {
         self.remaining_bytes = byte_count;
+    }
+
+    /// Ends the range with its first keyspace, and omits rows that were last written after commit
+    /// `index`. It keeps those of which that is not known.
+    pub fn omit_rows_after(&mut self, index: u64) {
+        self.has_one_keyspace = true;
+        for scan in self.scans.iter_mut().flatten() {
+            scan.end_sequence =
+                self.manifest.sequence_offset.map_or(u64::MAX, |offset| offset + index);
+        }
+    }
+
+    /// Returns, for the first rows in the range's first keyspace, an index after which each was last
+    /// written, and its size.
+    pub fn sample_rows(self) -> Result<Vec<(u64, u64)>, StoreError> {
+        let (mut sample, mut remaining_bytes) = (Vec::new(), self.remaining_bytes);
+        let offset = self.manifest.sequence_offset.unwrap_or(u64::MAX);
+        let Some(mut scan) = self.scans?.pop_front() else { return Ok(sample) };
+        for row in scan.describe_rows().take(MAX_SAMPLE_COUNT) {
+            let (sequence, byte_count) = row?;
+            sample.push((sequence.saturating_sub(offset), byte_count));
+            let Some(remainder) = remaining_bytes.checked_sub(byte_count) else { break };
+            remaining_bytes = remainder;
+        }
+        Ok(sample)
     }
 
     /// Returns the full key at which the range ends, if it does. Call it after the last batch.
@@ -62,7 +90,7 @@ impl CheckpointBatches {
         {
             match scan.append_rows(&mut batch, &mut self.remaining_bytes)? {
                 true => {}
-                false if self.remaining_bytes == 0 => break,
+                false if self.remaining_bytes == 0 || self.has_one_keyspace => break,
                 false => drop(scans.pop_front()),
             }
         }
@@ -157,7 +185,7 @@ impl Database {
             .map(|keyspace| engine.get_tree(keyspace).scan_rows(std::mem::take(&mut start)));
         // After a failed checkpoint the engine's rows do not match `manifest`.
         let scans = self.shared.check_failure().map(|()| scans.collect());
-        CheckpointBatches { manifest, scans, remaining_bytes: u64::MAX }
+        CheckpointBatches { manifest, scans, remaining_bytes: u64::MAX, has_one_keyspace: false }
     }
 
     /// Atomically replaces the whole state with the `chunks` of a [`Snapshot`].
@@ -181,7 +209,7 @@ impl Database {
     ) -> Result<(), StoreError> {
         let checkpoint = Position { index, metadata: Bytes::new() };
         self.replace_state(
-            Manifest { generation: 0, checkpoint, max_written_index: index },
+            Manifest { checkpoint, max_written_index: index, ..Manifest::default() },
             batches,
         )
     }
@@ -196,7 +224,11 @@ impl Database {
         shared.check_failure()?;
         let previous_manifest = shared.progress.lock().manifest.clone();
         previous_manifest.remove_other_generations(&shared.directory)?;
-        let manifest = Manifest { generation: previous_manifest.generation + 1, ..manifest };
+        let manifest = Manifest {
+            generation: previous_manifest.generation + 1,
+            sequence_offset: None,
+            ..manifest
+        };
         let engine = self.build_engine(&manifest, batches).or_else(|error| {
             // The incomplete files may have filled the disk.
             previous_manifest.remove_other_generations(&shared.directory).and(Err(error))
@@ -208,6 +240,7 @@ impl Database {
         shared.layers.store(Layers::new(None, Arc::new(engine)));
         progress.applied = manifest.checkpoint.clone();
         progress.manifest = manifest.clone();
+        progress.statistics.unflushed_bytes = 0;
         (progress.active_bytes, progress.active_log_bytes) = (0, 0);
         shared.progress_changed.notify_all();
         drop(progress);

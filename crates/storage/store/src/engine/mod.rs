@@ -54,6 +54,11 @@ impl Engine {
         Keyspace::ALL.into_iter().try_for_each(verify_tree)
     }
 
+    /// Returns a number above the sequence number of every row.
+    pub fn get_next_sequence(&self) -> u64 {
+        self.trees.iter().map(Tree::get_next_sequence).max().unwrap_or(0)
+    }
+
     pub fn get_tree(&self, keyspace: Keyspace) -> &Tree {
         &self.trees[keyspace as usize]
     }

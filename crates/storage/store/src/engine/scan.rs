@@ -27,6 +27,8 @@ pub(crate) struct RowScan {
     entries: Peekable<Box<dyn Iterator<Item = EntryResult> + Send>>,
     view: View,
     window: Window,
+    /// Rows with this sequence number or a higher one are omitted.
+    pub end_sequence: u64,
     convert_error: Box<dyn Fn(lsm_tree::Error) -> StoreError + Send>,
 }
 
@@ -42,7 +44,14 @@ impl RowScan {
         let max_bytes = budget.write_buffer_bytes.min(MAX_WINDOW_BYTES) as usize;
         let window = Window { max_bytes, ..Window::default() };
         let convert_error = Box::new(convert_error);
-        Self { keyspace, entries: entries.peekable(), view, window, convert_error }
+        Self {
+            keyspace,
+            entries: entries.peekable(),
+            view,
+            window,
+            end_sequence: u64::MAX,
+            convert_error,
+        }
     }
 
     pub fn keyspace(&self) -> Keyspace {
@@ -65,6 +74,15 @@ impl RowScan {
         Ok(self.entries.peek().into_iter().flatten().next().map(|entry| &entry.key.user_key[..]))
     }
 
+    /// Returns the sequence number and the size of each row, without reading any body.
+    pub fn describe_rows(&mut self) -> impl Iterator<Item = Result<(u64, u64), StoreError>> {
+        let describe_entry = |entry: InternalValue| Ok((entry.key.seqno, get_row_bytes(&entry)?));
+        let convert_error = &self.convert_error;
+        self.entries
+            .by_ref()
+            .map(move |entry| entry.and_then(describe_entry).map_err(convert_error))
+    }
+
     fn advance_scan(
         &mut self,
         batch: &mut Vec<u8>,
@@ -76,9 +94,12 @@ impl RowScan {
             return self.window.read_extent(self.view.blobs(), append_row);
         }
         let entry = self.entries.next().expect("an entry was peeked")?;
-        *remaining_bytes = remaining_bytes.saturating_sub(get_row_bytes(&entry)?);
+        let is_omitted = entry.key.seqno >= self.end_sequence;
+        let divisor = if is_omitted { OMITTED_ROW_DIVISOR } else { 1 };
+        *remaining_bytes = remaining_bytes.saturating_sub(get_row_bytes(&entry)?.div_ceil(divisor));
         let key = &entry.key.user_key;
         match entry.key.value_type {
+            _ if is_omitted => {}
             ValueType::Value => append_put(batch, self.keyspace, key, &entry.value),
             ValueType::Indirection => self.window.add_body(key, BlobPointer::decode(&entry.value)?),
             ValueType::Tombstone | ValueType::WeakTombstone => {}
@@ -193,6 +214,8 @@ impl Body {
     }
 }
 
+/// An omitted row counts with this share of its size, which bounds the duration of a limited scan.
+const OMITTED_ROW_DIVISOR: u64 = 4;
 /// The memory of a window, which then spans about 600 MB of bodies.
 const MAX_WINDOW_BYTES: u64 = 32 * MIB;
 /// Reading this many bytes of deleted bodies costs less than a further request.

@@ -135,10 +135,14 @@ impl Tree {
         self.is_quarantined() || self.has_damaged_read.load(Ordering::Relaxed)
     }
 
-    /// Writes `changes`, which are sorted and end at commit `index`, atomically and durably.
+    pub(super) fn get_next_sequence(&self) -> u64 {
+        self.inner.get_highest_persisted_seqno().map_or(0, |sequence| sequence + 1)
+    }
+
+    /// Writes the sorted `changes` atomically and durably. `sequence` is above that of every row.
     pub fn write_changes(
         &self,
-        index: u64,
+        sequence: u64,
         changes: impl Iterator<Item = Change>,
     ) -> Result<(), StoreError> {
         let mut changes = changes.peekable();
@@ -146,8 +150,6 @@ impl Tree {
             return Ok(());
         }
         self.update_tables(|tree| {
-            // An interrupted checkpoint may have used a higher index.
-            let sequence = tree.get_highest_persisted_seqno().map_or(0, |n| n + 1).max(index);
             write_tables(tree, sequence, changes)?
                 .map_or(Ok(()), |tables| list_tables(tree, tables))
         })

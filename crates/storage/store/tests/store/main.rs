@@ -5,6 +5,7 @@ mod damage;
 mod golden;
 mod log;
 mod model;
+mod parts;
 mod record_sizes;
 mod recovery;
 mod snapshots;
