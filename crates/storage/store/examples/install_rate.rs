@@ -1,6 +1,7 @@
 //! Measures how fast a restore or a Raft snapshot is installed, and how fast it is read.
 //!
-//! Usage: `install_rate ROW_COUNT VALUE_BYTES`. The store is created in `TMPDIR`.
+//! Usage: `install_rate ROW_COUNT VALUE_BYTES [unsorted]`. The rows of a log are unsorted. The store
+//! is created in `TMPDIR`.
 
 use std::time::Instant;
 
@@ -15,12 +16,15 @@ fn main() -> anyhow::Result<()> {
     let parse_argument = |index| std::env::args().nth(index)?.parse::<usize>().ok();
     let (row_count, value_bytes) =
         parse_argument(1).zip(parse_argument(2)).context("expected ROW_COUNT VALUE_BYTES")?;
+    let is_unsorted = std::env::args().nth(3).is_some_and(|order| order == "unsorted");
     let keyspace = if value_bytes < 200 { Keyspace::MessageKeys } else { Keyspace::Timelines };
     let (value, mut rows, mut stream_bytes) = (vec![7; value_bytes], 0..row_count as u64, 0);
     let batches = std::iter::from_fn(|| {
         let mut batch = Vec::with_capacity(1 << 20);
         for row in rows.by_ref().take(1 + (1 << 20) / (value_bytes + 32)) {
-            let key = [row / 1000, row * 999, row.wrapping_mul(u64::MAX / 7)].map(u64::to_be_bytes);
+            let account =
+                if is_unsorted { row.wrapping_mul(0x9e37_79b9) % 100_003 } else { row / 1000 };
+            let key = [account, row * 999, row.wrapping_mul(u64::MAX / 7)].map(u64::to_be_bytes);
             append_put(&mut batch, keyspace, key.as_flattened(), &value);
         }
         stream_bytes += batch.len();

@@ -241,6 +241,7 @@ impl Database {
         progress.applied = manifest.checkpoint.clone();
         progress.manifest = manifest.clone();
         progress.statistics.unflushed_bytes = 0;
+        progress.statistics.checkpoint_count += 1;
         (progress.active_bytes, progress.active_log_bytes) = (0, 0);
         shared.progress_changed.notify_all();
         drop(progress);

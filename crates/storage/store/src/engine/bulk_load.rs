@@ -1,21 +1,23 @@
 //! Fills an empty engine from a stream of write batches.
 //!
 //! Consecutive batches form a run. Threads sort the runs and write their tables, and the caller
-//! lists those in the order of the stream.
+//! lists those in the order of the stream. A further thread compacts each keyspace.
 
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, ScopedJoinHandle};
 
 use bytes::Bytes;
 use itertools::Itertools;
 use vireo_state::Keyspace;
 
-use super::Engine;
 use super::tree::UnlistedTables;
+use super::{Engine, compute_descriptor_cache_capacity};
 use crate::StoreError;
 use crate::batch::{Operation, OperationKind, append_expanded, take_operation};
 use crate::config::{MIB, MemoryBudget};
+use crate::rows::get_key_prefix;
 
 type RunResult = Result<Vec<(Keyspace, UnlistedTables)>, StoreError>;
 
@@ -30,17 +32,47 @@ impl Engine {
         let mut batches = batches.fuse();
         let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let run_bytes = budget.write_buffer_bytes.min(MAX_RUN_BYTES) as usize;
+        // Nothing reads yet, so only the open files of a merge limit the runs of level 0.
+        let run_count = (compute_descriptor_cache_capacity() / 4).clamp(4, MAX_MERGED_RUN_COUNT);
         thread::scope(|scope| {
-            let mut writers = VecDeque::new();
-            for sequence in index.. {
-                let Some(run) = collect_run(&mut batches, run_bytes)? else { break };
-                let is_busy = writers.len() >= core_count.min(MAX_THREAD_COUNT);
-                let oldest = writers.pop_front_if(|_| is_busy).map(join_writer).transpose()?;
-                writers.push_back(scope.spawn(move || self.write_run(sequence, &run)));
-                self.list_run(oldest.unwrap_or_default())?;
-            }
-            writers.into_iter().try_for_each(|writer| self.list_run(join_writer(writer)?))
+            let (notifiers, compactors): (Vec<_>, Vec<_>) = (Keyspace::ALL.into_iter())
+                .map(|keyspace| {
+                    let (notifier, new_runs) = sync_channel(run_count);
+                    (
+                        notifier,
+                        scope.spawn(move || self.compact_runs(keyspace, run_count, new_runs)),
+                    )
+                })
+                .unzip();
+            let write_runs = move || {
+                let mut writers = VecDeque::new();
+                for sequence in index.. {
+                    let Some(run) = collect_run(&mut batches, run_bytes)? else { break };
+                    let is_busy = writers.len() >= core_count.min(MAX_THREAD_COUNT);
+                    let oldest = writers.pop_front_if(|_| is_busy).map(join_thread).transpose()?;
+                    writers.push_back(scope.spawn(move || self.write_run(sequence, &run)));
+                    self.list_run(oldest.unwrap_or_default(), &notifiers)?;
+                }
+                writers
+                    .into_iter()
+                    .try_for_each(move |writer| self.list_run(join_thread(writer)?, &notifiers))
+            };
+            let result = write_runs();
+            // A failed compaction also ends the writes.
+            compactors.into_iter().try_for_each(join_thread).and(result)
         })
+    }
+
+    fn compact_runs(
+        &self,
+        keyspace: Keyspace,
+        run_count: usize,
+        new_runs: Receiver<()>,
+    ) -> Result<(), StoreError> {
+        for () in new_runs {
+            while self.get_tree(keyspace).compact_next_level(run_count)? {}
+        }
+        Ok(())
     }
 
     fn write_run(&self, sequence: u64, run: &[u8]) -> RunResult {
@@ -49,9 +81,10 @@ impl Engine {
         while !remainder.is_empty() {
             let offset = (run.len() - remainder.len()) as u32;
             let operation = take_operation(&mut remainder).expect("the run has been expanded");
-            offsets[operation.keyspace as usize].push(offset);
+            offsets[operation.keyspace as usize]
+                .push((get_key_prefix(operation.key).to_be_bytes(), offset));
         }
-        // An offset takes a tenth of the memory of a decoded operation.
+        // A key prefix and an offset take half of the memory of a decoded operation.
         let decode_at = |offset: u32| {
             take_operation(&mut &run[offset as usize..]).expect("the operation was decoded above")
         };
@@ -59,8 +92,11 @@ impl Engine {
         for (keyspace, mut offsets) in Keyspace::ALL.into_iter().zip(offsets) {
             // The sort is stable, so the last write of a key stays first. Sorted rows take one pass.
             offsets.reverse();
-            offsets.sort_by_key(|&offset| decode_at(offset).key);
-            let operations = offsets.into_iter().map(decode_at);
+            offsets.sort_by(|left, right| {
+                let order = u128::from_be_bytes(left.0).cmp(&u128::from_be_bytes(right.0));
+                order.then_with(|| decode_at(left.1).key.cmp(decode_at(right.1).key))
+            });
+            let operations = offsets.into_iter().map(|(_, offset)| decode_at(offset));
             let changes = operations.dedup_by(|first, second| first.key == second.key).map(
                 |Operation { kind, key, value, .. }| {
                     (key, (kind != OperationKind::Delete).then_some(value))
@@ -72,10 +108,14 @@ impl Engine {
         Ok(tables)
     }
 
-    fn list_run(&self, run: Vec<(Keyspace, UnlistedTables)>) -> Result<(), StoreError> {
+    fn list_run(
+        &self,
+        run: Vec<(Keyspace, UnlistedTables)>,
+        notifiers: &[SyncSender<()>],
+    ) -> Result<(), StoreError> {
         for (keyspace, tables) in run {
             self.get_tree(keyspace).list_tables(tables)?;
-            while self.get_tree(keyspace).compact_tables()? {}
+            notifiers[keyspace as usize].send(()).map_err(|_| create_thread_error())?;
         }
         Ok(())
     }
@@ -96,10 +136,16 @@ fn collect_run(
     Ok((!run.is_empty()).then_some(run))
 }
 
-fn join_writer(writer: ScopedJoinHandle<RunResult>) -> RunResult {
-    writer.join().unwrap_or_else(|_| Err(StoreError::Panicked("bulk-load".to_owned())))
+fn join_thread<T>(thread: ScopedJoinHandle<Result<T, StoreError>>) -> Result<T, StoreError> {
+    thread.join().unwrap_or_else(|_| Err(create_thread_error()))
+}
+
+fn create_thread_error() -> StoreError {
+    StoreError::Panicked("bulk-load".to_owned())
 }
 
 /// Memory holds one run for each thread, and one more.
 const MAX_RUN_BYTES: u64 = 16 * MIB;
 const MAX_THREAD_COUNT: usize = 3;
+/// As many further runs may be listed while these are merged.
+const MAX_MERGED_RUN_COUNT: usize = 32;
