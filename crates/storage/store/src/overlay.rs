@@ -3,9 +3,11 @@
 //! Writes go to the newer of two generations. The older one is cleared once the database has
 //! applied all of it, so a write allocates nothing and no row is removed individually.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use bytes::Bytes;
+use hashbrown::{DefaultHashBuilder, HashTable};
 use vireo_state::Keyspace;
 use vireo_state::key_layout::is_flow_key;
 
@@ -21,6 +23,7 @@ const MAX_RETAINED_ROWS: usize = 1024;
 pub(crate) struct Overlay {
     newer: Generation,
     older: Generation,
+    hasher: DefaultHashBuilder,
     /// The length of `newer.encoded` at the last commit.
     committed_length: usize,
     /// The length of `newer.writes` at the last commit.
@@ -34,14 +37,25 @@ pub(crate) struct Overlay {
 struct Generation {
     encoded: Vec<u8>,
     writes: Vec<Write>,
-    /// For each keyspace, the index in `writes` of the last write of each key, in key order.
-    sorted_writes: [Vec<u32>; Keyspace::ALL.len()],
+    /// The hash of each key, and the index in `writes` of its first write.
+    first_writes: HashTable<(u32, u32)>,
+    /// The same indexes, for each keyspace.
+    key_lists: [KeyList; Keyspace::ALL.len()],
     last_commit_number: u64,
+}
+
+/// Most keys are never scanned, so they are sorted on demand.
+#[derive(Default)]
+struct KeyList {
+    write_indexes: Vec<u32>,
+    /// This many leading ones are in key order.
+    sorted_count: usize,
 }
 
 /// The ranges refer to `Generation::encoded`, where `value` ends the operation.
 struct Write {
     key_prefix: u128,
+    key_hash: u32,
     key: Range<usize>,
     value: Range<usize>,
     keyspace: Keyspace,
@@ -52,34 +66,41 @@ struct Write {
     is_replaced: bool,
     /// The index of the generation's previous write of this key.
     replaced_index: Option<u32>,
+    /// In the first write of a key, the index of the last.
+    last_index: u32,
 }
 
 impl Overlay {
     pub fn add_write(&mut self, operation: &Operation<'_>) {
         let starts_input = self.newer.writes.len() == self.savepoint_write_count;
-        self.newer.push_write(operation, starts_input);
+        self.newer.push_write(operation, self.hasher.hash_one(operation.key) as u32, starts_input);
     }
 
     /// Returns `None` if `key` has no recent write, and `Some(None)` if it is deleted.
     pub fn get_change(&self, keyspace: Keyspace, key: &[u8]) -> Option<Option<Bytes>> {
+        let key_hash = self.hasher.hash_one(key) as u32;
         [&self.newer, &self.older].into_iter().find_map(|generation| {
-            let position = generation.search_key(keyspace, key).ok()?;
             let (_, value) =
-                generation.get_row(generation.sorted_writes[keyspace as usize][position]);
+                generation.get_row(generation.find_first_write(keyspace, key, key_hash)?);
             Some(value.map(Bytes::copy_from_slice))
         })
     }
 
     /// Iterates over the changes with `start <= key < end`.
     pub fn iterate_range(
-        &self,
+        &mut self,
         keyspace: Keyspace,
         start: &[u8],
         end: &[u8],
     ) -> impl Iterator<Item = Change> {
-        let [newer_rows, older_rows] = [&self.newer, &self.older].map(|generation| {
-            let (Ok(position) | Err(position)) = generation.search_key(keyspace, start);
-            let indexes = generation.sorted_writes[keyspace as usize][position..].iter();
+        let [newer_rows, older_rows] = [&mut self.newer, &mut self.older].map(|generation| {
+            generation.sort_keys(keyspace);
+            let (generation, start) = (&*generation, (get_key_prefix(start), start));
+            let indexes = &generation.key_lists[keyspace as usize].write_indexes;
+            let position = indexes.partition_point(|&index| {
+                generation.writes[index as usize].get_sort_key(&generation.encoded) < start
+            });
+            let indexes = indexes[position..].iter();
             indexes.map(|&index| generation.get_row(index)).take_while(move |(key, _)| *key < end)
         });
         merge_changes(newer_rows, older_rows)
@@ -137,60 +158,87 @@ impl Overlay {
 }
 
 impl Generation {
-    fn push_write(&mut self, operation: &Operation<'_>, starts_input: bool) {
+    fn push_write(&mut self, operation: &Operation<'_>, key_hash: u32, starts_input: bool) {
+        let &Operation { kind, keyspace, key, value } = operation;
         let index = u32::try_from(self.writes.len()).expect("pending commits are bounded");
-        let position = self.search_key(operation.keyspace, operation.key);
-        let key_offset = operation.append_to(&mut self.encoded);
-        let sorted_writes = &mut self.sorted_writes[operation.keyspace as usize];
-        let replaced_index = match position {
-            Ok(position) => Some(std::mem::replace(&mut sorted_writes[position], index)),
-            Err(position) => {
-                sorted_writes.insert(position, index);
-                None
-            }
-        };
+        let replaced_index = self.find_first_write(keyspace, key, key_hash).map(|first_index| {
+            std::mem::replace(&mut self.writes[first_index as usize].last_index, index)
+        });
         if let Some(index) = replaced_index {
             self.writes[index as usize].is_replaced = true;
+        } else {
+            self.first_writes.insert_unique(widen_hash(key_hash), (key_hash, index), |entry| {
+                widen_hash(entry.0)
+            });
+            self.key_lists[keyspace as usize].write_indexes.push(index);
         }
+        let key_offset = operation.append_to(&mut self.encoded);
         self.writes.push(Write {
-            key_prefix: get_key_prefix(operation.key),
-            key: key_offset..key_offset + operation.key.len(),
-            value: self.encoded.len() - operation.value.len()..self.encoded.len(),
-            keyspace: operation.keyspace,
-            kind: operation.kind,
+            key_prefix: get_key_prefix(key),
+            key_hash,
+            key: key_offset..key_offset + key.len(),
+            value: self.encoded.len() - value.len()..self.encoded.len(),
+            keyspace,
+            kind,
             starts_input,
             is_replaced: false,
             replaced_index,
+            last_index: index,
         });
     }
 
     fn pop_write(&mut self) {
         let Some(write) = self.writes.last() else { return };
-        let position = self.search_key(write.keyspace, &self.encoded[write.key.clone()]);
-        let position = position.expect("every written key is indexed");
-        let sorted_writes = &mut self.sorted_writes[write.keyspace as usize];
-        match write.replaced_index {
-            Some(index) => {
-                sorted_writes[position] = index;
-                self.writes[index as usize].is_replaced = false;
-            }
-            None => _ = sorted_writes.remove(position),
+        let &Write { keyspace, key_hash, replaced_index, .. } = write;
+        let first_index =
+            self.find_first_write(keyspace, &self.encoded[write.key.clone()], key_hash);
+        let first_index = first_index.expect("every written key is indexed");
+        if let Some(index) = replaced_index {
+            self.writes[first_index as usize].last_index = index;
+            self.writes[index as usize].is_replaced = false;
+        } else {
+            let entry =
+                self.first_writes.find_entry(widen_hash(key_hash), |entry| entry.1 == first_index);
+            entry.expect("the entry was just found").remove();
+            let list = &mut self.key_lists[keyspace as usize];
+            let position = list.write_indexes.iter().rposition(|&index| index == first_index);
+            let position = position.expect("every written key is listed");
+            list.write_indexes.remove(position);
+            list.sorted_count -= usize::from(position < list.sorted_count);
         }
         self.writes.pop();
         self.encoded.truncate(self.writes.last().map_or(0, |write| write.value.end));
     }
 
-    /// Returns the position of `key` in `sorted_writes`, as `slice::binary_search` does.
-    fn search_key(&self, keyspace: Keyspace, key: &[u8]) -> Result<usize, usize> {
-        let key_prefix = get_key_prefix(key);
-        self.sorted_writes[keyspace as usize].binary_search_by(|&index| {
-            let write = &self.writes[index as usize];
-            write.key_prefix.cmp(&key_prefix).then_with(|| self.encoded[write.key.clone()].cmp(key))
-        })
+    fn find_first_write(&self, keyspace: Keyspace, key: &[u8], key_hash: u32) -> Option<u32> {
+        let has_key =
+            |write: &Write| write.keyspace == keyspace && self.encoded[write.key.clone()] == *key;
+        let is_match =
+            |&(hash, index): &(u32, u32)| hash == key_hash && has_key(&self.writes[index as usize]);
+        self.first_writes.find(widen_hash(key_hash), is_match).map(|&(_, index)| index)
     }
 
-    fn get_row(&self, index: u32) -> (&[u8], Option<&[u8]>) {
-        let Operation { kind, key, value, .. } = self.get_operation(&self.writes[index as usize]);
+    fn sort_keys(&mut self, keyspace: Keyspace) {
+        let KeyList { write_indexes, sorted_count } = &mut self.key_lists[keyspace as usize];
+        let get_key = |&index: &u32| self.writes[index as usize].get_sort_key(&self.encoded);
+        if write_indexes.len() - *sorted_count > *sorted_count / 8 {
+            // The stable sort merges the part that is already sorted.
+            write_indexes.sort_by_key(get_key);
+        } else {
+            for count in *sorted_count..write_indexes.len() {
+                let key = get_key(&write_indexes[count]);
+                let position = write_indexes[..count].partition_point(|index| get_key(index) < key);
+                write_indexes[position..=count].rotate_right(1);
+            }
+        }
+        *sorted_count = write_indexes.len();
+    }
+
+    /// Returns the key of write `first_index`, and its last value.
+    fn get_row(&self, first_index: u32) -> (&[u8], Option<&[u8]>) {
+        let last_index = self.writes[first_index as usize].last_index;
+        let Operation { kind, key, value, .. } =
+            self.get_operation(&self.writes[last_index as usize]);
         (key, (kind != OperationKind::Delete).then_some(value))
     }
 
@@ -202,10 +250,24 @@ impl Generation {
     fn clear(&mut self) {
         clear_and_shrink(&mut self.encoded, MAX_RETAINED_BYTES);
         clear_and_shrink(&mut self.writes, MAX_RETAINED_ROWS);
-        for indexes in &mut self.sorted_writes {
-            clear_and_shrink(indexes, MAX_RETAINED_ROWS);
+        self.first_writes.clear();
+        self.first_writes.shrink_to(MAX_RETAINED_ROWS, |entry| widen_hash(entry.0));
+        for list in &mut self.key_lists {
+            clear_and_shrink(&mut list.write_indexes, MAX_RETAINED_ROWS);
+            list.sorted_count = 0;
         }
     }
+}
+
+impl Write {
+    fn get_sort_key<'a>(&self, encoded: &'a [u8]) -> (u128, &'a [u8]) {
+        (self.key_prefix, &encoded[self.key.clone()])
+    }
+}
+
+/// The table uses both the highest and the lowest bits of a hash.
+fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
 
 fn clear_and_shrink<T>(vector: &mut Vec<T>, max_capacity: usize) {
