@@ -149,7 +149,7 @@ impl Backfill<'_> {
         let store_bytes = statistics.disk_bytes + statistics.unflushed_bytes / 2;
         let min_log_index = match register.segments.len() > MAX_IDLE_SEGMENT_COUNT {
             true => checkpoint_index,
-            false => target_index.unwrap_or(0),
+            false => target_index.unwrap_or(0).max(database.get_expired_index()),
         };
         let refresh = Refresh::plan(&coverage, &copies, store_bytes, min_log_index)
             .filter(|_| checkpoint_index > coverage.checkpoint_index);

@@ -4,11 +4,12 @@ use vireo_state::Keyspace;
 
 use super::Shared;
 use crate::StoreError;
+use crate::engine::Tree;
 
 pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(), StoreError> {
     loop {
         let checkpoint_count = shared.progress.lock().statistics.checkpoint_count;
-        let has_compacted = compact_once(shared, keyspace)?;
+        let has_compacted = run_compaction(shared, keyspace, Tree::compact_tables)?;
         let mut progress = shared.progress.lock();
         shared.progress_changed.wait_while(&mut progress, |progress| {
             let has_new_tables = progress.statistics.checkpoint_count > checkpoint_count;
@@ -21,11 +22,16 @@ pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(),
 }
 
 /// Damage does not stop the node, so that it keeps serving its intact accounts.
-fn compact_once(shared: &Shared, keyspace: Keyspace) -> Result<bool, StoreError> {
+pub(super) fn run_compaction(
+    shared: &Shared,
+    keyspace: Keyspace,
+    compact: impl Fn(&Tree) -> Result<bool, StoreError>,
+) -> Result<bool, StoreError> {
+    let _compaction_guard = shared.compaction_locks[keyspace as usize].lock();
     let _engine_guard = shared.engine_lock.read();
     let engine = shared.get_engine();
     let tree = engine.get_tree(keyspace);
-    match shared.retry_while_disk_full(|| tree.compact_tables()) {
+    match shared.retry_while_disk_full(|| compact(tree)) {
         Err(StoreError::Damaged { path, detail }) => {
             if !shared.retry_while_disk_full(|| tree.quarantine_tables())? {
                 let detail = format!(

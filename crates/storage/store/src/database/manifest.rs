@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::purge::Purge;
 use crate::files::list_numbered_entries;
 use crate::{StoreError, read_checked_file, remove_tree, write_checked_file};
 
@@ -34,6 +35,7 @@ pub(super) struct Manifest {
     /// A row with the engine's sequence number `sequence_offset + n` was written after commit `n`.
     /// `None` until the first checkpoint, because older rows have other numbers.
     pub sequence_offset: Option<u64>,
+    pub purge: Option<Purge>,
 }
 
 impl Manifest {

@@ -4,6 +4,7 @@ mod checkpoint;
 mod compaction;
 mod damage;
 mod manifest;
+mod purge;
 mod reader;
 mod shared;
 mod snapshot;
@@ -102,6 +103,7 @@ impl Database {
             _directory_lock: directory_lock,
         };
         workers.threads.push(shared.spawn_thread("checkpoint", checkpoint::run_checkpoints)?);
+        workers.threads.push(shared.spawn_thread("purge", purge::run_purges)?);
         for keyspace in Keyspace::ALL {
             let run = move |shared: &Shared| compaction::run_compactions(shared, keyspace);
             workers.threads.push(shared.spawn_thread(&format!("compact-{keyspace:?}"), run)?);
@@ -214,6 +216,7 @@ impl Database {
 impl Drop for Workers {
     fn drop(&mut self) {
         self.shared.request_stop();
+        self.shared.get_engine().cancel_compactions();
         for thread in self.threads.drain(..) {
             thread.join().expect("spawn_thread catches panics");
         }

@@ -7,8 +7,9 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
-use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
+use parking_lot::{Condvar, FairMutex, Mutex, MutexGuard, RwLock};
 use tokio::sync::SetOnce;
+use vireo_state::Keyspace;
 
 use super::manifest::Manifest;
 use super::reader::Layers;
@@ -25,6 +26,8 @@ pub(crate) struct Shared {
     pub(crate) budget: MemoryBudget,
     /// Held while the engine's rows or the manifest change.
     pub(super) checkpoint_lock: Mutex<()>,
+    /// For each keyspace. Fair, so that continuous compaction does not keep a purge waiting.
+    pub(super) compaction_locks: [FairMutex<()>; Keyspace::ALL.len()],
     /// Shared by compactions; exclusive while a snapshot replaces the engine.
     pub(super) engine_lock: RwLock<()>,
     pub(super) progress: Mutex<Progress>,
@@ -69,6 +72,7 @@ impl Shared {
             directory: directory.to_owned(),
             budget,
             checkpoint_lock: Mutex::default(),
+            compaction_locks: Default::default(),
             engine_lock: RwLock::default(),
             progress: Mutex::new(Progress { manifest, applied, ..Progress::default() }),
             progress_changed: Condvar::new(),

@@ -234,6 +234,7 @@ impl Database {
             previous_manifest.remove_other_generations(&shared.directory).and(Err(error))
         })?;
 
+        shared.get_engine().cancel_compactions();
         let _engine_guard = shared.engine_lock.write();
         manifest.write_to(&shared.directory).map_err(|error| shared.fail(error))?;
         let mut progress = shared.progress.lock();

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use vireo_state::Keyspace;
 
+use super::levels::LAST_LEVEL;
 use super::tree::UnlistedTables;
 use super::{Engine, compute_descriptor_cache_capacity};
 use crate::StoreError;
@@ -70,7 +71,7 @@ impl Engine {
         new_runs: Receiver<()>,
     ) -> Result<(), StoreError> {
         for () in new_runs {
-            while self.get_tree(keyspace).compact_next_level(run_count)? {}
+            while self.get_tree(keyspace).compact_next_level(run_count, LAST_LEVEL)? {}
         }
         Ok(())
     }

@@ -8,25 +8,11 @@
 use std::sync::Arc;
 
 use lsm_tree::compaction::{CompactionStrategy, Leveled, MoveDown, PullDown};
-use lsm_tree::{AbstractTree, AnyTree, SeqNo};
-
-/// Runs the most urgent compaction, and returns false if none is due. Level 0 is due once it has
-/// `max_run_count` runs.
-pub(super) fn compact_next_level(tree: &AnyTree, max_run_count: usize) -> lsm_tree::Result<bool> {
-    let levels = Levels::from_tree(tree);
-    for strategy in levels.list_strategies(max_run_count) {
-        let version = tree.current_version().id();
-        tree.compact(strategy, SeqNo::MAX)?;
-        if tree.current_version().id() != version {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
+use lsm_tree::{AbstractTree, AnyTree};
 
 type Strategy = Arc<dyn CompactionStrategy>;
 
-struct Levels {
+pub(super) struct Levels {
     sizes: [u64; LAST_LEVEL + 1],
     /// Of level 0.
     run_count: usize,
@@ -35,34 +21,42 @@ struct Levels {
 }
 
 impl Levels {
-    fn from_tree(tree: &AnyTree) -> Self {
+    pub fn from_tree(tree: &AnyTree) -> Self {
         let version = tree.current_version();
         let sizes =
             std::array::from_fn(|index| version.level(index).map_or(0, |level| level.size()));
         Self { sizes, run_count: version.l0().run_count(), table_count: version.l0().table_count() }
     }
 
-    /// Returns a strategy for each level that is due, most urgent first.
-    fn list_strategies(&self, max_run_count: usize) -> Vec<Strategy> {
-        if self.run_count == 1 && self.find_first_level() == LAST_LEVEL {
+    /// Returns a strategy for each level that is due, most urgent first. None changes a level after
+    /// `last_level`.
+    pub fn list_strategies(&self, max_run_count: usize, last_level: usize) -> Vec<Strategy> {
+        if self.run_count == 1 && last_level == LAST_LEVEL && self.find_first_level() == LAST_LEVEL
+        {
             // Moves rows that were written in key order, without rewriting them.
             return vec![Arc::new(Leveled::default().with_l0_threshold(u8::MAX))];
         }
         let mut scores = vec![(self.run_count as f64 / max_run_count as f64, 0)];
         let compute_score = |level| self.sizes[level] as f64 / self.get_target(level).max(1) as f64;
-        scores.extend((1..LAST_LEVEL).map(|level| (compute_score(level), level)));
+        scores.extend((1..last_level).map(|level| (compute_score(level), level)));
         scores.retain(|&(score, _)| score >= 1.0);
         scores.sort_by(|left, right| right.0.total_cmp(&left.0));
-        scores.into_iter().filter_map(|(_, level)| self.create_strategy(level)).collect()
+        scores
+            .into_iter()
+            .filter_map(|(_, level)| self.create_strategy(level, last_level))
+            .collect()
     }
 
-    fn create_strategy(&self, level: usize) -> Option<Strategy> {
+    fn create_strategy(&self, level: usize, last_level: usize) -> Option<Strategy> {
         let (size, next_size) = (self.sizes[level], self.sizes[level + 1]);
         let first_level = self.find_first_level();
         Some(if level == 0 {
             let max_target = (size * MAX_FIRST_RATIO).max(MIN_FIRST_LEVEL_BYTES);
             let is_small = |&level: &usize| self.get_target(level) <= max_target;
-            Arc::new(PullDown(0, (1..=first_level).rfind(is_small).unwrap_or(1) as u8))
+            Arc::new(PullDown(
+                0,
+                (1..=first_level.min(last_level)).rfind(is_small).unwrap_or(1) as u8,
+            ))
         } else if next_size == 0 {
             Arc::new(MoveDown(level as u8, level as u8 + 1))
         } else if size + next_size <= MAX_WHOLE_MERGE_BYTES {
@@ -123,3 +117,35 @@ const MIN_FIRST_LEVEL_BYTES: u64 = 256 << 10;
 const LEVEL_RATIO: u64 = 5;
 /// Lower, because the last level is always full, and the others are half full on average.
 const LAST_RATIO: u64 = 3;
+
+#[cfg(test)]
+mod tests {
+    use lsm_tree::{Config, SeqNo};
+
+    use super::*;
+
+    /// This depends on how `Leveled` chooses, which a new version of `lsm-tree` may change.
+    #[test]
+    fn partial_merge_changes_only_its_two_levels() {
+        for merged_level in 3..LAST_LEVEL {
+            let directory = tempfile::tempdir().unwrap();
+            let tree =
+                Config::new(&directory, Default::default(), Default::default()).open().unwrap();
+            for (sequence, level) in (1..).zip([6, 5, 4, 3, 2, 0, 0]) {
+                tree.insert("key", [0; 2000], sequence);
+                tree.flush_active_memtable(0).unwrap();
+                if level > 0 {
+                    tree.compact(Arc::new(MoveDown(0, level)), SeqNo::MAX).unwrap();
+                }
+            }
+            let strategy = Levels::from_tree(&tree).create_partial_merge(merged_level, 2).unwrap();
+            tree.compact(Arc::new(strategy), SeqNo::MAX).unwrap();
+            let mut expected_counts = [2, 0, 1, 1, 1, 1, 1];
+            expected_counts[merged_level] = 0;
+            assert_eq!(
+                std::array::from_fn(|level| tree.level_table_count(level).unwrap()),
+                expected_counts
+            );
+        }
+    }
+}

@@ -8,6 +8,7 @@ mod levels;
 mod quarantine;
 mod relocation;
 mod scan;
+mod sweep;
 mod tree;
 mod tuning;
 mod view;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use lsm_tree::{Cache, Config, DescriptorTable};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use scan::RowScan;
-use tree::Tree;
+pub(crate) use tree::Tree;
 use vireo_state::Keyspace;
 
 use crate::StoreError;
@@ -57,6 +58,11 @@ impl Engine {
     /// Returns a number above the sequence number of every row.
     pub fn get_next_sequence(&self) -> u64 {
         self.trees.iter().map(Tree::get_next_sequence).max().unwrap_or(0)
+    }
+
+    /// Interrupts the running compactions and every later one.
+    pub fn cancel_compactions(&self) {
+        self.trees.iter().for_each(Tree::cancel_compactions);
     }
 
     pub fn get_tree(&self, keyspace: Keyspace) -> &Tree {

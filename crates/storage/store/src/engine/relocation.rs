@@ -5,44 +5,68 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::ErrorKind;
+use std::iter::Peekable;
 use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
 
 use lsm_tree::compaction::filter::Context;
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Verdict};
-use lsm_tree::{AbstractTree, AnyTree, SeqNo};
+use lsm_tree::{AbstractTree, AnyTree, ValueType};
 use parking_lot::Mutex;
 
+use super::blobs::BlobPointer;
 use super::tree::classify_read_error;
-use super::view::View;
+use super::view::{EntryResult, View};
 
 /// The compaction filter factory of one tree.
 #[derive(Default)]
 pub(super) struct BlobRelocator {
-    /// Taken by the next compaction.
+    /// Taken by the next merge into the last level.
     plan: AssertUnwindSafe<Mutex<Option<Plan>>>,
+    /// Makes every merge fail. A filter is the engine's only way to interrupt one.
+    pub is_cancelled: Arc<AtomicBool>,
 }
+
+/// Withdraws a plan that no merge has taken.
+pub(super) struct PlanGuard<'a>(&'a BlobRelocator);
 
 struct Plan {
     file_ids: BTreeSet<u64>,
-    view: View,
+    /// Advances with the merge, which does not tell its filter the file of a value.
+    entries: Peekable<Box<dyn Iterator<Item = EntryResult> + Send>>,
+    _view: View,
+}
+
+/// A blob file with both live and deleted values.
+pub(super) struct Candidate {
+    id: u64,
+    pub live_bytes: u64,
+    pub live_percent: u64,
+    pub written_at: SystemTime,
 }
 
 impl BlobRelocator {
-    /// Moves the live values out of the emptiest blob files, which the next compaction then deletes.
-    pub fn relocate_values(&self, tree: &AnyTree, table_bytes: u64) -> lsm_tree::Result<()> {
-        let file_ids = select_files(tree)?;
-        if file_ids.is_empty() {
-            return Ok(());
-        }
-        *self.plan.lock() = Some(Plan { file_ids, view: View::from_tree(tree) });
-        let result = tree.major_compact(table_bytes, SeqNo::MAX);
-        *self.plan.lock() = None;
-        result
+    /// Makes the merge of the tables in `view` move the live values out of `files`.
+    pub fn plan_relocation(&self, files: &[Candidate], view: View) -> PlanGuard<'_> {
+        let entries: Box<dyn Iterator<Item = _> + Send> = Box::new(view.iterate_entries(&[]));
+        let file_ids = files.iter().map(|file| file.id).collect();
+        let plan = Plan { file_ids, entries: entries.peekable(), _view: view };
+        *self.plan.lock() = (!files.is_empty()).then_some(plan);
+        PlanGuard(self)
     }
 }
 
-/// Returns the emptier half of the partly deleted files, which halves the free space needed.
-fn select_files(tree: &AnyTree) -> lsm_tree::Result<BTreeSet<u64>> {
+impl Drop for PlanGuard<'_> {
+    fn drop(&mut self) {
+        *self.0.plan.lock() = None;
+    }
+}
+
+/// Returns the partly deleted files, emptiest first.
+pub(super) fn list_candidates(tree: &AnyTree) -> lsm_tree::Result<Vec<Candidate>> {
     let version = tree.current_version();
     let mut live_bytes = BTreeMap::<u64, u64>::new();
     for table in version.iter_tables() {
@@ -53,15 +77,14 @@ fn select_files(tree: &AnyTree) -> lsm_tree::Result<BTreeSet<u64>> {
     let mut candidates = Vec::new();
     for file in version.blob_files.iter().filter(|file| version.gc_stats().contains_key(&file.id()))
     {
-        let Some(live_bytes) = live_bytes.get(&file.id()) else { continue };
-        let live_percent = live_bytes * 100 / fs::metadata(file.path())?.len().max(1);
-        if live_percent <= MAX_LIVE_PERCENT {
-            candidates.push((live_percent, file.id()));
-        }
+        let Some(&live_bytes) = live_bytes.get(&file.id()) else { continue };
+        let metadata = fs::metadata(file.path())?;
+        let (live_percent, written_at) =
+            (live_bytes * 100 / metadata.len().max(1), metadata.modified()?);
+        candidates.push(Candidate { id: file.id(), live_bytes, live_percent, written_at });
     }
-    candidates.sort_unstable();
-    candidates.truncate(candidates.len().div_ceil(2));
-    Ok(candidates.into_iter().map(|(_, file_id)| file_id).collect())
+    candidates.sort_unstable_by_key(|file| (file.live_percent, file.id));
+    Ok(candidates)
 }
 
 impl Factory for BlobRelocator {
@@ -69,21 +92,25 @@ impl Factory for BlobRelocator {
         "blob-relocation"
     }
 
-    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(Filter(self.plan.lock().take()))
+    fn make_filter(&self, context: &Context) -> Box<dyn CompactionFilter> {
+        let plan = self.plan.lock().take_if(|_| context.is_last_level);
+        Box::new(Filter { plan, is_cancelled: self.is_cancelled.clone() })
     }
 }
 
-struct Filter(Option<Plan>);
+struct Filter {
+    plan: Option<Plan>,
+    is_cancelled: Arc<AtomicBool>,
+}
 
 impl CompactionFilter for Filter {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        if let Some(Plan { file_ids, view }) = &self.0
+        if self.is_cancelled.load(Ordering::Relaxed) {
+            return Err(lsm_tree::Error::Io(ErrorKind::Interrupted.into()));
+        }
+        if let Some(plan) = &mut self.plan
             && item.is_indirection()
-            && view
-                .find_blob_file_id(item.key())
-                .map_err(classify_read_error)?
-                .is_some_and(|id| file_ids.contains(&id))
+            && plan.contains_value(item.key()).map_err(classify_read_error)?
         {
             return item.value().map(Verdict::ReplaceValue).map_err(classify_read_error);
         }
@@ -91,5 +118,16 @@ impl CompactionFilter for Filter {
     }
 }
 
-/// A fuller file is not worth rewriting.
-const MAX_LIVE_PERCENT: u64 = 75;
+impl Plan {
+    /// Returns whether the value of `key` is in one of the files. Keys must ascend.
+    fn contains_value(&mut self, key: &[u8]) -> lsm_tree::Result<bool> {
+        let is_reached =
+            |entry: &EntryResult| !matches!(entry, Ok(entry) if entry.key.user_key[..] > *key);
+        while let Some(entry) = self.entries.next_if(is_reached).transpose()? {
+            if entry.key.user_key[..] == *key && entry.key.value_type == ValueType::Indirection {
+                return Ok(self.file_ids.contains(&BlobPointer::decode(&entry.value)?.file_id));
+            }
+        }
+        Ok(false)
+    }
+}

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::SystemTime;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -15,21 +16,18 @@ use parking_lot::{Mutex, RwLock};
 use vireo_state::{Keyspace, ScanLimit};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::levels::{self, TABLE_BYTES};
+use super::levels::{LAST_LEVEL, Levels};
 use super::quarantine;
 use super::relocation::BlobRelocator;
 use super::scan::RowScan;
 use super::tuning::{get_max_run_count, tune_tables};
 use super::view::View;
 use crate::StoreError;
-use crate::config::{MIB, MemoryBudget};
+use crate::config::MemoryBudget;
 use crate::error::is_unreadable;
 use crate::files::{create_directory, list_numbered_entries};
 use crate::reclamation::drop_after_readers;
 use crate::rows::Change;
-
-/// Tombstones trigger a full compaction only in trees up to this size, since it rewrites them.
-const MAX_FULL_COMPACTION_BYTES: u64 = 1024 * MIB;
 
 pub(super) type UnlistedTables = (Vec<Table>, Option<Vec<BlobFile>>);
 
@@ -175,12 +173,28 @@ impl Tree {
 
     /// Runs one compaction if one is due, and returns whether another may be due.
     pub fn compact_tables(&self) -> Result<bool, StoreError> {
-        self.run_due_compaction().map_err(|error| match error {
+        self.classify_result(self.run_due_compaction())
+    }
+
+    /// Removes every deleted row, except for the bodies in files newer than `cutoff`. Returns false
+    /// if the tree is quarantined.
+    pub fn purge_rows(&self, cutoff: SystemTime) -> Result<bool, StoreError> {
+        Ok(!self.is_quarantined()
+            && self.classify_result(self.purge_files(cutoff).map(|()| true))?)
+    }
+
+    pub(super) fn cancel_compactions(&self) {
+        self.relocator.is_cancelled.store(true, Ordering::Relaxed);
+    }
+
+    fn classify_result(&self, result: Result<bool, StoreError>) -> Result<bool, StoreError> {
+        result.or_else(|error| match error {
+            _ if self.relocator.is_cancelled.load(Ordering::Relaxed) => Ok(false),
             // The engine does not say whether a read or a write has failed.
             StoreError::Io { .. } if !error.is_disk_full() => {
-                self.find_unreadable_table().unwrap_or(error)
+                Err(self.find_unreadable_table().unwrap_or(error))
             }
-            error => error,
+            error => Err(error),
         })
     }
 
@@ -197,12 +211,29 @@ impl Tree {
         if self.is_quarantined() {
             return self.update_tables(|tree| quarantine::compact_upper_levels(tree, self.budget));
         }
-        let max_run_count = get_max_run_count(self.keyspace, self.sum_table_bytes());
-        Ok(self.compact_next_level(max_run_count)? || self.reclaim_space()?)
+        Ok(self.compact_next_level(self.get_max_run_count(), LAST_LEVEL)?
+            || self.reclaim_space()?)
     }
 
-    pub(super) fn compact_next_level(&self, max_run_count: usize) -> Result<bool, StoreError> {
-        self.update_tables(|tree| levels::compact_next_level(tree, max_run_count))
+    /// Runs the most urgent compaction that changes no level after `last_level`, and returns false
+    /// if none is due. Level 0 is due once it has `max_run_count` runs.
+    pub(super) fn compact_next_level(
+        &self,
+        max_run_count: usize,
+        last_level: usize,
+    ) -> Result<bool, StoreError> {
+        for strategy in Levels::from_tree(&self.inner).list_strategies(max_run_count, last_level) {
+            let version = self.inner.current_version().id();
+            self.update_tables(|tree| tree.compact(strategy, SeqNo::MAX))?;
+            if self.inner.current_version().id() != version {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(super) fn get_max_run_count(&self) -> usize {
+        get_max_run_count(self.keyspace, self.sum_table_bytes())
     }
 
     /// Excludes the present tables from later compactions. Returns false if that is impossible.
@@ -215,26 +246,6 @@ impl Tree {
         self.is_quarantined.load(Ordering::Relaxed)
     }
 
-    /// Rewrites the tree if much of it is deleted, and returns whether it shrank.
-    ///
-    /// Leveled compaction alone keeps deleted rows while no new rows arrive, and keeps a whole blob
-    /// file for one unread message.
-    fn reclaim_space(&self) -> Result<bool, StoreError> {
-        self.update_tables(|tree| {
-            let disk_bytes = tree.disk_space();
-            let has_many_tombstones = tree.tombstone_count() * 5 > tree.approximate_len() as u64;
-            if has_many_tombstones && self.sum_table_bytes() <= MAX_FULL_COMPACTION_BYTES {
-                tree.major_compact(TABLE_BYTES, SeqNo::MAX)?;
-            }
-            // A compaction frees only the bodies that an earlier compaction found to be deleted.
-            if tree.stale_blob_bytes() * 3 > tree.disk_space() {
-                self.relocator.relocate_values(tree, TABLE_BYTES)?;
-                tree.major_compact(TABLE_BYTES, SeqNo::MAX)?;
-            }
-            Ok(tree.disk_space() < disk_bytes)
-        })
-    }
-
     /// Returns the number of sorted runs that await compaction. A read may visit each.
     pub fn count_uncompacted_runs(&self) -> usize {
         self.inner.l0_run_count()
@@ -245,11 +256,18 @@ impl Tree {
     }
 
     /// Returns the size of the tree without its blob files.
-    fn sum_table_bytes(&self) -> u64 {
+    pub(super) fn sum_table_bytes(&self) -> u64 {
         self.inner.current_version().iter_levels().map(|level| level.size()).sum()
     }
 
-    fn update_tables<T>(
+    pub(super) fn read_tables<T>(
+        &self,
+        read: impl FnOnce(&AnyTree) -> lsm_tree::Result<T>,
+    ) -> Result<T, StoreError> {
+        read(&self.inner).map_err(convert_read_error(self.path(), &self.has_damaged_read))
+    }
+
+    pub(super) fn update_tables<T>(
         &self,
         update: impl FnOnce(&AnyTree) -> lsm_tree::Result<T>,
     ) -> Result<T, StoreError> {
@@ -298,7 +316,20 @@ impl Tree {
         ]
     }
 
-    fn path(&self) -> &Path {
+    /// Returns the tree for reads. Changes need [`Self::update_tables`].
+    pub(super) fn inner(&self) -> &AnyTree {
+        &self.inner
+    }
+
+    pub(super) fn relocator(&self) -> &BlobRelocator {
+        &self.relocator
+    }
+
+    pub(super) fn budget(&self) -> MemoryBudget {
+        self.budget
+    }
+
+    pub(super) fn path(&self) -> &Path {
         &self.inner.tree_config().path
     }
 }

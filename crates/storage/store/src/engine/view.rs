@@ -11,7 +11,7 @@ use lsm_tree::table::filter::standard_bloom::Builder;
 use lsm_tree::{AbstractTree, AnyTree, InternalValue, SeqNo, Table, UserKey, ValueType};
 use vireo_state::ScanLimit;
 
-use super::blobs::{BlobPointer, BlobReader};
+use super::blobs::BlobReader;
 use crate::rows::{Change, merge_changes};
 
 pub(super) type EntryResult = lsm_tree::Result<InternalValue>;
@@ -25,8 +25,12 @@ pub(crate) struct View {
 
 impl View {
     pub fn from_tree(tree: &AnyTree) -> Self {
+        Self::from_levels(tree, 0)
+    }
+
+    pub(super) fn from_levels(tree: &AnyTree, first_level: usize) -> Self {
         let version = tree.current_version();
-        let runs = version.iter_levels().flat_map(|level| level.iter());
+        let runs = version.iter_levels().skip(first_level).flat_map(|level| level.iter());
         Self {
             runs: runs.map(|run| run.to_vec()).collect(),
             blobs: BlobReader::new(version.blob_files.iter().cloned()),
@@ -40,13 +44,6 @@ impl View {
     /// Returns the newest value of `key` outside the unreadable blocks, which may hold a newer one.
     pub fn find_readable_version(&self, key: &[u8]) -> Option<Bytes> {
         self.read_value(&self.iterate_versions(key).find_map(Result::ok)?).ok()?
-    }
-
-    /// Returns the blob file that holds the value of `key`, if any.
-    pub fn find_blob_file_id(&self, key: &[u8]) -> lsm_tree::Result<Option<u64>> {
-        let entry = self.iterate_versions(key).next().transpose()?;
-        let entry = entry.filter(|entry| entry.key.value_type == ValueType::Indirection);
-        entry.map(|entry| Ok(BlobPointer::decode(&entry.value)?.file_id)).transpose()
     }
 
     /// Returns the rows with `start <= key < end` after the newer `changes`, until `limit` is reached.

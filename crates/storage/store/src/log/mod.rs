@@ -12,6 +12,7 @@ mod segment;
 use std::collections::VecDeque;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use reader::LogReader;
@@ -26,6 +27,8 @@ use crate::files::{create_directory, list_numbered_entries};
 const SEGMENT_PREFIX: &str = "segment-";
 /// Purged segments that are kept for reuse: slightly more than one checkpoint releases.
 const MAX_SPARE_SEGMENTS: usize = 10;
+/// A quiet log would otherwise keep purged records, and the messages in them, for months.
+const MAX_REUSE_DURATION: Duration = Duration::from_hours(24);
 
 /// The writing end of a log.
 pub struct Log {
@@ -38,6 +41,10 @@ pub struct Log {
     next_location: RecordLocation,
     /// The lowest index that is still needed.
     first_index: u64,
+    /// The segments below this index are removed when they are purged, and not reused.
+    first_reusable_index: u64,
+    reuse_limited_at: Instant,
+    max_reuse_duration: Duration,
 }
 
 /// The address of a record.
@@ -71,6 +78,9 @@ impl Log {
             output: None,
             next_location: RecordLocation::from_segment(first_index),
             first_index,
+            first_reusable_index: 0,
+            reuse_limited_at: Instant::now(),
+            max_reuse_duration: MAX_REUSE_DURATION,
         };
         if let Some(&segment) = segments.last() {
             sync_and_evict(&reader.get_segment_path(segment))?;
@@ -104,8 +114,14 @@ impl Log {
     /// After an error other than a full disk, the caller must stop using the log.
     pub fn append(&mut self, payload: &[u8]) -> Result<RecordLocation, StoreError> {
         let offset = self.next_location.offset;
+        let is_expired = self.reuse_limited_at.elapsed() >= self.max_reuse_duration;
+        if is_expired {
+            (self.first_reusable_index, self.reuse_limited_at) =
+                (self.next_index(), Instant::now());
+        }
         // Only a record of format 1 ends within a block.
-        if offset >= self.segment_bytes || !offset.is_multiple_of(BLOCK_BYTES as u64) {
+        if is_expired || offset >= self.segment_bytes || !offset.is_multiple_of(BLOCK_BYTES as u64)
+        {
             self.next_location = RecordLocation::from_segment(self.next_index());
             self.output = None;
         }
@@ -129,7 +145,11 @@ impl Log {
     /// Does the same as [`Self::purge_through`], but leaves the slow removal of files to the caller.
     pub fn release_through(&mut self, index: u64) -> SurplusSegments {
         self.first_index = self.first_index.max(index + 1);
-        let surplus_count = self.count_spare_segments().saturating_sub(MAX_SPARE_SEGMENTS);
+        let spare_count = self.count_spare_segments();
+        let expired_count =
+            self.segments.partition_point(|&first| first < self.first_reusable_index);
+        let surplus_count =
+            spare_count.saturating_sub(MAX_SPARE_SEGMENTS).max(expired_count.min(spare_count));
         let segments = self.segments.drain(..surplus_count);
         SurplusSegments(segments.map(|segment| self.reader.get_segment_path(segment)).collect())
     }
@@ -185,5 +205,25 @@ impl RecordLocation {
 
     fn skip_record(self, encoded_length: u64) -> Self {
         Self { index: self.index + 1, offset: self.offset + encoded_length, ..self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_segment_is_ended_and_removed_once_it_is_purged() {
+        let directory = tempfile::tempdir().unwrap();
+        let list_segments = || list_numbered_entries(directory.path(), SEGMENT_PREFIX).unwrap();
+        let mut log = Log::open(directory.path(), 1 << 20, 1, |_, _| Ok(())).unwrap();
+        (0..2).for_each(|_| _ = log.append(b"old").unwrap());
+        log.max_reuse_duration = Duration::ZERO;
+        let location = log.append(b"new").unwrap();
+        log.purge_through(1).unwrap();
+        assert_eq!(list_segments(), [1, 3]);
+        log.purge_through(2).unwrap();
+        assert_eq!(list_segments(), [3]);
+        assert_eq!(log.reader().read_record(location).unwrap(), "new");
     }
 }

@@ -1,0 +1,136 @@
+//! Frees the space of deleted rows. A *sweep* merges all levels of a tree into the last.
+//!
+//! Ordinary compaction keeps deleted rows while no new rows arrive, and keeps a whole blob file for
+//! one unread message. The sweep of a large tree takes hours, so new checkpoints are compacted
+//! meanwhile in the levels that it has emptied.
+
+use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::{Duration, SystemTime};
+
+use lsm_tree::compaction::{MoveDown, PullDown};
+use lsm_tree::{AbstractTree, SeqNo};
+
+use super::levels::{LAST_LEVEL, TABLE_BYTES};
+use super::relocation::{Candidate, list_candidates};
+use super::tree::Tree;
+use super::view::View;
+use crate::StoreError;
+use crate::config::MIB;
+use crate::files::get_available_bytes;
+
+impl Tree {
+    /// Rewrites the tree if much of it is deleted, and returns whether it shrank.
+    pub(super) fn reclaim_space(&self) -> Result<bool, StoreError> {
+        let (tree, disk_bytes) = (self.inner(), self.get_disk_bytes());
+        let has_many_tombstones = tree.tombstone_count() * 5 > tree.approximate_len() as u64;
+        if has_many_tombstones && self.sum_table_bytes() <= MAX_TOMBSTONE_SWEEP_BYTES {
+            self.sweep_levels(&[])?;
+        }
+        let has_many_deleted_bodies = || tree.stale_blob_bytes() * 3 > tree.disk_space();
+        if has_many_deleted_bodies() {
+            self.remove_dead_files()?;
+        }
+        if has_many_deleted_bodies() {
+            let mut files = self.read_tables(list_candidates)?;
+            files.retain(|file| file.live_percent <= MAX_LIVE_PERCENT);
+            // The emptier half needs less than half of the free space.
+            files.truncate(files.len().div_ceil(2));
+            if !files.is_empty() {
+                self.sweep_levels(&files)?;
+            }
+        }
+        Ok(self.get_disk_bytes() < disk_bytes)
+    }
+
+    /// Removes every deleted row from the tables, and from the blob files older than `cutoff`.
+    pub(super) fn purge_files(&self, cutoff: SystemTime) -> Result<(), StoreError> {
+        self.sweep_levels(&[])?;
+        let mut files = self.read_tables(list_candidates)?;
+        files.retain(|file| file.written_at <= cutoff);
+        while !files.is_empty() {
+            let (max_bytes, mut byte_count) = (get_available_bytes(self.path())? / 2, 0);
+            let fitting_files = files.iter().take_while(|file| {
+                byte_count += file.live_bytes;
+                byte_count <= max_bytes
+            });
+            match fitting_files.count() {
+                0 => {
+                    tracing::warn!("deleted messages stay on the disk, because it is nearly full");
+                    break;
+                }
+                count => self.sweep_levels(files.drain(..count).as_slice())?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Merges all levels, and replaces `files` with new ones that have only their live values.
+    fn sweep_levels(&self, files: &[Candidate]) -> Result<(), StoreError> {
+        let plan_relocation = |first_level| {
+            self.relocator().plan_relocation(files, View::from_levels(self.inner(), first_level))
+        };
+        if self.sum_table_bytes() <= self.budget().write_buffer_bytes {
+            let _plan = plan_relocation(0);
+            self.update_tables(|tree| tree.major_compact(TABLE_BYTES, SeqNo::MAX))?;
+        } else {
+            (0..LAST_LEVEL - 1).try_for_each(|level| self.empty_level(level))?;
+            let _plan = plan_relocation(LAST_LEVEL - 1);
+            self.merge_level(LAST_LEVEL - 1)?;
+        }
+        self.remove_dead_files()
+    }
+
+    fn empty_level(&self, level: usize) -> Result<(), StoreError> {
+        let is_empty = |level| self.inner().level_table_count(level) == Some(0);
+        if is_empty(level) {
+            Ok(())
+        } else if level > 0 && is_empty(level + 1) {
+            let strategy = Arc::new(MoveDown(level as u8, level as u8 + 1));
+            self.update_tables(|tree| tree.compact(strategy, SeqNo::MAX))
+        } else {
+            self.merge_level(level)
+        }
+    }
+
+    /// Merges `level` into the next on another thread, and compacts the levels above it meanwhile.
+    fn merge_level(&self, level: usize) -> Result<(), StoreError> {
+        let (sender, result) = channel();
+        std::thread::scope(|scope| {
+            let strategy = Arc::new(PullDown(level as u8, level as u8 + 1));
+            scope.spawn(move || {
+                sender.send(self.update_tables(|tree| tree.compact(strategy, SeqNo::MAX)))
+            });
+            loop {
+                let has_compacted =
+                    level > 1 && self.compact_next_level(self.get_max_run_count(), level - 1)?;
+                match result.recv_timeout(if has_compacted {
+                    Duration::ZERO
+                } else {
+                    POLL_INTERVAL
+                }) {
+                    Ok(result) => return result,
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => {
+                        return Err(StoreError::Panicked("sweep".to_owned()));
+                    }
+                }
+            }
+        })
+    }
+
+    /// The engine removes a blob file only in a merge after the one that has emptied it. This is the
+    /// smallest merge.
+    fn remove_dead_files(&self) -> Result<(), StoreError> {
+        if self.inner().stale_blob_bytes() == 0 {
+            return Ok(());
+        }
+        self.update_tables(|tree| tree.compact(Arc::new(PullDown(1, 1)), SeqNo::MAX))
+    }
+}
+
+/// The levels of a larger tree are rewritten often enough without a sweep.
+const MAX_TOMBSTONE_SWEEP_BYTES: u64 = 1024 * MIB;
+/// A fuller file is not worth rewriting for its space.
+const MAX_LIVE_PERCENT: u64 = 75;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
