@@ -12,6 +12,7 @@ mod sweep;
 mod tree;
 mod tuning;
 mod view;
+mod writeback;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

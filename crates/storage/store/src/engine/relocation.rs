@@ -8,6 +8,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::iter::Peekable;
 use std::panic::AssertUnwindSafe;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
@@ -20,10 +21,11 @@ use parking_lot::Mutex;
 use super::blobs::BlobPointer;
 use super::tree::classify_read_error;
 use super::view::{EntryResult, View};
+use super::writeback::Writeback;
 
 /// The compaction filter factory of one tree.
-#[derive(Default)]
 pub(super) struct BlobRelocator {
+    table_directory: PathBuf,
     /// Taken by the next merge into the last level.
     plan: AssertUnwindSafe<Mutex<Option<Plan>>>,
     /// Makes every merge fail. A filter is the engine's only way to interrupt one.
@@ -49,6 +51,10 @@ pub(super) struct Candidate {
 }
 
 impl BlobRelocator {
+    pub fn new(table_directory: PathBuf) -> Self {
+        Self { table_directory, plan: Default::default(), is_cancelled: Arc::default() }
+    }
+
     /// Makes the merge of the tables in `view` move the live values out of `files`.
     pub fn plan_relocation(&self, files: &[Candidate], view: View) -> PlanGuard<'_> {
         let entries: Box<dyn Iterator<Item = _> + Send> = Box::new(view.iterate_entries(&[]));
@@ -94,13 +100,15 @@ impl Factory for BlobRelocator {
 
     fn make_filter(&self, context: &Context) -> Box<dyn CompactionFilter> {
         let plan = self.plan.lock().take_if(|_| context.is_last_level);
-        Box::new(Filter { plan, is_cancelled: self.is_cancelled.clone() })
+        let writeback = Writeback::new(self.table_directory.clone());
+        Box::new(Filter { plan, is_cancelled: self.is_cancelled.clone(), writeback })
     }
 }
 
 struct Filter {
     plan: Option<Plan>,
     is_cancelled: Arc<AtomicBool>,
+    writeback: Writeback,
 }
 
 impl CompactionFilter for Filter {
@@ -108,6 +116,7 @@ impl CompactionFilter for Filter {
         if self.is_cancelled.load(Ordering::Relaxed) {
             return Err(lsm_tree::Error::Io(ErrorKind::Interrupted.into()));
         }
+        self.writeback.add_bytes(TYPICAL_ROW_BYTES)?;
         if let Some(plan) = &mut self.plan
             && item.is_indirection()
             && plan.contains_value(item.key()).map_err(classify_read_error)?
@@ -131,3 +140,6 @@ impl Plan {
         Ok(false)
     }
 }
+
+/// A filter cannot learn the length of a value without reading it.
+const TYPICAL_ROW_BYTES: usize = 64;

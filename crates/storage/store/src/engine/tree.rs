@@ -22,6 +22,7 @@ use super::relocation::BlobRelocator;
 use super::scan::RowScan;
 use super::tuning::{get_max_run_count, tune_tables};
 use super::view::View;
+use super::writeback::Writeback;
 use crate::StoreError;
 use crate::config::MemoryBudget;
 use crate::error::is_unreadable;
@@ -58,7 +59,7 @@ impl Tree {
     ) -> Result<Self, StoreError> {
         let path = config.path.clone();
         create_directory(&path)?;
-        let relocator = Arc::<BlobRelocator>::default();
+        let relocator = Arc::new(BlobRelocator::new(path.join("tables")));
         let config = config.with_compaction_filter_factory(Some(relocator.clone()));
         // Opening an existing tree writes no data.
         let exists = path.join("current").exists();
@@ -148,7 +149,8 @@ impl Tree {
             return Ok(());
         }
         self.update_tables(|tree| {
-            write_tables(tree, sequence, changes)?
+            let name = if matches!(tree, AnyTree::Blob(_)) { "blobs" } else { "tables" };
+            write_tables(tree, sequence, changes, Some(Writeback::new(self.path().join(name))))?
                 .map_or(Ok(()), |tables| list_tables(tree, tables))
         })
     }
@@ -164,7 +166,7 @@ impl Tree {
         if changes.peek().is_none() {
             return Ok(None);
         }
-        write_tables(&self.inner, sequence, changes).map_err(convert_error(self.path()))
+        write_tables(&self.inner, sequence, changes, None).map_err(convert_error(self.path()))
     }
 
     pub(super) fn list_tables(&self, tables: UnlistedTables) -> Result<(), StoreError> {
@@ -338,10 +340,14 @@ fn write_tables<T: AsRef<[u8]>>(
     tree: &AnyTree,
     sequence: u64,
     changes: impl Iterator<Item = (T, Option<T>)>,
+    mut writeback: Option<Writeback>,
 ) -> lsm_tree::Result<Option<UnlistedTables>> {
     tree.flush_to_tables(changes.map(|(key, value)| {
         let kind = if value.is_some() { ValueType::Value } else { ValueType::Tombstone };
         let value = value.as_ref().map(T::as_ref).unwrap_or_default();
+        if let Some(writeback) = &mut writeback {
+            writeback.add_bytes(key.as_ref().len() + value.len())?;
+        }
         Ok(InternalValue::from_components(key.as_ref(), value, sequence, kind))
     }))
 }
