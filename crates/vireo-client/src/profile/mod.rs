@@ -24,6 +24,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, TransactionBehavior};
 use tokio::sync::Mutex;
 
@@ -106,6 +107,8 @@ fn open_connection(path: &Path) -> Result<Connection> {
     let connection = Connection::open(path)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     connection.set_prepared_statement_cache_capacity(MAX_CACHED_STATEMENTS);
+    // Otherwise SQLite compiles some cached statements again for each new parameter value.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     // A temporary file would hold plaintext outside the profile.
     connection.execute_batch("PRAGMA temp_store = MEMORY")?;
     // Without `fullfsync`, a commit on an Apple system stays in the drive's cache.
