@@ -254,6 +254,12 @@ pub(crate) fn load_result(database: &Connection, id: RowId) -> Result<Option<Res
 
 /// Rows with an idempotency key stay, so that a late retry is never sent again.
 pub(crate) fn delete_finished_rows(database: &Connection, now: Timestamp) -> Result<()> {
+    // This scans the whole table, so short-lived processes share one interval.
+    let recent_times = now - MIN_COLLECTION_INTERVAL..now + MIN_COLLECTION_INTERVAL;
+    if CollectedAt::load(database)?.is_some_and(|last| recent_times.contains(&last.0)) {
+        return Ok(());
+    }
+    CollectedAt(now).store(database)?;
     database.execute_cached(
         "DELETE FROM outbox_replies WHERE NOT EXISTS
          (SELECT 1 FROM outbox WHERE id = outbox_replies.id AND finished_at IS NULL)",
@@ -268,6 +274,13 @@ pub(crate) fn delete_finished_rows(database: &Connection, now: Timestamp) -> Res
     Ok(())
 }
 
+#[derive(Serialize, Deserialize)]
+struct CollectedAt(Timestamp);
+
+impl Property for CollectedAt {
+    const NAME: &'static str = "outbox_collected_at";
+}
+
 /// The device's secret keeps a relay from testing guesses of `input` against the id.
 fn derive_message_id(database: &Connection, input: &[u8]) -> Result<MessageId> {
     let identity = Identity::load(database)?
@@ -280,3 +293,4 @@ fn derive_message_id(database: &Connection, input: &[u8]) -> Result<MessageId> {
 const RESULT_RETENTION: Duration = Duration::from_hours(24);
 /// How long the expiry of a job, or a request to repeat it, is recognized.
 pub(crate) const JOB_RETENTION: Duration = Duration::from_hours(30 * 24);
+const MIN_COLLECTION_INTERVAL: Duration = Duration::from_mins(30);
