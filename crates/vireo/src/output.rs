@@ -27,11 +27,23 @@ impl Output {
 
     /// Prints one result on stdout: `value` as a JSON line with `--json`, otherwise `text`.
     pub fn print_result(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
-        let line = match self.json {
-            true => encode_json(value)?,
-            false => escape_text(&text.to_string()),
-        };
-        writeln!(io::stdout().lock(), "{line}").map_err(|error| StdoutError(error).into())
+        self.print_results([(value, text)])
+    }
+
+    /// Like [`Self::print_result`] for each of `results`, with fewer writes.
+    pub fn print_results(
+        self,
+        results: impl IntoIterator<Item = (impl Serialize, impl Display)>,
+    ) -> anyhow::Result<()> {
+        let mut stdout = io::BufWriter::new(io::stdout().lock());
+        for (value, text) in results {
+            let line = match self.json {
+                true => encode_json(&value)?,
+                false => escape_text(&text.to_string()),
+            };
+            writeln!(stdout, "{line}").map_err(StdoutError)?;
+        }
+        Ok(stdout.flush().map_err(StdoutError)?)
     }
 
     /// Prints a progress note or hint on stderr, unless `--json` was given.

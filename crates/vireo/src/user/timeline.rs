@@ -42,29 +42,34 @@ pub(super) async fn print_timeline(arguments: Arguments, invocation: &Invocation
     if arguments.follow {
         let mut timeline = client.stream_timeline(after);
         loop {
-            print_entry(invocation, &contacts, &timeline.next_entry().await?)?;
+            print_entries(invocation, &contacts, &timeline.next_entries().await?)?;
         }
     }
     while end.is_none() || after < end {
         let entries = client.read_history(after).await?;
         let Some(last) = entries.last() else { break };
         after = Some(last.cursor);
-        entries.iter().try_for_each(|entry| print_entry(invocation, &contacts, entry))?;
+        print_entries(invocation, &contacts, &entries)?;
     }
     Ok(())
 }
 
-fn print_entry(invocation: &Invocation, contacts: &Contacts, entry: &Entry) -> Result<()> {
-    let text = fmt::from_fn(|formatter| {
+fn print_entries(invocation: &Invocation, contacts: &Contacts, entries: &[Entry]) -> Result<()> {
+    let output = invocation.output;
+    output.print_results(entries.iter().map(|entry| {
+        (output.is_json().then(|| convert_to_json(entry)), format_entry(contacts, entry))
+    }))
+}
+
+fn format_entry(contacts: &Contacts, entry: &Entry) -> impl fmt::Display {
+    fmt::from_fn(|formatter| {
         let position = match entry.cursor {
             Cursor { incarnation: 1, position } => position.to_string(),
             Cursor { incarnation, position } => format!("{incarnation}:{position}"),
         };
         let time = format_time(entry.appended_at);
         write!(formatter, "{position:>4}  {time}  {}", describe_entry(contacts, entry))
-    });
-    let output = invocation.output;
-    output.print_result(&output.is_json().then(|| convert_to_json(entry)), text)
+    })
 }
 
 pub(super) fn describe_entry(contacts: &Contacts, entry: &Entry) -> String {
