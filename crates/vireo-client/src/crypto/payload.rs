@@ -1,7 +1,6 @@
 //! The format of an envelope's ciphertext.
 
-use chacha20poly1305::aead::{Aead, KeyInit, Payload as AeadPayload};
-use chacha20poly1305::{ChaCha20Poly1305, Nonce};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
     AccountId, Blob, DecodeError, DeviceId, DeviceList, Digest, EncryptionKey, MessageKey, Signed,
@@ -301,9 +300,13 @@ pub(crate) type SessionTag = [u8; 8];
 
 /// Encrypts under a `key` that is used once, which permits a constant nonce.
 pub(crate) fn encrypt_once(key: &[u8; 32], associated_data: &[u8], plaintext: &[u8]) -> Vec<u8> {
-    ChaCha20Poly1305::new(key.into())
-        .encrypt(&Nonce::default(), AeadPayload { msg: plaintext, aad: associated_data })
-        .expect("a plaintext is shorter than the cipher's limit of 256 GiB")
+    let mut bytes = Vec::with_capacity(plaintext.len() + CHACHA20_POLY1305.tag_len());
+    bytes.extend_from_slice(plaintext);
+    let (cipher, nonce) = create_cipher(key);
+    cipher
+        .seal_in_place_append_tag(nonce, Aad::from(associated_data), &mut bytes)
+        .expect("a plaintext is shorter than the cipher's limit of 256 GiB");
+    bytes
 }
 
 /// Reverses [`encrypt_once`]; `None` if authentication fails.
@@ -312,7 +315,13 @@ pub(crate) fn decrypt_once(
     associated_data: &[u8],
     ciphertext: &[u8],
 ) -> Option<Vec<u8>> {
-    ChaCha20Poly1305::new(key.into())
-        .decrypt(&Nonce::default(), AeadPayload { msg: ciphertext, aad: associated_data })
-        .ok()
+    let ((cipher, nonce), mut bytes) = (create_cipher(key), ciphertext.to_vec());
+    let length = cipher.open_in_place(nonce, Aad::from(associated_data), &mut bytes).ok()?.len();
+    bytes.truncate(length);
+    Some(bytes)
+}
+
+fn create_cipher(key: &[u8; 32]) -> (LessSafeKey, Nonce) {
+    let key = UnboundKey::new(&CHACHA20_POLY1305, key).expect("the key has 32 bytes");
+    (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; NONCE_LEN]))
 }
