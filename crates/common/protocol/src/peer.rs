@@ -161,10 +161,24 @@ pub struct FlowReply {
     pub key: MessageKey,
     /// The incarnation of the request.
     pub incarnation: u64,
-    /// The attempt of the request.
+    /// The attempt of the request. `Delivered` is valid for any, so its highest bit is a flag.
     pub attempt: u32,
     /// The result.
     pub verdict: Verdict,
+}
+
+impl FlowReply {
+    const OFFLINE_FLAG: u32 = 1 << 31;
+
+    /// Marks a `Delivered` whose recipient has no session, so that its commit may be deferred.
+    pub fn mark_recipient_offline(&mut self) {
+        self.attempt |= Self::OFFLINE_FLAG;
+    }
+
+    /// Returns whether [`Self::mark_recipient_offline`] was applied.
+    pub fn is_recipient_offline(&self) -> bool {
+        self.verdict == Verdict::Delivered && self.attempt & Self::OFFLINE_FLAG != 0
+    }
 }
 
 /// The result of a [`FlowRequest`].

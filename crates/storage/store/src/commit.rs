@@ -1,36 +1,29 @@
 //! The queue that combines the commits of all writers into groups.
 
+mod schedule;
+
 use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
+use self::schedule::Schedule;
+pub use self::schedule::Urgency;
 use crate::row_cache::RowCacheBudget;
 use crate::{CommitError, Database, Reader, Writer};
 
-/// The longest time that a lazy commit waits for an immediate one to share an fsync with.
-const MAX_LAZY_DELAY: Duration = Duration::from_millis(50);
 /// A group ends with the commit that reaches this length.
 const MAX_GROUP_BYTES: usize = 2 << 20;
 /// Writers report congestion while their unconfirmed commits exceed this size.
 const MAX_PENDING_BYTES: usize = 8 << 20;
 /// Charged against `MAX_PENDING_BYTES` for each commit, so that barriers are bounded too.
 const COMMIT_OVERHEAD_BYTES: usize = 256;
-
-/// How soon a commit must become durable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
-    /// With the next fsync, which starts as soon as possible.
-    Immediate,
-    /// With the next immediate commit of any writer, or after 50 ms.
-    Lazy,
-}
 
 /// Resolves once a commit and all earlier commits are durable.
 pub struct Ticket(pub(crate) oneshot::Receiver<Result<(), CommitError>>);
@@ -59,6 +52,7 @@ pub(crate) struct Queue {
     pub row_cache_budget: Arc<RowCacheBudget>,
     /// Total size of the commits that are queued or in an incomplete group.
     pending_bytes: AtomicUsize,
+    finished_group_count: AtomicUsize,
     state: Mutex<QueueState>,
     state_changed: Condvar,
     /// See [`Writer::prefix_groups`].
@@ -71,8 +65,10 @@ type GroupPrefix = Box<dyn FnMut(bool) -> Option<Commit> + Send>;
 #[derive(Default)]
 struct QueueState {
     commits: VecDeque<Commit>,
-    /// When the consumer must take the next group; `None` if `commits` is empty.
-    deadline: Option<Instant>,
+    schedule: Schedule,
+    taken_group_count: usize,
+    /// The number, from 1, of the first group that can contain the last immediate commit.
+    last_immediate_group: usize,
     close_error: Option<CommitError>,
 }
 
@@ -96,6 +92,7 @@ impl CommitQueue {
             reader: database.reader(),
             row_cache_budget: Arc::new(RowCacheBudget::new(database.shared.budget.row_cache_bytes)),
             pending_bytes: AtomicUsize::new(0),
+            finished_group_count: AtomicUsize::new(0),
             state: Mutex::default(),
             state_changed: Condvar::new(),
             group_prefix: Mutex::default(),
@@ -111,7 +108,7 @@ impl CommitQueue {
     pub fn take_group(&self) -> Option<Group> {
         let mut state = self.0.state.lock();
         loop {
-            match state.deadline {
+            match state.schedule.deadline() {
                 _ if state.close_error.is_some() => return None,
                 Some(deadline) if deadline <= Instant::now() => break,
                 Some(deadline) => _ = self.0.state_changed.wait_until(&mut state, deadline),
@@ -126,9 +123,9 @@ impl CommitQueue {
             byte_count += commit.batch.len();
             commits.push(commit);
         }
-        if state.commits.is_empty() {
-            state.deadline = None;
-        }
+        state.taken_group_count += 1;
+        let has_more_commits = !state.commits.is_empty();
+        state.schedule.start_group(Instant::now(), byte_count, has_more_commits);
         drop(state);
         let prefix = self.0.group_prefix.lock().as_mut().and_then(|prefix| prefix(byte_count > 0));
         if let Some(commit) = prefix {
@@ -162,20 +159,24 @@ impl CommitQueue {
     }
 
     pub(crate) fn push_commit(&self, commit: Commit, urgency: Urgency) {
-        let deadline = match urgency {
-            Urgency::Lazy if !self.is_congested() => Instant::now() + MAX_LAZY_DELAY,
-            _ => Instant::now(),
-        };
+        let urgency = if self.is_congested() { Urgency::Immediate } else { urgency };
         let mut state = self.0.state.lock();
         if let Some(error) = state.close_error.clone() {
             drop(state);
             return (commit.callback)(Err(error));
         }
         self.0.pending_bytes.fetch_add(commit.get_size(), Ordering::Relaxed);
+        if urgency == Urgency::Immediate {
+            let number = state.taken_group_count + 1;
+            let previous_number = std::mem::replace(&mut state.last_immediate_group, number);
+            if previous_number > self.0.finished_group_count.load(Ordering::Relaxed) {
+                state.schedule.record_overlap();
+            }
+        }
+        let is_due_earlier = state.schedule.add_commit(Instant::now(), urgency, commit.batch.len());
         state.commits.push_back(commit);
-        if state.deadline.is_none_or(|current| deadline < current) {
-            state.deadline = Some(deadline);
-            drop(state);
+        drop(state);
+        if is_due_earlier {
             self.0.state_changed.notify_one();
         }
     }
@@ -218,6 +219,7 @@ impl Group {
 
 impl Drop for Group {
     fn drop(&mut self) {
+        self.queue.0.finished_group_count.fetch_add(1, Ordering::Relaxed);
         self.queue.resolve_commits(self.commits.drain(..), &self.result);
         if let Err(error) = &self.result {
             self.queue.close(error.clone());

@@ -75,6 +75,10 @@ impl Sessions {
         self.metrics.register(registry);
     }
 
+    pub(crate) fn has_sessions(&self, account: AccountId) -> bool {
+        self.by_account.contains_key(&account)
+    }
+
     pub(crate) fn is_subscribed(&self, caller: Caller) -> bool {
         let mut is_subscribed = false;
         self.visit_sessions(caller.account, Some(caller.device), |session| {

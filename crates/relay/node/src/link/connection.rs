@@ -37,6 +37,13 @@ pub(crate) struct Permit {
     memory_bytes: u64,
 }
 
+impl Permit {
+    /// Returns the size of all of the peer's frames that hold a permit.
+    pub fn get_peer_bytes(&self) -> u64 {
+        self.peer.read_limits.get_unprocessed_bytes()
+    }
+}
+
 impl Drop for Permit {
     fn drop(&mut self) {
         self.peer.read_limits.release_memory(self.memory_bytes);

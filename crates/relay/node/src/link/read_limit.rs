@@ -39,6 +39,10 @@ impl ReadLimits {
         ReadGuard { limits: self, period: self.period.lock().await }
     }
 
+    pub(super) fn get_unprocessed_bytes(&self) -> u64 {
+        self.unprocessed_bytes.load(Relaxed)
+    }
+
     pub(super) fn reserve_memory(&self, byte_count: u64) {
         self.unprocessed_bytes.fetch_add(byte_count, Relaxed);
     }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use vireo_core::{Context, Host, Input, Output, ParkedInputs, Partition, RuntimeStatus};
-use vireo_protocol::{AccountRequest, FederationId, Route, verify_batch};
+use vireo_protocol::{AccountRequest, FederationId, PeerMessage, Route, verify_batch};
 use vireo_reliability::PendingRequests;
 use vireo_storage::{Urgency, Writer};
 
@@ -36,8 +36,8 @@ pub(crate) struct Batch {
     /// One for each `Output::AdminReply`, in order.
     pub admin_replies: Vec<Option<AdminReply>>,
     pub permits: Vec<Permit>,
-    /// Whether a device waits for one of `replies`.
-    pub has_urgent_reply: bool,
+    /// The highest urgency among `replies` and the verdicts that the batch has received.
+    pub urgency: Urgency,
 }
 
 /// Runs `partition` until a commit fails. It does not wait for a commit before the next batch.
@@ -76,8 +76,8 @@ struct Runner<R> {
     writer: Writer,
     started_at: Instant,
     parked_inputs: ParkedInputs<Option<Permit>>,
-    /// The unanswered requests, each with whether its device waits for the answer.
-    replies: PendingRequests<(Reply, bool)>,
+    /// The unanswered requests, each with the urgency of its answer.
+    replies: PendingRequests<(Reply, Urgency)>,
     admin_replies: PendingRequests<AdminReply>,
 }
 
@@ -87,6 +87,8 @@ impl<R: Role> Runner<R> {
         let is_full = self.parked_inputs.is_full();
         let (inputs, completions, has_waiting_inputs) =
             if is_full { Default::default() } else { queue.take_batch() };
+        let urgency = if inputs.iter().any(is_awaited_verdict) { Urgency::Prompt } else { Urgency::Deferred };
+        let mut batch = Batch { urgency, ..Batch::default() };
         let permits = self.store_replies(&inputs, completions);
         let inputs =
             verify_batch(self.role.federation(), inputs, &|route| self.role.is_known_route(route));
@@ -94,7 +96,6 @@ impl<R: Role> Runner<R> {
             has_waiting_inputs,
             ..self.role.read_status(self.started_at.elapsed())
         };
-        let mut batch = Batch::default();
         let mut context = Context {
             state: &mut self.writer,
             host: &mut self.role,
@@ -138,11 +139,11 @@ impl<R: Role> Runner<R> {
             match completion {
                 Completion::None => {}
                 Completion::Reply(request_id, reply) => {
-                    let is_urgent = !matches!(
-                        input,
-                        Input::Request { request: AccountRequest::Acknowledge(_), .. }
-                    );
-                    self.replies.insert_with_id(request_id, (reply, is_urgent));
+                    let urgency = match input {
+                        Input::Request { request: AccountRequest::Acknowledge(_), .. } => Urgency::Lazy,
+                        _ => Urgency::Immediate,
+                    };
+                    self.replies.insert_with_id(request_id, (reply, urgency));
                 }
                 Completion::AdminReply(request_id, reply) => {
                     self.admin_replies.insert_with_id(request_id, reply)
@@ -158,9 +159,9 @@ impl<R: Role> Runner<R> {
         for output in &batch.outputs {
             match output {
                 Output::Reply { request_id, .. } => {
-                    let (reply, is_urgent) = self.replies.remove(*request_id).unzip();
+                    let (reply, urgency) = self.replies.remove(*request_id).unzip();
                     batch.replies.push(reply);
-                    batch.has_urgent_reply |= is_urgent == Some(true);
+                    batch.urgency = batch.urgency.min(urgency.unwrap_or_default());
                 }
                 Output::AdminReply { request_id, .. } => {
                     batch.admin_replies.push(self.admin_replies.remove(*request_id))
@@ -169,6 +170,10 @@ impl<R: Role> Runner<R> {
             }
         }
     }
+}
+
+fn is_awaited_verdict(input: &Input) -> bool {
+    matches!(input, Input::Peer { message: PeerMessage::FlowReply(reply), .. } if !reply.is_recipient_offline())
 }
 
 const PARKED_RETRY_DELAY: Duration = Duration::from_millis(1);

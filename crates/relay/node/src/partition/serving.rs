@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::UnboundedSender;
 use vireo_core::{AdminResponse, Output, RuntimeStatus};
-use vireo_protocol::{FederationId, Route, Timestamp};
+use vireo_link::get_min_window_bytes;
+use vireo_protocol::{FederationId, PeerMessage, Route, Timestamp, Verdict};
 use vireo_storage::{Urgency, Writer};
 
 use super::held_outputs::HeldOutputs;
@@ -33,6 +34,32 @@ impl ServingRole {
             held_outputs: HeldOutputs::default(),
             durable_batches,
         }
+    }
+
+    /// Returns how soon anyone needs the outputs, and marks the verdicts of offline recipients.
+    fn compute_urgency(&self, batch: &mut Batch) -> Urgency {
+        let relay = &self.leader.relay;
+        // The credit of a delivery returns with its commit, and a peer must not run out meanwhile.
+        let max_held_bytes = get_min_window_bytes(relay.core_count) / 2;
+        let mut is_awaited = batch.urgency != Urgency::Immediate
+            && batch.permits.iter().any(|permit| permit.get_peer_bytes() > max_held_bytes);
+        // The verdict of a new entry follows it. That of a repeated delivery is not deferred.
+        let mut offline_account = None;
+        for output in &mut batch.outputs {
+            match output {
+                Output::Reply { .. } | Output::Resolved { .. } => {}
+                Output::Appended { account, .. } if !relay.sessions.has_sessions(*account) => {
+                    offline_account = Some(*account)
+                }
+                Output::Send { message: PeerMessage::FlowReply(reply), .. }
+                    if reply.verdict == Verdict::Delivered && offline_account == Some(reply.flow.recipient) =>
+                {
+                    reply.mark_recipient_offline()
+                }
+                _ => is_awaited = true,
+            }
+        }
+        if is_awaited { Urgency::Immediate } else { batch.urgency }
     }
 }
 
@@ -79,22 +106,16 @@ impl Role for ServingRole {
         if writer.uncommitted_bytes() == 0 && batch.outputs.is_empty() {
             return;
         }
-        let is_lazy =
-            |output: &Output| matches!(output, Output::Reply { .. } | Output::Resolved { .. });
-        let is_urgent = batch.has_urgent_reply || !batch.outputs.iter().all(is_lazy);
-        if !is_urgent {
-            // These inputs caused no reply, so nothing of them stays in memory.
-            batch.permits.clear();
-        }
+        let urgency = self.compute_urgency(&mut batch);
         let batch = CommittedBatch {
             _reservation: self.held_outputs.reserve_memory(&batch.outputs),
-            committed_at: is_urgent.then(Instant::now),
+            committed_at: (urgency == Urgency::Immediate).then(Instant::now),
             had_lease: self.has_lease,
             batch,
         };
         let durable_batches = self.durable_batches.clone();
         writer.commit_with(
-            if is_urgent { Urgency::Immediate } else { Urgency::Lazy },
+            urgency,
             move |result| {
                 // Either failure means that the term is ending. Dropping the batch answers `unavailable`.
                 let _ = result.map(|()| durable_batches.send(batch).is_ok());

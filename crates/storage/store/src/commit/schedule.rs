@@ -1,0 +1,120 @@
+//! Decides when the next group is due. See `journal/commit-scheduling.md`.
+
+use std::time::{Duration, Instant};
+
+/// How soon a commit must become durable, most urgent first. Each also joins any earlier group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// At once; under concurrent load, 4 ms after the start of the previous group.
+    Immediate,
+    /// At once; under concurrent load, within 20 ms.
+    Prompt,
+    /// Within 50 ms.
+    Lazy,
+    /// 250 ms after the start of the previous group, and so at once in an idle store.
+    #[default]
+    Deferred,
+}
+
+#[derive(Default)]
+pub(super) struct Schedule {
+    /// When the consumer must take the next group; `None` if no commit is queued.
+    deadline: Option<Instant>,
+    last_group_at: Option<Instant>,
+    queued_bytes: usize,
+    /// The number of further groups for which the load counts as concurrent.
+    concurrent_group_count: u32,
+}
+
+impl Schedule {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    /// Notes that two immediate commits were pending together. A lone client that waits for each
+    /// answer never causes that, and so is never delayed.
+    pub fn record_overlap(&mut self) {
+        self.concurrent_group_count = GROUPS_PER_OVERLAP;
+    }
+
+    /// Returns whether the commit has made the deadline earlier.
+    pub fn add_commit(&mut self, now: Instant, urgency: Urgency, byte_count: usize) -> bool {
+        self.queued_bytes += byte_count;
+        let after_last_group =
+            |interval| self.last_group_at.map_or(now, |time| now.max(time + interval));
+        let deadline = match urgency {
+            _ if self.queued_bytes >= MAX_DELAYED_BYTES => now,
+            Urgency::Immediate | Urgency::Prompt if self.concurrent_group_count == 0 => now,
+            Urgency::Immediate => after_last_group(MIN_GROUP_INTERVAL),
+            Urgency::Prompt => now + MAX_PROMPT_DELAY,
+            Urgency::Lazy => now + MAX_LAZY_DELAY,
+            Urgency::Deferred => after_last_group(DEFERRED_GROUP_INTERVAL),
+        };
+        let is_earlier = self.deadline.is_none_or(|current| deadline < current);
+        if is_earlier {
+            self.deadline = Some(deadline);
+        }
+        is_earlier
+    }
+
+    /// Records a group of `byte_count` bytes. Commits that did not fit stay due.
+    pub fn start_group(&mut self, now: Instant, byte_count: usize, has_more_commits: bool) {
+        self.queued_bytes -= byte_count;
+        self.last_group_at = Some(now);
+        self.concurrent_group_count = self.concurrent_group_count.saturating_sub(1);
+        self.deadline = self.deadline.filter(|_| has_more_commits);
+    }
+}
+
+const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_PROMPT_DELAY: Duration = Duration::from_millis(20);
+const MAX_LAZY_DELAY: Duration = Duration::from_millis(50);
+const DEFERRED_GROUP_INTERVAL: Duration = Duration::from_millis(250);
+/// A sync costs about as much as writing this, so a larger group gains nothing by waiting.
+const MAX_DELAYED_BYTES: usize = 256 << 10;
+const GROUPS_PER_OVERLAP: u32 = 32;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the delay in milliseconds of a commit that arrives `idle_ms` after a group.
+    fn compute_delay(
+        schedule: &mut Schedule,
+        idle_ms: u64,
+        urgency: Urgency,
+        byte_count: usize,
+    ) -> u128 {
+        let start = Instant::now();
+        schedule.start_group(start, schedule.queued_bytes, false);
+        let now = start + Duration::from_millis(idle_ms);
+        assert!(schedule.add_commit(now, urgency, byte_count));
+        (schedule.deadline().unwrap() - now).as_millis()
+    }
+
+    #[test]
+    fn delay_follows_urgency_concurrency_idle_time_and_size() {
+        for (is_concurrent, idle_ms, byte_count, expected) in [
+            (false, 1, 100, [0, 0, 50, 249]),
+            (true, 1, 100, [3, 20, 50, 249]),
+            (true, 300, 100, [0, 20, 50, 0]),
+            (true, 1, MAX_DELAYED_BYTES, [0; 4]),
+        ] {
+            let mut schedule = Schedule::default();
+            if is_concurrent {
+                schedule.record_overlap();
+            }
+            let delays = [Urgency::Immediate, Urgency::Prompt, Urgency::Lazy, Urgency::Deferred]
+                .map(|urgency| compute_delay(&mut schedule, idle_ms, urgency, byte_count));
+            assert_eq!(delays, expected);
+        }
+    }
+
+    #[test]
+    fn lone_client_is_not_delayed_once_the_concurrent_load_has_ended() {
+        let mut schedule = Schedule::default();
+        schedule.record_overlap();
+        let delays = (0..100).map(|_| compute_delay(&mut schedule, 1, Urgency::Immediate, 100));
+        assert_eq!(delays.filter(|&delay| delay > 0).count() as u32, GROUPS_PER_OVERLAP - 1);
+    }
+}
