@@ -73,9 +73,13 @@ impl Leader {
                 (ServingRole::new(leader.clone(), sender), commit_queue.create_writer());
             let owner = leader.clone();
             tasks.spawn(leader.bind_task(async move {
-                run_partition(partition, role, &owner.input_queues[index], writer).await
+                // A task of its own would wait behind every runnable socket of an overloaded relay.
+                tokio::select! {
+                    biased;
+                    () = release_batches(owner.clone(), receiver) => {}
+                    () = run_partition(partition, role, &owner.input_queues[index], writer) => {}
+                }
             }));
-            tasks.spawn(leader.bind_task(release_batches(leader.clone(), receiver)));
         }
         tasks.spawn(leader.bind_task(leader.clone().send_lookups(lookup_receiver)));
         tasks.spawn(leader.bind_task(leader.clone().send_operations(operation_receiver)));
