@@ -135,8 +135,16 @@ fn start_runtime(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             | Command::Mirror(MirrorCommand::Run(_))
     );
     logging::init_logging(arguments.log_format, if is_node { node::LOG_FILTER } else { "error" })?;
+    let context = Context { output, profile: arguments.profile };
+    let core_count = std::thread::available_parallelism()?.get();
+    if let Command::Relay(RelayCommand::Run(_)) = arguments.command {
+        return vireo_transport::threads::run_on_threads(
+            core_count,
+            run_command(arguments.command, &context),
+        )?;
+    }
     // Work stealing costs a one-core node 7% of its CPU time; see journal/relay-runtime.md.
-    let mut builder = if is_node && std::thread::available_parallelism()?.get() == 1 {
+    let mut builder = if is_node && core_count == 1 {
         tokio::runtime::Builder::new_current_thread()
     } else {
         tokio::runtime::Builder::new_multi_thread()
@@ -145,7 +153,6 @@ fn start_runtime(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         builder.worker_threads(COMMAND_THREAD_COUNT);
     }
     let runtime = builder.enable_all().build()?;
-    let context = Context { output, profile: arguments.profile };
     let result = runtime.block_on(run_command(arguments.command, &context));
     // A pending read of stdin cannot be cancelled and would block an orderly shutdown.
     runtime.shutdown_background();

@@ -2,6 +2,7 @@
 //!
 //! It works below TLS, because one TLS record takes 4 s at 32 kbit/s.
 
+use std::fmt;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -45,16 +46,24 @@ impl ArrivalMonitor {
 }
 
 /// A socket whose reads an [`ArrivalMonitor`] observes.
-#[derive(Debug)]
 pub struct MonitoredStream<S> {
     stream: S,
     monitor: ArrivalMonitor,
+    replacer: Option<Replacer<S>>,
+}
+
+type Replacer<S> = Box<dyn FnMut(&S) -> Option<S> + Send + Sync>;
+
+impl<S: fmt::Debug> fmt::Debug for MonitoredStream<S> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.stream.fmt(formatter)
+    }
 }
 
 impl<S> MonitoredStream<S> {
     /// Wraps `stream`.
     pub fn new(stream: S) -> Self {
-        Self { stream, monitor: ArrivalMonitor::default() }
+        Self { stream, monitor: ArrivalMonitor::default(), replacer: None }
     }
 
     /// Returns the stream's monitor.
@@ -66,6 +75,24 @@ impl<S> MonitoredStream<S> {
     pub fn get_ref(&self) -> &S {
         &self.stream
     }
+
+    /// Calls `replacer` before each read and write. It may return another handle of the same socket.
+    #[cfg(unix)]
+    pub(crate) fn set_replacer(
+        &mut self,
+        replacer: impl FnMut(&S) -> Option<S> + Send + Sync + 'static,
+    ) {
+        self.replacer = Some(Box::new(replacer));
+    }
+
+    fn prepare_stream(&mut self, context: &Context<'_>) -> &mut S {
+        if let Some(stream) = self.replacer.as_mut().and_then(|replacer| replacer(&self.stream)) {
+            self.stream = stream;
+            // The old handle may have held the waker of the other direction.
+            context.waker().wake_by_ref();
+        }
+        &mut self.stream
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for MonitoredStream<S> {
@@ -75,7 +102,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for MonitoredStream<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let previous_length = buffer.filled().len();
-        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let result = Pin::new(self.prepare_stream(context)).poll_read(context, buffer);
         if buffer.filled().len() > previous_length {
             self.monitor.has_new_bytes.store(true, Relaxed);
         }
@@ -89,7 +116,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MonitoredStream<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        Pin::new(self.prepare_stream(context)).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -97,7 +124,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MonitoredStream<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        Pin::new(self.prepare_stream(context)).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -1,4 +1,4 @@
-//! TLS 1.3 pinned to Ed25519 keys, framing and dialing.
+//! TLS 1.3 pinned to Ed25519 keys, framing, dialing, and the threads that serve connections.
 //!
 //! Nodes connect to each other through a [`Dialer`] and a [`Listener`], which authenticate both
 //! ends by key. Devices use [`build_device_client_config`].
@@ -13,6 +13,8 @@ mod listener;
 mod open_files;
 mod proxy;
 mod socket;
+#[cfg(unix)]
+pub mod threads;
 mod verifier;
 
 pub use arrival::{Arrival, ArrivalMonitor, MonitoredStream};

@@ -13,6 +13,7 @@ use tokio_util::task::TaskTracker;
 use vireo_core::{AdminQuery, AdminResponse, Input, Partition, RequestId, Statistics};
 use vireo_protocol::{AccountId, ApiError, RegisterOperation, Route, Signed};
 use vireo_storage::CommitQueue;
+use vireo_transport::threads::follow_load;
 
 use crate::Relay;
 use crate::drain::run_drain;
@@ -173,10 +174,13 @@ impl Leader {
         }
     }
 
-    fn bind_task<T: Future<Output = ()>>(&self, task: T) -> impl Future<Output = ()> + use<T> {
+    fn bind_task<T: Future<Output = ()> + Send + 'static>(
+        &self,
+        task: T,
+    ) -> impl Future<Output = ()> + use<T> {
         // Polling a token locks it, so each task gets its own.
         let task = self.ending.child_token().run_until_cancelled_owned(Box::pin(task));
-        self.tracker.track_future(async { task.await.unwrap_or_default() })
+        follow_load(self.tracker.track_future(async { task.await.unwrap_or_default() }))
     }
 }
 

@@ -28,6 +28,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::ErrorCode;
+use vireo_transport::threads::{follow_load, follow_task};
 use vireo_transport::{ArrivalMonitor, MonitoredStream};
 
 use crate::api::config::ApiConfig;
@@ -73,7 +74,9 @@ pub(crate) async fn accept_connections(
     let handshakes = Arc::new(HandshakeQueue::new(worker_count as u32));
     let queue = handshakes.clone();
     let _admissions =
-        AbortOnDropHandle::new(tokio::spawn(async move { queue.admit_handshakes().await }));
+        AbortOnDropHandle::new(tokio::spawn(follow_load(
+            async move { queue.admit_handshakes().await },
+        )));
     // Tokio's own budget would leave connections in the kernel's queue, which serves the oldest first.
     for index in (0..MAX_ACCEPTS_PER_ROUND).cycle() {
         if index == 0 {
@@ -90,7 +93,8 @@ pub(crate) async fn accept_connections(
             permit.metrics.count_refusal(ErrorCode::RateLimited);
             continue;
         }
-        let (address, stream) = (address.ip(), MonitoredStream::new(stream));
+        let (address, mut stream) = (address.ip(), MonitoredStream::new(stream));
+        follow_task(&mut stream);
         let client = Client {
             address,
             arrivals: stream.monitor().clone(),
@@ -99,13 +103,13 @@ pub(crate) async fn accept_connections(
         };
         let (tls_config, handshakes, router) =
             (tls_config.clone(), handshakes.clone(), router.clone());
-        tokio::spawn(async move {
+        tokio::spawn(follow_load(async move {
             if let Err(error) =
                 serve_connection(stream, client, tls_config, &handshakes, router).await
             {
                 tracing::debug!(%error, "client connection failed");
             }
-        });
+        }));
     }
 }
 

@@ -8,6 +8,7 @@ use vireo_core::LinkState;
 use vireo_link::{DialPurpose, Origin, create_hello, parse_hello};
 use vireo_protocol::mirror::MIRROR_PROTOCOL;
 use vireo_protocol::{LinkFrame, RelayDescriptor, RelayId, Signed};
+use vireo_transport::threads::follow_task;
 use vireo_transport::{Accepted, Listener};
 
 use super::channel::Channel;
@@ -57,8 +58,10 @@ impl Relay {
         }
         let leader = self.get_serving_leader().map_err(|_| LinkError::NotServing)?;
         self.authorize_peer(id).await?;
-        let monitor = accepted.stream.get_ref().0.monitor().clone();
-        let mut channel = Channel::new(accepted.stream, monitor, accepted.round_trip);
+        let mut stream = accepted.stream;
+        follow_task(stream.get_mut().0);
+        let monitor = stream.get_ref().0.monitor().clone();
+        let mut channel = Channel::new(stream, monitor, accepted.round_trip);
         let hello = parse_hello(channel.read_first_frame().await?);
         let peer = leader.links.get_peer(id);
         if hello == Ok(DialPurpose::Failover) && peer.get_link_state() == LinkState::Up {

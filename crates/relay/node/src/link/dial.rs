@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 use vireo_link::{DialPurpose, Link, Origin, create_hello, parse_hello};
 use vireo_protocol::{LinkFrame, PEER_PROTOCOL, RelayId};
 use vireo_reliability::{Backoff, Jitter};
+use vireo_transport::threads::follow_task;
 
 use super::channel::Channel;
 use super::error::LinkError;
@@ -66,7 +67,8 @@ impl Relay {
 
     async fn dial_node(&self, id: RelayId, address: &str, purpose: DialPurpose) -> DialResult {
         let started_at = Instant::now();
-        let stream = self.dialer.dial(address, &id.0, PEER_PROTOCOL).await?;
+        let mut stream = self.dialer.dial(address, &id.0, PEER_PROTOCOL).await?;
+        follow_task(stream.get_mut().0);
         let monitor = stream.get_ref().0.monitor().clone();
         // TCP and TLS take one round trip each.
         let mut channel = Channel::new(stream, monitor, started_at.elapsed() / 2);

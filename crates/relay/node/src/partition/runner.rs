@@ -87,7 +87,8 @@ impl<R: Role> Runner<R> {
         let is_full = self.parked_inputs.is_full();
         let (inputs, completions, has_waiting_inputs) =
             if is_full { Default::default() } else { queue.take_batch() };
-        let urgency = if inputs.iter().any(is_awaited_verdict) { Urgency::Prompt } else { Urgency::Deferred };
+        let urgency =
+            if inputs.iter().any(is_awaited_verdict) { Urgency::Prompt } else { Urgency::Deferred };
         let mut batch = Batch { urgency, ..Batch::default() };
         let permits = self.store_replies(&inputs, completions);
         let inputs =
@@ -140,7 +141,9 @@ impl<R: Role> Runner<R> {
                 Completion::None => {}
                 Completion::Reply(request_id, reply) => {
                     let urgency = match input {
-                        Input::Request { request: AccountRequest::Acknowledge(_), .. } => Urgency::Lazy,
+                        Input::Request { request: AccountRequest::Acknowledge(_), .. } => {
+                            Urgency::Lazy
+                        }
                         _ => Urgency::Immediate,
                     };
                     self.replies.insert_with_id(request_id, (reply, urgency));

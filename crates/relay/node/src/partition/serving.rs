@@ -52,7 +52,8 @@ impl ServingRole {
                     offline_account = Some(*account)
                 }
                 Output::Send { message: PeerMessage::FlowReply(reply), .. }
-                    if reply.verdict == Verdict::Delivered && offline_account == Some(reply.flow.recipient) =>
+                    if reply.verdict == Verdict::Delivered
+                        && offline_account == Some(reply.flow.recipient) =>
                 {
                     reply.mark_recipient_offline()
                 }
@@ -114,13 +115,10 @@ impl Role for ServingRole {
             batch,
         };
         let durable_batches = self.durable_batches.clone();
-        writer.commit_with(
-            urgency,
-            move |result| {
-                // Either failure means that the term is ending. Dropping the batch answers `unavailable`.
-                let _ = result.map(|()| durable_batches.send(batch).is_ok());
-            },
-        );
+        writer.commit_with(urgency, move |result| {
+            // Either failure means that the term is ending. Dropping the batch answers `unavailable`.
+            let _ = result.map(|()| durable_batches.send(batch).is_ok());
+        });
     }
 
     fn is_congested(&self) -> bool {

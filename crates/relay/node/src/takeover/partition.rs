@@ -19,6 +19,7 @@ use vireo_protocol::{
     Route, RouteRank, Signed, Timestamp, Verify,
 };
 use vireo_storage::{CommitQueue, Urgency, Writer};
+use vireo_transport::threads::follow_load;
 
 use super::departures::DepartureHost;
 use crate::Leader;
@@ -52,10 +53,10 @@ impl ExportPartitions {
         for index in 0..partition_count {
             let partition = Partition::new(config.clone(), index, partition_count);
             let (partitions, writer) = (partitions.clone(), commit_queue.create_writer());
-            tasks.spawn(async move {
+            tasks.spawn(follow_load(async move {
                 run_partition(partition, ExportRole(&partitions), &partitions.inputs[index], writer)
                     .await
-            });
+            }));
         }
         tasks.spawn(partitions.clone().send_operations(operation_receiver));
         (partitions, tasks)

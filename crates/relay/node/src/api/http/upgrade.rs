@@ -7,6 +7,7 @@ use axum::response::Response;
 use hyper_util::rt::TokioIo;
 use tungstenite::handshake::server::create_response_with_body;
 use vireo_protocol::WAIT_FOR_LEADERSHIP_HEADER;
+use vireo_transport::threads::follow_load;
 
 use super::{Problem, ServiceState};
 use crate::api::dispatcher::Dispatcher;
@@ -37,11 +38,11 @@ pub(super) async fn upgrade_to_socket(
         let mut socket =
             Socket { stream: parts.io.into_inner(), arrivals, reader, session, dispatcher };
         // A new task, so that the memory of the handshake is freed.
-        tokio::spawn(async move {
+        tokio::spawn(follow_load(async move {
             if let Err(error) = socket.serve().await {
                 tracing::debug!(%error, "WebSocket connection failed");
             }
-        });
+        }));
     });
     Ok(response)
 }
