@@ -1,5 +1,9 @@
-use vireo_protocol::{AccountId, DeviceId, FederationId, RelayId, Route, SecretKey, Verify};
+use vireo_protocol::{
+    AccountId, AccountRequest, DeviceId, Envelope, FederationId, FlowId, Message, MessageKey,
+    RelayId, Route, SecretKey, Signature, Submit, Verify,
+};
 
+use super::requests::MAX_REQUEST_BYTES;
 use super::*;
 use crate::CacheMiss;
 
@@ -7,7 +11,7 @@ use crate::CacheMiss;
 fn control_inputs_precede_any_number_of_others_in_their_own_order() {
     let mut queue = InputQueue::default();
     for index in 0..1000 {
-        queue.push_input(create_request(AccountId([1; 32])), None, Duration::ZERO).unwrap();
+        queue.push_input(create_request(create_account(index)), None, Duration::ZERO).unwrap();
         queue.push_input(Input::LinkChanged(RelayId([1; 32])), None, Duration::ZERO).unwrap();
         queue.push_input(Input::Barrier { request_id: 0 }, Some(index), Duration::ZERO).unwrap();
     }
@@ -26,6 +30,36 @@ fn full_queue_refuses_requests_until_a_batch_is_taken() {
     assert_eq!(queue.push_input(Input::Barrier { request_id: 0 }, (), Duration::ZERO), Ok(()));
     queue.take_batch();
     assert_eq!(queue.push_input(request, (), Duration::ZERO), Ok(()));
+}
+
+#[test]
+fn busy_account_neither_delays_nor_displaces_others_and_keeps_its_order() {
+    let (mut queue, busy) = (InputQueue::default(), create_account(0));
+    let create_input =
+        |index| if index % 7 == 6 { create_request(busy) } else { create_submit(busy) };
+    let busy_count = (0..)
+        .find(|&index| queue.push_input(create_input(index), Some(index), Duration::ZERO).is_err());
+    queue.push_input(create_submit(create_account(1)), None, Duration::ZERO).unwrap();
+    let mut completions = [queue.take_batch().1, queue.take_batch().1].concat();
+    assert!(completions.contains(&None) && queue.count_inputs() > 1000);
+    while queue.count_inputs() > 0 {
+        completions.extend(queue.take_batch().1);
+    }
+    assert!(completions.into_iter().flatten().eq(0..busy_count.unwrap()));
+}
+
+#[test]
+fn submits_are_refused_only_after_a_long_delay_and_other_requests_overtake_them() {
+    let mut queue = InputQueue::default();
+    for index in 0..2000 {
+        let now = Duration::from_millis(index.into());
+        queue.push_input(create_submit(create_account(index)), false, now).unwrap();
+    }
+    let (account, now) = (create_account(2000), Duration::from_millis(2001));
+    assert!(queue.push_input(create_submit(account), false, now).is_err());
+    queue.push_input(create_request(account), true, now).unwrap();
+    assert!(queue.take_batch().1[0]);
+    queue.push_input(create_submit(account), false, now).unwrap();
 }
 
 #[test]
@@ -50,6 +84,24 @@ fn cache_miss_parks_only_its_account_and_the_barriers_after_its_claim() {
     }
     assert_eq!(handled_indexes, [1, 4, 0, 2, 3]);
     assert_eq!(parked, ParkedInputs::default());
+}
+
+fn create_account(index: u32) -> AccountId {
+    AccountId(index.to_be_bytes().repeat(8).try_into().unwrap())
+}
+
+fn create_submit(account: AccountId) -> Input {
+    let flow = FlowId { sender: account, device: DeviceId([0; 32]), recipient: account };
+    let message = Message { flow, key: MessageKey::MIN, ciphertext: vec![0; 600].into() };
+    let envelope = Envelope { message, proof: Vec::new(), signature: Signature([0; 64]) };
+    let request = AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1 });
+    Input::Request {
+        request_id: 0,
+        account,
+        device: flow.device,
+        request,
+        checks: Default::default(),
+    }
 }
 
 fn create_request(account: AccountId) -> Input {
