@@ -5,6 +5,7 @@
 //! that consumer on a single node, with a local [`Log`]. See `docs/storage.md`.
 
 mod batch;
+mod cold_reads;
 mod commit;
 mod commit_log;
 mod config;
@@ -24,6 +25,7 @@ mod store;
 mod writer;
 
 pub use batch::append_put;
+pub use cold_reads::{FinishedLoad, Load, NonBlockingWriter};
 pub use commit::{CommitQueue, Group, Ticket, Urgency};
 pub use commit_log::CommitLog;
 pub use config::StoreConfig;

@@ -11,7 +11,7 @@ use crate::batch::{Operation, OperationKind};
 use crate::commit::Commit;
 use crate::overlay::Overlay;
 use crate::row_cache::RowCache;
-use crate::{CommitError, CommitQueue, Ticket, Urgency};
+use crate::{CommitError, CommitQueue, Reader, Ticket, Urgency};
 
 /// Reads and writes a set of keys that no other writer uses.
 pub struct Writer {
@@ -102,6 +102,17 @@ impl Writer {
     /// Returns the uncompressed length of the writes since the last commit.
     pub fn uncommitted_bytes(&self) -> usize {
         self.overlay.count_uncommitted_bytes()
+    }
+
+    pub(crate) fn reader(&self) -> &Reader {
+        &self.queue.0.reader
+    }
+
+    /// Returns whether `get` reads no file for `key`.
+    pub(crate) fn is_in_memory(&self, keyspace: Keyspace, key: &[u8]) -> bool {
+        (keyspace == Keyspace::Records && self.row_cache.get_row(key).is_some())
+            || self.overlay.get_change(keyspace, key).is_some()
+            || self.reader().is_in_memory(keyspace, key)
     }
 
     fn write_row(&mut self, kind: OperationKind, keyspace: Keyspace, key: &[u8], value: &[u8]) {

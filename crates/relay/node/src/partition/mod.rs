@@ -3,6 +3,7 @@
 mod held_outputs;
 mod host;
 mod input_queue;
+mod loads;
 mod release;
 mod runner;
 mod serving;

@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use vireo_core::{Context, Host, Input, Output, ParkedInputs, Partition, RuntimeStatus};
-use vireo_protocol::{AccountRequest, FederationId, PeerMessage, Route, verify_batch};
+use vireo_protocol::{AccountRequest, FederationId, PeerMessage, Route, Verified, verify_batch};
 use vireo_reliability::PendingRequests;
-use vireo_storage::{Urgency, Writer};
+use vireo_storage::{NonBlockingWriter, Urgency, Writer};
 
 use super::input_queue::{AdminReply, Completion, SharedQueue};
+use super::loads::Loads;
 use crate::api::Reply;
 use crate::link::Permit;
 
@@ -50,7 +51,8 @@ pub(crate) async fn run_partition(
     let mut runner = Runner {
         partition,
         role,
-        writer,
+        state: NonBlockingWriter::new(writer),
+        loads: Loads::default(),
         started_at: Instant::now(),
         parked_inputs: ParkedInputs::default(),
         replies: PendingRequests::default(),
@@ -58,14 +60,19 @@ pub(crate) async fn run_partition(
     };
     loop {
         let delay = runner.process_batch(queue);
-        let is_congested = runner.writer.is_congested() || runner.role.is_congested();
-        if is_congested && runner.writer.commit(Urgency::Immediate).await.is_err() {
+        let is_congested = runner.state.writer.is_congested() || runner.role.is_congested();
+        if is_congested && runner.state.writer.commit(Urgency::Immediate).await.is_err() {
             return queue.close();
         }
         // Lets the tasks that read sockets run, which also makes the next batch larger.
         tokio::task::yield_now().await;
         if !delay.is_zero() {
-            let _ = tokio::time::timeout(delay, queue.input_queued.notified()).await;
+            tokio::select! {
+                biased;
+                () = queue.input_queued.notified(), if !runner.parked_inputs.is_full() => {}
+                () = runner.loads.wait_for_load() => {}
+                () = tokio::time::sleep(delay) => {}
+            }
         }
     }
 }
@@ -73,7 +80,8 @@ pub(crate) async fn run_partition(
 struct Runner<R> {
     partition: Partition,
     role: R,
-    writer: Writer,
+    state: NonBlockingWriter,
+    loads: Loads,
     started_at: Instant,
     parked_inputs: ParkedInputs<Option<Permit>>,
     /// The unanswered requests, each with the urgency of its answer.
@@ -87,9 +95,8 @@ impl<R: Role> Runner<R> {
         let is_full = self.parked_inputs.is_full();
         let (inputs, completions, has_waiting_inputs) =
             if is_full { Default::default() } else { queue.take_batch() };
-        let urgency =
-            if inputs.iter().any(is_awaited_verdict) { Urgency::Prompt } else { Urgency::Deferred };
-        let mut batch = Batch { urgency, ..Batch::default() };
+        let has_loaded = self.loads.finish_loads(&mut self.state);
+        let mut batch = Batch::default();
         let permits = self.store_replies(&inputs, completions);
         let inputs =
             verify_batch(self.role.federation(), inputs, &|route| self.role.is_known_route(route));
@@ -98,22 +105,35 @@ impl<R: Role> Runner<R> {
             ..self.role.read_status(self.started_at.elapsed())
         };
         let mut context = Context {
-            state: &mut self.writer,
+            state: &mut self.state,
             host: &mut self.role,
             runtime,
             outputs: &mut batch.outputs,
         };
-        self.partition.resume_parked_work();
-        for (input, permit) in self.parked_inputs.take_inputs() {
-            let handle = |input: &_| self.partition.handle(&mut context, input);
-            batch.permits.extend(self.parked_inputs.handle_input(input, permit, handle).flatten());
+        let mut resumed_inputs = Vec::new();
+        if has_loaded {
+            self.partition.resume_parked_work();
+            resumed_inputs = self.parked_inputs.take_inputs();
+        }
+        let mut handle = |context: &mut Context<'_>, input: &Verified<Input>| {
+            if is_awaited_verdict(input) {
+                batch.urgency = Urgency::Prompt;
+            }
+            self.partition.handle(context, input)
+        };
+        for (input, permit) in resumed_inputs {
+            batch.permits.extend(
+                self.parked_inputs
+                    .handle_input(input, permit, |input| handle(&mut context, input))
+                    .flatten(),
+            );
         }
         for (input, permit) in inputs.into_iter().zip(permits) {
             batch.permits.extend(match input {
-                Ok(input) => {
-                    let handle = |input: &_| self.partition.handle(&mut context, input);
-                    self.parked_inputs.handle_input(input, permit, handle).flatten()
-                }
+                Ok(input) => self
+                    .parked_inputs
+                    .handle_input(input, permit, |input| handle(&mut context, input))
+                    .flatten(),
                 Err((input, error)) => {
                     context.outputs.extend(input.create_refusal(error.into()));
                     permit
@@ -122,12 +142,9 @@ impl<R: Role> Runner<R> {
         }
         let delay = self.partition.poll(&mut context);
         self.attach_replies(&mut batch);
-        self.role.commit_batch(&mut self.writer, batch);
-        if self.parked_inputs.is_empty() && !is_full {
-            delay
-        } else {
-            delay.min(PARKED_RETRY_DELAY)
-        }
+        self.loads.start_loads(&mut self.state);
+        self.role.commit_batch(&mut self.state.writer, batch);
+        delay
     }
 
     /// Keeps each reply channel until its request is answered. Returns each input's link permit.
@@ -178,5 +195,3 @@ impl<R: Role> Runner<R> {
 fn is_awaited_verdict(input: &Input) -> bool {
     matches!(input, Input::Peer { message: PeerMessage::FlowReply(reply), .. } if !reply.is_recipient_offline())
 }
-
-const PARKED_RETRY_DELAY: Duration = Duration::from_millis(1);

@@ -67,6 +67,12 @@ impl Reader {
         self.scan_with_overlay(std::iter::empty(), keyspace, start, end, limit)
     }
 
+    pub(crate) fn is_in_memory(&self, keyspace: Keyspace, key: &[u8]) -> bool {
+        let layers = self.layers.load();
+        let mut memtables = std::iter::once(&layers.active).chain(&layers.frozen);
+        memtables.any(|memtable| memtable.get_change(keyspace, key).is_some())
+    }
+
     pub(crate) fn scan_with_overlay(
         &self,
         overlay: impl Iterator<Item = Change>,
