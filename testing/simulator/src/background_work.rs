@@ -40,6 +40,27 @@ fn expiry_reads_a_constant_number_of_rows_for_each_message() {
 }
 
 #[test]
+fn collection_reads_a_constant_number_of_rows_for_each_key() {
+    for messages_per_window in [20, 200, 2000] {
+        let mut relay = ScriptedRelay::new(WEEK, 1, 1);
+        relay.are_peers_answering = true;
+        let (message_count, mut read_count) = (4 * messages_per_window, 0);
+        for index in 0..message_count {
+            relay.submit_message(0, index, Duration::ZERO);
+            let previous_read_count = relay.work.batch.read_count;
+            relay.run_steps(1, WEEK / messages_per_window);
+            read_count += relay.work.batch.read_count - previous_read_count;
+        }
+        let collected_count = relay.work.count_rule(Rule::KeyCollected);
+        let overdue_count = 3 * messages_per_window as usize + 1 - collected_count;
+        assert!(overdue_count <= 32 + messages_per_window as usize / 8, "{overdue_count} keys");
+        let reads_per_key = read_count / collected_count;
+        println!("{messages_per_window} messages per window: {reads_per_key} reads per key");
+        assert!(reads_per_key <= if messages_per_window < 32 { 6 } else { 16 }, "{reads_per_key}");
+    }
+}
+
+#[test]
 fn each_untransmitted_message_expires_at_its_deadline() {
     let mut relay = ScriptedRelay::new(100 * SECOND, 1, 1);
     relay.set_link_states(LinkState::Connecting);
@@ -347,17 +368,16 @@ impl ScriptedRelay {
             PeerMessage::Retire { flow, highest_key: key, .. } => {
                 self.create_flow_request(flow.sender, FlowOperation::ConfirmRetire { flow, key })
             }
-            PeerMessage::FlowRequest(FlowRequest {
-                operation: FlowOperation::Cancel { flow, key },
-                incarnation,
-                attempt,
-                ..
-            }) => {
-                let verdict = Verdict::Cancelled { delivered_through: MessageKey::MIN };
+            PeerMessage::FlowRequest(request @ FlowRequest { incarnation, attempt, .. }) => {
+                let (flow, key) = (request.flow(), request.key());
+                let verdict = match request.operation {
+                    FlowOperation::Deliver { .. } => Verdict::Delivered,
+                    _ => Verdict::Cancelled { delivered_through: MessageKey::MIN },
+                };
                 let reply = FlowReply { flow, key, incarnation, attempt, verdict };
                 Input::Peer { peer, message: PeerMessage::FlowReply(reply) }
             }
-            message => panic!("expected Retire or Cancel, got {message:?}"),
+            message => panic!("expected Retire or a flow request, got {message:?}"),
         }
     }
 

@@ -1,4 +1,7 @@
 //! The collection of deduplication state whose deadline has passed.
+//!
+//! A collection costs three range scans however little it deletes. So the next one is due only once
+//! a batch of rows is, or all of them are.
 
 use std::time::Duration;
 
@@ -55,12 +58,15 @@ impl AccountTransaction<'_> {
             return Ok(());
         }
         let mut next_due_at = progress.next_due_at;
-        let mut cursor = self.collect_key_records(&progress.cursor, &mut next_due_at)?;
-        if cursor.is_none() {
+        let mut cursor = None;
+        if self.header.highest_key != MessageKey::MIN {
+            cursor = self.collect_key_records(&progress.cursor, &mut next_due_at)?;
+        }
+        if cursor.is_none() && self.header.key_floor != MessageKey::MIN {
             cursor = self.collect_last_keys(&progress.cursor)?;
         }
         let mut next_step = cursor.map(|cursor| (cursor, Duration::ZERO));
-        if next_step.is_none() {
+        if next_step.is_none() && self.header.flow_record_count > 0 {
             next_step =
                 self.collect_flow_records(retirements, &progress.cursor, &mut next_due_at)?;
         }
@@ -80,14 +86,16 @@ impl AccountTransaction<'_> {
         let page = self.transaction.scan_prefix(
             &self.storage.table_prefix::<()>(Table::KeyRecords),
             after,
-            WORK_LIMIT,
+            ScanLimit::from_row_count(4 * BATCH_ROW_COUNT),
         )?;
+        let (mut due_times, mut cursor) = (Vec::new(), page.cursor);
         for (row_key, value) in &page.rows {
             let key = MessageKey(parse_field(row_key, TABLE_PREFIX_BYTES)?);
             let deadline = key.deadline(self.transaction.config.delivery_window);
             if !self.transaction.is_overdue(key) {
-                *next_due_at = deadline.min(*next_due_at);
-                return Ok(None);
+                due_times.push(deadline);
+                cursor = None;
+                continue;
             }
             let record: KeyRecord = decode_row(value)?;
             let retain_until = if record.status.is_resolved() {
@@ -101,10 +109,11 @@ impl AccountTransaction<'_> {
                 self.transaction.record_rule(Rule::KeyCollected);
                 self.header.key_floor = self.header.key_floor.max(key);
             } else {
-                *next_due_at = retain_until.min(*next_due_at);
+                due_times.push(retain_until);
             }
         }
-        Ok(page.cursor)
+        *next_due_at = select_batch_time(due_times).min(*next_due_at);
+        Ok(cursor)
     }
 
     /// A flow that stays has a key record too, which keeps the timer armed.
@@ -138,10 +147,11 @@ impl AccountTransaction<'_> {
             let flow = FlowId { sender, device, recipient: self.id() };
             records.push((row_key, flow, decode_row::<FlowRecord>(&value)?.highest_key()));
         }
+        let window = self.transaction.config.delivery_window;
+        let due_times = records.iter().map(|(_, _, highest_key)| highest_key.deadline(window));
+        *next_due_at = select_batch_time(due_times.collect()).min(*next_due_at);
         let mut cursor = Bytes::copy_from_slice(after.max(&prefix));
         for (row_key, flow, highest_key) in records {
-            *next_due_at =
-                highest_key.deadline(self.transaction.config.delivery_window).min(*next_due_at);
             if self.transaction.is_overdue(highest_key)
                 && let Some(delay) = retirements.request_retirement(self, flow, highest_key)
             {
@@ -152,3 +162,13 @@ impl AccountTransaction<'_> {
         Ok(page.cursor.map(|cursor| (cursor, Duration::ZERO)))
     }
 }
+
+/// Returns when `BATCH_ROW_COUNT` of the rows with `due_times` are due, or all if they are fewer.
+fn select_batch_time(mut due_times: Vec<Timestamp>) -> Timestamp {
+    due_times.sort_unstable();
+    due_times.truncate(BATCH_ROW_COUNT);
+    due_times.pop().unwrap_or(Timestamp::MAX)
+}
+
+/// Waiting for a batch keeps about 1 KB of overdue key records for each account.
+const BATCH_ROW_COUNT: usize = 32;

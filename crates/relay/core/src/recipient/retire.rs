@@ -64,7 +64,8 @@ impl Retirements {
         let Transaction { config, runtime, .. } = *transaction;
         let home = transaction.host.get_route(flow.sender).map(|route| route.home);
         // After unanswered requests, the cached home may be gone or no longer know the sender.
-        let cache_timeout = config.delivery_window + 2 * config.collection_interval();
+        // The first request can be a window late, because a collection waits for a batch.
+        let cache_timeout = 2 * config.delivery_window + config.collection_interval();
         let trusted_home = home.filter(|_| runtime.now < highest_key.timestamp() + cache_timeout);
         let credit = home.map_or(Credit::Available, |home| self.check_credit(transaction, home));
         match (credit, trusted_home) {
