@@ -274,6 +274,11 @@ impl TimerQueue {
     }
 }
 
+/// Rounds up the time of a timer that is not urgent, so that one scan of its queue finds several.
+pub(crate) fn round_due_time(due_at: Timestamp) -> Timestamp {
+    due_at.0.checked_next_multiple_of(DUE_TIME_RESOLUTION_MS).map_or(due_at, Timestamp)
+}
+
 fn get_delay_until(runtime: &RuntimeStatus, kind: TimerKind, due_at: Timestamp) -> Duration {
     let is_suspended = kind.is_deadline() && !(runtime.is_clock_trusted && runtime.has_lease);
     if due_at == Timestamp::MAX || is_suspended {
@@ -286,6 +291,7 @@ fn get_delay_until(runtime: &RuntimeStatus, kind: TimerKind, due_at: Timestamp) 
 
 /// About the work of one full batch of inputs. The last timer of a poll may exceed it.
 const WORK_PER_POLL: usize = 4096;
+const DUE_TIME_RESOLUTION_MS: u64 = 250;
 const MAX_TIMERS_PER_TURN: usize = 16;
 /// The longest delay of a `Resume`, `RetryPlacement` or `Delete` timer.
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);

@@ -9,7 +9,7 @@ use super::AccountTransaction;
 use super::timeline::get_event_bytes;
 use crate::damage::ignore_damage;
 use crate::store::{WORK_LIMIT, parse_position};
-use crate::timer::{TimerKind, TimerProgress};
+use crate::timer::{TimerKind, TimerProgress, round_due_time};
 use crate::{Result, Rule};
 
 impl AccountTransaction<'_> {
@@ -74,14 +74,15 @@ impl AccountTransaction<'_> {
     /// Arms the timer that deletes, after `retention`, the entries that no device retains now.
     pub fn schedule_trim(&mut self, retention: Duration) -> Result {
         let now = self.transaction.runtime.now;
+        let due_at = if retention.is_zero() { now } else { round_due_time(now + retention) };
         if !self.transaction.runtime.is_clock_trusted
-            || self.is_timer_due_by(TimerKind::Trim, now + retention)
+            || self.is_timer_due_by(TimerKind::Trim, due_at)
         {
             return Ok(());
         }
         let (read_by_any, through) = self.read_acknowledged_positions()?;
         if through > self.header.trimmed_position {
-            self.arm_trim_timer(now + retention, through);
+            self.arm_trim_timer(due_at, through);
         } else if read_by_any > self.header.trimmed_position {
             self.arm_timer(TimerKind::Trim, now + retention.max(IDLE_CHECK_INTERVAL));
         }
