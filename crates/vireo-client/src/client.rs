@@ -98,6 +98,7 @@ impl Client {
                 tokio::join!(
                     context.maintain_account_once(),
                     self.finish_messages(),
+                    context.session.flush_acknowledgement(),
                     context.overdue_route_check.lock()
                 )
             };

@@ -36,6 +36,7 @@ impl Client {
 
     /// Waits until a saved message is delivered, expired or unknown.
     pub async fn wait_for_outcome(&self, key: MessageKey) -> Result<MessageStatus> {
+        self.context.update_unawaited_count(|_| None);
         let poll = async {
             let now = self.context.session.wait_for_relay_time().await?;
             let mut poll_count = 0;
@@ -99,12 +100,23 @@ impl Context {
         mut resolutions: mpsc::Receiver<(MessageKey, MessageStatus)>,
     ) {
         while let Some((key, status)) = resolutions.recv().await {
+            self.update_unawaited_count(|count| Some(count.saturating_add(1)));
             self.outcomes.queue_for_storage(key, Outcome::Known(status));
             let mut waiters = self.outcomes.waiters.lock();
             match waiters.remove(&key) {
                 Some(waiter) => drop(waiter.send(status)),
                 None => self.outcomes.recent.insert(key, status),
             }
+        }
+    }
+
+    /// Lets the home delay statuses only for an application that does not wait for them.
+    fn update_unawaited_count(&self, update: impl FnOnce(u32) -> Option<u32>) {
+        let mut count = self.outcomes.unawaited_count.lock();
+        let was_delayed = *count >= MIN_UNAWAITED_COUNT;
+        *count = count.and_then(update);
+        if was_delayed != (*count >= MIN_UNAWAITED_COUNT) {
+            self.session.delay_resolutions(!was_delayed);
         }
     }
 
@@ -180,6 +192,8 @@ pub(crate) struct Outcomes {
     /// Emptied by each transaction of the outbox.
     unstored: Mutex<Vec<(MessageKey, Outcome)>>,
     recent: Cache<MessageKey, MessageStatus>,
+    /// The statuses that the home has pushed, unless a caller has ever waited for one.
+    unawaited_count: Mutex<Option<u32>>,
     /// One entry for each key that a caller waits for.
     waiters: Mutex<HashMap<MessageKey, watch::Sender<MessageStatus>>>,
 }
@@ -189,6 +203,7 @@ impl Outcomes {
         Self {
             unstored: Mutex::default(),
             recent: Cache::new(MAX_RECENT_OUTCOMES),
+            unawaited_count: Mutex::new(Some(0)),
             waiters: Mutex::default(),
         }
     }
@@ -224,5 +239,6 @@ impl Outcomes {
 }
 
 const MAX_RECENT_OUTCOMES: usize = 64 * 1024;
+const MIN_UNAWAITED_COUNT: Option<u32> = Some(4);
 const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(4));
 const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_secs(60);

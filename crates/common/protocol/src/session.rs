@@ -65,7 +65,16 @@ pub enum Request {
         /// An invite code, if the relay requires one.
         invite: Option<String>,
     },
+    /// For how many milliseconds, at most 1,000, a *notification* may wait for another frame: a
+    /// `Resolved` frame, or a successful response to [`NOTIFICATION_REQUEST_ID`]. It starts at 0.
+    /// Needs a login. Answered with `Account(Done)`.
+    SetNotificationDelay(u32),
 }
+
+/// The id of any number of requests whose responses the device does not wait for.
+pub const NOTIFICATION_REQUEST_ID: u64 = 0;
+/// A relay lowers a longer [`Request::SetNotificationDelay`] to this.
+pub const MAX_NOTIFICATION_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// The successful result of a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

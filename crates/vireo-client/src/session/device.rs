@@ -204,9 +204,23 @@ impl DeviceSession {
         receiver
     }
 
-    /// Raises the device's cursor at the home, without waiting for the response.
+    /// Raises the device's cursor at the home, with the session's next frame or within a second.
     pub fn acknowledge(&self, cursor: Cursor) {
         self.send_command(Command::Acknowledge(cursor));
+    }
+
+    /// Sends a waiting acknowledgement now, and waits until the home has received it.
+    pub async fn flush_acknowledgement(&self) {
+        let (reply, response) = oneshot::channel();
+        self.send_command(Command::FlushAcknowledgement(reply));
+        // The next connection repeats a lost acknowledgement.
+        let _ = response.await;
+    }
+
+    /// Sets whether the home may hold a final status for up to a second, to send it with another
+    /// frame. At first it may only if [`DeviceConfig::resolutions`] is `None`.
+    pub fn delay_resolutions(&self, is_delayed: bool) {
+        self.send_command(Command::DelayResolutions(is_delayed));
     }
 
     /// Connects to the home that `route` names, if it is valid and newer than the session's.

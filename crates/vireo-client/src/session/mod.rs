@@ -12,6 +12,7 @@ mod federation;
 mod handshake;
 mod liveness;
 mod login;
+mod notifications;
 mod options;
 mod placement;
 mod relay_clock;

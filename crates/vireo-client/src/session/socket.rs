@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, timeout_at};
 use tokio_tungstenite::tungstenite::{self, Message};
 use vireo_protocol::call::{Call, UnexpectedResponse};
-use vireo_protocol::{ClientFrame, Nonce, RelayFrame, RelayInfo, Request, decode, encode};
+use vireo_protocol::{
+    ClientFrame, NOTIFICATION_REQUEST_ID, Nonce, RelayFrame, RelayInfo, Request, decode, encode,
+};
 use vireo_reliability::StallTimer;
 use vireo_transport::Arrival;
 
@@ -107,6 +109,16 @@ impl Socket {
         let frame = ClientFrame { request_id: self.last_request_id, request };
         self.unsent.push_back(Message::binary(encode(&frame)));
         self.last_request_id
+    }
+
+    /// Queues `request` so that its response is a notification.
+    pub fn enqueue_background_request(&mut self, request: Request) {
+        let frame = ClientFrame { request_id: NOTIFICATION_REQUEST_ID, request };
+        self.unsent.push_back(Message::binary(encode(&frame)));
+    }
+
+    pub fn has_unsent_frames(&self) -> bool {
+        !self.unsent.is_empty()
     }
 
     pub fn enqueue_ping(&mut self) {

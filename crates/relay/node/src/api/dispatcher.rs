@@ -1,6 +1,7 @@
 //! Authenticates and routes the requests of one WebSocket connection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use vireo_core::RequestChecks;
@@ -133,6 +134,9 @@ impl Dispatcher {
         match request {
             Request::Account(request) => {
                 let caller = self.authorize_request(&request)?;
+                if let AccountRequest::Submit(_) | AccountRequest::Acknowledge(_) = request {
+                    self.session.expect_notification();
+                }
                 let reply = Reply::to_request(&self.session, request_id, reserved_bytes);
                 // A proxy that terminates TLS can add frames to a logged-in session.
                 let checks = match self.client.is_proxied {
@@ -145,6 +149,13 @@ impl Dispatcher {
             Request::Subscribe(after) => {
                 rate_limits.check_request(self.get_caller()?)?;
                 self.read_page(self.session.subscribe(Some(request_id), after));
+                return Ok(());
+            }
+            Request::SetNotificationDelay(delay_ms) => {
+                self.get_caller()?;
+                self.session.set_notification_delay(Duration::from_millis(delay_ms.into()));
+                let response = Response::Account(AccountResponse::Done);
+                self.session.send_response(request_id, 0, Ok(response));
                 return Ok(());
             }
             Request::GetKeys(_) => rate_limits.check_key_query(self.get_caller()?)?,
@@ -207,7 +218,10 @@ async fn run_relay_request(service: &Service, request: Request) -> Result<Respon
             service.check_receipt(receipt)?;
             Response::Account(AccountResponse::Done)
         }
-        Request::Login(_) | Request::Account(_) | Request::Subscribe(_) => {
+        Request::Login(_)
+        | Request::Account(_)
+        | Request::Subscribe(_)
+        | Request::SetNotificationDelay(_) => {
             unreachable!("the dispatcher starts the requests of the logged-in account")
         }
     })

@@ -9,7 +9,8 @@ use tokio::time::Instant;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{
-    ApiError, Cursor, ErrorCode, RelayFrame, Response, TimelineEntry, TimelinePage, encode,
+    ApiError, Cursor, ErrorCode, MAX_NOTIFICATION_DELAY, NOTIFICATION_REQUEST_ID, RelayFrame,
+    Response, TimelineEntry, TimelinePage, encode,
 };
 
 use crate::api::framing::append_message;
@@ -41,8 +42,8 @@ pub(crate) enum Action {
     Write(Vec<u8>),
     ReadPage(PageRequest),
     Close,
-    /// Wait for a change, at most until the given time.
-    Wait(Option<Instant>),
+    /// Wait for a change, or until [`Session::get_poll_time`].
+    Wait,
 }
 
 impl Session {
@@ -52,7 +53,14 @@ impl Session {
 
     pub(crate) fn poll_action(&self) -> Action {
         let mut queue = self.queue.lock();
-        if !queue.output.is_empty() {
+        if let Some(held_until) = queue.held_until {
+            let now = Instant::now();
+            // A write empties the queue, so the next notification may wait for a whole delay.
+            let end = if queue.is_output_due { now + queue.notification_delay } else { held_until };
+            queue.held_until = (now < held_until).then_some(end);
+        }
+        if !queue.output.is_empty() && (queue.is_output_due || queue.held_until.is_none()) {
+            queue.is_output_due = false;
             // Taking the output can free capacity or leave a further action.
             if !queue.has_capacity() || queue.is_behind() {
                 self.changed.notify_one();
@@ -63,19 +71,47 @@ impl Session {
             return Action::Close;
         }
         let subscription_id = queue.subscription_id;
-        let Some(subscription) = &mut queue.subscription else { return Action::Wait(None) };
+        let Some(subscription) = &mut queue.subscription else { return Action::Wait };
         if subscription.is_reading || !subscription.is_behind() {
-            return Action::Wait(None);
+            return Action::Wait;
         }
         if subscription.retry_at.is_some_and(|retry_at| retry_at > Instant::now()) {
-            return Action::Wait(subscription.retry_at);
+            return Action::Wait;
         }
-        subscription.is_reading = true;
+        (subscription.is_reading, subscription.retry_at) = (true, None);
         Action::ReadPage(PageRequest {
             after: subscription.pushed,
             subscription_id,
             request_id: None,
         })
+    }
+
+    /// Returns when [`Self::poll_action`] has an action without a change.
+    pub(crate) fn get_poll_time(&self) -> Option<Instant> {
+        let queue = self.queue.lock();
+        let subscription = queue.subscription.as_ref().filter(|_| queue.is_behind());
+        let retry_at = subscription.and_then(|subscription| subscription.retry_at);
+        retry_at.into_iter().chain(queue.held_until).min()
+    }
+
+    /// Sends the notifications that are held under the previous delay.
+    pub(crate) fn set_notification_delay(&self, delay: Duration) {
+        let mut queue = self.queue.lock();
+        queue.notification_delay = delay.min(MAX_NOTIFICATION_DELAY);
+        (queue.is_output_due, queue.held_until) = (!queue.output.is_empty(), None);
+        drop(queue);
+        self.expect_notification();
+    }
+
+    /// Holds the notifications of the next interval. Only the connection's task calls this, so that
+    /// it has set its timer, and a notification need not wake it.
+    pub(crate) fn expect_notification(&self) {
+        let mut queue = self.queue.lock();
+        if !queue.notification_delay.is_zero()
+            && (queue.output.is_empty() || queue.held_until.is_none())
+        {
+            queue.held_until = Some(Instant::now() + queue.notification_delay);
+        }
     }
 
     pub(crate) fn wait_for_change(&self) -> impl Future<Output = ()> {
@@ -117,14 +153,22 @@ impl Session {
         if let Err(error) = &result {
             self.metrics.count_refusal(error.code);
         }
-        self.update_queue(|queue| {
-            queue.reserved_bytes -= reserved_bytes;
-            queue.append_frame(&RelayFrame::Response { request_id, result });
-        });
+        let is_notification = request_id == NOTIFICATION_REQUEST_ID && result.is_ok();
+        let (frame, mut queue) = (RelayFrame::Response { request_id, result }, self.queue.lock());
+        let is_held = is_notification && queue.hold_frame(&frame);
+        queue.reserved_bytes -= reserved_bytes;
+        if !is_held {
+            queue.append_frame(&frame);
+            drop(queue);
+            self.changed.notify_one();
+        }
     }
 
-    /// Sends a frame that no request has reserved capacity for.
+    /// Sends a frame that no request has reserved capacity for, within the notification delay.
     pub(crate) fn send_frame(&self, frame: &RelayFrame) {
+        if self.queue.lock().hold_frame(frame) {
+            return;
+        }
         self.update_queue(|queue| {
             if queue.output.len() < MAX_OUTPUT_BYTES {
                 return queue.append_frame(frame);
@@ -211,6 +255,11 @@ pub(crate) fn get_cursor(entry: &TimelineEntry) -> Cursor {
 struct SendQueue {
     /// Encoded WebSocket frames, which the connection writes in one call.
     output: Vec<u8>,
+    /// Whether `output` has a frame other than held notifications.
+    is_output_due: bool,
+    notification_delay: Duration,
+    /// Until then, notifications wait for another frame.
+    held_until: Option<Instant>,
     reserved_bytes: usize,
     subscription_id: u64,
     subscription: Option<Subscription>,
@@ -280,14 +329,26 @@ impl SendQueue {
         self.is_closed = true;
     }
 
+    /// Returns false, and has no effect, if the connection's task must be woken for `frame`.
+    fn hold_frame(&mut self, frame: &RelayFrame) -> bool {
+        let can_hold =
+            self.held_until.is_some() && self.output.len() < MAX_HELD_BYTES && self.has_capacity();
+        if can_hold {
+            append_frame(&mut self.output, frame);
+        }
+        can_hold
+    }
+
     fn append_frame(&mut self, frame: &RelayFrame) {
         if !self.is_closed {
+            self.is_output_due = true;
             append_frame(&mut self.output, frame);
         }
     }
 
     fn append_message(&mut self, opcode: OpCode, payload: &[u8]) {
         if !self.is_closed {
+            self.is_output_due = true;
             append_message(&mut self.output, opcode, payload);
         }
     }
@@ -304,6 +365,8 @@ const MAX_IN_FLIGHT_BYTES: usize = 2 * 1024 * 1024;
 const MAX_PUSHED_BYTES: usize = 256 * 1024;
 /// Beyond this size of unsent frames, which only notifications can reach, the session is closed.
 const MAX_OUTPUT_BYTES: usize = 3 * MAX_IN_FLIGHT_BYTES;
+/// About 200 notifications, which then share a write of their own.
+const MAX_HELD_BYTES: usize = 4096;
 const PAGE_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[cfg(test)]

@@ -36,23 +36,19 @@ impl Socket {
         let mut timer = pin!(tokio::time::sleep_until(activity.get_deadline()));
         loop {
             self.handle_messages(&mut activity).await;
-            let action =
-                if write.is_some() { Action::Wait(None) } else { self.session.poll_action() };
-            let retry_at = match action {
+            let is_blocked = write.is_some();
+            match if is_blocked { Action::Wait } else { self.session.poll_action() } {
                 Action::Write(mut output) => {
                     self.dispatcher.prepend_receipt(&mut output);
                     activity.record_output(Instant::now(), output.len());
                     write = Some(PendingWrite { output: Cursor::new(output), has_blocked: false });
-                    None
                 }
-                Action::ReadPage(request) => {
-                    self.dispatcher.read_page(request);
-                    None
-                }
+                Action::ReadPage(request) => self.dispatcher.read_page(request),
                 Action::Close => return Box::pin(self.close_stream()).await,
-                Action::Wait(retry_at) => retry_at,
-            };
-            let deadline = retry_at.unwrap_or(activity.get_deadline());
+                Action::Wait => {}
+            }
+            let poll_time = self.session.get_poll_time().filter(|_| !is_blocked);
+            let deadline = poll_time.unwrap_or(activity.get_deadline());
             if timer.is_elapsed() || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }

@@ -129,6 +129,7 @@ impl Driver {
                 Timeout::ReadStall,
             ),
             (self.submits.get_resume_time(), Timeout::Retry),
+            (self.notifications.get_deadline(), Timeout::Retry),
         ];
         deadlines.into_iter().filter_map(|(time, timeout)| Some((time?, timeout))).min()
     }
@@ -144,7 +145,7 @@ enum Timeout {
     Response,
     /// An unread subscription delays a response: discard its entries and read on.
     ReadStall,
-    /// Refused or paused submits are due.
+    /// Refused or paused submits, or an acknowledgement, are due.
     Retry,
 }
 

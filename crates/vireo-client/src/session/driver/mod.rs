@@ -10,13 +10,14 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{
-    AccountRequest, CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus, RelayFrame,
-    Request, Response, Timestamp,
+    AccountRequest, CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus,
+    NOTIFICATION_REQUEST_ID, RelayFrame, Request, Response, Timestamp,
 };
 
 use super::call_queue::CallQueue;
 use super::connection::Reply;
 use super::login::Connector;
+use super::notifications::Notifications;
 use super::relay_clock::RelayClock;
 use super::socket::Socket;
 use super::submit_queue::{Signer, SubmitQueue};
@@ -30,6 +31,9 @@ pub(super) enum Command {
     Call(Box<Request>, Reply),
     Subscribe(Cursor, mpsc::Sender<Push>),
     Acknowledge(Cursor),
+    /// Drops the reply if no acknowledgement waits.
+    FlushAcknowledgement(Reply),
+    DelayResolutions(bool),
     UpdateRoute(Box<CommittedRoute>),
     #[cfg(feature = "load-driver")]
     ResetConnection,
@@ -42,9 +46,7 @@ pub(super) struct Driver {
     calls: CallQueue,
     subscription: Option<Subscription>,
     resolutions: Option<mpsc::Sender<(MessageKey, MessageStatus)>>,
-    unsent_acknowledgement: Option<Cursor>,
-    /// At most one is in flight, which coalesces the others.
-    unanswered_acknowledgement: Option<(u64, Cursor)>,
+    notifications: Notifications,
     /// When to read the home's clock again, which bounds the drift of a long connection.
     clock_refresh_at: Instant,
     unanswered_clock_request: Option<(u64, boot_time::Instant)>,
@@ -64,9 +66,8 @@ impl Driver {
             submits: SubmitQueue::new(last_key),
             calls: CallQueue::default(),
             subscription: None,
+            notifications: Notifications::new(resolutions.is_none()),
             resolutions,
-            unsent_acknowledgement: None,
-            unanswered_acknowledgement: None,
             clock_refresh_at: Instant::now(),
             unanswered_clock_request: None,
             is_reset_requested: false,
@@ -84,9 +85,13 @@ impl Driver {
             Command::Subscribe(after, sender) => {
                 self.subscription = Some(Subscription::new(after, sender));
             }
-            Command::Acknowledge(cursor) => {
-                self.unsent_acknowledgement = self.unsent_acknowledgement.max(Some(cursor));
+            Command::Acknowledge(cursor) => self.notifications.acknowledge(cursor, Instant::now()),
+            Command::FlushAcknowledgement(reply) => {
+                if self.notifications.get_deadline().is_some() {
+                    self.calls.push_call(Box::new(Request::GetTime), reply);
+                }
             }
+            Command::DelayResolutions(is_delayed) => self.notifications.is_delayed = is_delayed,
             Command::UpdateRoute(route) => {
                 self.is_reset_requested |= self.connector.update_route(&route)
             }
@@ -112,18 +117,19 @@ impl Driver {
                 socket.enqueue_request(Request::Account(AccountRequest::Submit(submit)))
             });
         }
+        let mut send_notifications = |socket: &mut Socket, has_other_frames| {
+            let requests = self.notifications.poll_requests(now, has_other_frames);
+            requests.for_each(|request| socket.enqueue_background_request(request));
+        };
+        send_notifications(socket, socket.has_unsent_frames());
         self.calls.poll_transmit(now, |request| {
+            // A call may depend on the acknowledgement.
+            send_notifications(socket, true);
             if let Request::GetKeys(_) = request {
                 self.submits.expect_submission();
             }
             socket.enqueue_request(request)
         });
-        if self.unanswered_acknowledgement.is_none()
-            && let Some(cursor) = self.unsent_acknowledgement.take()
-        {
-            let request = Request::Account(AccountRequest::Acknowledge(cursor));
-            self.unanswered_acknowledgement = Some((socket.enqueue_request(request), cursor));
-        }
         if let Some(subscription) = &mut self.subscription {
             subscription.poll_transmit(socket);
         }
@@ -193,9 +199,9 @@ impl Driver {
             );
         } else if let Some(reply) = self.calls.take_reply(id) {
             let _ = reply.send(result);
-        } else if self.unanswered_acknowledgement.is_some_and(|(request_id, _)| request_id == id) {
+        } else if id == NOTIFICATION_REQUEST_ID {
             // A refused acknowledgement only delays collection until the next one.
-            self.unanswered_acknowledgement = None;
+            self.notifications.handle_response();
         } else if let Some((_, requested_at)) =
             self.unanswered_clock_request.take_if(|(request_id, _)| *request_id == id)
         {
@@ -224,9 +230,7 @@ impl Driver {
         self.unanswered_clock_request = None;
         self.submits.restart_transmission();
         self.calls.fail_unanswered();
-        if let Some((_, cursor)) = self.unanswered_acknowledgement.take() {
-            self.handle_command(Command::Acknowledge(cursor));
-        }
+        self.notifications.reset_connection(Instant::now());
         self.subscription.iter_mut().for_each(Subscription::suspend);
     }
 }

@@ -50,7 +50,7 @@ impl Fixture {
                 }
             }
             Action::ReadPage(request) => assert!(self.pending_read.replace(request).is_none()),
-            Action::Close | Action::Wait(_) => return false,
+            Action::Close | Action::Wait => return false,
         }
         true
     }
@@ -135,4 +135,43 @@ fn session_closes_when_unread_notifications_reach_the_bound() {
     fixture.run_action();
     assert!(fixture.received.len() < frame_count);
     assert!(matches!(fixture.received.last(), Some(RelayFrame::Closing(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn notifications_wait_for_another_frame_only_within_the_requested_delay() {
+    let mut fixture = Fixture::new(0);
+    fixture.complete_read();
+    let session = fixture.session.clone();
+    let mut count_frames = || {
+        fixture.run_action();
+        std::mem::take(&mut fixture.received).len()
+    };
+    let send_notifications = || {
+        session.expect_notification();
+        let (key, status) = (MessageKey::MIN, MessageStatus::Delivered);
+        session.send_frame(&RelayFrame::Resolved { key, status });
+        session.send_response(NOTIFICATION_REQUEST_ID, 0, Ok(Response::Time(Timestamp(0))));
+    };
+    assert_eq!(count_frames(), 1);
+    send_notifications();
+    assert_eq!(count_frames(), 2);
+
+    session.set_notification_delay(Duration::MAX);
+    send_notifications();
+    assert_eq!(count_frames(), 0);
+    session.send_response(2, 0, Ok(Response::Time(Timestamp(0))));
+    assert_eq!(count_frames(), 3);
+
+    let deadline = Instant::now() + MAX_NOTIFICATION_DELAY;
+    for expected_count in [0, 4] {
+        send_notifications();
+        assert_eq!(session.get_poll_time(), Some(deadline));
+        tokio::time::advance(MAX_NOTIFICATION_DELAY / 2).await;
+        assert_eq!(count_frames(), expected_count);
+    }
+    assert_eq!(session.get_poll_time(), None);
+
+    send_notifications();
+    session.set_notification_delay(Duration::ZERO);
+    assert_eq!(count_frames(), 2);
 }
