@@ -105,6 +105,9 @@ impl Partition {
     ///
     /// Returns the delay after which to call it again if no input arrives; zero if work remains.
     pub fn poll(&mut self, context: &mut Context<'_>) -> Duration {
+        if !(context.runtime.has_lease && context.runtime.is_clock_trusted) {
+            self.unavailable_at = context.runtime.uptime;
+        }
         self.run_transaction(context, StateMachines::run_due_work);
         self.machines.get_poll_delay(&context.runtime)
     }
@@ -120,9 +123,6 @@ impl Partition {
         run: impl FnOnce(&mut StateMachines, &mut Transaction<'_>) -> T,
     ) -> T {
         self.deferred.written_keys = self.machines.transfers.has_exports().then(Vec::new);
-        if !(context.runtime.has_lease && context.runtime.is_clock_trusted) {
-            self.unavailable_at = context.runtime.uptime;
-        }
         let mut transaction = Transaction {
             config: &self.config,
             slots: self.slots.clone(),
