@@ -1,0 +1,31 @@
+# Committing less often
+
+Problem: a quiet relay synced its log and its mirror about 1.3 times each for a message, and those syncs and their wake-ups were
+most of its CPU time. Half of the deliveries are for accounts without a session, and nobody waits for them.
+
+Variants ran at the same time on six cores each, with a load average of 35 to 65 on 32 cores. Trust the counts, not the latencies. The
+syncs are the mirrors'; the relays make as many again. One run each.
+
+| `comparison/quiet.toml` | Syncs per message | CPU-µs | p50 ms |
+|---|---|---|---|
+| Before | 1.15 | 1,690 | 5.3 |
+| Deliveries to offline accounts and their verdicts are deferred | 0.88 | 1,540 | 5.6 |
+| **Also 4 ms between groups under concurrent load** | **0.67** | **1,497** | 9.4 |
+| Deferral, but every online outcome commits at once (beside 1.26 and 1,903 before) | 1.27 | 1,712 | 3.4 (3.7) |
+
+| 24 one-core relays of Zipf sizes, 720 messages/s in all | Syncs per message | CPU-µs |
+|---|---|---|
+| Before | 1.25 | 2,226 |
+| Deferral | 1.01 | 2,063 |
+| Also the interval | 1.01 | 2,001 |
+
+- **Outcomes.** The last row of the first table came from a bug that never detected concurrency. It shows that an immediate commit for
+  each online outcome cancels the gain in syncs. Such an outcome therefore commits at once only without concurrent load, and otherwise
+  within 20 ms. It used to wait up to 50 ms in both cases.
+- **The sender's home cannot know who is online.** A new verdict would need a protocol version. `Delivered` is valid for any attempt, so
+  the highest bit of its `attempt` carries the flag, and earlier relays ignore it.
+- **A fixed interval** would limit a client that waits for each answer to 250 requests/s. It applies only for 32 groups after two
+  immediate commits were pending together.
+- **Credit.** Returning a deferred delivery's credit at once would cost a frame and two wake-ups. It stays with the commit, which becomes
+  immediate once the peer has used half of the smallest window.
+- Applying a group on the thread that confirms it was not built: the apply thread had 2.4% of a quiet relay's CPU time.
