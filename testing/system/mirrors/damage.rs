@@ -184,8 +184,9 @@ fn edit_block_files(federation: &TestFederation, edit: fn(&mut Vec<u8>)) {
     }
 }
 
+/// Removes the padding, if any, and the last byte of data.
 fn truncate_file(content: &mut Vec<u8>) {
-    content.pop();
+    while content.pop() == Some(0) {}
 }
 
 /// Changes the first block, and gives it a valid checksum.

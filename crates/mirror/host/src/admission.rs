@@ -43,6 +43,10 @@ impl Service {
         }))
     }
 
+    pub fn has_other_writer(&self, source: RelayId) -> bool {
+        self.clients.borrow().iter().any(|(&relay, client)| client.is_writing && relay != source)
+    }
+
     /// Notes that the register of `source` is likely to change.
     pub fn record_activity(&self, source: RelayId) {
         self.update_client(source, |client| client.active_at = Instant::now());

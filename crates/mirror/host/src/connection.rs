@@ -62,48 +62,69 @@ pub(crate) async fn serve_connection(
 }
 
 impl Connection<'_> {
-    /// Handles `request` and the appends that have arrived behind it, syncs once, and answers.
+    /// Answers `request`, and any that were read ahead with it.
     async fn answer_batch(&mut self, request: MirrorRequest) -> anyhow::Result<()> {
-        let (mut next_request, mut sequence, mut byte_count) = (Some(request), None, 0);
-        let (mut result, mut append_count) = (Ok(()), 0);
-        while result.is_ok()
-            && self.may_write()
-            && let Some(MirrorRequest::Append { handle, sequence: next_sequence, blocks }) =
-                next_request.take_if(|request| matches!(request, MirrorRequest::Append { .. }))
+        let mut next_request = Some(request);
+        while let Some(request) = next_request.take() {
+            let result = match request {
+                MirrorRequest::Append { handle, sequence, blocks } if self.may_write() => self
+                    .answer_appends(handle, sequence, blocks)
+                    .await
+                    .map(|request| next_request = request),
+                request => match self.handle_request(request).await {
+                    Ok(response) => self.send_durably(response).await,
+                    Err(error) => Err(error),
+                },
+            };
+            if let Err(error) = result {
+                return self.send_refusal(error.downcast()?).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores `blocks` together with the appends that have arrived behind them. Returns the request
+    /// that has ended the batch, if any.
+    async fn answer_appends(
+        &mut self,
+        handle: SegmentHandle,
+        mut sequence: u64,
+        mut blocks: Vec<Block>,
+    ) -> anyhow::Result<Option<MirrorRequest>> {
+        self.admit_handle(handle).await?;
+        let (mut byte_count, mut append_count, mut next_request) =
+            (sum_block_bytes(&blocks)?, 1, None);
+        while byte_count < MAX_BATCH_BYTES
+            && next_request.is_none()
+            && let Some(request) = self.frames.next().now_or_never().flatten()
         {
-            result = self.admit_handle(handle).await;
-            result = result.and_then(|()| self.admit_blocks(&blocks)).and_then(|block_bytes| {
-                self.service.disk.borrow_mut().append_blocks(self.source, handle, &blocks)?;
-                (sequence, byte_count) = (Some(next_sequence), byte_count + block_bytes);
-                append_count += 1;
-                Ok(())
-            });
-            if self.service.disk.borrow().get_unsynced_bytes() < MAX_BATCH_BYTES {
-                next_request = self.frames.next().now_or_never().flatten().transpose()?;
+            match request? {
+                MirrorRequest::Append {
+                    handle: next_handle,
+                    sequence: next_sequence,
+                    blocks: next_blocks,
+                } if next_handle == handle => {
+                    byte_count += sum_block_bytes(&next_blocks)?;
+                    (sequence, append_count) = (next_sequence, append_count + 1);
+                    blocks.extend(next_blocks);
+                }
+                request => next_request = Some(request),
             }
         }
-        if let Some(sequence) = sequence {
-            if byte_count > 0 && self.service.clients.borrow().len() > 1 {
-                // Lets the other sources add their appends to this sync.
-                tokio::task::yield_now().await;
-            }
-            self.send_durably(MirrorResponse::Synced { sequence, append_count }).await?;
-            let delay = self.service.bandwidth.borrow_mut().record_append(
-                self.source,
-                byte_count,
-                Instant::now(),
-            );
-            self.report_throttling(delay).await?;
+        let service = self.service;
+        service.check_quota(self.source, byte_count)?;
+        let result = service.disk.borrow_mut().append_blocks(self.source, handle, &blocks);
+        result.inspect_err(|_| service.disk_changed.notify_one())??;
+        drop(blocks);
+        if service.disk.borrow().has_unsynced_blocks() && service.has_other_writer(self.source) {
+            // Lets the other sources add their appends to this sync.
+            tokio::task::yield_now().await;
         }
-        let result = match (result, next_request) {
-            (Err(refusal), _) => Err(refusal.into()),
-            (Ok(()), Some(request)) => self.handle_request(request).await,
-            (Ok(()), None) => return Ok(()),
-        };
-        match result {
-            Ok(response) => self.send_durably(response).await,
-            Err(error) => self.send_refusal(error.downcast()?).await,
-        }
+        self.send_durably(MirrorResponse::Synced { sequence, append_count }).await?;
+        let delay =
+            service.bandwidth.borrow_mut().record_append(self.source, byte_count, Instant::now());
+        self.report_throttling(delay).await?;
+        Ok(next_request)
     }
 
     async fn handle_request(&mut self, request: MirrorRequest) -> anyhow::Result<MirrorResponse> {
@@ -160,16 +181,6 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// Returns the approximate stored size of `blocks`, if the source may store them.
-    pub fn admit_blocks(&self, blocks: &[Block]) -> Result<u64, MirrorRefusal> {
-        let sizes = blocks.iter().map(Block::get_max_encoded_length);
-        if let Some(size) = sizes.clone().find(|&size| size > MAX_BLOCK_BYTES + 1024) {
-            return Err(MirrorRefusal::Invalid(format!("a block has {size} bytes")));
-        }
-        let byte_count = sizes.sum::<usize>() as u64;
-        self.service.check_quota(self.source, byte_count).map(|()| byte_count)
-    }
-
     /// Accounts for a frame of a part or a read, and waits until the next may follow.
     pub async fn limit_bulk_transfer(&mut self, byte_count: u64) -> anyhow::Result<()> {
         let delay =
@@ -206,8 +217,17 @@ impl Connection<'_> {
     }
 }
 
-/// A sync covers this much, and one more frame of each connection.
-const MAX_BATCH_BYTES: usize = 1 << 20;
+/// Returns the approximate stored size of `blocks`, unless one is too long.
+pub(crate) fn sum_block_bytes(blocks: &[Block]) -> Result<u64, MirrorRefusal> {
+    let sizes = blocks.iter().map(Block::get_max_encoded_length);
+    if let Some(size) = sizes.clone().find(|&size| size > MAX_BLOCK_BYTES + 1024) {
+        return Err(MirrorRefusal::Invalid(format!("a block has {size} bytes")));
+    }
+    Ok(sizes.sum::<usize>() as u64)
+}
+
+/// A sync covers this much and one more frame of each connection.
+const MAX_BATCH_BYTES: u64 = 1 << 20;
 /// A source suspects its mirror after four times this silence.
 const THROTTLING_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,4 +1,4 @@
-//! Writes a mirror's numbered data files.
+//! Copies blocks from the journal to the numbered data files.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
@@ -35,8 +35,8 @@ impl DataFiles {
     ) -> Result<(), StoreError> {
         for effect in effects {
             match effect {
-                FileEffect::None => {}
-                FileEffect::Write { file, offset, byte_count } => {
+                FileEffect::None | FileEffect::Write { is_direct: true, .. } => {}
+                FileEffect::Write { file, offset, byte_count, .. } => {
                     let (block, remainder) = blocks.split_at(byte_count as usize);
                     blocks = remainder;
                     let last = self.buffers.range(get_key_range(file)).next_back();
@@ -91,7 +91,7 @@ impl DataFiles {
     }
 }
 
-fn open_file(path: &Path) -> Result<File, StoreError> {
+pub(crate) fn open_file(path: &Path) -> Result<File, StoreError> {
     let result = File::options().write(true).create(true).truncate(false).open(path);
     result.map_err(StoreError::from_io("open", path))
 }

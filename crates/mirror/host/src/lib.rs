@@ -10,6 +10,7 @@ mod block_file;
 mod config;
 mod connection;
 mod data_files;
+mod direct;
 mod disk;
 mod maintenance;
 mod quota;
@@ -68,7 +69,7 @@ pub struct HostStatus {
     pub stored_bytes: u64,
     /// The size that their data may reach, given the free disk space.
     pub quota_bytes: u64,
-    /// Syncs of the journal since the process started. All relays share each.
+    /// Syncs of commits since the process started.
     pub sync_count: u64,
     /// Damaged files found since the process started.
     pub damage_count: u64,
@@ -143,7 +144,7 @@ impl MirrorHost {
         register_gauge_fn(registry, "stored_bytes", help, sample(|status| status.stored_bytes));
         let help = "Size that the mirrored relays' data may reach";
         register_gauge_fn(registry, "quota_bytes", help, sample(|status| status.quota_bytes));
-        let help = "Syncs of the mirror's journal, which all mirrored relays share";
+        let help = "Syncs of the mirrored relays' commits";
         register_counter_fn(registry, "syncs", help, sample(|status| status.sync_count));
         let help = "Files in which a check found changed or missing bytes";
         register_counter_fn(registry, "damaged_files", help, sample(|status| status.damage_count));

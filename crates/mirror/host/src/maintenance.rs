@@ -13,9 +13,6 @@ use crate::disk::ignore_full_disk;
 use crate::service::Service;
 use crate::takeover::record_silent_tails;
 
-/// The catalog is saved once the journal has grown by this much.
-pub(crate) const MAX_JOURNAL_BYTES: u64 = 8 << 20;
-
 /// Runs until the disk fails.
 pub(crate) async fn run_maintenance(service: &Service) -> anyhow::Result<Infallible> {
     tokio::select! {
@@ -29,8 +26,8 @@ pub(crate) async fn run_maintenance(service: &Service) -> anyhow::Result<Infalli
 async fn maintain_files(service: &Service) -> anyhow::Result<Infallible> {
     loop {
         let _ = timeout(STATUS_INTERVAL, service.disk_changed.notified()).await;
-        service.disk.borrow_mut().sync()?;
-        if service.disk.borrow().journal_bytes >= MAX_JOURNAL_BYTES {
+        service.disk.borrow_mut().update_journal()?;
+        if service.disk.borrow().needs_new_catalog() {
             save_catalog(service).await?;
         }
         let paths = service.disk.borrow_mut().take_unlisted_files();

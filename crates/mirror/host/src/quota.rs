@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use vireo_protocol::RelayId;
 use vireo_protocol::mirror::MirrorRefusal;
 
-use crate::maintenance::MAX_JOURNAL_BYTES;
+use crate::disk::MAX_JOURNAL_BYTES;
 use crate::service::Service;
 
 impl Service {

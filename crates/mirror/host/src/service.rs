@@ -108,7 +108,7 @@ impl Service {
     pub fn sync_disk(&self) -> Result<(), StoreError> {
         let mut disk = self.disk.borrow_mut();
         let result = disk.sync();
-        if result.is_err() || disk.journal_bytes >= maintenance::MAX_JOURNAL_BYTES {
+        if result.is_err() || disk.needs_new_catalog() {
             self.disk_changed.notify_one();
         }
         result
@@ -124,7 +124,7 @@ impl Service {
         let mut status = self.shared.status.lock();
         (status.stored_bytes, status.quota_bytes) = (self.get_used_bytes(), self.quota_bytes.get());
         status.relay_count = self.count_mirrored_relays();
-        status.sync_count += std::mem::take(&mut self.disk.borrow_mut().sync_count);
+        status.sync_count += self.disk.borrow_mut().take_sync_count();
     }
 
     pub fn create_offer(&self, source: RelayId) -> MirrorOffer {

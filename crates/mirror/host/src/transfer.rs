@@ -13,7 +13,7 @@ use vireo_protocol::mirror::{
 use vireo_protocol::{Blob, RelayId};
 
 use crate::block_file::{BlockReader, FILE_PREFIX, encode_block, get_file_path};
-use crate::connection::Connection;
+use crate::connection::{Connection, sum_block_bytes};
 use crate::service::Service;
 
 /// An incomplete part. Dropping it releases its quota, and its file unless it was finished.
@@ -46,9 +46,9 @@ impl<'a> Connection<'a> {
         let stored_bytes =
             self.service.disk.borrow().rules.source_bytes().get(&self.source).copied();
         let reserve_bytes = stored_bytes.unwrap_or(0) / 32;
-        self.service.check_quota(self.source, self.admit_blocks(&blocks)? + reserve_bytes)?;
+        self.service.check_quota(self.source, sum_block_bytes(&blocks)? + reserve_bytes)?;
         let mut upload = self.take_upload(handle)?;
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(sum_block_bytes(&blocks)? as usize);
         blocks.into_iter().for_each(|block| encode_block(&block, &mut bytes));
         let (offset, byte_count) = (upload.extent.byte_count, bytes.len() as u64);
         upload.extent.byte_count += byte_count;

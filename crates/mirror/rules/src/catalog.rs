@@ -59,6 +59,37 @@ pub enum Change {
     },
     MarkDamaged,
     Delete,
+    /// Since format 2.
+    AppendWithLayout {
+        header: BlockHeader,
+        byte_count: u64,
+        layout: BlockLayout,
+    },
+}
+
+/// How an appended block is stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BlockLayout {
+    /// Zeros precede it, up to [`Self::align_offset`].
+    pub is_aligned: bool,
+    /// It is synced in its file, and the journal has no copy.
+    pub is_direct: bool,
+}
+
+impl BlockLayout {
+    /// The unit of a direct write, and of the damage that an interrupted write can do.
+    pub const PAGE_BYTES: usize = 4096;
+
+    /// Returns the start of an aligned block that follows `offset`. Padding has at least 4 bytes, so
+    /// that it reads as a length of 0.
+    pub fn align_offset(offset: u64) -> u64 {
+        let page_bytes = Self::PAGE_BYTES as u64;
+        if offset.is_multiple_of(page_bytes) {
+            offset
+        } else {
+            (offset + 4).next_multiple_of(page_bytes)
+        }
+    }
 }
 
 /// What to do with the files once a [`Change`] is durable.
@@ -74,6 +105,8 @@ pub enum FileEffect {
         offset: u64,
         /// The block's length.
         byte_count: u64,
+        /// Whether the block is written before the change is durable, and not from the journal.
+        is_direct: bool,
     },
     /// Remove these files.
     Remove(Vec<FileExtent>),
@@ -87,24 +120,10 @@ impl Catalog {
         match change {
             Change::Create { epoch } => segment.epoch = *epoch,
             &Change::Append { header, byte_count } => {
-                let scale = 1 + segment.log_files.len() as u64 / 8;
-                let max_file_bytes = MAX_LOG_FILE_BYTES.min(MIN_LOG_FILE_BYTES * scale);
-                let last_file = segment.log_files.last();
-                let is_file_full = last_file.is_none_or(|file| file.1.byte_count >= max_file_bytes);
-                if is_file_full && header.number == 0 {
-                    self.file_count += 1;
-                    let extent = FileExtent { file: self.file_count, byte_count: 0 };
-                    segment.log_files.push((header.index, extent));
-                }
-                segment.last_block = Some(header);
-                if header.is_last {
-                    segment.tail = Some(LogPosition { index: header.index, hash: header.hash });
-                }
-                let (_, extent) = segment.log_files.last_mut().expect("a log starts with block 0");
-                let offset = extent.byte_count;
-                extent.byte_count += byte_count;
-                self.stored_bytes += byte_count;
-                return FileEffect::Write { file: extent.file, offset, byte_count };
+                return self.append_block(key, header, byte_count, BlockLayout::default());
+            }
+            &Change::AppendWithLayout { header, byte_count, layout } => {
+                return self.append_block(key, header, byte_count, layout);
             }
             Change::AllocateFile => self.file_count += 1,
             Change::AddPart(part) => {
@@ -195,6 +214,41 @@ impl Catalog {
                     .then(|| files.iter().map(|file| file.1).collect())
             }
         }
+    }
+
+    /// Returns the last file of each segment's log.
+    pub fn iterate_log_ends(&self) -> impl Iterator<Item = (SegmentKey, FileExtent)> {
+        self.segments.iter().filter_map(|(&key, segment)| Some((key, segment.log_files.last()?.1)))
+    }
+
+    fn append_block(
+        &mut self,
+        key: SegmentKey,
+        header: BlockHeader,
+        byte_count: u64,
+        layout: BlockLayout,
+    ) -> FileEffect {
+        let segment = self.segments.entry(key).or_default();
+        let scale = 1 + segment.log_files.len() as u64 / 8;
+        let max_file_bytes = MAX_LOG_FILE_BYTES.min(MIN_LOG_FILE_BYTES * scale);
+        let last_file = segment.log_files.last();
+        let is_file_full = last_file.is_none_or(|file| file.1.byte_count >= max_file_bytes);
+        if is_file_full && header.number == 0 {
+            self.file_count += 1;
+            let extent = FileExtent { file: self.file_count, byte_count: 0 };
+            segment.log_files.push((header.index, extent));
+        }
+        segment.last_block = Some(header);
+        if header.is_last {
+            segment.tail = Some(LogPosition { index: header.index, hash: header.hash });
+        }
+        let (_, extent) = segment.log_files.last_mut().expect("a log starts with block 0");
+        let end_offset = extent.byte_count;
+        let offset =
+            if layout.is_aligned { BlockLayout::align_offset(end_offset) } else { end_offset };
+        extent.byte_count = offset + byte_count;
+        self.stored_bytes += extent.byte_count - end_offset;
+        FileEffect::Write { file: extent.file, offset, byte_count, is_direct: layout.is_direct }
     }
 
     pub(crate) fn last_file(&self) -> u64 {

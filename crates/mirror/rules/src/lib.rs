@@ -15,7 +15,7 @@ mod sealed_tails;
 mod source;
 mod startup;
 
-pub use catalog::{Catalog, Change, FileEffect, FileExtent, SegmentKey};
+pub use catalog::{BlockLayout, Catalog, Change, FileEffect, FileExtent, SegmentKey};
 pub use cipher::{ChainKey, Cipher, IntegrityError, Record, RecordDecoder};
 pub use coverage::{Coverage, LogRange, Part, PartLabel, SegmentCopy, Trim};
 pub use export_seal::ExportSeal;

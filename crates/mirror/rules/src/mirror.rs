@@ -8,7 +8,7 @@ use vireo_protocol::mirror::{
     StoredPart,
 };
 
-use crate::{Catalog, Change, FileEffect, SegmentKey};
+use crate::{BlockLayout, Catalog, Change, FileEffect, SegmentKey};
 
 /// One start of a mirror.
 ///
@@ -88,10 +88,22 @@ impl Mirror {
         byte_count: u64,
     ) -> Result<bool, MirrorRefusal> {
         let key = self.open_segment(source, handle)?;
+        Ok(self.extend_log(key, header, byte_count, BlockLayout::default())? != FileEffect::None)
+    }
+
+    /// Like [`Self::append_block`], for a segment that the caller has opened, or for a direct block
+    /// that a start finds on the disk. Returns where the block belongs, unless the log already has it.
+    pub fn extend_log(
+        &mut self,
+        key: SegmentKey,
+        header: BlockHeader,
+        byte_count: u64,
+        layout: BlockLayout,
+    ) -> Result<FileEffect, MirrorRefusal> {
         let address = (header.index, header.number);
         let is_next = match self.catalog.segments[&key].last_block {
             None => header.number == 0,
-            Some(last) if address <= (last.index, last.number) => return Ok(false),
+            Some(last) if address <= (last.index, last.number) => return Ok(FileEffect::None),
             Some(last) if last.hash != header.previous_hash => false,
             Some(last) if last.is_last => address == (last.index.wrapping_add(1), 0),
             Some(last) => address == (last.index, last.number.wrapping_add(1)),
@@ -100,8 +112,11 @@ impl Mirror {
             let detail = format!("block {address:?} does not continue the hash chain");
             return Err(MirrorRefusal::Invalid(detail));
         }
-        self.record_change(key, Change::Append { header, byte_count });
-        Ok(true)
+        let change = match layout == BlockLayout::default() {
+            true => Change::Append { header, byte_count },
+            false => Change::AppendWithLayout { header, byte_count, layout },
+        };
+        Ok(self.record_change(key, change))
     }
 
     /// Returns an unused file number, which becomes the id of a part.
@@ -175,7 +190,7 @@ impl Mirror {
         }
     }
 
-    fn record_change(&mut self, key: SegmentKey, change: Change) {
+    fn record_change(&mut self, key: SegmentKey, change: Change) -> FileEffect {
         let source_bytes = self.source_bytes.entry(key.0).or_default();
         let other_bytes = self.catalog.stored_bytes() - *source_bytes;
         let effect = self.catalog.apply_change(key, &change);
@@ -183,7 +198,8 @@ impl Mirror {
         if *source_bytes == 0 {
             self.source_bytes.remove(&key.0);
         }
-        self.changes.push((key, change, effect));
+        self.changes.push((key, change, effect.clone()));
+        effect
     }
 }
 

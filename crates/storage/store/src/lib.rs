@@ -39,6 +39,6 @@ pub use files::{
     create_directory, get_available_bytes, list_numbered_entries, read_checked_file,
     remove_durably, write_checked_file,
 };
-pub use log::{Log, LogReader, RecordLocation, SurplusSegments};
+pub use log::{Log, LogReader, RecordLocation, SurplusSegments, enable_direct_io, sync_and_evict};
 pub use store::Store;
 pub use writer::Writer;

@@ -19,7 +19,8 @@ pub use reader::LogReader;
 use reader::create_missing_record_error;
 use record::BLOCK_BYTES;
 pub(crate) use record::get_encoded_length;
-use segment::{SegmentFile, sync_and_evict};
+use segment::SegmentFile;
+pub use segment::{enable_direct_io, sync_and_evict};
 
 use crate::StoreError;
 use crate::files::{create_directory, list_numbered_entries};

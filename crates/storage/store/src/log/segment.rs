@@ -39,11 +39,7 @@ impl SegmentFile {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let file = file.map_err(StoreError::from_io("open", &path))?;
         let length = file.metadata().map_err(StoreError::from_io("stat", &path))?.len();
-        match enable_direct_io(&file) {
-            // Without direct I/O, as on tmpfs before Linux 6.6, the same writes are only slower.
-            Ok(()) | Err(Errno::INVAL) => {}
-            Err(error) => return Err(StoreError::from_io("configure", &path)(error.into())),
-        }
+        check_direct_io(enable_direct_io(&file), &path)?;
         sync_parent(&path)?;
         Ok(Self { path, file, length, offset })
     }
@@ -72,11 +68,24 @@ impl SegmentFile {
     }
 }
 
+/// Makes writes to `file` bypass the page cache, if its file system supports that.
+pub fn enable_direct_io(file: &File, path: &Path) -> Result<(), StoreError> {
+    check_direct_io(fcntl_setfl(file, OFlags::DIRECT), path)
+}
+
+fn check_direct_io(result: Result<(), Errno>, path: &Path) -> Result<(), StoreError> {
+    match result {
+        // Without direct I/O, as on tmpfs before Linux 6.6, the same writes are only slower.
+        Ok(()) | Err(Errno::INVAL) => Ok(()),
+        Err(error) => Err(StoreError::from_io("configure", path)(error.into())),
+    }
+}
+
 /// Ensures that whatever is then read from the file at `path` is durable.
 ///
 /// The previous process may have stopped before its fsync. If that fsync failed instead, the page
 /// cache may hold clean pages that are not on the disk.
-pub(super) fn sync_and_evict(path: &Path) -> Result<(), StoreError> {
+pub fn sync_and_evict(path: &Path) -> Result<(), StoreError> {
     let file = File::open(path).map_err(StoreError::from_io("open", path))?;
     file.sync_data().map_err(StoreError::from_io("fsync", path))?;
     let result = fadvise(&file, 0, None, Advice::DontNeed).map_err(std::io::Error::from);

@@ -1,7 +1,8 @@
 //! A mirror's durable state: one journal for all sources, numbered data files, and the catalog.
 //!
-//! A commit costs one sync of the journal, however many sources share it. Their blocks reach the
-//! data files later, in large writes, and are synced only when the catalog is saved.
+//! A small commit costs one sync of the journal, however many sources share it. Its blocks reach the
+//! data files later, in large writes, and are synced only when the catalog is saved. A large commit
+//! is a [direct](crate::direct) write.
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -18,12 +19,13 @@ use vireo_storage::{
 
 use crate::block_file::{BlockReader, FILE_PREFIX, encode_block, get_file_path};
 use crate::data_files::DataFiles;
+use crate::direct::{DirectWriter, recover_blocks};
 
 pub(crate) struct Disk {
     pub rules: Mirror,
-    pub sync_count: u64,
     /// The size of the journal after the saved catalog.
     pub journal_bytes: u64,
+    sync_count: u64,
     cipher: Cipher,
     journal: Log,
     /// Taken from `rules`, but not yet in the journal.
@@ -31,6 +33,9 @@ pub(crate) struct Disk {
     /// The blocks of the changes that are not yet in the journal.
     unsynced_blocks: Vec<u8>,
     files: DataFiles,
+    direct: DirectWriter,
+    /// Whether the saved catalog has an earlier format, whose readers lack some kinds of changes.
+    has_old_format: bool,
     /// After a failed write, `rules` is ahead of the disk, so nothing more may be answered.
     failure: Option<StoreError>,
     _lock: DirectoryLock,
@@ -43,6 +48,14 @@ pub(crate) struct CatalogUpdate {
     next_journal_index: u64,
     journal_bytes: u64,
     catalog: Blob,
+}
+
+/// When a change is written to the journal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    Deferred,
+    IfSpaceAllows,
+    Required,
 }
 
 impl Disk {
@@ -67,7 +80,8 @@ impl Disk {
         let cipher = Cipher::derive(key, METADATA_SEGMENT);
         let stored = read_catalog(directory, &cipher)?;
         let has_catalog = stored.is_some();
-        let (first_index, mut catalog) = stored.unwrap_or((1, Catalog::default()));
+        let (version, first_index, mut catalog) =
+            stored.unwrap_or((FORMAT_VERSION, 1, Catalog::default()));
         let mut files = DataFiles::new(directory);
         let (journal_path, mut journal_bytes) = (directory.join(JOURNAL_DIRECTORY_NAME), 0);
         let journal = Log::open(&journal_path, JOURNAL_SEGMENT_BYTES, first_index, |_, record| {
@@ -95,9 +109,12 @@ impl Disk {
             pending_changes: Vec::new(),
             unsynced_blocks: Vec::new(),
             files,
+            direct: DirectWriter::new(directory),
+            has_old_format: version < FORMAT_VERSION,
             failure: None,
             _lock: lock,
         };
+        recover_blocks(directory, &mut disk.rules)?;
         if !has_catalog {
             disk.prepare_catalog()?.save()?;
         }
@@ -110,42 +127,36 @@ impl Disk {
         source: RelayId,
         handle: SegmentHandle,
         blocks: &[Block],
-    ) -> Result<(), MirrorRefusal> {
-        self.rules.open_segment(source, handle)?;
-        for block in blocks {
-            let start = self.unsynced_blocks.len();
-            encode_block(block, &mut self.unsynced_blocks);
-            let byte_count = (self.unsynced_blocks.len() - start) as u64;
-            let result = self.rules.append_block(source, handle, block.header, byte_count);
-            if result != Ok(true) {
-                self.unsynced_blocks.truncate(start);
+    ) -> Result<Result<(), MirrorRefusal>, StoreError> {
+        let byte_count: usize = blocks.iter().map(Block::get_max_encoded_length).sum();
+        self.run_write(|disk| match disk.rules.open_segment(source, handle) {
+            Ok(key) if byte_count >= MIN_DIRECT_BYTES && !disk.has_old_format => {
+                disk.direct.append_blocks(&mut disk.rules, key, blocks)
             }
-            result?;
-        }
-        Ok(())
+            result => Ok(result.and_then(|key| disk.append_to_journal(key, blocks))),
+        })
     }
 
-    pub fn get_unsynced_bytes(&self) -> usize {
-        self.unsynced_blocks.len()
+    pub fn has_unsynced_blocks(&self) -> bool {
+        !self.unsynced_blocks.is_empty()
     }
 
     /// Makes every change durable. Blocks.
     ///
     /// On a full disk, changes that only remove data stay pending, so that reads continue.
     pub fn sync(&mut self) -> Result<(), StoreError> {
-        self.run_write(|disk| {
-            let changes = disk.rules.take_changes();
-            let is_required = changes.iter().any(|(_, change, _)| {
-                !matches!(change, Change::Trim { .. } | Change::MarkDamaged | Change::Delete)
-            });
-            disk.pending_changes.extend(changes);
-            match disk.write_journal() {
-                result if is_required || disk.pending_changes.len() > MAX_PENDING_CHANGE_COUNT => {
-                    result
-                }
-                result => ignore_full_disk(result).map(drop),
-            }
-        })
+        self.sync_journal(Priority::Deferred)
+    }
+
+    /// Like [`Self::sync`], and also writes the pending changes, which bounds the search of a start.
+    pub fn update_journal(&mut self) -> Result<(), StoreError> {
+        self.direct.remove_deleted_segments(self.rules.catalog());
+        self.sync_journal(Priority::IfSpaceAllows)
+    }
+
+    /// Returns the number of syncs for commits since the last call.
+    pub fn take_sync_count(&mut self) -> u64 {
+        std::mem::take(&mut self.sync_count) + std::mem::take(&mut self.direct.sync_count)
     }
 
     /// Returns a reader of a listed `extent`. It needs no free disk space.
@@ -166,6 +177,10 @@ impl Disk {
         self.files.unlisted_files.push(file);
     }
 
+    pub fn needs_new_catalog(&self) -> bool {
+        self.has_old_format || self.journal_bytes >= MAX_JOURNAL_BYTES
+    }
+
     /// After an error other than a full disk, the caller must drop the disk at once.
     pub fn prepare_catalog(&mut self) -> Result<CatalogUpdate, StoreError> {
         self.sync()?;
@@ -183,8 +198,48 @@ impl Disk {
 
     /// Releases the part of the journal that the saved `update` covers.
     pub fn purge_journal(&mut self, update: &CatalogUpdate) -> Result<(), StoreError> {
+        self.has_old_format = false;
         self.journal_bytes -= update.journal_bytes;
         self.journal.purge_through(update.next_journal_index - 1)
+    }
+
+    fn append_to_journal(
+        &mut self,
+        key: SegmentKey,
+        blocks: &[Block],
+    ) -> Result<(), MirrorRefusal> {
+        for block in blocks {
+            let start = self.unsynced_blocks.len();
+            encode_block(block, &mut self.unsynced_blocks);
+            let byte_count = (self.unsynced_blocks.len() - start) as u64;
+            let result = self.rules.extend_log(
+                key,
+                block.header,
+                byte_count,
+                self.direct.get_journal_layout(key),
+            );
+            match result {
+                Ok(FileEffect::Write { .. }) => self.direct.record_journal_block(key),
+                _ => self.unsynced_blocks.truncate(start),
+            }
+            result?;
+        }
+        Ok(())
+    }
+
+    fn sync_journal(&mut self, min_priority: Priority) -> Result<(), StoreError> {
+        self.run_write(|disk| {
+            let changes = disk.rules.take_changes();
+            let priorities = changes.iter().map(|(_, change, effect)| get_priority(change, effect));
+            let priority = priorities.fold(min_priority, Priority::max);
+            disk.pending_changes.extend(changes);
+            match priority {
+                _ if disk.pending_changes.len() > MAX_PENDING_CHANGE_COUNT => disk.write_journal(),
+                Priority::Deferred => Ok(()),
+                Priority::IfSpaceAllows => ignore_full_disk(disk.write_journal()).map(drop),
+                Priority::Required => disk.write_journal(),
+            }
+        })
     }
 
     fn write_journal(&mut self) -> Result<(), StoreError> {
@@ -202,14 +257,12 @@ impl Disk {
             .apply_effects(self.pending_changes.drain(..).map(|(_, _, effect)| effect), &blocks)
     }
 
-    fn run_write(
+    fn run_write<T>(
         &mut self,
-        write: impl FnOnce(&mut Self) -> Result<(), StoreError>,
-    ) -> Result<(), StoreError> {
-        if self.failure.is_none() {
-            self.failure = write(self).err();
-        }
-        self.failure.clone().map_or(Ok(()), Err)
+        write: impl FnOnce(&mut Self) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        write(self).inspect_err(|error| self.failure = Some(error.clone()))
     }
 }
 
@@ -217,15 +270,27 @@ impl CatalogUpdate {
     /// Syncs the files and saves the catalog. Blocks.
     pub fn save(self) -> Result<Self, StoreError> {
         let paths = self.unsynced_files.iter().map(|&file| get_file_path(&self.directory, file));
-        for path in paths.chain([self.directory.clone()]) {
-            match File::open(&path).and_then(|file| file.sync_all()) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                result => result.map_err(StoreError::from_io("fsync", &path))?,
-            }
-        }
+        paths.chain([self.directory.clone()]).try_for_each(|path| sync_path(&path))?;
         let content = (FORMAT_VERSION, self.next_journal_index, &self.catalog);
         write_checked_file(&self.directory.join(CATALOG_FILE_NAME), &content)?;
         Ok(self)
+    }
+}
+
+fn get_priority(change: &Change, effect: &FileEffect) -> Priority {
+    match (change, effect) {
+        // A start finds the block, unless it is in a new file.
+        (_, FileEffect::Write { is_direct: true, offset: 1.., .. }) => Priority::Deferred,
+        (Change::Trim { .. } | Change::MarkDamaged | Change::Delete, _) => Priority::IfSpaceAllows,
+        _ => Priority::Required,
+    }
+}
+
+/// Syncs a file or a directory, unless it has been removed.
+pub(crate) fn sync_path(path: &Path) -> Result<(), StoreError> {
+    match File::open(path).and_then(|file| file.sync_all()) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.map_err(StoreError::from_io("fsync", path)),
     }
 }
 
@@ -246,24 +311,29 @@ fn get_journal_length(record: &[u8]) -> u64 {
     record.len().next_multiple_of(4096) as u64
 }
 
-/// Returns the first needed index of the journal, and the catalog before it.
-fn read_catalog(directory: &Path, cipher: &Cipher) -> anyhow::Result<Option<(u64, Catalog)>> {
+/// Returns the format version, the first needed index of the journal, and the catalog before it.
+fn read_catalog(directory: &Path, cipher: &Cipher) -> anyhow::Result<Option<(u32, u64, Catalog)>> {
     let path = directory.join(CATALOG_FILE_NAME);
     if let Some(found) = read_checked_file::<u32>(&path)?.filter(|&found| found > FORMAT_VERSION) {
         let path = directory.to_owned();
         return Err(StoreError::NewerFormat { path, found, supported: FORMAT_VERSION }.into());
     }
-    let Some((_, first_index, catalog)) = read_checked_file::<(u32, u64, Blob)>(&path)? else {
+    let Some((version, first_index, catalog)) = read_checked_file::<(u32, u64, Blob)>(&path)?
+    else {
         return Ok(None);
     };
     let Some(catalog) = cipher.decrypt_value(&catalog) else {
         anyhow::bail!("{} was written with another key_file", directory.display());
     };
-    Ok(Some((first_index, catalog)))
+    Ok(Some((version, first_index, catalog)))
 }
 
 /// The version of the catalog, the journal and the data files.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// The catalog is saved once the journal has grown by this much.
+pub(crate) const MAX_JOURNAL_BYTES: u64 = 8 << 20;
+/// Below this size, an append gains more from sharing the journal's sync, and its padding would be large.
+const MIN_DIRECT_BYTES: usize = 16 << 10;
 const CATALOG_FILE_NAME: &str = "catalog";
 const JOURNAL_DIRECTORY_NAME: &str = "journal";
 const JOURNAL_SEGMENT_BYTES: u64 = 4 << 20;
@@ -272,68 +342,4 @@ const MAX_PENDING_CHANGE_COUNT: usize = 4096;
 const METADATA_SEGMENT: SegmentId = SegmentId(0);
 
 #[cfg(test)]
-mod tests {
-    use vireo_mirror_rules::{ChainKey, PartLabel};
-    use vireo_protocol::mirror::{LogPosition, StoredPart};
-
-    use super::*;
-
-    const SOURCE: RelayId = RelayId([9; 32]);
-
-    /// A change needs a new format version, and a migration.
-    #[test]
-    fn stored_bytes_are_unchanged() {
-        let key = SecretKey::from_seed([1; 32]);
-        let handle = SegmentHandle { id: SegmentId(2), epoch: 3, boot_id: 4 };
-        let (cipher, mut rules) =
-            (Cipher::derive(&key, handle.id), Mirror::new(4, Catalog::default()));
-        let record = ChainKey::derive(&key).create_record(LogPosition::default(), "commit".into());
-        let block = cipher.encrypt_record(&record).next().unwrap();
-        let label = PartLabel {
-            format_version: 2,
-            index: 5,
-            start_key: vec![6],
-            end_key: Some(vec![7]),
-            tail: record.position(),
-            store_bytes: 8,
-            log_index: None,
-        };
-        rules.append_block(SOURCE, handle, block.header, 9).unwrap();
-        let id = rules.allocate_file(SOURCE, handle).unwrap();
-        let part = StoredPart { id, byte_count: 10, label: cipher.encrypt_value(&label) };
-        rules.add_part(SOURCE, handle, part).unwrap();
-        rules.trim_segment(SOURCE, handle, handle.id, 11, vec![12]).unwrap();
-        let changes: Vec<_> =
-            rules.take_changes().into_iter().map(|(key, change, _)| (key, change)).collect();
-        let mut bytes = encode(&(rules.catalog(), changes, Change::MarkDamaged, Change::Delete));
-        encode_block(&block, &mut bytes);
-        assert_eq!(xxhash_rust::xxh3::xxh3_64(&bytes), 9_037_246_885_852_639_353);
-    }
-
-    #[test]
-    fn synced_blocks_outlast_a_restart_which_seals_their_segment() {
-        let (directory, key) = (tempfile::tempdir().unwrap(), SecretKey::generate());
-        let mut disk = Disk::open(directory.path(), &key).unwrap();
-        let handle = SegmentHandle { id: SegmentId(1), epoch: 1, boot_id: disk.rules.boot_id() };
-        let (mut position, mut blocks) = (LogPosition::default(), Vec::new());
-        for _ in 0..3 {
-            let record = ChainKey::derive(&key).create_record(position, "commit".into());
-            position = record.position();
-            blocks.extend(Cipher::derive(&key, handle.id).encrypt_record(&record));
-        }
-        disk.append_blocks(SOURCE, handle, &blocks[..1]).unwrap();
-        disk.prepare_catalog().unwrap().save().unwrap();
-        disk.append_blocks(SOURCE, handle, &blocks[..2]).unwrap();
-        disk.sync().unwrap();
-        disk.append_blocks(SOURCE, handle, &blocks[2..]).unwrap();
-        drop(disk);
-
-        let error = Disk::open(directory.path(), &SecretKey::generate()).err().unwrap();
-        assert!(error.to_string().contains("another key_file"), "{error}");
-        let mut disk = Disk::open(directory.path(), &key).unwrap();
-        let (_, extent) = disk.rules.catalog().iterate_files().next().unwrap();
-        let mut reader = disk.open_reader(extent).unwrap();
-        assert_eq!(reader.read_blocks().unwrap(), blocks[..2]);
-        assert_eq!(disk.append_blocks(SOURCE, handle, &blocks), Err(MirrorRefusal::Sealed));
-    }
-}
+mod tests;
