@@ -23,6 +23,9 @@ use crate::{error::CodedError, logging::LogFormat, output::Output};
 const USAGE_EXIT_CODE: u8 = 2;
 /// Worker threads of every command except a node, which has one per core.
 const COMMAND_THREAD_COUNT: usize = 2;
+/// Transparent huge pages save CPU time and cost resident memory, which matters more on a small
+/// machine. See `journal/storage-speed.md`.
+const MIN_CORE_COUNT_FOR_HUGE_PAGES: usize = 4;
 
 /// Parses the process arguments, runs the command and reports its error, if any.
 pub fn run_command_line() -> ExitCode {
@@ -135,8 +138,16 @@ fn start_runtime(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             | Command::Mirror(MirrorCommand::Run(_))
     );
     logging::init_logging(arguments.log_format, if is_node { node::LOG_FILTER } else { "error" })?;
+    let core_count = match arguments.command {
+        // A mirror has its own thread, and its runtime only accepts connections.
+        Command::Mirror(MirrorCommand::Run(_)) => 1,
+        _ => std::thread::available_parallelism().map_or(1, usize::from),
+    };
+    if core_count < MIN_CORE_COUNT_FOR_HUGE_PAGES {
+        // A sandbox may refuse the call, which costs only memory.
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
     let context = Context { output, profile: arguments.profile };
-    let core_count = std::thread::available_parallelism()?.get();
     if let Command::Relay(RelayCommand::Run(_)) = arguments.command {
         return vireo_transport::threads::run_on_threads(
             core_count,
