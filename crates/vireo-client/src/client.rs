@@ -13,7 +13,7 @@ use crate::crypto::ratchets::Run;
 use crate::crypto::sealer::Sender;
 use crate::device_changes::{initialize_reports, list_active_ids, report_own_change};
 use crate::inbox::Inbox;
-use crate::outbox::key_fetch::MAX_CONCURRENT_QUERIES;
+use crate::key_fetch::MAX_CONCURRENT_QUERIES;
 use crate::outbox::priority_semaphore::PrioritySemaphore;
 use crate::outbox::{EnqueueRequest, run_outbox};
 use crate::outcomes::Outcomes;

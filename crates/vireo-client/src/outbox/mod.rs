@@ -5,9 +5,7 @@
 
 mod budget;
 mod causal_order;
-pub(crate) mod copies;
 mod future_keys;
-pub(crate) mod key_fetch;
 pub(crate) mod listing;
 pub(crate) mod priority_semaphore;
 mod restore_check;
@@ -26,12 +24,12 @@ use tokio::time::{Instant, sleep_until, timeout};
 use vireo_protocol::{AccountId, Cursor, DeviceList, MessageKey, Signed, Timestamp};
 
 use self::budget::{Budget, compute_cost};
-use self::key_fetch::{FetchedKeys, KeyFetch, fetch_keys};
 use self::restore_check::CheckResult;
 use self::sealing::KeyState;
 use self::transaction::{Input, Output, run_transaction};
 use crate::client::Context;
 use crate::entry::START_CURSOR;
+use crate::key_fetch::{FetchedKeys, KeyFetch, fetch_keys};
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::{RowId, SubmitResult};
 use crate::profile::sent::Anchor;

@@ -5,18 +5,18 @@ use std::collections::BTreeMap;
 use rusqlite::Connection;
 use vireo_protocol::{AccountId, ApiError, ErrorCode, MessageKey, MessageStatus, Timestamp};
 
-use super::copies::{copy_to_other_devices, queue_copies};
 use super::restore_check::skip_refused_keys;
+use crate::copies::{copy_to_other_devices, queue_copies};
 use crate::crypto::opener::Recipient;
 use crate::crypto::payload::Notice;
 use crate::crypto::ratchets::Peer;
 use crate::profile::outbox::{self as table, Job, RowId, SubmitResult};
 use crate::profile::sent::{
-    SentRecord, erase_deleted_records, load_record, qualify_failure, raise_status,
+    MAX_RESEND_AGE, SentRecord, erase_deleted_records, load_record, qualify_failure, raise_status,
 };
 use crate::profile::sql::Statements;
+use crate::repair::Repairs;
 use crate::repair::read_ranges::repeat_receipts;
-use crate::repair::{MAX_RESEND_AGE, Repairs};
 use crate::{Error, Result, Saved, SentStatus};
 
 /// The answers of one transaction.

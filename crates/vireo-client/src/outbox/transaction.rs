@@ -5,12 +5,12 @@ use vireo_protocol::{ApiError, DeviceList, Envelope, ErrorCode, MessageKey, Sign
 
 use super::budget::{Budget, compute_cost};
 use super::future_keys::lower_future_last_key;
-use super::key_fetch::KeyFetch;
 use super::results::Results;
 use super::sealing::{KeyState, seal_queued_rows};
 use crate::crypto::opener::Recipient;
 use crate::crypto::payload::MessageId;
 use crate::crypto::sealer::Sender;
+use crate::key_fetch::KeyFetch;
 use crate::outcomes::Outcome;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::dropped_outcomes::{record_dropped_outcome, take_derived_outcomes};

@@ -1,5 +1,7 @@
 //! The messages that this account has sent, with their outcomes.
 
+use std::time::Duration;
+
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, Blob, Cursor, DeviceId, MessageKey, Timestamp};
@@ -7,7 +9,6 @@ use vireo_protocol::{AccountId, Blob, Cursor, DeviceId, MessageKey, Timestamp};
 use super::dropped_outcomes::take_early_failure;
 use super::sql::{Encoded, Statements};
 use crate::crypto::payload::MessageId;
-use crate::repair::MAX_RESEND_AGE;
 use crate::{Result, SentStatus};
 
 /// A sent message. Its encoding is part of the format of copies.
@@ -268,3 +269,5 @@ fn get_precedence(status: SentStatus) -> u8 {
 }
 
 const MAX_PAGE_ROWS: usize = 64;
+/// No message is sent again later than this after its key's time.
+pub(crate) const MAX_RESEND_AGE: Duration = Duration::from_hours(30 * 24);

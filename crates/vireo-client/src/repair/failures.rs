@@ -5,10 +5,10 @@ use vireo_protocol::{AccountId, ExpiryReason, FlowId, MessageKey, Timestamp};
 use super::Repairs;
 use super::read_ranges::repeat_receipts;
 use super::requester::list_senders;
+use crate::copies::update_status;
 use crate::crypto::payload::{Notice, Original};
 use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
-use crate::outbox::copies::update_status;
 use crate::profile::outbox::{Job, find_job, queue_notice, repeat_notices};
 use crate::profile::sent::{
     find_key, list_unreported_failures, load_record, mark_reported, qualify_failure, raise_status,

@@ -27,6 +27,7 @@ use vireo_protocol::{MessageKey, Timestamp};
 
 use crate::Result;
 use crate::crypto::opener::Recipient;
+use crate::profile::sent::MAX_RESEND_AGE;
 use crate::profile::sql::Statements;
 
 /// One transaction's view of the repairs that this device takes part in.
@@ -56,8 +57,6 @@ pub(crate) fn delete_obsolete_rows(database: &Connection, read_through: Timestam
     Ok(())
 }
 
-/// No message is sent again later than this after its key's time.
-pub(crate) const MAX_RESEND_AGE: Duration = Duration::from_hours(30 * 24);
 /// Exceeds `MAX_RESEND_AGE`, because a late offer can name older messages.
 const RECEIPT_RETENTION: Duration = Duration::from_hours(60 * 24);
 /// Requests for one message, and repetitions of one envelope of copies.

@@ -16,7 +16,7 @@ use super::{MAX_RESEND_AGE, Repairs};
 use crate::Result;
 use crate::client::Context;
 use crate::devices::compute_incarnation;
-use crate::outbox::key_fetch::{FetchedKeys, fetch_device_list};
+use crate::key_fetch::{FetchedKeys, fetch_device_list};
 use crate::profile::device_lists::{load_device_list, store_device_list};
 use crate::profile::outbox::repeat_notices;
 use crate::profile::scan_cursor::load_scan_start;

@@ -4,9 +4,9 @@ use rusqlite::Connection;
 use vireo_protocol::{AccountId, DeviceId, MessageKey};
 
 use super::{MAX_ATTEMPTS, MAX_RESEND_AGE, Repairs};
+use crate::copies::{queue_copies, update_status};
 use crate::crypto::payload::{MessageId, Notice, Original, RepairToken};
 use crate::crypto::ratchets::Peer;
-use crate::outbox::copies::{queue_copies, update_status};
 use crate::profile::addressees::Addressees;
 use crate::profile::outbox::{Copies, Job, find_job, queue_notice};
 use crate::profile::properties::{Identity, Property};

@@ -17,7 +17,7 @@ use super::requester::list_senders;
 use crate::Result;
 use crate::client::Context;
 use crate::crypto::prekeys::{SuspectPrekeys, create_prekey_upload, raise_upload_sequence};
-use crate::outbox::key_fetch::{KeyFetch, fetch_keys};
+use crate::key_fetch::{KeyFetch, fetch_keys};
 use crate::profile::device_lists::{
     has_recent_refresh_failure, record_refresh_failure, store_device_list,
 };

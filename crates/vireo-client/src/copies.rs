@@ -25,7 +25,7 @@ pub(crate) fn update_status(
 }
 
 /// `keys` maps each message to whether the other devices need its content.
-pub(super) fn copy_to_other_devices(
+pub(crate) fn copy_to_other_devices(
     database: &Connection,
     own: Recipient,
     keys: BTreeMap<MessageKey, bool>,
