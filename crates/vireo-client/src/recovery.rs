@@ -134,7 +134,15 @@ impl Claim<'_> {
             return Ok(current);
         }
         let account = current.account;
-        let (settings, has_home_answered) = self.collect_settings(current).await?;
+        let (mut settings, has_home_answered) = self.collect_settings(current).await?;
+        if !has_home_answered {
+            let attempt = || self.federation.is_account_closed(account);
+            settings.closed |= self
+                .federation
+                .options()
+                .retry_request(attempt, report_retries(on_progress))
+                .await?;
+        }
         let devices = match self.sole_device {
             Some(device) => vec![device],
             None => self.collect_devices(account).await?,

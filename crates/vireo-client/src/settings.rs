@@ -50,7 +50,9 @@ impl Client {
     pub async fn close_account(&self) -> Result<()> {
         self.context
             .change_settings(AccountRequest::CloseAccount, |stored| stored.settings.closed = true)
-            .await
+            .await?;
+        self.context.record_closure().await;
+        Ok(())
     }
 }
 
@@ -71,10 +73,25 @@ impl Context {
                 result => result?,
             }
         }
-        if merged == stored {
-            return Ok(());
+        let is_closed = merged.settings.closed;
+        if merged != stored {
+            self.profile
+                .write(move |database| merged.replace_if_unchanged(database, &stored))
+                .await?;
         }
-        self.profile.write(move |database| merged.replace_if_unchanged(database, &stored)).await
+        if is_closed {
+            self.record_closure().await;
+        }
+        Ok(())
+    }
+
+    /// Makes one attempt, because a closure must work without the directory. Each login repeats it.
+    async fn record_closure(&self) {
+        if let Some(account_key) = &self.account_key
+            && let Err(error) = self.federation.record_closure(account_key).await
+        {
+            tracing::warn!(%error, "the directory has not recorded the closure yet");
+        }
     }
 
     async fn change_settings(

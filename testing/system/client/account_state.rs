@@ -113,6 +113,17 @@ async fn recovery_from_a_key_takes_the_settings_from_the_export_or_from_the_old_
 }
 
 #[tokio::test]
+async fn closure_outlasts_its_home_for_an_earlier_export() {
+    let (federation, alice, phone) = start_federation().await;
+    let (account, export) = (phone.account(), phone.export_key("p").await.unwrap());
+    phone.close_account().await.unwrap();
+    drop(phone);
+    destroy_home(&federation).await;
+    recover_from_key(&federation, "laptop", &export).await;
+    assert_eq!(send_text(&alice, account, "closed").await, CLOSED);
+}
+
+#[tokio::test]
 async fn recovery_keeps_more_blocks_than_one_page_holds() {
     let (federation, alice, phone) = start_federation().await;
     let export = phone.export_key("p").await.unwrap();

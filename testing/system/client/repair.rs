@@ -15,7 +15,7 @@ impl TestFederation {
     }
 
     /// Copies the profile `name` to the profile `backup_name`.
-    pub(crate) fn back_up_profile(&self, name: &str, backup_name: &str) {
+    pub(super) fn back_up_profile(&self, name: &str, backup_name: &str) {
         std::fs::create_dir(self.get_profile_path(backup_name)).unwrap();
         let [source, backup] =
             [name, backup_name].map(|name| self.get_profile_path(name).join("profile.sqlite"));

@@ -123,18 +123,3 @@ async fn each_loss_of_a_decommission_needs_its_own_option() {
     run_cli(&command, "").await.expect_error("accounts_remaining");
     run_cli(&[&command[..], &["--discard-accounts"]].concat(), "").await.expect_success();
 }
-
-#[tokio::test]
-async fn recovery_from_a_profile_that_predates_the_closure_keeps_the_account_closed() {
-    let federation = TestFederation::start(3).await;
-    let phone = federation.create_client("phone", 0).await;
-    federation.back_up_profile("phone", "backup");
-    find_mirror(&federation).await;
-    phone.close_account().await.unwrap();
-    drop(phone);
-    let _fault = kill_relay(&federation, 0).await;
-    start_takeover(&federation).await;
-    let recovery = ["account", "recover", "--to", &federation.get_relay(2).url];
-    let output = federation.run_user_command("backup", &recovery).await.expect_success();
-    assert_eq!(output.last().unwrap()["closed"], true, "{output:?}");
-}

@@ -56,6 +56,21 @@ pub struct SettingsPage {
     pub settings: Option<AccountSettings>,
 }
 
+/// States that an account is closed. The directory keeps it for recoveries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountClosure {
+    /// The account, which signs the record.
+    pub account: AccountId,
+}
+
+impl Signable for AccountClosure {
+    const DOMAIN: &'static str = "vireo/account-closure/1";
+
+    fn get_signer(&self) -> [u8; 32] {
+        self.account.0
+    }
+}
+
 /// The settings with which a recovered account starts.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 pub struct InitialSettings {

@@ -6,6 +6,7 @@
 
 mod claim_delay;
 mod closing;
+mod closures;
 mod error;
 mod exporters;
 mod exports;
@@ -29,6 +30,7 @@ mod takeovers;
 #[cfg(test)]
 mod tests;
 
+pub use closures::read_closure;
 pub use error::RequestError;
 pub use history::{is_rollback_evidence, read_receipt};
 pub use leader::{Caller, Config, ConnectionId, Host, Leader, Transaction};

@@ -7,12 +7,14 @@ use vireo_protocol::directory::{Admission, Change, RelayRecord, RepairStage, Rep
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::takeover::{Deposit, Takeover, TakeoverId};
 use vireo_protocol::{
-    AccountId, CommittedRoute, Receipt, Register, RelayDescriptor, RelayId, Route, Signed,
+    AccountClosure, AccountId, CommittedRoute, Receipt, Register, RelayDescriptor, RelayId, Route,
+    Signed,
 };
 use vireo_state::prefixes::directory as prefixes;
 use vireo_state::{Key, ReadError, RowSource};
 
 pub(crate) const REGISTERS: Key<RegisterRow> = Key::new(prefixes::REGISTERS);
+pub(crate) const CLOSURES: Key<Signed<AccountClosure>> = Key::new(prefixes::CLOSURES);
 pub(crate) const RELAYS: Key<RelayRow> = Key::new(prefixes::RELAYS);
 pub(crate) const CLOSING_RELAYS: Key<u32> = Key::new(prefixes::CLOSING_RELAYS);
 pub(crate) const RELAY_COUNT: Key<usize> = Key::new(prefixes::RELAY_COUNT);

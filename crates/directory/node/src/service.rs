@@ -4,11 +4,14 @@ use std::num::NonZeroUsize;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use vireo_directory_core::{Caller, RequestError, Transaction, prepare_operations, queries};
+use vireo_directory_core::{
+    Caller, RequestError, Transaction, prepare_operations, queries, read_closure,
+};
 use vireo_protocol::directory::*;
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::{
-    ApiError, CommittedRoute, ErrorCode, RelayDescriptor, RelayId, SecretKey, Timestamp,
+    AccountClosure, ApiError, CommittedRoute, ErrorCode, RelayDescriptor, RelayId, SecretKey,
+    Signed, Timestamp, Verify,
 };
 use vireo_replication::{Member, Replica, ReplicationError, Role};
 use vireo_storage::{Reader, Urgency};
@@ -115,6 +118,8 @@ impl Service {
         }
         dispatch! {
             ReadRoutes => read_routes,
+            RecordClosure => record_closure,
+            ReadClosure => read_closure,
             ReadRelay => read_relay,
             ListRelays => list_relays,
             ReadChanges => read_changes,
@@ -200,6 +205,29 @@ impl Service {
         run_work(account_count, &self.query_permits, read_routes)
             .await?
             .map_err(convert_request_error)
+    }
+
+    async fn record_closure(
+        &self,
+        _: Caller,
+        RecordClosure(closure): RecordClosure,
+    ) -> Result<(), ApiError> {
+        let closure = closure
+            .verify(self.key.to_id())
+            .map_err(|error| convert_request_error(error.into()))?;
+        self.run_on_leader(Urgency::Immediate, move |transaction| {
+            transaction.record_closure(closure)
+        })
+        .await
+    }
+
+    async fn read_closure(
+        &self,
+        _: Caller,
+        ReadClosure(account): ReadClosure,
+    ) -> Result<Option<Signed<AccountClosure>>, ApiError> {
+        let mut reader = self.open_reader(Consistency::Linearizable).await?;
+        read_closure(&mut reader, account).map_err(convert_request_error)
     }
 
     async fn read_relay(

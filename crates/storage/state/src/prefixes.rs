@@ -113,6 +113,8 @@ pub mod directory {
         REPORTS = Queues, *b"o";
         /// By relay id: the boots of its stale copies.
         WITHDRAWN_BOOTS = Queues, *b"w";
+        /// By account id.
+        CLOSURES = Records, *b"z";
     }
 }
 

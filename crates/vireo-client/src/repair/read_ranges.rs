@@ -17,6 +17,7 @@ use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::queue_notice;
 use crate::profile::properties::Property;
 use crate::profile::sql::{Encoded, Statements};
+use crate::settings::StoredSettings;
 
 impl Repairs<'_> {
     /// Adds the shown message with `key` to the open range of its flow, or opens a range.
@@ -55,10 +56,15 @@ impl Repairs<'_> {
         let list = load_own_device_list(self.database, self.own.account)?;
         let cost = RECEIPT_COST * list.iter_active().count().max(1) as u64;
         let mut budget = ReceiptBudget::load_refilled(self.database, self.now)?;
-        for (Encoded(sender),) in senders.into_iter().take((budget.credit / cost) as usize) {
-            queue_notice(self.database, sender, Notice::EMPTY)?;
-            budget.credit -= cost;
-            budget.store(self.database)?;
+        let blocked = StoredSettings::load_or_default(self.database)?.settings.blocked_senders;
+        for (Encoded(sender),) in senders {
+            if blocked.contains(&sender) {
+                take_receipts(self.database, sender)?;
+            } else if budget.credit >= cost {
+                queue_notice(self.database, sender, Notice::EMPTY)?;
+                budget.credit -= cost;
+                budget.store(self.database)?;
+            }
         }
         Ok(())
     }

@@ -9,10 +9,10 @@ use quick_cache::sync::Cache;
 use tokio::time::timeout;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::call::{self, Call};
-use vireo_protocol::directory::ReadClaimDelay;
+use vireo_protocol::directory::{ReadClaimDelay, ReadClosure, RecordClosure};
 use vireo_protocol::{
-    AccountId, CommittedRoute, DeviceList, FederationId, FederationInfo, RelayDescriptor, RelayId,
-    Signed, Timestamp, Verify,
+    AccountClosure, AccountId, CommittedRoute, DeviceList, FederationId, FederationInfo,
+    RelayDescriptor, RelayId, SecretKey, Signed, Timestamp, Verify,
 };
 use vireo_reliability::{RoundTripEstimator, StallTimer};
 
@@ -128,16 +128,35 @@ impl Federation {
 
     /// Asks the directory for the route of `account`; `None` if it is not registered.
     pub async fn look_up_route(&self, account: AccountId) -> Result<Option<CommittedRoute>> {
-        let result =
-            self.run_lookup("the directory", self.0.directory.look_up_route(account)).await?;
-        result.map_err(|error| Error::Unreachable(error.to_string()))
+        self.call_directory(self.0.directory.look_up_route(account)).await
     }
 
     /// Asks the directory for how long a recovery from `home` should try a move first.
     pub(crate) async fn fetch_claim_delay(&self, home: RelayId) -> Result<Duration> {
         let request = self.0.directory.execute_request(ReadClaimDelay(home));
+        self.call_directory(request).await.map(Duration::from_millis)
+    }
+
+    /// Tells the directory that the account of `account_key` is closed.
+    pub(crate) async fn record_closure(&self, account_key: &SecretKey) -> Result<()> {
+        let closure = account_key.sign(self.id(), AccountClosure { account: account_key.to_id() });
+        self.call_directory(self.0.directory.execute_request(RecordClosure(closure))).await
+    }
+
+    /// Asks the directory whether `account` has signed its closure.
+    pub(crate) async fn is_account_closed(&self, account: AccountId) -> Result<bool> {
+        let closure = self.call_directory(self.0.directory.execute_request(ReadClosure(account)));
+        closure
+            .await?
+            .map_or(Ok(false), |closure| Ok(self.verify_record(closure)?.account == account))
+    }
+
+    async fn call_directory<T>(
+        &self,
+        request: impl Future<Output = Result<T, impl ToString>>,
+    ) -> Result<T> {
         let result = self.run_lookup("the directory", request).await?;
-        result.map(Duration::from_millis).map_err(|error| Error::Unreachable(error.to_string()))
+        result.map_err(|error| Error::Unreachable(error.to_string()))
     }
 
     pub(crate) fn verify_record<T: Verify>(&self, record: T) -> Result<T> {

@@ -10,7 +10,8 @@ use super::{
 use crate::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
 use crate::takeover::*;
 use crate::{
-    AccountId, CommittedRoute, Receipt, RegisterOperation, RelayDescriptor, RelayId, Signed,
+    AccountClosure, AccountId, CommittedRoute, Receipt, RegisterOperation, RelayDescriptor,
+    RelayId, Signed,
 };
 
 /// A request with the type of its response.
@@ -98,6 +99,8 @@ define_requests! {
     ReadRepair -> Option<RepairStatus>,
     SkipReports -> (),
     WriteBackup -> (),
+    RecordClosure -> (),
+    ReadClosure -> Option<Signed<AccountClosure>>,
 }
 
 impl Request {
@@ -128,6 +131,14 @@ impl Request {
         }
     }
 }
+
+/// From any client: stores the closure of a registered account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordClosure(pub Signed<AccountClosure>);
+
+/// From any client: reads the stored closure of an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadClosure(pub AccountId);
 
 /// From any client: reads the status of the answering node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
