@@ -156,8 +156,14 @@ impl Repairs<'_> {
         stale_before: Timestamp,
     ) -> Result<()> {
         let list_version = self.load_list_version(sender)?;
-        let devices = load_active_devices(self.database, sender)?.unwrap_or_default();
-        let is_active = |id: DeviceId| !is_absent && devices.iter().any(|device| device.id == id);
+        let devices = load_active_devices(self.database, sender)?;
+        // A linked device inherits repairs before it has the list of their sender.
+        let is_active = |id: DeviceId| {
+            !is_absent
+                && devices
+                    .as_ref()
+                    .is_none_or(|devices| devices.iter().any(|device| device.id == id))
+        };
         let settings = StoredSettings::load_or_default(self.database)?.settings;
         let sql = "SELECT repair FROM repairs WHERE sender = ?";
         let mut repairs = self.database.query_rows::<(Encoded<PendingRepair>,)>(sql, [sender.0])?;

@@ -369,3 +369,13 @@ fn read_message_that_two_devices_lack_is_offered_once_and_not_reported() {
     }
     assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::Offer { .. })]));
 }
+
+#[test]
+fn sender_without_a_known_device_list_is_not_gone() {
+    let fixture = Fixture::new();
+    let (original, repairs) = (fixture.store_message(1), fixture.to_repairs(Duration::ZERO));
+    let sender = Peer { account: SecretKey::generate().to_id(), ..fixture.addressee };
+    repairs.start_repair(sender, original, None).unwrap();
+    repairs.review_sender(sender.account, false, START_TIME).unwrap();
+    assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::RepairRequest { .. })]));
+}
