@@ -38,3 +38,11 @@ The home answers `key_out_of_order` or `after_not_saved` and saves nothing, so r
 **Sessions for each run.** Continuing a chain across runs needs a one-time token at the home, and so a relay change and a commit for each run. Deleting old sessions alone
 would make late replies unreadable. A binary pickle would shrink a session about fourfold, by estimate, and keep the growth. Transient sessions bound it at three for each peer.
 Each run still starts a session and uses a prekey.
+With 20 contacts and 60 runs of `vireo send`, a profile has 60 sessions and 0.70 MB instead of 1,200 and 2.09 MB.
+
+**Closure.** Only the home knew it, so the directory now stores a signed closure too. Closing makes one attempt, so that it still works without the directory.
+
+## What the seeded device test found in this design
+
+- A read message's offer ends without a change of status. With two devices that lacked it, each second answer started another offer, without end.
+- A linked device inherited a repair before it had the sender's device list, and took the sender for gone.
