@@ -59,6 +59,17 @@ function of the program above 3%. Another 16% was disk interrupts, because the k
 them; confining the shards removes that. Fewer acknowledgements would save system calls, but the real client acknowledges
 each batch too, so that would have made the workload easier.
 
+A later profile, at 5,600 messages/s in one shard: kernel 29 to 41%, signing 18%, Tokio 10%, the session 7%, TLS 6% and the driver's own code 1.5%.
+Each pair below ran at the same time on a busy machine, with two relays and the traffic of `large_relay_short.toml`.
+
+| Option | CPU-µs a message, before and after | Decision |
+|---|---|---|
+| At most one wake-up each millisecond (5,600 messages/s) | 114 and 110; 84 and 87 | Dropped: it adds latency, and showed no gain. A busy machine already delays wake-ups, so an idle one may differ. |
+| Signing with `ring` | One signature takes 26 to 30 instead of 19 to 26 | Dropped |
+| Signing during the setup (2,800 messages/s) | 85 and 67; 97 and 78; 114 and 93 | Kept. The setup does that work instead, and a shard holds about 125 bytes more for each message. |
+
+The rest is the real client's sockets, TLS and tasks. A separate minimal client would be cheaper, but the benchmarks would no longer test the library.
+
 Set-up and audit repeated key derivations: each shard derived the id of each of its recipients, and the audit derived each
 account's id again. Now only the owning shard derives it, and the shards exchange ids. On `shutdown.toml`, two runs each,
 registration and preload fell from 24.1 and 21.3 s to 20.5 and 17.7 s. The audit did not change (26 and 24 s, then 29 and

@@ -2,6 +2,7 @@
 //!
 //! A shard has one thread. The mutexes only satisfy the adapter's `Send` callbacks.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use super::connection::DeviceState;
 use super::identities::Identities;
 use super::pacer::Action;
 use super::reader::Reader;
+use super::signatures::PreparedSignature;
 use crate::phases::Layout;
 use crate::preload::PreloadedHistory;
 use crate::random::Generator;
@@ -38,6 +40,8 @@ pub struct Driver {
     /// The generator of the `[client]` table.
     pub client_generator: Generator,
     pub records: Mutex<Records>,
+    /// Empty, or one item for each unsent message of the load phase.
+    pub prepared_signatures: Mutex<VecDeque<PreparedSignature>>,
     /// The devices that have connected so far.
     pub devices: Mutex<FxHashMap<DeviceIndex, DeviceState>>,
     /// The devices that are online.
@@ -73,6 +77,7 @@ impl Driver {
                 sends: vec![SendRecord::default(); schedule.outgoing.len()],
                 ..Records::default()
             }),
+            prepared_signatures: Mutex::default(),
             devices: Mutex::default(),
             readers: Mutex::default(),
             deferred_actions: Mutex::default(),

@@ -11,6 +11,7 @@ mod reader;
 mod replacement;
 mod sender;
 mod setup;
+mod signatures;
 
 use std::sync::Arc;
 
@@ -40,6 +41,7 @@ pub async fn run_shard(arguments: &ShardArguments) -> Result<()> {
     exchange.call_coordinator::<()>(&()).await?;
     setup::send_preload(&driver).await?;
     exchange.call_coordinator::<()>(&()).await?;
+    *driver.prepared_signatures.lock() = signatures::prepare_signatures(&driver);
     setup::connect_devices(&driver).await?;
     exchange.call_coordinator::<()>(&()).await?;
     exchange.synchronize_clock().await?;

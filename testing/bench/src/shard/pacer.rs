@@ -30,7 +30,9 @@ pub enum Action {
 pub async fn run_load(driver: &Arc<Driver>) -> Result<()> {
     let (schedule, clock) = (&driver.schedule, driver.get_clock());
     let mut events = list_device_actions(schedule).into_iter().peekable();
-    let mut sends = iterate_send_actions(schedule).peekable();
+    let mut sends = iterate_bursts(schedule)
+        .map(|(time, device, indices)| (time, device, Action::Send(indices)))
+        .peekable();
     // Tokio's timer rounds up to milliseconds, which would add about 1 ms to every latency.
     let mut timer = Delay::new(clock.to_instant(0))?;
     loop {
@@ -104,12 +106,15 @@ fn list_device_actions(schedule: &Schedule) -> Vec<(Time, DeviceIndex, Action)> 
     actions
 }
 
-fn iterate_send_actions(schedule: &Schedule) -> impl Iterator<Item = (Time, DeviceIndex, Action)> {
+/// Returns the ranges of `Schedule::outgoing` that a device sends in one call, in time order.
+pub fn iterate_bursts(
+    schedule: &Schedule,
+) -> impl Iterator<Item = (Time, DeviceIndex, Range<usize>)> {
     let mut end = schedule.count_preload_messages();
     let events = schedule.outgoing[end..]
         .chunk_by(|first, second| (first.time, first.device) == (second.time, second.device));
     events.map(move |messages| {
         end += messages.len();
-        (messages[0].time, messages[0].device, Action::Send(end - messages.len()..end))
+        (messages[0].time, messages[0].device, end - messages.len()..end)
     })
 }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use tokio_util::task::TaskTracker;
 use vireo_client::session::{Saved, Submission, SubmitCallback};
-use vireo_protocol::{FlowId, MessageKey};
+use vireo_protocol::{Envelope, FlowId, MessageKey};
 
 use super::connection::Connection;
 use super::driver::Driver;
+use super::signatures::PreparedSignature;
 use crate::payload::{compute_content_hash, generate_payload};
 use crate::records::Resubmission;
 use crate::schedule::Message;
@@ -35,7 +36,15 @@ pub fn send_messages(
             handle_result(connection, index, result);
             drop(token);
         });
-        (Submission::Unsigned { recipient, ciphertext, key: None }, callback)
+        let submission = match driver.prepared_signatures.lock().pop_front() {
+            Some(PreparedSignature { key, proof, signature }) => {
+                let message = vireo_protocol::Message { flow, key, ciphertext };
+                let envelope = Envelope { message, proof: proof.into(), signature };
+                Submission::Signed { envelope, incarnation: 1 }
+            }
+            None => Submission::Unsigned { recipient, ciphertext, key: None },
+        };
+        (submission, callback)
     }));
 }
 
