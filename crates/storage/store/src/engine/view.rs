@@ -6,7 +6,6 @@
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
 use lsm_tree::merge::Merger;
-use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::table::filter::standard_bloom::Builder;
 use lsm_tree::{AbstractTree, AnyTree, InternalValue, SeqNo, Table, UserKey, ValueType};
 use vireo_state::ScanLimit;
@@ -56,7 +55,7 @@ impl View {
         end: &[u8],
         limit: ScanLimit,
     ) -> lsm_tree::Result<Vec<(Bytes, Bytes)>> {
-        let entries = MvccStream::new(Merger::new(self.iterate_runs(start, end).collect()));
+        let entries = merge_runs(self.iterate_runs(start, end).collect());
         // An error sorts first, because the unreadable entry may precede the next change.
         let pairs = changes.merge_join_by(entries, |(key, _), entry| {
             Some(&key[..]).cmp(&entry.as_ref().ok().map(|entry| &entry.key.user_key[..]))
@@ -102,7 +101,7 @@ impl View {
             let (tables, start) = (Vec::from(skip_tables_below(run, start)), UserKey::from(start));
             Box::new(tables.into_iter().flat_map(move |table| table.range(start.clone()..)))
         };
-        MvccStream::new(Merger::new(self.runs.iter().map(read_run).collect()))
+        merge_runs(self.runs.iter().map(read_run).collect())
     }
 
     /// Iterates over the entries of `key`, newest first.
@@ -117,12 +116,16 @@ impl View {
         &self,
         start: &[u8],
         end: &[u8],
-    ) -> impl Iterator<Item = impl DoubleEndedIterator<Item = EntryResult>> {
-        let read_table = move |table: &Table| table.range(UserKey::from(start)..end.into());
+    ) -> impl Iterator<Item = impl Iterator<Item = EntryResult>> {
+        let read_table = move |table: &Table| table.range(UserKey::from(start)..);
+        // With an upper bound, the engine would search each index and block a second time.
+        let is_below_end = move |entry: &EntryResult| !matches!(entry, Ok(entry) if entry.key.user_key[..] >= *end);
         (self.runs.iter().filter(move |_| start < end))
             .map(|run| select_tables(run, start, end))
             .filter(|tables| !tables.is_empty())
-            .map(move |tables| Box::new(tables.iter().flat_map(read_table)))
+            .map(move |tables| {
+                Box::new(tables.iter().flat_map(read_table).take_while(is_below_end))
+            })
     }
 
     /// Returns `None` for a tombstone.
@@ -135,6 +138,13 @@ impl View {
             ValueType::Tombstone | ValueType::WeakTombstone => None,
         })
     }
+}
+
+/// Iterates over the newest entry of each key. It must not be continued after an error.
+fn merge_runs<Run: Iterator<Item = EntryResult>>(
+    runs: Vec<Run>,
+) -> impl Iterator<Item = EntryResult> {
+    Merger::new(runs).dedup_by(|first, second| matches!((first, second), (Ok(first), Ok(second)) if first.key.user_key == second.key.user_key))
 }
 
 fn collect_present_rows(
