@@ -30,10 +30,10 @@ pub(super) fn tune_tables(config: Config, keyspace: Keyspace) -> Config {
         .age_cutoff(0.0);
     match keyspace {
         Keyspace::Records => config,
-        // A restart point repeats the key's prefix.
+        // A restart point repeats the key's prefix, and a search decodes every row since the last.
         Keyspace::MessageKeys => config
             .data_block_size_policy(BlockSizePolicy::all(8192))
-            .data_block_restart_interval_policy(RestartIntervalPolicy::all(128)),
+            .data_block_restart_interval_policy(RestartIntervalPolicy::all(32)),
         Keyspace::Timelines => {
             config.filter_policy(FilterPolicy::disabled()).with_kv_separation(Some(separation))
         }
