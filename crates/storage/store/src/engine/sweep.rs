@@ -34,8 +34,9 @@ impl Tree {
         if has_many_deleted_bodies() {
             let mut files = self.read_tables(list_candidates)?;
             files.retain(|file| file.live_percent <= MAX_LIVE_PERCENT);
-            // The emptier half needs less than half of the free space.
+            // The emptier half frees most of the space.
             files.truncate(files.len().div_ceil(2));
+            files.truncate(self.count_fitting_files(&files)?.unwrap_or(0));
             if !files.is_empty() {
                 self.sweep_levels(&files)?;
             }
@@ -45,28 +46,35 @@ impl Tree {
 
     /// Removes every deleted row from the tables, and from the blob files older than `cutoff`.
     pub(super) fn purge_files(&self, cutoff: SystemTime) -> Result<(), StoreError> {
-        self.sweep_levels(&[])?;
+        let mut is_complete = self.sweep_levels(&[])?;
         let mut files = self.read_tables(list_candidates)?;
         files.retain(|file| file.written_at <= cutoff);
-        while !files.is_empty() {
-            let (max_bytes, mut byte_count) = (get_available_bytes(self.path())? / 2, 0);
-            let fitting_files = files.iter().take_while(|file| {
-                byte_count += file.live_bytes;
-                byte_count <= max_bytes
-            });
-            match fitting_files.count() {
-                0 => {
-                    tracing::warn!("deleted messages stay on the disk, because it is nearly full");
-                    break;
-                }
-                count => self.sweep_levels(files.drain(..count).as_slice())?,
-            }
+        while is_complete && !files.is_empty() {
+            let count = self.count_fitting_files(&files)?.unwrap_or(0);
+            is_complete = count > 0 && self.sweep_levels(files.drain(..count).as_slice())?;
+        }
+        if !is_complete {
+            tracing::warn!("deleted messages stay on the disk, because it is nearly full");
         }
         Ok(())
     }
 
+    /// Returns how many of `files` a sweep has room for, or `None` if it has none for the tables.
+    fn count_fitting_files(&self, files: &[Candidate]) -> Result<Option<usize>, StoreError> {
+        // A tombstone removes itself and one row.
+        let deleted_share = 2.0 * self.inner().tombstone_count() as f64
+            / self.inner().approximate_len().max(1) as f64;
+        let table_bytes = (self.sum_table_bytes() as f64 * (1.0 - deleted_share)) as u64;
+        let file_sizes = files.iter().map(|file| file.live_bytes);
+        Ok(count_fitting_sizes(get_available_bytes(self.path())?, table_bytes, file_sizes))
+    }
+
     /// Merges all levels, and replaces `files` with new ones that have only their live values.
-    fn sweep_levels(&self, files: &[Candidate]) -> Result<(), StoreError> {
+    /// Returns false, and does nothing, if that would fill the disk.
+    fn sweep_levels(&self, files: &[Candidate]) -> Result<bool, StoreError> {
+        if self.count_fitting_files(files)? != Some(files.len()) {
+            return Ok(false);
+        }
         let plan_relocation = |first_level| {
             self.relocator().plan_relocation(files, View::from_levels(self.inner(), first_level))
         };
@@ -78,7 +86,7 @@ impl Tree {
             let _plan = plan_relocation(LAST_LEVEL - 1);
             self.merge_level(LAST_LEVEL - 1)?;
         }
-        self.remove_dead_files()
+        self.remove_dead_files().map(|()| true)
     }
 
     fn empty_level(&self, level: usize) -> Result<(), StoreError> {
@@ -129,8 +137,35 @@ impl Tree {
     }
 }
 
+/// A quarter of `available_bytes` is left to commits.
+fn count_fitting_sizes(
+    available_bytes: u64,
+    table_bytes: u64,
+    file_sizes: impl Iterator<Item = u64>,
+) -> Option<usize> {
+    let remaining_bytes = (available_bytes / 4 * 3).checked_sub(table_bytes)?;
+    let subtract_size =
+        |remaining: &mut u64, size| remaining.checked_sub(size).map(|rest| *remaining = rest);
+    Some(file_sizes.scan(remaining_bytes, subtract_size).count())
+}
+
 /// The levels of a larger tree are rewritten often enough without a sweep.
 const MAX_TOMBSTONE_SWEEP_BYTES: u64 = 1024 * MIB;
 /// A fuller file is not worth rewriting for its space.
 const MAX_LIVE_PERCENT: u64 = 75;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sweep_leaves_a_quarter_of_the_free_space() {
+        let count_files =
+            |available_bytes| count_fitting_sizes(available_bytes, 30, [15, 30].into_iter());
+        assert_eq!(
+            [36, 40, 60, 96, 100].map(count_files),
+            [None, Some(0), Some(1), Some(1), Some(2)]
+        );
+    }
+}
