@@ -68,12 +68,16 @@ impl<'a> Checker<'a> {
         if !self.is_lost_by_restore(message) && sender.final_state.is_some() {
             return None;
         }
+        // A device with the sent copy reports what a recovery of the recipient loses.
+        let has_copy = self
+            .iter_active_devices(sender.account_index)
+            .any(|(_, state)| state.sent.iter().any(|(sent_index, _)| *sent_index == index));
         let envelopes = self.list_envelopes(index);
         let Some(last) = envelopes.last() else {
             if message.saved_at.is_none() || self.may_precede_sender_recovery(index) {
                 return Some("before its delivery");
             }
-            return recipient.has_unreadable_archive.then_some(UNREAD_AT_RECOVERY);
+            return (recipient.has_unreadable_archive && !has_copy).then_some(UNREAD_AT_RECOVERY);
         };
         let is_first_envelope = |entry: &Entry| is_entry_of(entry, envelopes[0]);
         if self
@@ -87,7 +91,8 @@ impl<'a> Checker<'a> {
         {
             Some("and the device that requested it was too")
         } else {
-            (last.cursor.incarnation < recipient.incarnation).then_some(UNREAD_AT_RECOVERY)
+            (last.cursor.incarnation < recipient.incarnation && !has_copy)
+                .then_some(UNREAD_AT_RECOVERY)
         }
     }
 
