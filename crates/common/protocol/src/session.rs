@@ -65,9 +65,9 @@ pub enum Request {
         /// An invite code, if the relay requires one.
         invite: Option<String>,
     },
-    /// For how many milliseconds, at most 1,000, a *notification* may wait for another frame: a
-    /// `Resolved` frame, or a successful response to [`NOTIFICATION_REQUEST_ID`]. It starts at 0.
-    /// Needs a login. Answered with `Account(Done)`.
+    /// For how many milliseconds, at most 1,000, `Resolved` may wait for another frame. It starts
+    /// at 0. Unless it is 0, a successful response to [`NOTIFICATION_REQUEST_ID`] waits for the next
+    /// frame, ping or pong. Needs a login. Answered with `Account(Done)`.
     SetNotificationDelay(u32),
 }
 

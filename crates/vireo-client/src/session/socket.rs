@@ -111,7 +111,7 @@ impl Socket {
         self.last_request_id
     }
 
-    /// Queues `request` so that its response is a notification.
+    /// Queues `request` so that its response may wait for another frame.
     pub fn enqueue_background_request(&mut self, request: Request) {
         let frame = ClientFrame { request_id: NOTIFICATION_REQUEST_ID, request };
         self.unsent.push_back(Message::binary(encode(&frame)));

@@ -134,7 +134,7 @@ impl Dispatcher {
         match request {
             Request::Account(request) => {
                 let caller = self.authorize_request(&request)?;
-                if let AccountRequest::Submit(_) | AccountRequest::Acknowledge(_) = request {
+                if let AccountRequest::Submit(_) = request {
                     self.session.expect_notification();
                 }
                 let reply = Reply::to_request(&self.session, request_id, reserved_bytes);

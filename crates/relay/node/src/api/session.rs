@@ -59,8 +59,8 @@ impl Session {
             let end = if queue.is_output_due { now + queue.notification_delay } else { held_until };
             queue.held_until = (now < held_until).then_some(end);
         }
-        if !queue.output.is_empty() && (queue.is_output_due || queue.held_until.is_none()) {
-            queue.is_output_due = false;
+        if queue.is_output_due || (queue.has_notification && queue.held_until.is_none()) {
+            (queue.is_output_due, queue.has_notification) = (false, false);
             // Taking the output can free capacity or leave a further action.
             if !queue.has_capacity() || queue.is_behind() {
                 self.changed.notify_one();
@@ -108,7 +108,7 @@ impl Session {
     pub(crate) fn expect_notification(&self) {
         let mut queue = self.queue.lock();
         if !queue.notification_delay.is_zero()
-            && (queue.output.is_empty() || queue.held_until.is_none())
+            && (!queue.has_notification || queue.held_until.is_none())
         {
             queue.held_until = Some(Instant::now() + queue.notification_delay);
         }
@@ -153,9 +153,9 @@ impl Session {
         if let Err(error) = &result {
             self.metrics.count_refusal(error.code);
         }
-        let is_notification = request_id == NOTIFICATION_REQUEST_ID && result.is_ok();
+        let can_wait = request_id == NOTIFICATION_REQUEST_ID && result.is_ok();
         let (frame, mut queue) = (RelayFrame::Response { request_id, result }, self.queue.lock());
-        let is_held = is_notification && queue.hold_frame(&frame);
+        let is_held = can_wait && !queue.notification_delay.is_zero() && queue.hold_frame(&frame);
         queue.reserved_bytes -= reserved_bytes;
         if !is_held {
             queue.append_frame(&frame);
@@ -166,7 +166,7 @@ impl Session {
 
     /// Sends a frame that no request has reserved capacity for, within the notification delay.
     pub(crate) fn send_frame(&self, frame: &RelayFrame) {
-        if self.queue.lock().hold_frame(frame) {
+        if self.queue.lock().hold_notification(frame) {
             return;
         }
         self.update_queue(|queue| {
@@ -255,8 +255,10 @@ pub(crate) fn get_cursor(entry: &TimelineEntry) -> Cursor {
 struct SendQueue {
     /// Encoded WebSocket frames, which the connection writes in one call.
     output: Vec<u8>,
-    /// Whether `output` has a frame other than held notifications.
+    /// Whether `output` has a frame that is not held.
     is_output_due: bool,
+    /// Whether `output` has a frame that is due at `held_until`.
+    has_notification: bool,
     notification_delay: Duration,
     /// Until then, notifications wait for another frame.
     held_until: Option<Instant>,
@@ -329,10 +331,15 @@ impl SendQueue {
         self.is_closed = true;
     }
 
+    fn hold_notification(&mut self, frame: &RelayFrame) -> bool {
+        let is_held = self.held_until.is_some() && self.hold_frame(frame);
+        self.has_notification |= is_held;
+        is_held
+    }
+
     /// Returns false, and has no effect, if the connection's task must be woken for `frame`.
     fn hold_frame(&mut self, frame: &RelayFrame) -> bool {
-        let can_hold =
-            self.held_until.is_some() && self.output.len() < MAX_HELD_BYTES && self.has_capacity();
+        let can_hold = self.output.len() < MAX_HELD_BYTES && self.has_capacity();
         if can_hold {
             append_frame(&mut self.output, frame);
         }

@@ -171,7 +171,9 @@ async fn notifications_wait_for_another_frame_only_within_the_requested_delay() 
     }
     assert_eq!(session.get_poll_time(), None);
 
+    session.send_response(NOTIFICATION_REQUEST_ID, 0, Ok(Response::Time(Timestamp(0))));
+    assert_eq!((count_frames(), session.get_poll_time()), (0, None));
     send_notifications();
     session.set_notification_delay(Duration::ZERO);
-    assert_eq!(count_frames(), 2);
+    assert_eq!(count_frames(), 3);
 }
