@@ -11,11 +11,12 @@ use vireo_protocol::{
     Receipt, RelayFrame, RelayInfo, Request, Response, Signed, call, decode,
 };
 
+use crate::api::framing::append_frame;
 use crate::api::listener::Client;
 use crate::api::login::Caller;
 use crate::api::reply::Reply;
 use crate::api::service::Service;
-use crate::api::session::{PageRequest, Session, append_frame};
+use crate::api::session::{PageRequest, Session};
 use crate::api::sessions::Registration;
 
 pub(crate) struct Dispatcher {

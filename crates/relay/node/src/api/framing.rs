@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
-use vireo_protocol::{ApiError, ErrorCode};
+use vireo_protocol::{ApiError, ErrorCode, RelayFrame};
 
 /// A complete message from a client.
 #[derive(Debug, PartialEq, Eq)]
@@ -112,11 +112,24 @@ impl MessageReader {
 
 /// Appends one unfragmented server message to `output`.
 pub(crate) fn append_message(output: &mut Vec<u8>, opcode: OpCode, payload: &[u8]) {
-    let header = FrameHeader { opcode, ..FrameHeader::default() };
-    let length = payload.len() as u64;
-    output.reserve(header.len(length) + payload.len());
-    header.format(length, output).expect("writing to a vector cannot fail");
+    append_header(output, opcode, payload.len());
     output.extend_from_slice(payload);
+}
+
+/// Encodes `frame` into `output` as one message.
+pub(crate) fn append_frame(output: &mut Vec<u8>, frame: &RelayFrame) {
+    const INVARIANT: &str = "a frame has sequences of known length only";
+    let length = postcard::serialize_with_flavor(frame, postcard::ser_flavors::Size::default());
+    append_header(output, OpCode::Data(Data::Binary), length.expect(INVARIANT));
+    postcard::to_io(frame, output).expect(INVARIANT);
+}
+
+fn append_header(output: &mut Vec<u8>, opcode: OpCode, payload_length: usize) {
+    let (header, length) =
+        (FrameHeader { opcode, ..FrameHeader::default() }, payload_length as u64);
+    let spare_bytes = if output.is_empty() { SPARE_OUTPUT_BYTES } else { 0 };
+    output.reserve(header.len(length) + payload_length + spare_bytes);
+    header.format(length, output).expect("writing to a vector cannot fail");
 }
 
 fn create_error(cause: impl std::fmt::Display) -> ApiError {
@@ -125,6 +138,8 @@ fn create_error(cause: impl std::fmt::Display) -> ApiError {
 
 /// The plaintext of one full TLS record.
 const READ_BYTES: usize = 16 * 1024;
+/// Room for a receipt and a few responses, so that a write usually takes one allocation.
+const SPARE_OUTPUT_BYTES: usize = 192;
 const MAX_CONTROL_BYTES: usize = 125;
 
 #[cfg(test)]

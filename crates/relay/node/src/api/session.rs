@@ -10,10 +10,10 @@ use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{
     ApiError, Cursor, ErrorCode, MAX_NOTIFICATION_DELAY, NOTIFICATION_REQUEST_ID, RelayFrame,
-    Response, TimelineEntry, TimelinePage, encode,
+    Response, TimelineEntry, TimelinePage,
 };
 
-use crate::api::framing::append_message;
+use crate::api::framing::{append_frame, append_message};
 use crate::api::metrics::ApiMetrics;
 
 /// What a relay has yet to send on one connection.
@@ -359,11 +359,6 @@ impl SendQueue {
             append_message(&mut self.output, opcode, payload);
         }
     }
-}
-
-/// Appends `frame` to `output` as a WebSocket message.
-pub(crate) fn append_frame(output: &mut Vec<u8>, frame: &RelayFrame) {
-    append_message(output, OpCode::Data(Data::Binary), &encode(frame));
 }
 
 /// The connection stops reading requests at this size of unanswered requests and unsent frames.

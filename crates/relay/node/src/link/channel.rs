@@ -78,7 +78,11 @@ pub(super) struct FrameWriter(Box<dyn AsyncWrite + Send + Unpin>);
 impl FrameWriter {
     /// Returns the number of bytes written.
     pub async fn write_frames(&mut self, frames: Vec<LinkFrame>) -> Result<usize, FrameError> {
-        let mut buffer = BytesMut::new();
+        let estimate_length = |frame: &LinkFrame| match frame {
+            LinkFrame::Message(message) => FRAME_OVERHEAD_BYTES + message.get_credit_bytes(),
+            _ => FRAME_OVERHEAD_BYTES,
+        };
+        let mut buffer = BytesMut::with_capacity(frames.iter().map(estimate_length).sum());
         for frame in frames {
             // The codec leaves no part of the frame, so this loses only that one.
             if let Err(error) = create_link_codec().encode(frame, &mut buffer) {
@@ -91,6 +95,8 @@ impl FrameWriter {
     }
 }
 
+/// Covers a verdict, or the sender's route in a delivery.
+const FRAME_OVERHEAD_BYTES: usize = 256;
 const IDLE_READ_BUFFER_BYTES: usize = 4 << 10;
 const LOOPBACK_BUFFER_BYTES: usize = 256 << 10;
 /// Above the time for which a follower holds a connection in case it wins an election.

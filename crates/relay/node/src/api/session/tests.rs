@@ -4,6 +4,7 @@ use proptest::test_runner::RngSeed;
 use tungstenite::protocol::{Role, WebSocket};
 use vireo_protocol::{
     Envelope, Event, FlowId, Message, MessageKey, MessageStatus, Signature, Timestamp, decode,
+    encode,
 };
 
 use super::*;
