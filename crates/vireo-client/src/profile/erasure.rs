@@ -24,9 +24,9 @@ impl Profile {
         let is_immediate = self.truncations.lock().take_token(Instant::now());
         let write = self.write(move |database| {
             let value = operation(database)?;
-            // Each step of the statement frees one page.
-            database.pragma_query(None, "incremental_vacuum", |_| Ok(()))?;
-            if !is_immediate && !HasDeferredTruncation::is_set(database)? {
+            if is_immediate {
+                shrink_file(database)?;
+            } else if !HasDeferredTruncation::is_set(database)? {
                 HasDeferredTruncation(true).store(database)?;
             }
             Ok(value)
@@ -42,9 +42,9 @@ impl Profile {
 
     async fn run_deferred_truncation(self) {
         tokio::time::sleep(TRUNCATION_INTERVAL).await;
-        self.truncations.lock().is_scheduled = false;
-        if let Err(error) = self.wait_for_empty_log().await {
-            tracing::warn!(%error, "deleted rows remain in the write-ahead log");
+        self.truncations.lock().start_deferred_truncation(Instant::now());
+        if let Err(error) = self.write(shrink_file).await.and(self.wait_for_empty_log().await) {
+            tracing::warn!(%error, "cannot shrink the profile or empty its write-ahead log");
         }
     }
 
@@ -67,8 +67,8 @@ impl Profile {
     }
 }
 
-/// A token bucket. A truncation costs three fsyncs, which a program that deletes each entry after
-/// reading it must share among entries.
+/// A token bucket. A truncation costs three fsyncs, and the next commits are slower because they
+/// extend the file. A program that deletes each entry after reading it must share that cost.
 pub(super) struct TruncationSchedule {
     /// When the bucket is full again.
     full_at: Instant,
@@ -80,9 +80,16 @@ impl TruncationSchedule {
         Self { full_at: Instant::now(), is_scheduled: false }
     }
 
+    fn start_deferred_truncation(&mut self, now: Instant) {
+        self.is_scheduled = false;
+        self.take_token(now);
+    }
+
+    /// The next token is reserved for a scheduled truncation.
     fn take_token(&mut self, now: Instant) -> bool {
         let full_at = self.full_at.max(now) + TRUNCATION_INTERVAL;
-        let has_token = full_at <= now + TRUNCATION_INTERVAL * MAX_TRUNCATION_BURST;
+        let has_token =
+            !self.is_scheduled && full_at <= now + TRUNCATION_INTERVAL * MAX_TRUNCATION_BURST;
         if has_token {
             self.full_at = full_at;
         }
@@ -145,6 +152,11 @@ fn rebuild_database(connection: &Connection, path: &Path, copy_path: &Path) -> R
     Ok(())
 }
 
+fn shrink_file(database: &Connection) -> Result<()> {
+    // Each step of the statement frees one page.
+    Ok(database.pragma_query(None, "incremental_vacuum", |_| Ok(()))?)
+}
+
 /// Empties the write-ahead log, which holds earlier versions of pages. Returns `false` if another
 /// connection uses it.
 fn truncate_log(connection: &Connection) -> Result<bool> {
@@ -158,7 +170,7 @@ fn truncate_log(connection: &Connection) -> Result<bool> {
 
 const TRUNCATION_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(2), Duration::from_millis(50));
-const TRUNCATION_INTERVAL: Duration = Duration::from_millis(100);
+const TRUNCATION_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_TRUNCATION_BURST: u32 = 64;
 
 #[cfg(test)]
