@@ -12,12 +12,15 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("{}", client.account());
     let mut timeline = client.stream_timeline(None);
     loop {
-        let entry = timeline.next_entry().await?;
-        if let EntryKind::Message { sender, key, content, .. } = entry.kind {
-            // The key makes this safe to repeat if the bot is killed before the next statement.
-            let reply = Draft::new(sender, content).with_key(format!("{sender}/{key}"));
-            client.enqueue(vec![reply]).await?;
+        let (mut replies, mut last_cursor) = (Vec::new(), None);
+        for entry in timeline.next_entries().await? {
+            if let EntryKind::Message { sender, key, content, .. } = entry.kind {
+                // The key makes this safe to repeat if the bot is killed before `delete_history`.
+                replies.push(Draft::new(sender, content).with_key(format!("{sender}/{key}")));
+            }
+            last_cursor = Some(entry.cursor);
         }
-        client.delete_history(entry.cursor).await?;
+        client.enqueue(replies).await?;
+        client.delete_history(last_cursor.ok_or("expected an entry")?).await?;
     }
 }

@@ -9,15 +9,16 @@ import vireo
 async def run_bot(profile: str, relay_url: str, invite: str | None = None) -> None:
     client = await vireo.Client.open_or_create(profile, relay_url, invite)
     print(client.get_account_id(), flush=True)
-    async for entry in vireo.stream_timeline(client):
-        if message := entry.message:
-            # The key makes this safe to repeat if the bot is killed before delete_history.
-            key = f"{message.sender}/{message.key}"
-            reply = vireo.Draft(
-                recipient=message.sender, content=message.content, idempotency_key=key
-            )
-            await client.enqueue([reply])
-        await client.delete_history(entry.cursor)
+    timeline = await client.open_timeline()
+    while entries := await timeline.next_entries():
+        await client.enqueue([create_reply(entry.message) for entry in entries if entry.message])
+        await client.delete_history(entries[-1].cursor)
+
+
+def create_reply(message: vireo.Message) -> vireo.Draft:
+    # The key makes this safe to repeat if the bot is killed before delete_history.
+    key = f"{message.sender}/{message.key}"
+    return vireo.Draft(recipient=message.sender, content=message.content, idempotency_key=key)
 
 
 asyncio.run(run_bot(*sys.argv[1:]))
