@@ -7,6 +7,7 @@ use std::time::Duration;
 use vireo_protocol::{AccountId, ApiError, ErrorCode, Verified};
 use vireo_state::{ReadError, State};
 
+use crate::account::AccountCache;
 use crate::dispatch::StateMachines;
 use crate::transaction::{DeferredChanges, Transaction};
 use crate::{Config, Host, Input, Output, Result, RuntimeStatus};
@@ -27,6 +28,7 @@ pub struct Partition {
     config: Config,
     slots: Range<u8>,
     machines: StateMachines,
+    accounts: AccountCache,
     /// The claimed route version of each account whose entry could not be read when its claim
     /// arrived. Each lease renewal repeats the claim until it is stored.
     unrecorded_claims: BTreeMap<AccountId, u64>,
@@ -64,6 +66,7 @@ impl Partition {
             config,
             slots,
             machines,
+            accounts: AccountCache::default(),
             unrecorded_claims: BTreeMap::new(),
             unavailable_at: Duration::ZERO,
             deferred: DeferredChanges::default(),
@@ -134,6 +137,7 @@ impl Partition {
                 .has_recent_failure(context.runtime.uptime),
             service_duration: context.runtime.uptime.saturating_sub(self.unavailable_at),
             state: context.state,
+            accounts: &mut self.accounts,
             host: context.host,
             outputs: context.outputs,
             deferred: &mut self.deferred,

@@ -9,6 +9,7 @@ use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{AccountId, AccountResponse, ApiError, MessageKey, PeerMessage, RelayId};
 use vireo_state::{ReadError, State};
 
+use crate::account::AccountCache;
 use crate::lookup::Purpose;
 use crate::store::Timer;
 use crate::{Config, Host, Output, REFRESH_LOOKUP_ID, RequestId, Result, Rule, RuntimeStatus};
@@ -24,6 +25,7 @@ pub(crate) struct Transaction<'a> {
     /// For how long the relay has served without interruption.
     pub service_duration: Duration,
     pub state: &'a mut dyn State,
+    pub accounts: &'a mut AccountCache,
     pub host: &'a mut dyn Host,
     pub outputs: &'a mut Vec<Output>,
     pub deferred: &'a mut DeferredChanges,
@@ -53,6 +55,7 @@ impl Transaction<'_> {
             is_directory_unreachable: self.is_directory_unreachable,
             service_duration: self.service_duration,
             state: self.state,
+            accounts: self.accounts,
             host: self.host,
             outputs: self.outputs,
             deferred: self.deferred,
@@ -66,6 +69,7 @@ impl Transaction<'_> {
     /// `handler` must change its own volatile state only after its last read.
     pub fn run_atomically<T>(&mut self, handler: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.state.set_savepoint();
+        self.accounts.set_savepoint();
         let output_count = self.outputs.len();
         let DeferredChanges { written_keys, timers, lookups, rules, .. } = &*self.deferred;
         let needed_read_retry = self.deferred.needs_read_retry;
@@ -73,6 +77,7 @@ impl Transaction<'_> {
         let (timer_count, lookup_count, rule_count) = (timers.len(), lookups.len(), rules.len());
         handler(self).inspect_err(|error| {
             self.state.roll_back();
+            self.accounts.roll_back();
             self.outputs.truncate(output_count);
             self.deferred.written_keys.iter_mut().for_each(|keys| keys.truncate(key_count));
             self.deferred.timers.truncate(timer_count);

@@ -21,6 +21,7 @@ impl Transaction<'_> {
         previous: Option<&DeviceList>,
         devices: &Signed<DeviceList>,
     ) {
+        self.accounts.remove_account(devices.account);
         self.write_row(&storage.devices_key(), devices);
         let cursor = DeviceCursor { acknowledged_position: 0, last_active_at: self.runtime.now };
         for device in devices.iter_active() {

@@ -1,5 +1,6 @@
 //! A hosted account: whether this relay serves it, and its entry, header and counters.
 
+mod cache;
 mod collect;
 mod devices;
 mod prekeys;
@@ -11,6 +12,7 @@ mod timeline;
 
 use vireo_protocol::{AccountId, ApiError, CommittedRoute, DeviceId, ErrorCode};
 
+pub(crate) use self::cache::AccountCache;
 pub(crate) use self::devices::validate_devices;
 pub(crate) use self::prekeys::handle_key_query;
 pub(crate) use self::request::{RequestError, RequestResult, handle_request, separate_refusal};
@@ -97,19 +99,31 @@ impl Transaction<'_> {
         handler: impl FnOnce(&mut AccountTransaction<'_>) -> Result<T>,
     ) -> Result<T> {
         let Hosting { route, storage, .. } = hosting;
-        let stored_header = self.read_or_default(&storage.header_key())?;
+        let cached =
+            self.accounts.get_copy(route.account, storage).and_then(|cached| cached.header.clone());
+        let is_cached = cached.is_some();
+        let stored_header = self.read_unless_cached(|| storage.header_key(), cached)?;
+        if !is_cached {
+            self.accounts.set_header(route.account, storage, &stored_header);
+        }
         let header = stored_header.clone();
         let mut account =
             AccountTransaction { transaction: self.reborrow(), route, storage, header };
         let result = handler(&mut account)?;
         if account.header != stored_header {
             account.transaction.write_row(&storage.header_key(), &account.header);
+            account.transaction.accounts.set_header(route.account, storage, &account.header);
         }
         Ok(result)
     }
 
     pub fn read_entry(&mut self, account: AccountId) -> Result<AccountEntry> {
-        let mut entry = self.read_or_default(&build_entry_key(account))?;
+        let cached = self.accounts.get_account(account).map(|cached| cached.entry.clone());
+        let is_cached = cached.is_some();
+        let mut entry = self.read_unless_cached(|| build_entry_key(account), cached)?;
+        if !is_cached && entry.hosting.is_some() {
+            self.accounts.insert_account(account, entry.clone());
+        }
         if let Some(&version) = self.unrecorded_claims.get(&account) {
             entry.claimed_version = entry.claimed_version.max(version);
         }

@@ -1,8 +1,7 @@
 //! The authorization and dispatch of a device's request.
 
 use vireo_protocol::{
-    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, DeviceList,
-    ErrorCode, Signed,
+    AccountId, AccountInfo, AccountRequest, AccountResponse, ApiError, DeviceId, ErrorCode,
 };
 use vireo_state::ReadError;
 
@@ -56,8 +55,7 @@ pub(crate) fn handle_request(
         return send_result(transaction, request_id, result);
     }
     serve_account(transaction, request_id, account, |account| {
-        let devices = account.transaction.read_devices(account.storage)?;
-        account.authorize_request(&devices, device, request)?;
+        account.authorize_request(device, request)?;
         match *request {
             AccountRequest::Submit(ref submit) => scheduler.submit_message(account, device, submit),
             AccountRequest::GetStatus(key) => {
@@ -66,8 +64,9 @@ pub(crate) fn handle_request(
             AccountRequest::HideHistory => account.hide_history(),
             AccountRequest::ReadTimeline(read) => account.read_timeline(device, read),
             AccountRequest::Acknowledge(cursor) => account.acknowledge_entries(device, cursor),
-            AccountRequest::GetAccount => account.describe_account(device, devices),
+            AccountRequest::GetAccount => account.describe_account(device),
             AccountRequest::SetDevices(ref new_devices) => {
+                let devices = account.transaction.read_devices(account.storage)?;
                 account.set_devices(&devices, new_devices)
             }
             AccountRequest::AddPrekeys(ref upload) => account.add_prekeys(device, upload),
@@ -132,11 +131,10 @@ impl AccountTransaction<'_> {
     }
 
     fn authorize_request(
-        &self,
-        devices: &DeviceList,
+        &mut self,
         device: DeviceId,
         request: &AccountRequest,
-    ) -> Result<(), ApiError> {
+    ) -> Result<(), RequestError> {
         let is_account_key = device == self.to_key_id();
         match request {
             AccountRequest::GetAccount
@@ -148,17 +146,34 @@ impl AccountTransaction<'_> {
             {
                 Ok(())
             }
-            _ if !devices.is_active(device) => Err(create_unauthorized_error(self.id(), device)),
+            _ if !self.is_device_active(device)? => {
+                Err(create_unauthorized_error(self.id(), device).into())
+            }
             AccountRequest::CloseAccount => {
                 let detail =
                     format!("closing an account needs a login with the account key; got {device}");
-                Err(ApiError::new(ErrorCode::Unauthorized, detail))
+                Err(ApiError::new(ErrorCode::Unauthorized, detail).into())
             }
             _ => Ok(()),
         }
     }
 
-    fn describe_account(&mut self, device: DeviceId, devices: Signed<DeviceList>) -> RequestResult {
+    fn is_device_active(&mut self, device: DeviceId) -> Result<bool> {
+        let (id, storage) = (self.id(), self.storage);
+        let cached = self.transaction.accounts.get_copy(id, storage);
+        if cached.is_some_and(|cached| cached.active_device == Some(device)) {
+            debug_assert!(self.transaction.read_devices(storage)?.is_active(device));
+            return Ok(true);
+        }
+        let is_active = self.transaction.read_devices(storage)?.is_active(device);
+        if is_active && let Some(cached) = self.transaction.accounts.get_copy(id, storage) {
+            cached.active_device = Some(device);
+        }
+        Ok(is_active)
+    }
+
+    fn describe_account(&mut self, device: DeviceId) -> RequestResult {
+        let devices = self.transaction.read_devices(self.storage)?;
         let prekeys = self.transaction.read_or_default(&self.storage.prekeys_key(device))?;
         Ok(AccountResponse::Account(Box::new(AccountInfo {
             route: self.route,

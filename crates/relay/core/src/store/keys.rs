@@ -165,6 +165,12 @@ pub(crate) fn build_entry_prefix(slot: u8) -> Key<AccountEntry> {
     Key::for_slot(slot, prefixes::slot::ACCOUNT_ENTRIES)
 }
 
+/// Returns the account if `key` has the bytes of an entry's key.
+pub(crate) fn parse_entry_key(key: &[u8]) -> Option<AccountId> {
+    let (prefix, account) = key.split_last_chunk().filter(|(prefix, _)| prefix.len() == 2)?;
+    (*prefix == *build_entry_prefix(prefix[0])).then_some(AccountId(*account))
+}
+
 pub(crate) fn build_entry_key(account: AccountId) -> Key<AccountEntry> {
     build_entry_prefix(get_slot(account)).join(&account.0)
 }

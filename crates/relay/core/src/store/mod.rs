@@ -50,6 +50,9 @@ impl Transaction<'_> {
 
     fn record_write(&mut self, key: &[u8]) {
         *self.work_count += 1;
+        if let Some(account) = parse_entry_key(key) {
+            self.accounts.remove_account(account);
+        }
         if let Some(keys) = &mut self.deferred.written_keys {
             keys.push(Bytes::copy_from_slice(key));
         }
