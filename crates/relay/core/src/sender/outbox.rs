@@ -5,7 +5,7 @@ use vireo_state::ScanLimit;
 
 use crate::account::AccountTransaction;
 use crate::damage::ignore_damage;
-use crate::store::{OutboxId, OutgoingFlow, WORK_LIMIT, decode_row};
+use crate::store::{KeyRecord, OutboxId, OutgoingFlow, WORK_LIMIT, decode_row};
 use crate::{Output, Result, Rule};
 
 /// A flow of an active sender, loaded for one handler.
@@ -20,11 +20,13 @@ pub(crate) struct Outbox<'o, 'a> {
 pub(crate) struct OutboxEntry {
     pub key: MessageKey,
     pub byte_count: u32,
+    /// That of its key record, if it is known.
+    pub digest: Option<[u8; 12]>,
 }
 
 impl From<&Envelope> for OutboxEntry {
     fn from(envelope: &Envelope) -> Self {
-        Self { key: envelope.message.key, byte_count: envelope.byte_count() as u32 }
+        Self { key: envelope.message.key, byte_count: envelope.byte_count() as u32, digest: None }
     }
 }
 
@@ -111,7 +113,11 @@ impl<'o, 'a> Outbox<'o, 'a> {
     fn resolve_entry(&mut self, entry: OutboxEntry, status: MessageStatus) -> Result {
         let (flow, key) = (self.id.flow, entry.key);
         let record_key = self.id.storage.key_record_key(key);
-        if let Some(mut record) = self.account.transaction.read_row(&record_key)? {
+        let record = match entry.digest {
+            Some(digest) => Some(KeyRecord { digest, status, retain_until: None }),
+            None => self.account.transaction.read_row(&record_key)?,
+        };
+        if let Some(mut record) = record {
             record.status = status;
             record.retain_until = self.account.transaction.is_overdue(key).then(|| {
                 self.account.transaction.runtime.now

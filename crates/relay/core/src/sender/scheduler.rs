@@ -12,7 +12,7 @@ use super::invalid_envelopes::FaultySenders;
 use super::outbox::OutboxEntry;
 use crate::TrafficClass;
 use crate::store::OutboxId;
-use vireo_protocol::{MessageKey, RelayId};
+use vireo_protocol::{Envelope, MessageKey, RelayId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Scheduler {
@@ -31,6 +31,8 @@ pub(crate) struct Scheduler {
     pub(super) parked_peers: BTreeSet<RelayId>,
     pub(super) parked_slots: Vec<u8>,
     pub(super) parked_flows: BTreeSet<OutboxId>,
+    /// The flows that may have `new_messages`.
+    new_message_flows: Vec<OutboxId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,6 +44,8 @@ pub(super) struct LoadedFlow {
     pub in_flight: VecDeque<OutboxEntry>,
     /// The keys that directly precede the flow's last key, as noted since its last turn.
     pub earlier_keys: Vec<MessageKey>,
+    /// The flow's last messages, if they were saved since the last poll, which bounds their size.
+    pub new_messages: Vec<NewMessage>,
     /// The maximum length of `in_flight`.
     pub window: usize,
     pub attempt: u32,
@@ -51,6 +55,15 @@ pub(super) struct LoadedFlow {
     pub timeout_at: Option<Duration>,
     pub has_refreshed_route: bool,
     is_ready: bool,
+}
+
+/// What lets a message be transmitted and resolved without reading its rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct NewMessage {
+    pub envelope: Envelope,
+    pub digest: [u8; 12],
+    /// The flow's count after this submit. Resolving any message breaks the sequence.
+    pub pending_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -120,6 +133,7 @@ impl Scheduler {
                 phase: Phase::Delivering,
                 in_flight: VecDeque::new(),
                 earlier_keys: Vec::new(),
+                new_messages: Vec::new(),
                 window: if is_new { NEW_FLOW_WINDOW } else { RETRY_WINDOW },
                 attempt: 0,
                 failure_count: 0,
@@ -139,6 +153,25 @@ impl Scheduler {
             flow.earlier_keys.remove(0);
         }
         flow.earlier_keys.push(key);
+    }
+
+    pub(super) fn keep_new_message(&mut self, id: OutboxId, message: NewMessage) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        match flow.new_messages.last() {
+            Some(last) if last.pending_count + 1 == message.pending_count => {}
+            Some(_) => flow.new_messages.clear(),
+            None => self.new_message_flows.push(id),
+        }
+        flow.new_messages.push(message);
+    }
+
+    /// Frees the messages that a poll has not transmitted.
+    pub(super) fn drop_new_messages(&mut self) {
+        for id in self.new_message_flows.drain(..) {
+            if let Some(flow) = self.flows.get_mut(&id) {
+                flow.new_messages = Vec::new();
+            }
+        }
     }
 
     /// Returns how many more flows of `class` may be loaded for `peer`.

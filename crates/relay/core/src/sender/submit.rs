@@ -9,7 +9,7 @@ use vireo_protocol::{
 };
 
 use super::outbox::Outbox;
-use super::scheduler::Scheduler;
+use super::scheduler::{NewMessage, Scheduler};
 use crate::account::{
     AccountTransaction, RequestError, RequestResult, create_closed_error, create_disk_full_error,
 };
@@ -75,6 +75,11 @@ impl Scheduler {
         self.record_earlier_key(outbox.id, last_key);
         let is_new = outbox.flow.pending_count == 1;
         self.load_flow(outbox.id, outbox.flow.peer(), TrafficClass::Live, is_new);
+        let pending_count = outbox.flow.pending_count;
+        self.keep_new_message(
+            outbox.id,
+            NewMessage { envelope: envelope.clone(), digest, pending_count },
+        );
         Ok(AccountResponse::Saved(MessageStatus::Pending))
     }
 }

@@ -7,7 +7,7 @@ use vireo_protocol::{Envelope, FlowOperation, FlowRequest, MessageKey, PeerMessa
 use vireo_state::{ReadError, ScanLimit};
 
 use super::invalid_envelopes::FAULTY_SENDER_WINDOW;
-use super::outbox::Outbox;
+use super::outbox::{Outbox, OutboxEntry};
 use super::scheduler::{LoadedFlow, Phase, Scheduler};
 use crate::store::{Destination, OutboxId, OutgoingFlow};
 use crate::transaction::Transaction;
@@ -34,6 +34,7 @@ impl Scheduler {
                 work_count += flow_count.max(transaction.outputs.len() - output_count).max(1);
             }
         }
+        self.drop_new_messages();
     }
 
     /// Gives `peer` one turn. Returns the number of flows served.
@@ -155,12 +156,19 @@ impl Scheduler {
         if allowed_count == 0 {
             return Ok(());
         }
-        let mut envelopes = self.read_unsent(
-            outbox,
-            previous_key.unwrap_or_default(),
-            unsent_count,
-            allowed_count,
-        )?;
+        let new_messages = &self.get_loaded_flow(id).new_messages;
+        let are_all_new = new_messages.len() == unsent_count
+            && new_messages[unsent_count - 1].pending_count == outbox.flow.pending_count
+            && unsent_count <= allowed_count
+            && !TURN_LIMIT.is_reached(
+                unsent_count,
+                new_messages.iter().map(|message| message.envelope.byte_count()).sum(),
+            );
+        let mut envelopes = if are_all_new {
+            new_messages.iter().map(|message| message.envelope.clone()).collect()
+        } else {
+            self.read_unsent(outbox, previous_key.unwrap_or_default(), unsent_count, allowed_count)?
+        };
         let Some(first_key) = envelopes.first().map(|envelope| envelope.message.key) else {
             return Err(ReadError::Damaged(format!(
                 "the outbox of {id:?} lacks {unsent_count} rows"
@@ -198,7 +206,9 @@ impl Scheduler {
                 outbox.account.transaction.record_rule(Rule::Retransmitted);
             }
             outbox.flow.transmitted_through = transmitted_through.max(key);
-            self.get_loaded_flow(id).in_flight.push_back((&envelope).into());
+            let loaded = self.get_loaded_flow(id);
+            let digest = are_all_new.then(|| loaded.new_messages[sent_count].digest);
+            loaded.in_flight.push_back(OutboxEntry { digest, ..(&envelope).into() });
             self.send_flow_request(
                 outbox,
                 destination,

@@ -1,0 +1,21 @@
+# Fewer row reads for each message
+
+Problem: reading rows took 17% of a busy relay's CPU time, mostly in cache misses. Each handler looked up and decoded the account's
+entry and header, and a request also its device list. A new message was read back twice: to transmit it, and to update its key record.
+
+CPU time per message varied by 20% between equal builds on the shared machine, so the gains are shares of one `perf` profile each
+(`comparison/busy.toml` at multiplier 0.7, without LTO).
+
+| Build | All handlers | Row reads | Transmit and resolve | Memory |
+|---|---|---|---|---|
+| Before | 31.0% | 17.1% | 8.7% | |
+| A flow keeps new envelopes until the next poll, and digests until the verdict | 29.4% | 16.0% | 4.4% | 16 bytes for each message in flight |
+| Also decoded accounts | 26.6% | 9.0% | 5.1% | Up to 10 MiB for each partition, in proportion to its active accounts |
+
+So the gains are about 2% and 3%. Part of what a read no longer costs reappears as a cache miss of the next write: row writes rose from
+2.7% to 4.6%.
+
+- The account cache is direct-mapped, because ids are uniformly random: one memory access, no hashing and no eviction state.
+- A stale entry would serve a fenced account or a revoked device. Any write of an entry's key or of a device list removes the account,
+  and so does a rollback. A build with debug assertions reads the rows as well and compares them, so the simulator and every test check this.
+- Envelopes are kept only until the next poll. Keeping them for flows that wait for credit would need its own memory bound.
