@@ -40,58 +40,37 @@ pub(crate) fn append_compact(batch: &mut Vec<u8>, mut operations: &[Operation<'_
     operations.iter().for_each(|operation| _ = operation.append_to(batch));
 }
 
-/// Returns `batch` with only plain operations, in an allocation of exactly that size.
-pub(crate) fn expand_batch(batch: &Bytes) -> Result<Bytes, BatchError> {
-    let Some(length) = measure_expansion(batch)? else { return Ok(batch.clone()) };
-    let mut expanded = Vec::with_capacity(length);
-    write_expansion(&mut expanded, batch)?;
-    Ok(expanded.into())
+/// Returns `batch` with only plain operations, and the memory that this takes.
+pub(crate) fn expand_batch(batch: &Bytes) -> Result<(Bytes, usize), BatchError> {
+    if take_plain_operations(&mut &batch[..])?.len() == batch.len() {
+        return Ok((batch.clone(), batch.len()));
+    }
+    // The commits of chat messages grow by a third.
+    let mut expanded = Vec::with_capacity(batch.len() * 7 / 5);
+    append_expanded(&mut expanded, batch)?;
+    let capacity = expanded.capacity();
+    Ok((expanded.into(), capacity))
 }
 
 /// Appends the operations of `batch` to `output` as plain ones.
-pub(crate) fn append_expanded(output: &mut Vec<u8>, batch: &[u8]) -> Result<(), BatchError> {
-    if measure_expansion(batch)?.is_some() {
-        return write_expansion(output, batch);
+pub(crate) fn append_expanded(output: &mut Vec<u8>, mut batch: &[u8]) -> Result<(), BatchError> {
+    let max_length = output.len() + MAX_EXPANSION * batch.len();
+    while !batch.is_empty() {
+        // Doubling would waste memory until the next checkpoint.
+        if output.capacity() - output.len() < batch.len() {
+            output.reserve_exact(batch.len() * 2);
+        }
+        output.extend_from_slice(take_plain_operations(&mut batch)?);
+        if take_byte(&mut batch) == Ok(SECTION_TYPE) {
+            expand_section(&mut batch, output, max_length)?;
+        }
     }
-    output.extend_from_slice(batch);
     Ok(())
-}
-
-/// Validates `batch`, and returns its expanded length if it has sections.
-fn measure_expansion(batch: &[u8]) -> Result<Option<usize>, BatchError> {
-    let (mut remainder, mut length, mut has_sections) = (batch, 0, false);
-    while !remainder.is_empty() {
-        length += take_plain_operations(&mut remainder)?.len();
-        take_section(&mut remainder, |_, _, fields| {
-            has_sections = true;
-            length += get_plain_length(fields.map(|field| field.length));
-        })?;
-    }
-    if length > MAX_EXPANSION * batch.len() {
-        return Err(BatchError::Malformed);
-    }
-    Ok(has_sections.then_some(length))
 }
 
 /// Returns the length of a plain operation whose key and value have `field_lengths`.
 fn get_plain_length(field_lengths: [usize; 2]) -> usize {
     2 + field_lengths.into_iter().map(|length| count_length_bytes(length) + length).sum::<usize>()
-}
-
-fn write_expansion(output: &mut Vec<u8>, mut batch: &[u8]) -> Result<(), BatchError> {
-    while !batch.is_empty() {
-        output.extend_from_slice(take_plain_operations(&mut batch)?);
-        take_section(&mut batch, |dictionary, header, fields| {
-            output.extend_from_slice(&header);
-            for Field { mut tokens, length } in fields {
-                append_length(output, length);
-                while let Ok((bytes, _)) = dictionary.take_token(&mut tokens) {
-                    output.extend_from_slice(bytes);
-                }
-            }
-        })?;
-    }
-    Ok(())
 }
 
 struct SectionEncoder {
@@ -195,48 +174,78 @@ fn append_literal(output: &mut Vec<u8>, bytes: &[u8], flag: u8) {
     output.extend_from_slice(bytes);
 }
 
-/// What the tokens of a section refer to.
-struct Dictionary<'a> {
-    storage_id: &'a [u8],
-    words: &'a [Word],
-}
-
-/// The valid tokens of a key or a value, and the length to which they expand.
-#[derive(Default)]
-struct Field<'a> {
-    tokens: &'a [u8],
-    length: usize,
-}
-
-impl<'a> Dictionary<'a> {
-    fn take_field(&self, input: &mut &'a [u8]) -> Result<Field<'a>, BatchError> {
-        let (start, mut length) = (*input, 0);
-        loop {
-            let (bytes, is_last) = self.take_token(input)?;
-            length += bytes.len();
-            if is_last {
-                return Ok(Field { tokens: &start[..start.len() - input.len()], length });
-            }
+/// Removes the rest of a section from `input`. Fails once `output` exceeds `max_length`.
+fn expand_section(
+    input: &mut &[u8],
+    output: &mut Vec<u8>,
+    max_length: usize,
+) -> Result<(), BatchError> {
+    let operation_count = take_length(input)?;
+    let storage_id = take_bytes(input, STORAGE_ID_BYTES)?.as_chunks().0[0];
+    let word_count = usize::from(take_byte(input)?);
+    let (words, _) = take_bytes(input, word_count * WORD_BYTES)?.as_chunks();
+    let decoder = SectionDecoder { storage_id, words, max_length };
+    for _ in 0..operation_count {
+        let header = take_byte(input)?;
+        let (kind, keyspace) = (decode_kind(header & 3)?, decode_keyspace(header >> 2)?);
+        output.extend_from_slice(&[kind as u8, keyspace as u8]);
+        if !is_valid_key_length(decoder.expand_field(input, output)?) {
+            return Err(BatchError::Malformed);
+        }
+        match kind {
+            OperationKind::Delete => append_length(output, 0),
+            _ => _ = decoder.expand_field(input, output)?,
         }
     }
+    Ok(())
+}
 
-    /// Returns the bytes that the next token stands for, and whether it ends its field.
+struct SectionDecoder<'a> {
+    storage_id: StorageId,
+    /// Without [`ZERO_WORD`].
+    words: &'a [Word],
+    max_length: usize,
+}
+
+impl SectionDecoder<'_> {
+    /// Appends the length and the bytes of a key or a value, and returns that length.
     #[inline]
-    fn take_token(&self, input: &mut &'a [u8]) -> Result<(&'a [u8], bool), BatchError> {
-        let token = take_byte(input)?;
-        let bytes = match token & !LAST_FLAG {
-            length @ ..LONG_LITERAL_TOKEN => take_bytes(input, length.into())?,
-            LONG_LITERAL_TOKEN => {
-                take_length(input).and_then(|length| take_bytes(input, length))?
+    fn expand_field(&self, input: &mut &[u8], output: &mut Vec<u8>) -> Result<usize, BatchError> {
+        output.push(0);
+        let start = output.len();
+        loop {
+            let token = take_byte(input)?;
+            let mut literal: &[u8] = &[];
+            match token & !LAST_FLAG {
+                length @ ..LONG_LITERAL_TOKEN => literal = take_bytes(input, length.into())?,
+                LONG_LITERAL_TOKEN => {
+                    literal = take_length(input).and_then(|length| take_bytes(input, length))?
+                }
+                STORAGE_ID_TOKEN => output.extend_from_slice(&self.storage_id),
+                FIRST_WORD_TOKEN => output.extend_from_slice(&ZERO_WORD),
+                word_token => {
+                    let word = self.words.get(usize::from(word_token - FIRST_WORD_TOKEN - 1));
+                    output.extend_from_slice(word.ok_or(BatchError::Malformed)?);
+                }
             }
-            STORAGE_ID_TOKEN => self.storage_id,
-            FIRST_WORD_TOKEN => &ZERO_WORD,
-            word_token => {
-                let index = usize::from(word_token - FIRST_WORD_TOKEN - 1);
-                self.words.get(index).ok_or(BatchError::Malformed)?
+            if output.len() + literal.len() > self.max_length {
+                return Err(BatchError::Malformed);
             }
-        };
-        Ok((bytes, token & LAST_FLAG != 0))
+            if token & LAST_FLAG != 0 {
+                // A body is the last literal, so a longer varint moves only the ids before it.
+                let length = output.len() - start + literal.len();
+                let (mut offset, mut remainder) = (start - 1, length);
+                while remainder >= 0x80 {
+                    output.insert(offset, remainder as u8 | 0x80);
+                    (offset, remainder) = (offset + 1, remainder >> 7);
+                }
+                output[offset] = remainder as u8;
+                output.extend_from_slice(literal);
+                return Ok(length);
+            } else if !literal.is_empty() {
+                output.extend_from_slice(literal);
+            }
+        }
     }
 }
 
@@ -247,37 +256,6 @@ fn take_plain_operations<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], BatchErro
         take_operation(input)?;
     }
     Ok(&start[..start.len() - input.len()])
-}
-
-/// Removes a leading section, if there is one. Passes the first two bytes of each operation's plain
-/// encoding, its key and its value to `visit`.
-fn take_section<'a>(
-    input: &mut &'a [u8],
-    mut visit: impl FnMut(&Dictionary<'a>, [u8; 2], [Field<'a>; 2]),
-) -> Result<(), BatchError> {
-    let Some(content) = input.strip_prefix(&[SECTION_TYPE]) else { return Ok(()) };
-    *input = content;
-    let (operation_count, storage_id) = (take_length(input)?, take_bytes(input, STORAGE_ID_BYTES)?);
-    let word_count = usize::from(take_byte(input)?);
-    let (words, _) = take_bytes(input, word_count * WORD_BYTES)?.as_chunks();
-    let dictionary = Dictionary { storage_id, words };
-    if operation_count == 0 {
-        return Err(BatchError::Malformed);
-    }
-    for _ in 0..operation_count {
-        let header = take_byte(input)?;
-        let (kind, keyspace) = (decode_kind(header & 3)?, decode_keyspace(header >> 2)?);
-        let key = dictionary.take_field(input)?;
-        if !is_valid_key_length(key.length) {
-            return Err(BatchError::Malformed);
-        }
-        let value = match kind {
-            OperationKind::Delete => Field::default(),
-            _ => dictionary.take_field(input)?,
-        };
-        visit(&dictionary, [kind as u8, keyspace as u8], [key, value]);
-    }
-    Ok(())
 }
 
 /// Follows the numbers of [`OperationKind`], so a release without sections refuses one.
@@ -338,7 +316,7 @@ mod tests {
         for _ in 0..1000 {
             let (compact, plain) = generate_batch(&mut random);
             let batch = [&compact[..], &plain, &compact].concat();
-            assert_eq!(expand_batch(&batch.into()), Ok(plain.repeat(3).into()));
+            assert_eq!(expand_batch(&batch.into()).unwrap().0, plain.repeat(3));
         }
     }
 
@@ -366,7 +344,9 @@ mod tests {
                 None => batch.truncate(offset),
             }
             match expand_batch(&batch.into()) {
-                Ok(plain) => assert_eq!(take_plain_operations(&mut &plain[..]), Ok(&plain[..])),
+                Ok((plain, _)) => {
+                    assert_eq!(take_plain_operations(&mut &plain[..]), Ok(&plain[..]))
+                }
                 Err(_) => error_count += 1,
             }
         }

@@ -122,7 +122,7 @@ impl Database {
     /// write buffer is full.
     pub fn apply(&self, index: u64, payload: &Bytes, metadata: Bytes) -> Result<(), StoreError> {
         let shared = &*self.shared;
-        let batch = expand_batch(payload).map_err(|error| {
+        let (batch, batch_bytes) = expand_batch(payload).map_err(|error| {
             let detail = format!("commit {index} cannot be decoded: {error}");
             shared.fail(StoreError::from_damage(&shared.directory, detail))
         })?;
@@ -139,6 +139,7 @@ impl Database {
         let trusts_inserts = index > progress.manifest.max_written_index;
         let was_due = shared.is_checkpoint_due(&progress);
         progress.active_bytes += shared.layers.load().active.apply_batch(&batch, trusts_inserts);
+        progress.active_bytes += (batch_bytes - batch.len()) as u64;
         progress.active_log_bytes += get_encoded_length(payload.len());
         progress.applied = Position { index, metadata };
         progress.statistics.commit_count += u64::from(!payload.is_empty());
