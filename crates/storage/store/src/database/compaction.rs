@@ -1,5 +1,7 @@
 //! Compaction threads: one per keyspace, so that a long compaction delays no other keyspace.
 
+use std::time::{Duration, Instant};
+
 use vireo_state::Keyspace;
 
 use super::Shared;
@@ -7,14 +9,26 @@ use crate::StoreError;
 use crate::engine::Tree;
 
 pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(), StoreError> {
+    let mut next_sweep_at = Instant::now();
     loop {
         let checkpoint_count = shared.progress.lock().statistics.checkpoint_count;
-        let has_compacted = run_compaction(shared, keyspace, Tree::compact_tables)?;
+        let mut has_compacted = run_compaction(shared, keyspace, Tree::compact_tables)?;
+        let now = Instant::now();
+        let sweep_delay = next_sweep_at.checked_duration_since(now);
+        if !has_compacted && sweep_delay.is_none() {
+            has_compacted = run_compaction(shared, keyspace, Tree::reclaim_space)?;
+            next_sweep_at =
+                Instant::now() + (now.elapsed() * SWEEP_PAUSE_FACTOR).min(MAX_SWEEP_PAUSE);
+        }
         let mut progress = shared.progress.lock();
-        shared.progress_changed.wait_while(&mut progress, |progress| {
-            let has_new_tables = progress.statistics.checkpoint_count > checkpoint_count;
-            !(has_compacted || has_new_tables || progress.is_stopping)
-        });
+        shared.progress_changed.wait_while_for(
+            &mut progress,
+            |progress| {
+                let has_new_tables = progress.statistics.checkpoint_count > checkpoint_count;
+                !(has_compacted || has_new_tables || progress.is_stopping)
+            },
+            sweep_delay.unwrap_or(Duration::MAX),
+        );
         if progress.is_stopping {
             return Ok(());
         }
@@ -52,3 +66,7 @@ pub(super) fn run_compaction(
         result => result,
     }
 }
+
+/// An overloaded relay would otherwise keep moving the queued messages that it is about to delete.
+const SWEEP_PAUSE_FACTOR: u32 = 30;
+const MAX_SWEEP_PAUSE: Duration = Duration::from_secs(20);

@@ -20,8 +20,8 @@ use crate::config::MIB;
 use crate::files::get_available_bytes;
 
 impl Tree {
-    /// Rewrites the tree if much of it is deleted, and returns whether it shrank.
-    pub(super) fn reclaim_space(&self) -> Result<bool, StoreError> {
+    /// Returns whether the tree shrank.
+    pub(super) fn run_due_sweeps(&self) -> Result<bool, StoreError> {
         let (tree, disk_bytes) = (self.inner(), self.get_disk_bytes());
         let has_many_tombstones = tree.tombstone_count() * 5 > tree.approximate_len() as u64;
         if has_many_tombstones && self.sum_table_bytes() <= MAX_TOMBSTONE_SWEEP_BYTES {

@@ -178,6 +178,11 @@ impl Tree {
         self.classify_result(self.run_due_compaction())
     }
 
+    /// Rewrites the tree if much of it is deleted, and returns whether it shrank.
+    pub fn reclaim_space(&self) -> Result<bool, StoreError> {
+        Ok(!self.is_quarantined() && self.classify_result(self.run_due_sweeps())?)
+    }
+
     /// Removes every deleted row, except for the bodies in files newer than `cutoff`. Returns false
     /// if the tree is quarantined.
     pub fn purge_rows(&self, cutoff: SystemTime) -> Result<bool, StoreError> {
@@ -213,8 +218,7 @@ impl Tree {
         if self.is_quarantined() {
             return self.update_tables(|tree| quarantine::compact_upper_levels(tree, self.budget));
         }
-        Ok(self.compact_next_level(self.get_max_run_count(), LAST_LEVEL)?
-            || self.reclaim_space()?)
+        self.compact_next_level(self.get_max_run_count(), LAST_LEVEL)
     }
 
     /// Runs the most urgent compaction that changes no level after `last_level`, and returns false
