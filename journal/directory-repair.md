@@ -34,7 +34,9 @@ after every power loss. So the wait is 3 s, and the documented restore uses a fo
 Its first version failed 12 of the first 167 seeds, most through its own approximation of the mirror register. It also showed:
 
 - A relay that is the only witness of a lost takeover can present it in a later repair, next to a register in which the relay has continued. The end
-  of a repair now raises the register's epoch again.
+  of a repair now raises the register's epoch and seals again. Raising it by 1 failed 1 of 10,000 seeds: a skipped relay had reached exactly that
+  epoch in the lost history, and switched mirrors during its export. It now rises by 1,024.
+- Relays got no snapshots until a repair had ended, so a second restore lost the mirror changes of stage 2 (1 of 10,000 seeds). They now get them in stage 2.
 - A route that was committed and read by others, but stored by no home, is lost. If a hop then overtakes it, senders that have cached it stall. Closing that
   needs every relay to store every route that it reads. It is a documented limit, and the walks restore only when unstored routes are also unread.
 - Two restores can reach the same generation if only a hostile relay saw the first. It can then cause one more repair, so the checked bound is one

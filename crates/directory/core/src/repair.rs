@@ -195,18 +195,16 @@ impl Transaction<'_> {
         let next_epoch = (takeover.epoch / REPAIR_EPOCH_STEP + 2).saturating_mul(REPAIR_EPOCH_STEP);
         takeover.epoch = next_epoch.max(generation_epoch.try_into().unwrap_or(u32::MAX));
         takeover.silence_ms = 0;
-        takeover.phase = match takeover.phase {
-            phase if self.get_admission(relay)? == Some(Admission::Decommissioned) => phase,
-            TakeoverPhase::Inactive => TakeoverPhase::Returning,
-            TakeoverPhase::Complete => TakeoverPhase::Exporting,
-            phase => phase,
-        };
         if takeover.exporter.is_some() {
-            // The register may be from a history without this takeover, in which the relay continued.
+            // The relay may have continued in a history without this takeover. The register then
+            // has another end, or lacks the relay's last epochs.
             let mut register = self.read_mirrors(relay)?;
-            register.epoch += 1;
-            takeover.register_epoch = register.epoch;
+            takeover.base = takeover.base.filter(|_| register.epoch == takeover.register_epoch);
+            register.epoch += u64::from(REPAIR_EPOCH_STEP);
+            (takeover.phase, takeover.register_epoch) = (TakeoverPhase::Sealing, register.epoch);
             MIRROR_REGISTERS.join(&relay.0).write(self.state, &register);
+        } else if self.get_admission(relay)? != Some(Admission::Decommissioned) {
+            takeover.phase = TakeoverPhase::Returning;
         }
         self.set_export_listed(&takeover, true)?;
         self.write_takeover(&takeover);

@@ -6,7 +6,7 @@
 
 use std::cmp::{Reverse, max_by_key};
 
-use vireo_protocol::directory::{Admission, RelaySnapshot, SNAPSHOT_PAGE_BYTES};
+use vireo_protocol::directory::{Admission, RelaySnapshot, RepairStage, SNAPSHOT_PAGE_BYTES};
 use vireo_protocol::takeover::{Takeover, TakeoverPhase};
 use vireo_protocol::{FederationId, RelayId, encode};
 use vireo_state::{ReadError, RowSource, ScanLimit, decode_row};
@@ -15,8 +15,8 @@ use crate::history::read_head;
 use crate::rows::*;
 use crate::{RequestError, Transaction};
 
-/// Returns one page of the snapshots above the sequence number `after`. During a repair there are
-/// none, because they would replace the newer ones that relays hold.
+/// Returns one page of the snapshots above the sequence number `after`. There are none while a
+/// repair collects them, because they would replace the newer ones that relays hold.
 pub fn read_snapshots(
     source: &mut impl RowSource,
     federation: FederationId,
@@ -24,7 +24,7 @@ pub fn read_snapshots(
 ) -> Result<Vec<RelaySnapshot>, ReadError> {
     let limit = ScanLimit { row_count: usize::MAX, byte_count: SNAPSHOT_PAGE_BYTES };
     let rows = SNAPSHOTS.scan(source, &build_snapshot_key(after), limit)?.decode_rows()?;
-    if read_head(source)?.repair_stage.is_some() {
+    if read_head(source)?.repair_stage == Some(RepairStage::Snapshots) {
         return Ok(Vec::new());
     }
     let convert_row = |(_, SnapshotRow { relay, sequence, content })| RelaySnapshot {

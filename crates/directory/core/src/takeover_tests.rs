@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vireo_protocol::RelayId;
-use vireo_protocol::directory::Admission;
+use vireo_protocol::directory::{Admission, RepairStage, ReportId};
 use vireo_protocol::mirror::{
     LogPosition, MirrorAddress, MirrorKind, MirrorOperation, Segment, SegmentId, SegmentMirror,
 };
@@ -23,6 +23,28 @@ fn silence_counts_only_while_another_relay_renews_and_outlasts_an_election() {
     directory.host.term_clock = Duration::ZERO;
     assert_eq!(directory.run_for(2, &[DESTINATION]), TakeoverPhase::Inactive);
     assert_eq!(directory.run_for(1, &[DESTINATION]), TakeoverPhase::Sealing);
+}
+
+#[test]
+fn repair_seals_again_and_blocks_a_relay_whose_return_was_lost() {
+    let (mut directory, home) = (TestDirectory::with_mirror(), get_id(HOME));
+    directory.run_for(5, &[DESTINATION]);
+    let mut transaction = directory.begin_transaction();
+    let takeover = transaction.start_takeover(home, None).unwrap();
+    transaction
+        .report_export(get_id(DESTINATION), takeover.to_id(), ExportProgress::Exporting(1))
+        .unwrap();
+    transaction.start_repair(1).unwrap();
+    for stage in [RepairStage::Snapshots, RepairStage::Routes] {
+        transaction.end_repair_stage(ReportId { generation: 1, stage }).unwrap();
+    }
+    // The relay may be at any epoch that it reached in the lost history.
+    for epoch in (takeover.register_epoch..).take(100) {
+        let caller = Caller { relay: home, connection: ConnectionId(1) };
+        let result =
+            transaction.apply_mirror_operation(caller, MirrorOperation::RaiseEpoch { epoch });
+        assert_eq!(result.unwrap().takeover_phase, TakeoverPhase::Sealing, "epoch {epoch}");
+    }
 }
 
 #[test]
