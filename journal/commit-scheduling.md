@@ -28,4 +28,6 @@ syncs are the mirrors'; the relays make as many again. One run each.
   immediate commits were pending together.
 - **Credit.** Returning a deferred delivery's credit at once would cost a frame and two wake-ups. It stays with the commit, which becomes
   immediate once the peer has used half of the smallest window.
-- Applying a group on the thread that confirms it was not built: the apply thread had 2.4% of a quiet relay's CPU time.
+- **The apply thread** cost one more wake-up for each group. A group of up to 16 KiB is now applied by the thread that confirms it, unless
+  the write buffer is full. CPU-µs per message in `comparison/quiet.toml`: 1,072, 1,179 and 1,151 before; 1,086, 1,138 and 1,062 after, so
+  about 3% and within the noise. The median delay fell by 0.3 ms in each pair. That build also had a reused encoding buffer, which was not kept.

@@ -18,4 +18,7 @@ So the gains are about 2% and 3%. Part of what a read no longer costs reappears 
 - The account cache is direct-mapped, because ids are uniformly random: one memory access, no hashing and no eviction state.
 - A stale entry would serve a fenced account or a revoked device. Any write of an entry's key or of a device list removes the account,
   and so does a rollback. A build with debug assertions reads the rows as well and compares them, so the simulator and every test check this.
+- Not kept: encoding rows and pushes in one pass into a reused buffer. Row writes fell only from 0.31 to 0.30 times the cost of the
+  signature checks, for two more methods in `State`.
+- Not built: boxed inputs. Moving inputs is about 1.5% of the profile, and an allocation for each would take much of that.
 - Envelopes are kept only until the next poll. Keeping them for flows that wait for credit would need its own memory bound.

@@ -21,6 +21,9 @@ pub(crate) struct Pipeline {
     pub entry_added: watch::Sender<()>,
     state: Mutex<State>,
     confirmed: Condvar,
+    /// Locked from taking a group until it is complete, which keeps groups in order. `None` once the
+    /// apply thread has ended.
+    database: Mutex<Option<Database>>,
 }
 
 /// The threads of a pipeline. Dropping it closes the pipeline.
@@ -80,15 +83,17 @@ impl Pipeline {
                 is_closed: false,
             }),
             confirmed: Condvar::new(),
+            database: Mutex::new(Some(database.clone())),
         });
         let mut threads = PipelineThreads { pipeline: pipeline.clone(), threads: Vec::new() };
         threads.threads.push(database.spawn_thread("commit-log", {
             let pipeline = pipeline.clone();
             move || pipeline.close_on_error(pipeline.write_log(log, &chain_key, head))
         })?);
-        threads.threads.push(database.spawn_thread("commit-apply", {
-            let database = database.clone();
-            move || pipeline.close_on_error(pipeline.apply_groups(&database))
+        threads.threads.push(database.spawn_thread("commit-apply", move || {
+            let result = pipeline.close_on_error(pipeline.apply_groups());
+            *pipeline.database.lock() = None;
+            result
         })?);
         Ok(threads)
     }
@@ -202,27 +207,42 @@ impl Pipeline {
         Ok(())
     }
 
-    fn apply_groups(&self, database: &Database) -> Result<(), StoreError> {
-        while let Some(PendingGroup { group, commit, .. }) = self.take_confirmed_group() {
-            match commit {
-                Some((index, batch)) => database.apply(index, &batch, Bytes::new())?,
-                None => database.check_failure()?,
+    fn apply_groups(&self) -> Result<(), StoreError> {
+        while self.wait_for_confirmed_group() {
+            let mut database = self.database.lock();
+            if let Some(pending) = self.take_confirmed_group(usize::MAX) {
+                pending.apply(&mut database)?;
             }
-            group.complete(Ok(()));
         }
         Ok(())
     }
 
-    fn take_confirmed_group(&self) -> Option<PendingGroup> {
-        let mut state = self.state.lock();
-        while !state.is_closed {
-            let confirmed_sequence = state.rules.confirmed_sequence();
-            match state.groups.pop_front_if(|group| group.sequence <= confirmed_sequence) {
-                None => self.confirmed.wait(&mut state),
-                group => return group,
-            }
+    /// Applies one small group on the calling thread, unless that would block. Returns whether no
+    /// confirmed group is left for the apply thread.
+    fn try_apply_group(&self) -> bool {
+        let Some(mut database) = self.database.try_lock() else { return false };
+        if database.as_ref().is_some_and(Database::can_apply_without_blocking)
+            && let Some(pending) = self.take_confirmed_group(MAX_INLINE_BYTES)
+        {
+            // The database has recorded the failure, which stops the node.
+            let _ = self.close_on_error(pending.apply(&mut database));
         }
-        None
+        self.state.lock().get_confirmed_group().is_none()
+    }
+
+    /// Returns false once the pipeline is closed.
+    fn wait_for_confirmed_group(&self) -> bool {
+        let mut state = self.state.lock();
+        self.confirmed.wait_while(&mut state, |state| {
+            !state.is_closed && state.get_confirmed_group().is_none()
+        });
+        !state.is_closed
+    }
+
+    fn take_confirmed_group(&self, max_bytes: usize) -> Option<PendingGroup> {
+        let mut state = self.state.lock();
+        state.get_confirmed_group().filter(|group| group.payload().len() <= max_bytes)?;
+        state.groups.pop_front()
     }
 
     fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
@@ -232,7 +252,7 @@ impl Pipeline {
         state.release_entries();
         let has_confirmed = state.rules.confirmed_sequence() > previous_sequence;
         drop(state);
-        if has_confirmed {
+        if has_confirmed && !self.try_apply_group() {
             self.confirmed.notify_one();
         }
         result
@@ -254,7 +274,26 @@ impl Pipeline {
     }
 }
 
+impl PendingGroup {
+    /// A failure or a panic leaves `database` empty, so that no later group is applied.
+    fn apply(self, database: &mut Option<Database>) -> Result<(), StoreError> {
+        let Some(owned_database) = database.take() else { return Ok(()) };
+        match self.commit {
+            Some((index, batch)) => owned_database.apply(index, &batch, Bytes::new())?,
+            None => owned_database.check_failure()?,
+        }
+        self.group.complete(Ok(()));
+        *database = Some(owned_database);
+        Ok(())
+    }
+}
+
 impl State {
+    fn get_confirmed_group(&self) -> Option<&Group> {
+        let pending = self.groups.front()?;
+        (pending.sequence <= self.rules.confirmed_sequence()).then_some(&pending.group)
+    }
+
     /// Keeps a confirmed entry only for a mirror that lags, and only up to a limit.
     fn release_entries(&mut self) {
         let sequences = self.synced_sequences.1.iter().copied().chain(self.retained_sequence);
@@ -291,5 +330,7 @@ impl Entry {
     }
 }
 
+/// Applying this much takes about as long as waking the apply thread.
+const MAX_INLINE_BYTES: usize = 16 << 10;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 const MAX_RETAINED_BYTES: usize = 32 << 20;

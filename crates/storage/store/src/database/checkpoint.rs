@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use vireo_state::Keyspace;
 
-use super::Shared;
 use super::reader::Layers;
+use super::{Database, Shared};
 use crate::StoreError;
 use crate::reclamation::drop_after_readers;
 
@@ -14,6 +14,15 @@ use crate::reclamation::drop_after_readers;
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 /// At this many uncompacted runs in a keyspace, checkpoints and then commits wait for compaction.
 const MAX_UNCOMPACTED_RUNS: usize = 64;
+
+impl Database {
+    /// Returns whether [`Self::apply`] would now wait neither for a checkpoint nor for another thread.
+    pub fn can_apply_without_blocking(&self) -> bool {
+        let progress = self.shared.progress.try_lock();
+        progress
+            .is_some_and(|progress| progress.active_bytes < self.shared.budget.write_buffer_bytes)
+    }
+}
 
 pub(super) fn run_checkpoints(shared: &Shared) -> Result<(), StoreError> {
     loop {
