@@ -3,8 +3,13 @@
 use serde_json::{Value, json};
 use vireo_cluster::Node;
 use vireo_faults::copy_directory;
-use vireo_protocol::RelayId;
+use vireo_protocol::directory::{
+    CheckedRequest, DirectoryReceipt, RenewLease, RepairStage, Request, RestoreRoutes,
+    RestoreSnapshots,
+};
+use vireo_protocol::{CommittedRoute, ErrorCode, RelayId, SecretKey, encode};
 
+use super::{MockRelay, get_refusal_code};
 use crate::support::{CliOutput, TIMEOUT, TestFederation, run_cli, stop_node, wait_until};
 
 #[tokio::test]
@@ -12,7 +17,7 @@ async fn copies_of_all_nodes_lose_no_registration_move_or_revocation() {
     let federation = TestFederation::start(2).await;
     let nodes = federation.cluster().directory_nodes();
     let [first, second] = [0, 1].map(|index| federation.get_relay(index).id);
-    let revoked = vireo_protocol::SecretKey::generate().to_id::<RelayId>().to_string();
+    let revoked = SecretKey::generate().to_id::<RelayId>().to_string();
     run_command(&nodes[0], &["admit", &revoked]).await.expect_success();
     let moved = federation.create_account(0).await;
     let get_copy = |node: &Node| node.root_directory.join("copy");
@@ -66,7 +71,7 @@ async fn backup_waits_for_a_stopped_relay_which_reports_after_it_was_skipped() {
     let recipient = federation.create_account(2).await;
     sender.deliver_text(recipient.id, "before").await;
     // Returns once the other relays hold all snapshots.
-    let unused = vireo_protocol::SecretKey::generate().to_id::<RelayId>().to_string();
+    let unused = SecretKey::generate().to_id::<RelayId>().to_string();
     for command in ["admit", "revoke"] {
         run_command(node, &[command, &unused]).await.expect_success();
     }
@@ -90,6 +95,45 @@ async fn backup_waits_for_a_stopped_relay_which_reports_after_it_was_skipped() {
     recipient.move_to(federation.get_relay(1).id).await.unwrap();
     sender.deliver_text(recipient.id, "after").await;
     assert_eq!(recipient.read_texts().await, ["before", "after"]);
+}
+
+#[tokio::test]
+async fn only_evidence_that_the_directory_has_signed_stops_or_changes_it() {
+    let federation =
+        TestFederation::start_with(0, |spec| spec.cluster.directory_voter_count = 1).await;
+    let node = &federation.cluster().directory_nodes()[0];
+    let (relay, copy) =
+        (MockRelay::new(federation.cluster().federation()), node.root_directory.join("copy"));
+    let present_receipt = async |receipt| {
+        let request = encode(&Request::from(RenewLease(None))).into();
+        relay
+            .client
+            .execute_request(CheckedRequest { receipt, snapshot_sequence: 0, request })
+            .await
+    };
+    node.kill().await.unwrap();
+    copy_directory(&node.data_directory, &copy).unwrap();
+    node.start().unwrap();
+    let (account_key, route) = relay.register_account().await;
+    let evidence = present_receipt(None).await.unwrap();
+    let receipt = evidence.receipt.unwrap();
+
+    let forged = DirectoryReceipt { sequence: receipt.sequence + 1, ..*receipt };
+    let result = present_receipt(Some(relay.sign_record(&relay.key, forged))).await;
+    assert_eq!(get_refusal_code(result), ErrorCode::InvalidSignature);
+    assert_eq!(present_receipt(Some(receipt)).await.unwrap().requested_report, None);
+
+    node.kill().await.unwrap();
+    copy_directory(&copy, &node.data_directory).unwrap();
+    node.start().unwrap();
+    let report = present_receipt(Some(receipt)).await.unwrap().requested_report;
+    assert_eq!(report.map(|report| report.stage), Some(RepairStage::Snapshots));
+    let snapshot = relay.sign_record(&relay.key, evidence.snapshots[0].record.clone());
+    let result = relay.client.execute_request(RestoreSnapshots(vec![snapshot])).await;
+    assert_eq!(get_refusal_code(result), ErrorCode::InvalidSignature);
+    let route = CommittedRoute::sign(relay.sign_record(&account_key, route), &relay.key);
+    let result = relay.client.execute_request(RestoreRoutes(vec![route])).await;
+    assert_eq!(get_refusal_code(result), ErrorCode::InvalidSignature);
 }
 
 async fn wait_for_repair(node: &Node, expected: Value) {
