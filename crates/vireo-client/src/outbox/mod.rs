@@ -271,6 +271,10 @@ impl Outbox {
         }
         if !batch.is_empty() {
             self.context.session.submit_batch(batch);
+            // The next batch is sealed while this one is in flight, until the budget is used.
+            if self.has_backlog {
+                self.context.outbox_wakeup.notify_one();
+            }
         }
         output.fetches.into_iter().for_each(|fetch| self.start_fetch(fetch));
         for check in self.keys.lock().restore_checks.take_unstarted() {
