@@ -46,6 +46,8 @@ pub(crate) struct EntryReader<'a> {
     replayed_ids: HashMap<Peer, Vec<MessageId>>,
     /// The number of messages that have extended a read range.
     read_count: u64,
+    /// The incarnation and the unstored last key of each range that this transaction has extended.
+    range_ends: HashMap<Peer, (u64, MessageKey)>,
 }
 
 impl<'a> EntryReader<'a> {
@@ -64,6 +66,7 @@ impl<'a> EntryReader<'a> {
             acknowledged: None,
             replayed_ids: HashMap::new(),
             read_count: 0,
+            range_ends: HashMap::new(),
         })
     }
 
@@ -211,6 +214,9 @@ impl<'a> EntryReader<'a> {
         for (peer, ids) in self.replayed_ids {
             repairs.report_replayed_messages(peer, ids)?;
         }
+        for (peer, (incarnation, key)) in self.range_ends {
+            repairs.extend_read_range(peer, incarnation, key)?;
+        }
         if self.read_count > 0 {
             repairs.add_receipt_credit(self.read_count)?;
         }
@@ -228,7 +234,7 @@ impl<'a> EntryReader<'a> {
         let incarnation = compute_incarnation(payload.sender_devices.version);
         let last_key = flows.advance_flow(peer, key, incarnation)?;
         if payload.get_previous_key() != Some(get_key_suffix(last_key)) {
-            self.to_repairs().close_read_range(peer)?;
+            self.close_read_range(peer)?;
         }
         Ok(())
     }
@@ -248,10 +254,25 @@ impl<'a> EntryReader<'a> {
         };
         let repairs = self.to_repairs();
         if !is_new && !repairs.is_shown(peer.account, header.id)? {
-            return repairs.close_read_range(peer);
+            return self.close_read_range(peer);
         }
         self.read_count += 1;
-        repairs.extend_read_range(peer, compute_incarnation(payload.sender_devices.version), key)
+        let incarnation = compute_incarnation(payload.sender_devices.version);
+        match self.range_ends.insert(peer, (incarnation, key)) {
+            Some((last_incarnation, _)) if last_incarnation == incarnation => return Ok(()),
+            Some((last_incarnation, last_key)) => {
+                repairs.extend_read_range(peer, last_incarnation, last_key)?
+            }
+            None => {}
+        }
+        repairs.extend_read_range(peer, incarnation, key)
+    }
+
+    fn close_read_range(&mut self, peer: Peer) -> Result<()> {
+        if let Some((incarnation, key)) = self.range_ends.remove(&peer) {
+            self.to_repairs().extend_read_range(peer, incarnation, key)?;
+        }
+        self.to_repairs().close_read_range(peer)
     }
 
     fn open_content(
