@@ -242,7 +242,10 @@ async fn message_that_was_encrypted_before_the_recipient_registered_is_repaired(
                INSERT INTO delayed SELECT * FROM outbox_sealed; DELETE FROM outbox_sealed; END";
     database.execute_batch(sql).unwrap();
     alice.enqueue(vec![Draft::new(account, "early")]).await.unwrap();
-    wait_until(async || !alice.read_conversation(account, None, 1).await.unwrap().is_empty()).await;
+    wait_until(async || {
+        alice.read_conversation(account, None, 1).await.unwrap()[0].get_outbox_id().is_none()
+    })
+    .await;
 
     federation.remove_fault(outage).await.unwrap();
     let bob = federation.create_client("bob", 1).await;

@@ -73,7 +73,6 @@ pub(crate) struct Sealer<'a> {
     content_keys: std::vec::IntoIter<ContentKey>,
     row_ids: Vec<RowId>,
     messages: Vec<Message>,
-    stored_envelopes: Vec<(RowId, Envelope)>,
 }
 
 impl<'a> Sealer<'a> {
@@ -91,7 +90,6 @@ impl<'a> Sealer<'a> {
             content_keys: Default::default(),
             row_ids: Vec::new(),
             messages: Vec::new(),
-            stored_envelopes: Vec::new(),
         })
     }
 
@@ -243,22 +241,15 @@ impl<'a> Sealer<'a> {
         Ok(key)
     }
 
-    /// Signs, stores and returns the envelopes, in key order. [`Self::store_changes`] must follow.
-    pub fn take_envelopes(&mut self) -> Result<Vec<(RowId, Envelope)>> {
-        self.store_envelopes()?;
-        Ok(std::mem::take(&mut self.stored_envelopes))
-    }
-
     fn store_envelopes(&mut self) -> Result<()> {
         let Sender { federation, device_key, incarnation, .. } = self.sender;
         let envelopes = Envelope::sign_batch(&self.messages, *federation, device_key);
         self.messages.clear();
+        for (id, envelope) in self.row_ids.drain(..).zip(&envelopes) {
+            store_envelope(self.database, id, envelope, *incarnation)?;
+        }
         if !envelopes.is_empty() {
             self.last_key.store(self.database)?;
-        }
-        for (id, envelope) in self.row_ids.drain(..).zip(envelopes) {
-            store_envelope(self.database, id, &envelope, *incarnation)?;
-            self.stored_envelopes.push((id, envelope));
         }
         Ok(())
     }

@@ -74,8 +74,6 @@ pub(super) fn seal_queued_rows(
         free_bytes = free_bytes.saturating_sub(cost);
     }
     output.fetches.sort_by_key(|fetch| -fetch.last_row_id);
-    let envelopes = batch.sealer.take_envelopes()?.into_iter();
-    output.sealed.extend(envelopes.map(|(id, envelope)| (id, envelope, sender.incarnation)));
     batch.sealer.store_changes()
 }
 

@@ -77,6 +77,7 @@ pub(super) fn run_transaction(
     load_sealed_rows(database, &mut input, &mut output)?;
     if lower_future_last_key(database, sender.now)? {
         seal_queued_rows(database, &sender, input.anchor, keys, &input.budget, &mut output)?;
+        load_sealed_rows(database, &mut input, &mut output)?;
     }
     Ok(output)
 }
