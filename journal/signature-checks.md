@@ -29,3 +29,15 @@ The same program, on a busier machine: minimum microseconds per envelope in a ba
 | 1 | 20.3, 22.4, 19.5 |
 | 4 | 5.8, 5.7, 6.0 |
 | 64 | 2.2, 2.2, 2.4 |
+
+## No check at the sender's home
+
+A login proves the device's key, so on a WebSocket whose TLS the relay terminates, the envelope's signature tells the sender's home nothing.
+Bearer tokens and proxies keep the check. So does the recipient's home, without which a former home could repeat timeline entries.
+
+In one profile of `comparison/steady.toml`, signatures and their digests took 14.2% of relay 0. In two without the check they took 9.1 and 11.5%, of a total that other
+changes had also lowered. The machine was too loaded to compare CPU time.
+
+A faulty device is the cost. Expiring one envelope for each `Refused` would have been the smallest change. But a backlog of invalid envelopes would then make the
+recipient verify every batch one by one, at up to three times the cost for all flows. So the first one makes the sender's home verify that account's envelopes for an hour,
+16 at a time. Checking each session's first envelope would keep the immediate error for most faulty devices, but in `steady_relay.toml` that is up to 8% of all submits.
