@@ -148,7 +148,19 @@ impl<'a> Checker<'a> {
     fn was_read_earlier(&self, index: usize, device_index: usize, is_reported: bool) -> bool {
         let message = &self.history.messages[index];
         let is_addressee = self.is_addressee(self.list_envelopes(index)[0], device_index);
-        let has_failed = is_reported || self.has_been_removed(message.device_index);
+        // A sender that has lost the request reports nothing if another device has read the message.
+        let sender_index = self.history.devices[message.device_index].account_index;
+        let is_request_lost = self.may_precede_sender_recovery(index)
+            && !self.iter_observations(sender_index).any(|observation| {
+                matches!(&observation.entry.kind, EntryKind::Resent { device, keys, .. }
+                    if Some(*device) == self.history.devices[device_index].id
+                    && keys.iter().any(|key| self.is_key_of(*key, index)))
+            })
+            && self
+                .iter_observations(message.recipient_index)
+                .any(|other| get_shown_message(other.entry) == Some(index));
+        let has_failed =
+            is_reported || is_request_lost || self.has_been_removed(message.device_index);
         self.iter_observations(message.recipient_index).any(|observation| {
             let is_own = observation.device_index == device_index;
             get_shown_message(observation.entry) == Some(index) && (is_own || !is_addressee)

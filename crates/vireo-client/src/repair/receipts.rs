@@ -97,12 +97,19 @@ impl Repairs<'_> {
             let Some((Encoded(key), Encoded(resent_to), has_gap)) = rows.pop() else {
                 continue;
             };
-            if resent_to.contains(&reader.device)
-                || !self.list_readers(reader.account, id)?.is_empty()
-            {
+            let (original, readers) =
+                (Original { id, key }, self.list_readers(reader.account, id)?);
+            if resent_to.contains(&reader.device) {
+                // The restore has discarded the pending repair, which would have asked again.
+                if readers.iter().all(|other| other.device != reader.device)
+                    && self.may_have_lost_resend(reader, id)?
+                {
+                    self.repeat_resend(reader, original)?;
+                }
+            } else if !readers.is_empty() {
                 continue;
             } else if has_gap {
-                let (original, reason) = (Original { id, key }, RepairFailure::Unconfirmed);
+                let reason = RepairFailure::Unconfirmed;
                 queue_failure_report(
                     self.database,
                     self.own.account,
