@@ -171,6 +171,7 @@ impl Supervisor<'_> {
     fn start_segment(&mut self, register: MirrorRegister, mirrors: Vec<OpenMirror>) {
         let (source, mut links) = (self.source, Vec::new());
         let backfill_delay = self.compute_backfill_delay(&mirrors);
+        let base_sequence = self.pipeline.update_rules(|rules| rules.confirmed_sequence());
         let previous_links = source.list_links();
         let synced_sequence = mirrors
             .first()
@@ -187,7 +188,12 @@ impl Supervisor<'_> {
             ));
             let is_new = previous_links.iter().all(|previous| previous.address != link.address);
             let backfill = source.clone().run_backfill(link.clone(), self.register.clone());
+            let backfill_link = link.clone();
             self.tasks.spawn(async move {
+                // Until then the log has a gap, behind which a former copy would look useless.
+                while backfill_link.state.lock().synced_sequence < base_sequence {
+                    sleep(BASE_POLL_INTERVAL).await;
+                }
                 sleep(if is_new { backfill_delay } else { Duration::ZERO }).await;
                 backfill.await
             });
@@ -203,5 +209,6 @@ impl Supervisor<'_> {
     }
 }
 
+const BASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A graceful stop does not wait for an unreachable mirror or directory.
 const STOP_TIMEOUT: Duration = Duration::from_millis(1500);
