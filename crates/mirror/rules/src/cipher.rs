@@ -153,14 +153,14 @@ pub struct RecordDecoder {
     next_index: u64,
     previous_hash: Option<u128>,
     headers: Vec<BlockHeader>,
-    payload: Vec<u8>,
+    plaintexts: Vec<Vec<u8>>,
 }
 
 impl RecordDecoder {
     /// Creates a decoder whose first record must have `first_index`.
     pub fn new(cipher: Cipher, first_index: u64) -> Self {
-        let (previous_hash, headers, payload) = Default::default();
-        Self { cipher, next_index: first_index, previous_hash, headers, payload }
+        let (previous_hash, headers, plaintexts) = Default::default();
+        Self { cipher, next_index: first_index, previous_hash, headers, plaintexts }
     }
 
     /// Returns the index of the first record that is not complete.
@@ -193,14 +193,21 @@ impl RecordDecoder {
         {
             return Err(IntegrityError::TooLong(self.next_index));
         }
-        self.payload.extend_from_slice(plaintext);
+        let length = plaintext.len();
+        buffer.truncate(length);
+        self.plaintexts.push(buffer);
         self.headers.push(header);
         self.previous_hash = Some(header.hash);
         self.next_index += u64::from(header.is_last);
-        Ok(header.is_last.then(|| Record {
-            payload: std::mem::take(&mut self.payload).into(),
-            headers: std::mem::take(&mut self.headers),
-        }))
+        Ok(header.is_last.then(|| self.take_record()))
+    }
+
+    fn take_record(&mut self) -> Record {
+        let payload = match <[_; 1]>::try_from(std::mem::take(&mut self.plaintexts)) {
+            Ok([plaintext]) => plaintext,
+            Err(plaintexts) => plaintexts.concat(),
+        };
+        Record { payload: payload.into(), headers: std::mem::take(&mut self.headers) }
     }
 }
 

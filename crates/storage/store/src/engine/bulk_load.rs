@@ -46,17 +46,24 @@ impl Engine {
                 })
                 .unzip();
             let write_runs = move || {
-                let mut writers = VecDeque::new();
+                let (mut writers, mut run) = (VecDeque::new(), Vec::new());
                 for sequence in index.. {
-                    let Some(run) = collect_run(&mut batches, run_bytes)? else { break };
+                    collect_run(&mut run, &mut batches, run_bytes)?;
+                    if run.is_empty() {
+                        break;
+                    }
                     let is_busy = writers.len() >= core_count.min(MAX_THREAD_COUNT);
                     let oldest = writers.pop_front_if(|_| is_busy).map(join_thread).transpose()?;
-                    writers.push_back(scope.spawn(move || self.write_run(sequence, &run)));
-                    self.list_run(oldest.unwrap_or_default(), &notifiers)?;
+                    // The allocator would keep each freed buffer resident for a while.
+                    let (tables, buffer) = oldest.unwrap_or_default();
+                    let run = std::mem::replace(&mut run, buffer);
+                    writers
+                        .push_back(scope.spawn(move || Ok((self.write_run(sequence, &run)?, run))));
+                    self.list_run(tables, &notifiers)?;
                 }
                 writers
                     .into_iter()
-                    .try_for_each(move |writer| self.list_run(join_thread(writer)?, &notifiers))
+                    .try_for_each(move |writer| self.list_run(join_thread(writer)?.0, &notifiers))
             };
             let result = write_runs();
             // A failed compaction also ends the writes.
@@ -122,19 +129,21 @@ impl Engine {
     }
 }
 
-/// Concatenates batches until they reach `run_bytes`. Returns `None` after the last batch.
+/// Fills `run` with batches until they reach `run_bytes`. It is empty after the last batch.
 fn collect_run(
+    run: &mut Vec<u8>,
     batches: &mut impl Iterator<Item = Result<Bytes, StoreError>>,
     run_bytes: usize,
-) -> Result<Option<Vec<u8>>, StoreError> {
-    let mut run = Vec::with_capacity(run_bytes + run_bytes / 8);
+) -> Result<(), StoreError> {
+    run.clear();
+    run.reserve_exact(run_bytes + run_bytes / 8);
     while run.len() < run_bytes
         && let Some(batch) = batches.next()
     {
-        append_expanded(&mut run, &batch?)
+        append_expanded(run, &batch?)
             .map_err(|error| StoreError::InvalidSnapshot(error.to_string()))?;
     }
-    Ok((!run.is_empty()).then_some(run))
+    Ok(())
 }
 
 fn join_thread<T>(thread: ScopedJoinHandle<Result<T, StoreError>>) -> Result<T, StoreError> {
