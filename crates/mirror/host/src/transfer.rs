@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::sync::Arc;
 
 use futures_util::SinkExt;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 use vireo_mirror_rules::{FileExtent, SegmentKey};
 use vireo_protocol::mirror::{
     Block, MirrorRefusal, MirrorResponse, ReadRange, SegmentHandle, SegmentId, StoredPart,
@@ -22,6 +22,9 @@ pub(crate) struct Upload<'a> {
     source: RelayId,
     extent: FileExtent,
     output: Arc<File>,
+    /// These run while the next frames arrive.
+    pending_write: Option<FileTask>,
+    pending_sync: Option<FileTask>,
     is_finished: bool,
 }
 
@@ -56,17 +59,21 @@ impl<'a> Connection<'a> {
         let is_sync_due =
             (offset + byte_count) / SYNC_INTERVAL_BYTES > offset / SYNC_INTERVAL_BYTES;
         let output = upload.output.clone();
-        let write = move || {
-            (&*output).write_all(&bytes)?;
-            if is_sync_due { output.sync_data() } else { Ok(()) }
-        };
-        spawn_blocking(write).await??;
+        finish_task(&mut upload.pending_write).await?;
+        if is_sync_due {
+            finish_task(&mut upload.pending_sync).await?;
+            let output = output.clone();
+            upload.pending_sync = Some(spawn_blocking(move || output.sync_data()));
+        }
+        upload.pending_write = Some(spawn_blocking(move || (&*output).write_all(&bytes)));
         self.upload = Some(upload);
         self.limit_bulk_transfer(byte_count).await
     }
 
     pub async fn finish_part(&mut self, handle: SegmentHandle, label: Blob) -> anyhow::Result<()> {
         let mut upload = self.take_upload(handle)?;
+        finish_task(&mut upload.pending_write).await?;
+        finish_task(&mut upload.pending_sync).await?;
         let (output, directory) = (upload.output.clone(), self.service.directory.clone());
         spawn_blocking(move || output.sync_all().and_then(|()| File::open(directory)?.sync_all()))
             .await??;
@@ -89,6 +96,8 @@ impl<'a> Connection<'a> {
             source: self.source,
             extent: FileExtent { file, byte_count: 0 },
             output,
+            pending_write: None,
+            pending_sync: None,
             is_finished: false,
         })
     }
@@ -155,5 +164,14 @@ impl Service {
     }
 }
 
-/// Bounds the dirty pages behind which a sync of the journal may have to wait.
+type FileTask = JoinHandle<io::Result<()>>;
+
+async fn finish_task(task: &mut Option<FileTask>) -> anyhow::Result<()> {
+    if let Some(task) = task.take() {
+        task.await??;
+    }
+    Ok(())
+}
+
+/// Twice this bounds the dirty pages behind which a sync of the journal may have to wait.
 const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
