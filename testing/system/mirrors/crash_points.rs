@@ -180,6 +180,8 @@ impl Trial {
             wait_for_switch(federation).await;
         };
         let has_crashed = self.crash_during(select_target(new_mirror), switch_mirrors).await;
+        // The crash may have ended the operation before the old mirror had exited.
+        self.federation.get_node(old_mirror).kill().await.unwrap();
         for relay_index in [old_mirror, new_mirror, 0] {
             self.start_relay(relay_index).await;
         }

@@ -182,6 +182,8 @@ async fn declared_loss_of_the_last_segment_leaves_the_mirrors_earlier_segments_u
     let federation = TestFederation::start(2).await;
     let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
     find_mirror(&federation).await;
+    // No former mirror has this message.
+    messages.assert_complete().await;
     let directory = create_directory_client(&federation);
     let mut segments = stop_gracefully(node, &directory).await.segments;
     let stop_segment = segments.pop().unwrap();
