@@ -29,6 +29,9 @@ async fn account_recovers_from_an_unreachable_home_and_the_conversation_resumes(
     wait_until(async || alice.get_status(&transmitted_message).await != "pending").await;
     assert_eq!(alice.get_status(&transmitted_message).await, "unknown");
     assert_eq!(bob.get_status(&earlier_message).await, "unknown");
+    // Until her history reports the message, Alice resends it once she refreshes Bob's device list.
+    wait_until(async || alice.read_timeline().await.iter().any(|entry| entry["kind"] == "unknown"))
+        .await;
     federation.remove_fault(fault).await.unwrap();
     assert_conversation_resumes(&alice, &bob).await;
     federation.wait_for_rule(1, "claim_recorded").await;
