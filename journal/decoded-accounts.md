@@ -20,5 +20,8 @@ So the gains are about 2% and 3%. Part of what a read no longer costs reappears 
   and so does a rollback. A build with debug assertions reads the rows as well and compares them, so the simulator and every test check this.
 - Not kept: encoding rows and pushes in one pass into a reused buffer. Row writes fell only from 0.31 to 0.30 times the cost of the
   signature checks, for two more methods in `State`.
+- Not kept: huge pages on two and three cores. In four simultaneous pairs on an overloaded machine, peak memory rose from 199 to 250 MiB to
+  305 to 399 MiB. CPU-µs were 188, 153, 278 and 131 without, and 162, 213, 253 and 143 with them. That noise could hide the prototype's 7%.
+- Not built: prefetching. `AccountCache::get_account` has 0.5% of the profile, and the row cache 2.5%.
 - Not built: boxed inputs. Moving inputs is about 1.5% of the profile, and an allocation for each would take much of that.
 - Envelopes are kept only until the next poll. Keeping them for flows that wait for credit would need its own memory bound.

@@ -19,6 +19,9 @@ The cache marks a route as confirmed once a lookup has returned it, so a reply t
 already proved the route, so an equal lookup result is not verified again. A linearizable read would cost a round trip to the leader
 and fail without a quorum. The feed instead starts 4,096 changes back, and so reports what a lagging node lacks.
 
+The lookups per delivery were 0.01 on a two-core relay with 15,000 accounts at 12,000 messages/s. On 24 small relays in their first 20 s they
+were 0.14, which doubled the directory's lookups.
+
 Two mistakes on the way. The feed waited for the leader while it refreshed a descriptor, which would have stretched the window for a
 relay that reaches only a replica; descriptors now have their own loop. And the first version kept all requests of a sender in order, so
 in an outage a new flow's retries delayed that sender's existing flows by up to 8 s each; the order is now by flow.

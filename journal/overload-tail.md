@@ -21,6 +21,9 @@ Small turns would be fairer, but would put all of the delay on the busiest accou
 
 Separately, durable outputs waited for a task that tokio ran after every runnable socket. The partition's own task now releases them before each batch.
 
+On an idle machine, `large_relay_short.toml` at multiplier 2 had a p99 of 278 and 154 ms at `43e4ef0` (4,567 ms with 7% steal), and 83 and 74 ms
+at `e031cd0` (704 ms with 6.5% steal). Other gains lie between those commits, so the queue's own share near saturation is not measured.
+
 Neither change helps far beyond capacity. On cores that other work had halved, the variants had, at the same time:
 
 | | p50 s | p99 s | Refusals |
