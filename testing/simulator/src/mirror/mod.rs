@@ -210,7 +210,6 @@ mod tests {
     use super::world::Disk;
     use super::*;
 
-    /// Too few walks reach this order of events.
     #[test]
     fn fence_voids_a_delayed_proposal_of_the_log_that_a_restore_extends() {
         let (machine, slot, disk) = (0, 0, Disk::Mirror(0));
@@ -234,12 +233,35 @@ mod tests {
             Restore { machine, is_partial: false },
             DeliverProposal { segment: 1 },
         ];
+        assert_condition_is_needed(Condition::FenceBeforeRestore, &actions);
+    }
+
+    #[test]
+    fn superseded_writer_answers_no_read() {
+        let (machine, segment, slot) = (1, 1, 0);
+        let actions = [
+            Start { machine },
+            Seal { machine, slot },
+            Adopt { machine, mirrors: 1, copies_checkpoint: false },
+            DeliverProposal { segment },
+            ReadRegister { machine, is_stale: false },
+            Write { machine, is_barrier: false },
+            SyncLocal { machine },
+            DeliverAppend { segment, slot },
+            DeliverAcknowledgement { segment, slot },
+            Write { machine: 0, is_barrier: true },
+        ];
+        assert_condition_is_needed(Condition::BarrierRoundTrip, &actions);
+    }
+
+    /// For the orders of events that too few walks reach.
+    fn assert_condition_is_needed(condition: Condition, actions: &[Action]) {
         let find_violation = |without| {
             let mut world = World::new(MirrorBounds { without, ..WALK_BOUNDS });
-            actions.into_iter().for_each(|action| world.apply_action(action));
+            actions.iter().for_each(|&action| world.apply_action(action));
             world.violation
         };
         assert_eq!(find_violation(None), None);
-        assert!(find_violation(Some(Condition::FenceBeforeRestore)).is_some());
+        assert!(find_violation(Some(condition)).is_some());
     }
 }
