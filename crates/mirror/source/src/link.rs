@@ -37,7 +37,9 @@ impl Link {
     ) -> Option<Duration> {
         let backlog_age = Some(self.get_backlog_age(pipeline)).filter(|&age| age > MAX_BACKLOG_AGE);
         let period = self.state.lock().slow_period;
-        let period = period.filter(|period| period.end - period.start >= min_duration);
+        let period = period.filter(|period| {
+            period.end - period.start >= min_duration && period.sync_count >= MIN_SLOW_SYNC_COUNT
+        });
         backlog_age.or(period.map(|period| period.min_latency))
     }
 
@@ -75,6 +77,7 @@ pub(crate) struct SlowPeriod {
     start: Instant,
     end: Instant,
     min_latency: Duration,
+    sync_count: u32,
 }
 
 /// One connection of a link.
@@ -235,8 +238,11 @@ impl Exchange<'_> {
             let (start, min_latency) = state
                 .slow_period
                 .map_or((end, latency), |period| (period.start, period.min_latency.min(latency)));
+            let sync_count =
+                state.slow_period.map_or(1, |period| period.sync_count.saturating_add(1));
             let is_slow = latency > SLOW_LATENCY + self.round_trip;
-            state.slow_period = is_slow.then_some(SlowPeriod { start, end, min_latency });
+            state.slow_period =
+                is_slow.then_some(SlowPeriod { start, end, min_latency, sync_count });
         }
         state.synced_sequence = sequence;
     }
@@ -272,8 +278,11 @@ impl Exchange<'_> {
 
 /// After this silence, plus a round trip, the relay prepares a switch.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(400);
-/// Beyond this age of an unsynced entry, the relay looks for a mirror that syncs sooner.
-const MAX_BACKLOG_AGE: Duration = Duration::from_secs(3);
+/// Beyond this age of an unsynced entry, the relay looks for a mirror that syncs sooner. A full
+/// commit queue takes 6.7 s at 10 Mbit/s.
+const MAX_BACKLOG_AGE: Duration = Duration::from_secs(8);
+/// Fewer slow syncs in a row may be those of one large message.
+const MIN_SLOW_SYNC_COUNT: u32 = 6;
 /// A mirror whose every sync takes this long uses up the latency goal of a message.
 pub(crate) const SLOW_LATENCY: Duration = Duration::from_millis(100);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(15);
