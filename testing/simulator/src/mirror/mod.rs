@@ -254,10 +254,41 @@ mod tests {
         assert_condition_is_needed(Condition::BarrierRoundTrip, &actions);
     }
 
+    #[test]
+    fn complete_copy_before_a_gap_stays_during_the_next_backfill() {
+        let (machine, slot) = (0, 0);
+        let commit = |segment| {
+            [
+                Write { machine, is_barrier: false },
+                SyncLocal { machine },
+                DeliverAppend { segment, slot },
+                DeliverAcknowledgement { segment, slot },
+            ]
+        };
+        let switch = |segment, mirrors| {
+            [
+                Switch { machine, mirrors },
+                DeliverProposal { segment },
+                ReadRegister { machine, is_stale: false },
+            ]
+        };
+        let actions = [
+            &commit(0)[..],
+            &switch(1, 0b10),
+            &[Backfill { machine, slot, is_partial: false }, DropSegments { machine }],
+            &switch(2, 0b01),
+            &commit(2),
+            &switch(3, 0b10),
+            &[Backfill { machine, slot, is_partial: true }],
+            &[Crash { machine }, RollBack { disk: Disk::Relay, is_erased: true }],
+        ];
+        assert_condition_is_needed(Condition::KeepCompletedParts, &actions.concat());
+    }
+
     /// For the orders of events that too few walks reach.
     fn assert_condition_is_needed(condition: Condition, actions: &[Action]) {
         let find_violation = |without| {
-            let mut world = World::new(MirrorBounds { without, ..WALK_BOUNDS });
+            let mut world = World::new(MirrorBounds { without, mirror_count: 2, ..WALK_BOUNDS });
             actions.iter().for_each(|&action| world.apply_action(action));
             world.violation
         };
