@@ -37,6 +37,9 @@ the two were removed together.
 A commit takes five system calls on one thread: `epoll_wait`, `recvfrom`, `pwrite`, `fdatasync` and `writev`. In a profile of `comparison/quiet.toml`,
 `pwrite` took 23%, `fdatasync` 17% and `writev` 12%, and no function outside the kernel more than 1.2%. Only fewer commits can help much.
 
+A trace showed an answer waiting for another relay's next sync. Skipping that sync gained nothing in two pairs (save p50 3.9 and 4.4 ms before,
+3.9 and 4.8 after), so it was not kept.
+
 ## The quota
 
 Trimming the log needs a whole new checkpoint first, so a fixed threshold such as 90% deadlocks: a copy that is all log needs its own size again. The

@@ -67,3 +67,17 @@ that other work kept at a load average of 120 to 170. The time is the exporter's
 | 200,000 | 340 s | 820,548 | 0 |
 
 The second misses the target of 300 s. Neither run was profiled. The drain's rate limit alone would allow 100 s.
+
+## Pacing an export
+
+An export of accounts with many message keys took the exporter's whole core. Its rate now falls whenever a step of the drain, which waits for
+the same threads as the exporter's users, is late. Four one-core relays on tmpfs, one run each, at a load average of 60 to 115:
+
+| Export duration; p99 of the other relays' saves | 3,200 accounts with 1,000 keys each | 16,000 new accounts |
+|---|---|---|
+| Not paced | 23 s; 355 ms | 16 s; 30 ms |
+| Late from 20 ms, down 12%, up 2% | 54 s; 72 ms | 35 s; 47 ms |
+| Late from 50 ms, down 25%, up 3% (chosen) | 40 s; 121 ms | 23 s; 36 ms |
+
+The stricter rule meets 100 ms, but would need 7 minutes for 200,000 accounts. The chosen one spends about 5 s on reaching its rate. The restore
+before the export is not paced, and a destination's load is not observed.

@@ -5,6 +5,7 @@
 
 mod driver;
 mod host;
+mod pacing;
 mod scheduler;
 #[cfg(test)]
 mod tests;
@@ -164,14 +165,16 @@ pub(crate) async fn drain_all_accounts(
     host: &impl DrainHost,
     report_count: impl Fn(u64),
 ) -> Result<(), ApiError> {
-    let settings = Settings { accounts_per_second: DEFAULT_ACCOUNTS_PER_SECOND, initial_count: 0 };
+    let settings = Settings { accounts_per_second: pacing::MIN_EXPORT_RATE, initial_count: 0 };
     let mut driver = Driver::new(settings, host.partition_count());
     let mut ticks = interval(STEP_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         for _ in 0..STEPS_PER_REPORT {
-            ticks.tick().await;
+            let due_at = ticks.tick().await;
             driver.run_step(host).await;
+            let rate = &mut driver.settings.accounts_per_second;
+            *rate = pacing::adjust_export_rate(*rate, due_at.elapsed());
         }
         let progress = driver.get_progress(&host.collect_statistics().await?);
         if progress.state == DrainState::Complete {
