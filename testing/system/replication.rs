@@ -11,8 +11,8 @@ use vireo_cluster::{Node, find_leader};
 use vireo_faults::{Fault, Target, copy_directory};
 
 use crate::support::{
-    HttpClient, TIMEOUT, TestAccount, TestFederation, generate_texts, run_cli, stop_node,
-    wait_until,
+    HttpClient, TIMEOUT, TestAccount, TestFederation, apply_timeout, generate_texts, run_cli,
+    stop_node, wait_until,
 };
 
 #[tokio::test]
@@ -301,6 +301,28 @@ async fn follower_that_restarts_during_a_directory_outage_is_not_ready_without_a
 
     directory_nodes.iter().for_each(|node| node.start().unwrap());
     wait_for_readiness([&**follower]).await;
+}
+
+#[tokio::test]
+async fn placement_leaves_a_running_node_that_has_lost_leadership() {
+    let (federation, [_, account]) = start_replicated_relay().await;
+    let relay = federation.get_relay(0);
+    let outage = federation.inject_relay_fault(Fault::ProcessPause, 1).await;
+    let has_progress = tokio::sync::Notify::new();
+    let placement =
+        federation.client.place_account(account.sign_move(relay.id), None, |progress| {
+            progress.iter().for_each(|_| has_progress.notify_one())
+        });
+    let transfer_leadership = async {
+        has_progress.notified().await;
+        let leader = find_leader(&relay.nodes).await.unwrap();
+        let follower = relay.nodes.iter().find(|node| !Arc::ptr_eq(node, leader)).unwrap();
+        let address = &follower.replication_listener.advertised_address;
+        run_command(leader, &["transfer", address]).await.expect_success();
+        federation.remove_fault(outage).await.unwrap();
+    };
+    let (route, ()) = apply_timeout(async { tokio::join!(placement, transfer_leadership) }).await;
+    assert_eq!(route.unwrap().home, relay.id);
 }
 
 /// Starts relay 0 with three nodes and relay 1 with one, and creates an account on each.

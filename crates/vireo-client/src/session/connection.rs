@@ -3,7 +3,7 @@
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use vireo_protocol::call::Call;
-use vireo_protocol::{RelayId, Request, Response};
+use vireo_protocol::{ErrorCode, RelayId, Request, Response};
 use vireo_reliability::PendingRequests;
 
 use super::Federation;
@@ -75,7 +75,13 @@ async fn run_connection(
                 if let vireo_protocol::RelayFrame::Response { request_id, result } = frame?
                     && let Some(reply) = unanswered.remove(request_id)
                 {
-                    let _ = reply.send(result.map_err(Error::from));
+                    let result = result.map_err(Error::from);
+                    let error = result.as_ref().err().cloned();
+                    let _ = reply.send(result);
+                    // A former leader closes only logged-in connections, and refuses all requests.
+                    if let Some(error) = error.filter(|error| error.is_refusal(ErrorCode::Unavailable)) {
+                        return Err(error);
+                    }
                 }
             }
         }
