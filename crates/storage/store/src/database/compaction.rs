@@ -50,8 +50,8 @@ pub(super) fn run_compaction(
             if !shared.retry_while_disk_full(|| tree.quarantine_tables())? {
                 let detail = format!(
                     "{detail}; its tables cannot be quarantined. Replace the disk. Then erase the \
-                     data directory of a replicated node, or restore a single node from its backup \
-                     as docs/recovery.md describes"
+                     data directory of a replicated node except mirror/, or restore a single node \
+                     from its backup as docs/recovery.md describes"
                 );
                 return Err(StoreError::Damaged { path, detail });
             }
@@ -59,7 +59,7 @@ pub(super) fn run_compaction(
                 error = %StoreError::Damaged { path, detail },
                 "tables are quarantined: reads of damaged rows fail, other rows stay usable, and \
                  their disk space is not reclaimed. Drain a single node, or erase the data \
-                 directory of a replicated node, and replace the disk"
+                 directory of a replicated node except mirror/, and replace the disk"
             );
             Ok(true)
         }
