@@ -8,8 +8,6 @@ use crate::{Coverage, SegmentCopy};
 /// The decision to replace the oldest part of a copy.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Refresh {
-    /// Whether the copy has outgrown its intended bound.
-    pub is_overdue: bool,
     /// The copy needs the log after this index.
     log_index: u64,
     min_log_index: u64,
@@ -38,14 +36,11 @@ impl Refresh {
         let is_due = log_index < min_log_index
             || log_bytes > max_log_bytes.max(MIN_EXCESS_BYTES)
             || former_bytes > store_bytes + (store_bytes / 5.0).max(MIN_EXCESS_BYTES);
-        let growth_fraction = (MAX_COPY_RATIO - REFRESH_RATIO).max(MIN_EXCESS_BYTES / store_bytes);
         (coverage.is_complete && is_due).then_some(Self {
-            is_overdue: log_bytes
-                > max_log_bytes.max(MIN_EXCESS_BYTES) + store_bytes * growth_fraction,
             log_index,
             min_log_index,
             part_fraction: part_bytes / store_bytes,
-            growth_fraction,
+            growth_fraction: (MAX_COPY_RATIO - REFRESH_RATIO).max(MIN_EXCESS_BYTES / store_bytes),
         })
     }
 

@@ -13,7 +13,6 @@ use vireo_protocol::mirror::{
 
 use crate::client::{Connection, MirrorError};
 use crate::link::Link;
-use crate::pacer::Pacer;
 use crate::quota::{CopyUsage, RefreshSchedule};
 use crate::transfer::{PlannedRead, plan_full_reads};
 use crate::{MirrorSource, run_blocking};
@@ -27,7 +26,6 @@ struct Backfill<'a> {
     damaged_count: usize,
     checked_at: Instant,
     refresh_schedule: RefreshSchedule,
-    pacer: Pacer,
 }
 
 impl MirrorSource {
@@ -38,7 +36,6 @@ impl MirrorSource {
         link: Arc<Link>,
         register: Arc<Mutex<MirrorRegister>>,
     ) {
-        let database = self.options.database.clone();
         let mut backfill = Backfill {
             source: &self,
             link: &link,
@@ -46,7 +43,6 @@ impl MirrorSource {
             sent_trims: Vec::new(),
             damaged_count: 0,
             refresh_schedule: RefreshSchedule::default(),
-            pacer: Pacer::new(move || database.collect_statistics().commit_bytes),
             checked_at: *self.checked_at.lock(),
         };
         loop {
@@ -161,9 +157,7 @@ impl Backfill<'_> {
         let is_due = (!coverage.is_complete || refresh.is_some())
             && checkpoint_index <= coverage.target_index;
         if is_due {
-            let is_paced = target_index.is_none() && refresh.is_some_and(|item| !item.is_overdue);
-            let pacer = is_paced.then_some(&mut self.pacer);
-            source.upload_part(connection, handle, coverage.next_key, refresh, pacer).await?;
+            source.upload_part(connection, handle, coverage.next_key, refresh).await?;
         }
         Ok(is_due)
     }

@@ -123,7 +123,7 @@ impl<'a> FirstSegment<'a> {
                 let mut next_key = Some(Vec::new());
                 while let Some(start_key) = next_key {
                     next_key =
-                        self.source.upload_part(connection, *handle, start_key, None, None).await?;
+                        self.source.upload_part(connection, *handle, start_key, None).await?;
                 }
             }
         }

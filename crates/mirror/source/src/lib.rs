@@ -13,7 +13,6 @@ mod export;
 mod first_segment;
 mod link;
 mod local;
-mod pacer;
 mod pipeline;
 mod placement;
 mod quota;

@@ -14,7 +14,6 @@ use vireo_protocol::mirror::{
 use vireo_storage::{Database, FORMAT_VERSION};
 
 use crate::client::{Connection, MirrorError};
-use crate::pacer::Pacer;
 use crate::{MirrorSource, run_blocking};
 
 /// One request of a restore or a check.
@@ -98,7 +97,6 @@ impl MirrorSource {
         handle: SegmentHandle,
         start_key: Vec<u8>,
         refresh: Option<Refresh>,
-        mut pacer: Option<&mut Pacer>,
     ) -> Result<Option<Vec<u8>>, MirrorError> {
         let (request_sender, mut requests) = mpsc::channel(2);
         let (database, chain_key) = (self.options.database.clone(), self.chain_key.clone());
@@ -117,9 +115,6 @@ impl MirrorSource {
                 if let MirrorRequest::WritePart { blocks, .. } = &request {
                     let byte_count: usize = blocks.iter().map(|block| block.ciphertext.len()).sum();
                     self.update_status(|status| status.checkpoint_bytes += byte_count as u64);
-                    if let Some(pacer) = &mut pacer {
-                        pacer.acquire_bytes(byte_count).await;
-                    }
                 }
                 writer.send(request).await?;
             }
