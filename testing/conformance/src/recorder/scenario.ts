@@ -67,7 +67,7 @@ async function rollBackRelay(
 ): Promise<void> {
   // A single node would otherwise restore itself from its mirror, which the `rollback` fault covers.
   for (const node of relay.nodes.length === 1 ? relay.nodes : []) {
-    await appendFile(node.description.config, "\n[mirror]\nenabled = false\n");
+    await appendFile(node.description.config, "\n[mirror]\nenabled = false\ndiscard_copies = true\n");
   }
   const restartNodes = async (changeData: (node: NodeProcess) => Promise<void>) => {
     await Promise.all(relay.nodes.map((node) => node.killProcess()));
