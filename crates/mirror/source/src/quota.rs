@@ -73,8 +73,10 @@ impl RefreshSchedule {
             self.next_idle_start =
                 Some(now + MIN_IDLE_PAUSE + (now - started_at) * IDLE_PAUSE_FACTOR);
         }
-        let max_growth_bytes = (usage.unreserved_bytes / 4).max(usage.reserve_bytes / 8);
-        let has_long_log = usage.growth_bytes > max_growth_bytes.max(MIN_TRIMMED_LOG_BYTES);
+        // The log keeps growing during the replacement, and until it is noticed.
+        let margin_bytes = usage.growth_bytes + (2 * usage.growth_bytes).min(MAX_POLL_LAG_BYTES);
+        let has_long_log = usage.growth_bytes + margin_bytes > usage.unreserved_bytes
+            && usage.growth_bytes > (usage.reserve_bytes / 8).max(MIN_TRIMMED_LOG_BYTES);
         // Deletions add little to the log, and reach the store's size only with a compaction.
         let may_have_shrunk = usage.is_full() && self.next_idle_start <= Some(now);
         if self.running.is_none() && (has_long_log || may_have_shrunk) && applied_index > part_index
@@ -108,6 +110,8 @@ pub(crate) fn compute_reserve(offer: &MirrorOffer) -> u64 {
 const MAX_IN_FLIGHT_BYTES: u64 = 48 << 20;
 /// The store's size omits its write buffers.
 const MAX_UNFLUSHED_BYTES: u64 = 256 << 20;
+/// What the busiest relay commits between two offers.
+const MAX_POLL_LAG_BYTES: u64 = 256 << 20;
 /// A mirror trims whole files, so a shorter log may remain.
 const MIN_TRIMMED_LOG_BYTES: u64 = 2 << 20;
 /// A relay that stays at its quota uploads for a fifth of the time at most.
