@@ -32,6 +32,7 @@ tree several levels, so that a test's damaged block was never compacted.
 
 Collecting blob files ran two major compactions, which exclude all others. At full size each takes about an hour (estimated), and commits stop after 64 checkpoints.
 A sweep now goes down level by level, and ordinary compaction continues above it. It was tested on trees of about 1 MB and in relays of 300 MB, not at full size.
+The tests' sweeps are too short to overlap a compaction. With level 0 due at one run and a poll of 0.1 ms, 20 runs of `sweeps_beside_checkpoints` had 5,606 such compactions, and passed.
 
 On an overloaded relay, sweeps moved queued messages that were about to be deleted. A pause of 30 times the last sweep's duration took the compaction of `queues` from 4.8 to
 0.7% of the relay's CPU time (one profile each).

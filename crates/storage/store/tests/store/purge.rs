@@ -2,10 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use vireo_state::{Keyspace, State};
 use vireo_storage::{Store, Urgency};
 
-use crate::support::{CONFIG, create_store, read_all_rows, read_files};
+use crate::support::{CONFIG, Rows, create_store, read_all_rows, read_files};
 
 #[test]
 fn purge_removes_the_only_deleted_body_of_a_file_and_keeps_the_others() {
@@ -50,4 +53,42 @@ fn purge_removes_the_only_deleted_body_of_a_file_and_keeps_the_others() {
         };
         assert_eq!([2, 3, 6].map(run_purge), [(true, false), (false, false), (false, true)]);
     }
+}
+
+#[test]
+fn sweeps_beside_checkpoints_change_no_row() {
+    let (directory, store) = create_store();
+    let (database, mut writer) = (store.database(), store.commit_queue().create_writer());
+    let write_rows = move || {
+        let (mut random, mut expected_rows) = (StdRng::seed_from_u64(1), Rows::new());
+        for _ in 0..400 {
+            for _ in 0..40 {
+                let key = Bytes::from(random.random_range(0..8000_u32).to_le_bytes().repeat(100));
+                if random.random_ratio(1, 4) {
+                    writer.delete(Keyspace::Timelines, &key);
+                    expected_rows.remove(&(Keyspace::Timelines, key));
+                } else {
+                    let value = Bytes::from(vec![random.random(); 250]);
+                    writer.put(Keyspace::Timelines, &key, value.clone());
+                    expected_rows.insert((Keyspace::Timelines, key), value);
+                }
+            }
+            writer.commit(Urgency::Immediate).wait().unwrap();
+            database.write_checkpoint().unwrap();
+        }
+        expected_rows
+    };
+    let expected_rows = std::thread::scope(|scope| {
+        let (writer_thread, mut now) = (scope.spawn(write_rows), SystemTime::now());
+        while !writer_thread.is_finished() {
+            now += Duration::from_hours(72);
+            database.purge_deleted_rows(now).unwrap();
+        }
+        writer_thread.join().unwrap()
+    });
+    assert!(database.get_expired_index() > 0);
+    drop(store);
+    let store = Store::open(directory.path(), &CONFIG).unwrap();
+    assert!(read_all_rows(store.database()) == Ok(expected_rows), "the rows differ");
+    assert!(!store.database().has_found_damage());
 }
