@@ -47,3 +47,5 @@ With 20 contacts and 60 runs of `vireo send`, a profile has 60 sessions and 0.70
 - A read message's offer ends without a change of status. With two devices that lacked it, each second answer started another offer, without end.
 - A linked device inherited a repair before it had the sender's device list, and took the sender for gone.
 - The sender's recovery lost a resend, and a second restore of the requester discarded the pending repair that would have asked again. The sender now repeats it.
+- An unrequested resend to an omitted device failed when the new home had no prekey of it. The sender now offers the message, and the request carries the key.
+- An addressee that was listed again after an offer could not request the message, and the sender waited for it. A change of the list now repeats open offers.

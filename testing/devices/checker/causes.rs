@@ -20,7 +20,15 @@ impl Checker<'_> {
                 EntryKind::RepairFailed { reason, .. } => match reason {
                     RepairFailure::NotStored => self.is_lost_by_restore(message),
                     RepairFailure::SenderGone => self.has_been_removed(message.device_index),
-                    RepairFailure::NotPermitted => self.has_removed_reader(index),
+                    RepairFailure::NotPermitted => {
+                        // A restored outbox does not know the addressees of its earlier envelope.
+                        self.has_removed_reader(index)
+                            || self.may_be_in_restored_outbox(index)
+                                && self
+                                    .list_envelopes(index)
+                                    .iter()
+                                    .any(|envelope| !envelope.is_resend && !envelope.has_token)
+                    }
                     RepairFailure::Unconfirmed => self.may_be_unconfirmed(index),
                     _ => false,
                 },
@@ -40,8 +48,9 @@ impl Checker<'_> {
                 || self.may_be_repeated(index));
         let has_only_copies = self.may_precede_recipient_recovery(index)
             && (self.is_lost_by_restore(message) || self.has_been_removed(message.device_index));
-        // The sender cannot know whether its recovery has lost a request of the restored device.
-        let may_have_lost_request = self.may_precede_sender_recovery(index)
+        // The sender cannot know whether its recovery or removal has lost a restored device's request.
+        let may_have_lost_request = (self.may_precede_sender_recovery(index)
+            || self.has_been_removed(message.device_index))
             && addressees
                 .iter()
                 .flat_map(|index| &devices[*index].lost_periods)

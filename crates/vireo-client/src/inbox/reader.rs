@@ -383,7 +383,7 @@ impl<'a> EntryReader<'a> {
             {
                 repairs.repeat_copies(peer.device, key)
             }
-            Notice::FirstRead { id } => repairs.send_to_omitted_devices(peer, id),
+            Notice::FirstRead { id } => repairs.offer_to_omitted_devices(peer, id),
             Notice::OfferAnswer { ref shown, ref missing } => {
                 repairs.handle_offer_answer(peer, shown, missing)
             }

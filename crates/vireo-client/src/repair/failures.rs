@@ -58,6 +58,9 @@ impl Repairs<'_> {
             Notice::Replayed { device, ids } if device == self.own.device => {
                 self.handle_replayed_messages(sender, &ids).map(|()| EntryKind::Control)
             }
+            Notice::Replayed { device, ids } => self
+                .report_replayed_copies(device, sender.account, &ids)
+                .map(|()| EntryKind::Control),
             Notice::Resent { recipient, device, keys } if is_own_account => {
                 Ok(EntryKind::Resent { recipient, device, keys })
             }

@@ -16,12 +16,12 @@ use crate::profile::sql::{Encoded, Statements};
 use crate::{RepairFailure, Result};
 
 /// A message that has not failed and that no device has confirmed.
-struct Unconfirmed {
-    original: Original,
+pub(super) struct Unconfirmed {
+    pub original: Original,
     /// The active devices that may request it.
     devices: Vec<DeviceId>,
     /// The sending device, unless it is this one.
-    source: Option<DeviceId>,
+    pub source: Option<DeviceId>,
 }
 
 /// The sender's side.
@@ -35,10 +35,14 @@ impl Repairs<'_> {
 
     /// Repeats the open offers, whose answers may be lost.
     pub(super) fn repeat_offers(self) -> Result<()> {
+        self.list_offer_recipients()?
+            .into_iter()
+            .try_for_each(|account| self.repeat_offers_to(account))
+    }
+
+    pub(super) fn repeat_offers_to(self, recipient: AccountId) -> Result<()> {
         let sql = "SELECT message_id FROM offers WHERE recipient = ?";
-        self.list_offer_recipients()?.into_iter().try_for_each(|recipient| {
-            self.offer_messages(recipient, &self.query_ids(sql, [recipient.0])?)
-        })
+        self.offer_messages(recipient, &self.query_ids(sql, [recipient.0])?)
     }
 
     pub fn handle_offer_answer(
@@ -146,7 +150,7 @@ impl Repairs<'_> {
         Ok(())
     }
 
-    fn fail_offer(self, recipient: AccountId, original: Original) -> Result<()> {
+    pub(super) fn fail_offer(self, recipient: AccountId, original: Original) -> Result<()> {
         self.delete_offer(recipient, original.id)?;
         if !self.list_readers(recipient, original.id)?.is_empty() {
             return Ok(());
@@ -156,7 +160,11 @@ impl Repairs<'_> {
     }
 
     /// Returns the unconfirmed messages among `ids`, in key order.
-    fn load_unconfirmed(self, recipient: AccountId, ids: &[MessageId]) -> Result<Vec<Unconfirmed>> {
+    pub(super) fn load_unconfirmed(
+        self,
+        recipient: AccountId,
+        ids: &[MessageId],
+    ) -> Result<Vec<Unconfirmed>> {
         let addressees = Addressees::load(self.database, recipient)?;
         let mut messages = Vec::new();
         for &id in ids {

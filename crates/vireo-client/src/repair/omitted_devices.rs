@@ -5,7 +5,7 @@ use vireo_protocol::{AccountId, DeviceId};
 
 use super::Repairs;
 use crate::Result;
-use crate::crypto::payload::{MessageId, Notice, Original, Payload};
+use crate::crypto::payload::{MessageId, Notice, Payload};
 use crate::crypto::ratchets::Peer;
 use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::load_own_device_list;
@@ -31,14 +31,15 @@ impl Repairs<'_> {
         queue_notice(self.database, sender, Notice::FirstRead { id })
     }
 
-    /// Schedules resends for the devices that were listed, and omitted, when `id` was sealed.
-    pub fn send_to_omitted_devices(self, reader: Peer, id: MessageId) -> Result<()> {
-        let mut rows = self.database.query_rows::<(_, _, Encoded<Vec<DeviceId>>)>(
-            "SELECT key, addressee_key, resent_to FROM sent CROSS JOIN sent_contents USING (id)
+    /// Offers `id` to the devices that were listed, and omitted, when it was sealed. Their requests
+    /// carry a prekey, which their home may not have yet.
+    pub fn offer_to_omitted_devices(self, reader: Peer, id: MessageId) -> Result<()> {
+        let mut rows = self.database.query_rows::<(_, Encoded<Vec<DeviceId>>)>(
+            "SELECT addressee_key, resent_to FROM sent CROSS JOIN sent_contents USING (id)
              WHERE message_id = ? AND recipient = ? AND device IS NULL AND addressee_key IS NOT NULL",
             (id.0, reader.account.0),
         )?;
-        let Some((Encoded(key), Encoded(addressee_key), Encoded(resent_to))) = rows.pop() else {
+        let Some((Encoded(addressee_key), Encoded(resent_to))) = rows.pop() else {
             return Ok(());
         };
         let addressees = Addressees::load(self.database, reader.account)?;
@@ -46,12 +47,8 @@ impl Repairs<'_> {
         if !included.contains(&reader.device) {
             return Ok(());
         }
-        let sql = "UPDATE sent SET addressee_key = NULL WHERE message_id = ?";
+        let sql = "UPDATE sent SET addressee_key = NULL, is_confirmed = 0 WHERE message_id = ?";
         self.database.execute_cached(sql, [id.0])?;
-        let mut omitted =
-            addressees.list_devices(key, &[]).into_iter().filter(|id| !included.contains(id));
-        omitted.try_for_each(|device| {
-            self.repeat_resend(Peer { device, ..reader }, Original { id, key })
-        })
+        self.offer_messages(reader.account, &[id])
     }
 }

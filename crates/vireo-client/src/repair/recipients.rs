@@ -65,6 +65,10 @@ impl Repairs<'_> {
                 repeat_receipts(self.database, Some(account), self.now)?;
             }
             self.fail_missing_offers(account)?;
+            // An addressee that is listed again is not among the devices of the open offers.
+            if incarnation == last_incarnation && self.has_quota(account)? {
+                self.repeat_offers_to(account)?;
+            }
             let sql = "UPDATE recipients SET incarnation = ?, has_changed = 0 WHERE account = ?";
             self.database.execute_cached(sql, (incarnation, account.0))?;
         }

@@ -395,3 +395,16 @@ fn replay_repeats_only_a_resend_that_a_recovery_may_have_lost() {
         assert_eq!(repairs.is_resend_due(requester, original.id), Ok(is_repeated));
     }
 }
+
+#[test]
+fn open_offer_is_repeated_when_the_device_list_changes() {
+    let fixture = Fixture::new();
+    let (recipient, repairs) = (fixture.addressee.account, fixture.to_repairs(Duration::ZERO));
+    fixture.store_message(1);
+    recipients::record_recipient(&fixture.database, recipient, START_TIME).unwrap();
+    repairs.offer_messages_since(recipient, START_TIME).unwrap();
+    fixture.take_jobs();
+    fixture.database.execute_batch("UPDATE recipients SET has_changed = 1").unwrap();
+    repairs.review_changed_recipients().unwrap();
+    assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::Offer { .. })]));
+}
