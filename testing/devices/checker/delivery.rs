@@ -79,21 +79,7 @@ impl<'a> Checker<'a> {
             }
             return (recipient.has_unreadable_archive && !has_copy).then_some(UNREAD_AT_RECOVERY);
         };
-        if self.may_be_repeated(index)
-            && envelopes
-                .iter()
-                .all(|envelope| envelope.addressees.is_empty() && !envelope.has_token)
-        {
-            return Some("before it reported a withheld repetition");
-        }
-        // After `already_read`, the restored device no longer waits for the message.
-        let is_first_envelope = |entry: &Entry| {
-            is_entry_of(entry, envelopes[0])
-                && !matches!(
-                    entry.kind,
-                    EntryKind::RepairFailed { reason: RepairFailure::AlreadyRead, .. }
-                )
-        };
+        let is_first_envelope = |entry: &Entry| is_entry_of(entry, envelopes[0]);
         if self
             .iter_active_devices(message.recipient_index)
             .any(|(_, state)| state.entries.iter().any(is_first_envelope))

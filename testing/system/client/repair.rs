@@ -368,3 +368,23 @@ async fn restored_sender_passes_a_future_last_key_in_a_few_attempts() {
     let refusal_count = federation.get_rule_count(0, "submit_out_of_order").await;
     assert!((1..=6).contains(&refusal_count), "the home refused {refusal_count} keys");
 }
+
+/// Bob never reads, so the report cannot depend on his answer.
+#[tokio::test]
+async fn restored_outbox_reports_at_once_a_first_message_that_it_withholds() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
+    link_device(&federation, &bob, "laptop", false).await;
+    alice.close().await.unwrap();
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    let alice = federation.open_client("alice").await;
+    let outgoing = alice.enqueue(vec![Draft::new(bob.account(), "first")]).await.unwrap().remove(0);
+    federation.back_up_profile("alice", "alice backup");
+    federation.remove_fault(outage).await.unwrap();
+    apply_timeout(outgoing.wait_until_saved()).await.unwrap();
+    drop((alice, bob));
+
+    let alice = federation.open_client("alice backup").await;
+    assert_eq!(wait_for_repair_failure(&alice).await.1, RepairFailure::Unconfirmed);
+}
