@@ -26,7 +26,8 @@ impl World {
         };
         let label = create_label(confirmed, range);
         let mut parts = copies.iter().flat_map(|copy| &copy.parts);
-        if confirmed.index > 0 && parts.all(|part| part.label != label) {
+        let is_current = coverage.is_complete && confirmed.index <= coverage.checkpoint_index;
+        if !is_current && parts.all(|part| part.label != label) && self.admit_upload(machine)? {
             upload_part(&mut self.mirrors[mirror].rules, handle, &label)?;
         }
         let mut copies = self.list_copies(&register, [mirror]);
@@ -43,6 +44,15 @@ impl World {
                 .ok()?;
         }
         Some(())
+    }
+
+    /// A successor can delete each upload of a superseded writer, so only a few keep the model finite.
+    fn admit_upload(&mut self, machine: usize) -> Option<bool> {
+        let owner_id = self.get_last_segment().writer_id;
+        let writer = self.get_writer(machine)?;
+        let is_admitted = writer.late_upload_count < MAX_LATE_UPLOAD_COUNT;
+        writer.late_upload_count += u8::from(is_admitted && writer.id != owner_id);
+        Some(is_admitted)
     }
 
     /// Proposes a segment whose mirrors first get the records that their former copies lack.
@@ -104,4 +114,6 @@ fn upload_part(mirror: &mut Mirror, handle: SegmentHandle, label: &PartLabel) ->
 
 type KeyRange = (&'static [u8], Option<&'static [u8]>);
 const ALL_KEYS: KeyRange = (&[], None);
+/// Both halves of a checkpoint.
+const MAX_LATE_UPLOAD_COUNT: u8 = 2;
 const MIDDLE_KEY: &[u8] = &[1];

@@ -93,6 +93,8 @@ pub(super) struct Writer {
     pub proposal: Option<SegmentId>,
     pub entries: Vec<Entry>,
     pub synced_count: usize,
+    /// The parts that it has uploaded since it was superseded.
+    pub late_upload_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -197,7 +199,17 @@ impl World {
 impl Writer {
     pub fn new(id: u64, source: Source, adoption: Adoption) -> Self {
         let (unsuspended_source, register, proposal, entries, synced_count) = Default::default();
-        Self { id, source, unsuspended_source, adoption, register, proposal, entries, synced_count }
+        Self {
+            id,
+            source,
+            unsuspended_source,
+            adoption,
+            register,
+            proposal,
+            entries,
+            synced_count,
+            late_upload_count: 0,
+        }
     }
 
     pub fn get_tail(&self) -> LogPosition {
