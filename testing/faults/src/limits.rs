@@ -109,7 +109,13 @@ fn format_cpu_list<'a>(cores: impl IntoIterator<Item = &'a Core>) -> String {
 pub(crate) fn build_wrapper(cpu_list: Option<String>, node_count: usize) -> Vec<OsString> {
     let priority = (node_count > MAX_NODES_AT_NORMAL_PRIORITY).then_some(["nice", "-n", "10"]);
     let affinity = cpu_list.as_deref().map(|cpu_list| ["taskset", "--cpu-list", cpu_list]);
-    priority.into_iter().chain(affinity).flatten().map(OsString::from).collect()
+    [vireo_cluster::PARENT_DEATH_WRAPPER]
+        .into_iter()
+        .chain(priority)
+        .chain(affinity)
+        .flatten()
+        .map(OsString::from)
+        .collect()
 }
 
 /// Confines every thread of a running process to `cpu_list`.

@@ -20,7 +20,7 @@ pub use files::replace_file;
 pub use metrics::Metrics;
 pub use node::{LaunchOptions, Node};
 pub use port::PortReservation;
-pub use process::spawn_child;
+pub use process::{PARENT_DEATH_WRAPPER, spawn_child};
 pub use rustix::process::Signal;
 pub use spec::{ClusterSpec, Placement, RelaySpec};
 pub use usage::Usage;
