@@ -49,3 +49,11 @@ In `workloads/faults.toml` at 10,000 messages/s, three proxy processes used 0.8 
 - **The end of a disk fault raced with the node's exit.** The library read the setting and then recorded its process id, so the
   test bed could end the fault in between and miss the exit. Both are now one atomic. A paused node exits only after the pause,
   so the wait moved there. Any exit used to be followed by a restart, which would have hidden a panic.
+
+## Starting nodes without a fork
+
+`crash_points::export` timed out in a full run. Its eight federations lost and regained their directories in the same milliseconds, so
+their shared proxy thread had stalled. That thread also starts nodes, and `pre_exec`, which sets the parent-death signal, made each start
+fork the whole test process, one at a time. Moving the wait to a blocking thread had hidden this once, for the test bed's own starts only.
+With `setpriv --pdeathsig` in front of the node, the standard library uses `posix_spawn`. The 349 system tests then took 110 s instead of
+418 s (one run each, 32 cores shared with other work).
