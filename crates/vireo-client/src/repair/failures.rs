@@ -1,6 +1,6 @@
 //! Turns notices, and the home's reports of undelivered messages, into history entries.
 
-use vireo_protocol::{AccountId, ExpiryReason, FlowId, MessageKey, Timestamp};
+use vireo_protocol::{AccountId, ExpiryReason, FlowId, MessageKey};
 
 use super::Repairs;
 use super::read_ranges::repeat_receipts;
@@ -122,7 +122,7 @@ impl Repairs<'_> {
             queue_notice(self.database, self.own.account, notice)?;
         }
         for sender in list_senders(self.database)? {
-            self.review_sender(sender, false, Timestamp(u64::MAX))?;
+            self.repeat_requests(sender)?;
         }
         repeat_notices(self.database, None)?;
         repeat_receipts(self.database, None, self.now)?;

@@ -165,10 +165,7 @@ impl Repairs<'_> {
                     .is_none_or(|devices| devices.iter().any(|device| device.id == id))
         };
         let settings = StoredSettings::load_or_default(self.database)?.settings;
-        let sql = "SELECT repair FROM repairs WHERE sender = ?";
-        let mut repairs = self.database.query_rows::<(Encoded<PendingRepair>,)>(sql, [sender.0])?;
-        repairs.sort_by_key(|(Encoded(repair),)| repair.original.key);
-        for (Encoded(repair),) in repairs {
+        for repair in self.list_repairs(sender)? {
             let is_stale = repair.requested_at < stale_before;
             let has_attempts = repair.attempt_count < MAX_ATTEMPTS;
             if repair.is_ending && !is_stale {
@@ -184,6 +181,25 @@ impl Repairs<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Repeats the requests to `sender` after a gap of the timeline. Each gets at least one more
+    /// attempt, because the answer to its last one may be lost or still in transit.
+    pub(super) fn repeat_requests(self, sender: AccountId) -> Result<()> {
+        for repair in self.list_repairs(sender)? {
+            if repair.attempt_count >= MAX_ATTEMPTS {
+                self.store_repair(PendingRepair { attempt_count: MAX_ATTEMPTS - 1, ..repair })?;
+            }
+        }
+        self.review_sender(sender, false, Timestamp(u64::MAX))
+    }
+
+    /// Lists the pending repairs of messages from `sender`, in key order.
+    fn list_repairs(self, sender: AccountId) -> Result<Vec<PendingRepair>> {
+        let sql = "SELECT repair FROM repairs WHERE sender = ?";
+        let mut rows = self.database.query_rows::<(Encoded<PendingRepair>,)>(sql, [sender.0])?;
+        rows.sort_by_key(|(Encoded(repair),)| repair.original.key);
+        Ok(rows.into_iter().map(|(Encoded(repair),)| repair).collect())
     }
 
     fn send_request(self, mut repair: PendingRepair) -> Result<()> {

@@ -408,3 +408,20 @@ fn open_offer_is_repeated_when_the_device_list_changes() {
     repairs.review_changed_recipients().unwrap();
     assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::Offer { .. })]));
 }
+
+/// One batch of entries can hold the gap and an offer from each device of the sender.
+#[test]
+fn timeline_gap_repeats_a_request_whose_attempts_are_exhausted() {
+    let fixture = Fixture::new();
+    let (sender, repairs) = (fixture.addressee, fixture.to_repairs(Duration::ZERO));
+    let original = Original { id: MessageId::generate(), key: MessageKey::MIN };
+    for _ in 0..MAX_ATTEMPTS {
+        repairs.answer_offer(sender, &[repairs.own.device], &[original]).unwrap();
+    }
+    assert_eq!(fixture.take_jobs().len(), MAX_ATTEMPTS as usize);
+
+    repairs.handle_timeline_gap().unwrap();
+    assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::RepairRequest { .. })]));
+    repairs.review_sender(sender.account, false, START_TIME + MILLISECOND).unwrap();
+    assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::RepairEnded { .. })]));
+}
