@@ -49,3 +49,5 @@ With 20 contacts and 60 runs of `vireo send`, a profile has 60 sessions and 0.70
 - The sender's recovery lost a resend, and a second restore of the requester discarded the pending repair that would have asked again. The sender now repeats it.
 - An unrequested resend to an omitted device failed when the new home had no prekey of it. The sender now offers the message, and the request carries the key.
 - An addressee that was listed again after an offer could not request the message, and the sender waited for it. A change of the list now repeats open offers.
+- Offers from several devices used all 8 attempts in the batch that also held a gap, which then ended the repair as `unanswered`. A gap now grants another attempt.
+- A link approval or a queued job advanced the flow's key before the check for a restore, so a read message was encrypted for new devices. Both now wait for the check.

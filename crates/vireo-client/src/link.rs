@@ -104,6 +104,8 @@ impl Client {
         let context = &self.context;
         let account_key = context.get_account_key()?;
         code.validate(context.account, context.session.wait_for_relay_time().await?)?;
+        // The approval advances this flow's key, which the outbox's check for a restore must read first.
+        self.wait_until_sealed(context.account).await?;
         let devices =
             add_device(&context.federation, &context.session, account_key, code.device).await?;
         let sender = loop {

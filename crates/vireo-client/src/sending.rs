@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 use vireo_protocol::{AccountId, ApiError};
 
 use crate::outbox::EnqueueRequest;
-use crate::profile::outbox::{RowId, load_result};
+use crate::profile::outbox::{RowId, find_last_queued_row, load_queued_row, load_result};
 use crate::{Client, Error, Result, Saved};
 
 /// Maximum length of a message. It leaves 12 KiB of an envelope for the keys of 32 devices.
@@ -100,6 +100,20 @@ impl Client {
         self.outbox.send(request).map_err(|_| Error::Closed)?;
         let ids = commit.await.map_err(|_| Error::Closed)??.into_iter();
         Ok(ids.zip(results).map(|(outbox_id, result)| Outgoing { outbox_id, result }).collect())
+    }
+
+    /// Waits until no row that is now queued for `recipient` is still queued.
+    pub(crate) async fn wait_until_sealed(&self, recipient: AccountId) -> Result<()> {
+        let profile = &self.context.profile;
+        let last_id =
+            profile.read(move |database| find_last_queued_row(database, recipient)).await?;
+        while let Some(row) =
+            profile.read(move |database| load_queued_row(database, recipient, 0)).await?
+            && row.id <= last_id
+        {
+            tokio::time::sleep(RESULT_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Waits for the result of a row that the library has written to the outbox.

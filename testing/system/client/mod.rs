@@ -16,6 +16,7 @@ mod receipts;
 mod recovered_devices;
 mod relay_time;
 mod repair;
+mod restore_check;
 
 use std::path::PathBuf;
 

@@ -14,7 +14,7 @@ use crate::crypto::sealer::load_flow_key;
 use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::history::load_cursor;
-use crate::profile::outbox::{QueuedRow, RowId};
+use crate::profile::outbox::{QueuedRow, RowId, load_queued_row};
 use crate::profile::properties::Property;
 use crate::profile::sql::Statements;
 use crate::{Error, Result};
@@ -50,19 +50,29 @@ impl RestoreChecks {
         Ok(())
     }
 
-    /// Restricts `row` to the earlier addressees if it may have been sent before and `devices` has
-    /// others. Returns `false` if the row must wait for a check.
-    pub fn prepare_row(
+    /// Returns the first message for all devices of `recipient` that this process has inherited.
+    pub fn find_inherited_message(
+        &self,
+        database: &Connection,
+        recipient: AccountId,
+    ) -> Result<Option<QueuedRow>> {
+        let Some((last_id @ 1.., _)) = self.start else { return Ok(None) };
+        let sql = "SELECT id FROM outbox_queued CROSS JOIN outbox USING (id)
+                   WHERE recipient = ? AND id <= ? AND job IS NULL AND addressee_key IS NULL
+                   ORDER BY id LIMIT 1";
+        let row = database.query_rows::<(RowId,)>(sql, (recipient.0, last_id))?.pop();
+        row.map_or(Ok(None), |(id,)| load_queued_row(database, recipient, id - 1))
+    }
+
+    /// Restricts the inherited messages to the earlier addressees if they may have been sent before
+    /// and `devices` has others. Returns `false` if all rows of `recipient` must wait for a check.
+    pub fn restrict_messages(
         &mut self,
         database: &Connection,
         recipient: AccountId,
         devices: &[Device],
-        row: &mut QueuedRow,
     ) -> Result<bool> {
         let Some((last_id, cursor)) = self.start else { return Ok(true) };
-        if row.id > last_id || row.job.is_some() || row.addressee_key.is_some() {
-            return Ok(true);
-        }
         let flow_key = load_flow_key(database, recipient)?;
         match self.results.get(&recipient) {
             // Another process may have advanced the flow during the check.
@@ -72,7 +82,6 @@ impl RestoreChecks {
                            AND addressee_key IS NULL
                            AND (SELECT job FROM outbox WHERE outbox.id = outbox_queued.id) IS NULL";
                 database.execute_cached(sql, (flow_key.0, recipient.0, last_id))?;
-                row.addressee_key = Some(flow_key);
                 Ok(true)
             }
             Some(result) => Ok(result.is_some()),

@@ -103,8 +103,24 @@ impl Batch<'_> {
     ) -> Result<(usize, Option<KeyFetch>)> {
         self.sealer.raise_last_key(find_preceding_key(self.database, self.sender, account)?);
         let (mut cost, mut last_id, mut resolved) = (0, 0, None);
+        // The check precedes all rows, because any envelope advances the flow's key and hides a restore.
+        if let Some(row) =
+            self.keys.restore_checks.find_inherited_message(self.database, account)?
+        {
+            let active = match self.resolve_devices(account)? {
+                Ok(active) => resolved.insert(active),
+                Err(stored) => return Ok((0, Some(self.create_refresh(account, stored, &row)?))),
+            };
+            if !self.keys.restore_checks.restrict_messages(
+                self.database,
+                account,
+                &active.devices,
+            )? {
+                return Ok((0, None));
+            }
+        }
         while cost < allowance
-            && let Some(mut row) = table::load_queued_row(self.database, account, last_id)?
+            && let Some(row) = table::load_queued_row(self.database, account, last_id)?
         {
             let mut devices = Vec::new();
             if !matches!(row.job, Some(Job::Notice(_))) {
@@ -118,14 +134,6 @@ impl Batch<'_> {
                     },
                 };
                 devices = select_devices(&active.devices, &row);
-                if !self.keys.restore_checks.prepare_row(
-                    self.database,
-                    account,
-                    &devices,
-                    &mut row,
-                )? {
-                    break;
-                }
                 devices.retain(|device| !active.unreachable.contains(device));
                 if let Some(key) = row.addressee_key {
                     let addressees =
