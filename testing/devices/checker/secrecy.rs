@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use vireo_client::{Entry, EntryKind};
+
 use super::{Checker, Observation, Report, get_shown_message};
-use crate::history::Phase;
+use crate::history::{DeviceRecord, Phase, Run};
 
 impl Checker<'_> {
     pub(super) fn check_secrecy(&self, report: &mut Report) {
@@ -68,13 +70,6 @@ impl Checker<'_> {
         let is_resend = self.list_envelopes(index).iter().skip(1).any(|envelope| {
             envelope.cursor == entry.cursor && self.is_addressee(envelope, device_index)
         });
-        let has_inherited_repair = || {
-            device.is_linked
-                && self.iter_observations(device.account_index).any(|other| {
-                    other.device_index != device_index
-                        && self.is_unreadable_entry(other.entry, index)
-                })
-        };
         let is_history = || {
             self.iter_observations(device.account_index).any(|earlier| {
                 let acknowledgements = &self.history.devices[earlier.device_index].acknowledgements;
@@ -89,13 +84,49 @@ impl Checker<'_> {
         let is_undetectable = self.may_be_in_restored_outbox(index)
             && (self.may_precede_sender_recovery(index)
                 || self.may_precede_recipient_recovery(index));
-        if is_resend && !is_undetectable && is_history() && !has_inherited_repair() {
+        if is_resend
+            && !is_undetectable
+            && is_history()
+            && !self.has_inherited_repair(device, index)
+        {
             let origin = if device.is_linked { "linked" } else { "imported" };
             report.add_violation(
                 "no history",
                 format!("the {origin} device {device_index} got message {index} through a repair"),
             );
         }
+    }
+
+    /// Returns whether another device may have had a pending repair of the message when `device` was linked.
+    fn has_inherited_repair(&self, device: &DeviceRecord, index: usize) -> bool {
+        let (devices, runs) = (&self.history.devices, &self.history.runs);
+        let ends_repair = |entry: &Entry| {
+            get_shown_message(entry) == Some(index)
+                || matches!(entry.kind, EntryKind::RepairFailed { sender, recipient, key, .. }
+                    // Within one account, the entry can be the sender's, which ends no repair.
+                    if sender != recipient && self.is_key_of(key, index))
+        };
+        // Runs with the same `restore_count` share a profile, which the next restore discards.
+        let has_ended = |run: &Run| {
+            let next_restore = devices[run.device_index].lost_periods.get(run.restore_count);
+            next_restore.is_some_and(|period| period.end < device.created_at)
+                || runs
+                    .iter()
+                    .filter(|other| {
+                        (other.device_index, other.restore_count)
+                            == (run.device_index, run.restore_count)
+                    })
+                    .flat_map(|other| &other.entries)
+                    .any(|(time, entry)| *time < device.created_at && ends_repair(entry))
+        };
+        device.is_linked
+            && runs.iter().any(|run| {
+                let other = &devices[run.device_index];
+                other.account_index == device.account_index
+                    && other.id != device.id
+                    && run.entries.iter().any(|(_, entry)| self.is_unreadable_entry(entry, index))
+                    && !has_ended(run)
+            })
     }
 
     fn check_revoked_device(

@@ -6,7 +6,7 @@ use vireo_client::{Cursor, Entry, EntryKind, ExpiryReason, RepairFailure};
 
 use super::{check_history, get_shown_message};
 use crate::envelopes::StoredEnvelope;
-use crate::history::{History, Phase};
+use crate::history::{DeviceRecord, History, Phase, Run};
 
 /// Asserts that each corruption of the history's last message violates its rule.
 pub fn assert_corruptions_are_detected(history: &History) {
@@ -64,6 +64,22 @@ const CORRUPTIONS: &[Corruption] = &[
         let sender_index = target.get_sender_index();
         let lost_period = Duration::from_hours(2)..Duration::from_hours(3);
         target.history.devices[sender_index].lost_periods.push(lost_period);
+    }),
+    // A linked device does not inherit a repair that ended before the link.
+    ("no history", |target| {
+        let cursor = target.add_repair();
+        let entries = target.get_entries(target.reader_index).iter();
+        let entries = entries.map(|entry| (Duration::ZERO, entry.clone())).collect();
+        let History { devices, runs, .. } = &mut target.history;
+        let device_index = devices.len();
+        runs.push(Run { device_index, started_at: Duration::ZERO, restore_count: 0, entries });
+        devices.push(DeviceRecord {
+            account_index: target.account_index,
+            acknowledgements: vec![(Duration::ZERO, cursor)],
+            ..DeviceRecord::default()
+        });
+        devices[target.reader_index].is_linked = true;
+        devices[target.reader_index].created_at = Duration::from_hours(1);
     }),
     ("failure has a cause", |target| {
         let (recipient, key) =
