@@ -18,7 +18,7 @@ measurement: such a binary does not run on older processors. A `RUSTFLAGS` varia
 `cargo install --git` ignores it; both give the AVX2 backend.
 
 The wrong guess was that this would show end to end. Signature checks were 13.5% of a later profile, and
-[messages per CPU-second](../docs/performance/capacity.md#against-baseline) at a fixed rate did not improve.
+[messages per CPU-second](release-comparisons.md#against-baseline) at a fixed rate did not improve.
 
 ## One signature for a burst
 
