@@ -21,9 +21,9 @@ use vireo_protocol::{
 use crate::support::{BINARY, TestAccount, TestFederation, generate_texts, stop_node, wait_until};
 
 /// The format versions for which `replicated-stores-N.tar.gz` exists.
-const RELEASED_VERSIONS: [u32; 2] = [1, 2];
+const RELEASED_VERSIONS: [u32; 3] = [1, 2, 3];
 /// The format versions for which `mirror-copies-N.tar.gz` exists.
-const RELEASED_COPY_VERSIONS: [u32; 1] = [1];
+const RELEASED_COPY_VERSIONS: [u32; 2] = [1, 2];
 /// Indexes of relays, and of the accounts that they host.
 const SINGLE: usize = 0;
 const REPLICATED: usize = 1;
