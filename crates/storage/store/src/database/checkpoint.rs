@@ -64,11 +64,15 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
 
     manifest.max_written_index = manifest.max_written_index.max(position.index);
     let sequence = manifest.allocate_sequence(engine.get_next_sequence());
+    manifest.table_bounds.end_sequence = Some(sequence + 1);
     shared.retry_while_disk_full(|| manifest.write_to(&shared.directory))?;
     for keyspace in Keyspace::ALL {
-        shared.retry_while_disk_full(|| {
+        let version = shared.retry_while_disk_full(|| {
             engine.get_tree(keyspace).write_changes(sequence, memtable.iterate_keyspace(keyspace))
         })?;
+        if let Some(version) = version {
+            manifest.table_bounds.min_versions[keyspace as usize] = version;
+        }
     }
     manifest.checkpoint = position;
     shared.retry_while_disk_full(|| manifest.write_to(&shared.directory))?;

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::purge::Purge;
+use crate::engine::TableBounds;
 use crate::files::list_numbered_entries;
 use crate::{StoreError, read_checked_file, remove_tree, write_checked_file};
 
 /// The version of the data directory's layout and encodings that this release writes.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 pub(super) const FILE_NAME: &str = "manifest";
 pub(super) const ENGINE_PREFIX: &str = "tables-";
 
@@ -36,6 +37,9 @@ pub(super) struct Manifest {
     /// `None` until the first checkpoint, because older rows have other numbers.
     pub sequence_offset: Option<u64>,
     pub purge: Option<Purge>,
+    /// Describes this directory's files, so a snapshot omits it.
+    #[serde(skip)]
+    pub table_bounds: TableBounds,
 }
 
 impl Manifest {
@@ -51,7 +55,9 @@ impl Manifest {
                 let (version, generation, checkpoint, max_written_index) = fields;
                 (version, Self { generation, checkpoint, max_written_index, ..Self::default() })
             })),
-            _ => read_checked_file(&path),
+            Some(3) => read_checked_file(&path),
+            _ => Ok(read_checked_file(&path)?
+                .map(|(version, fields, table_bounds)| (version, Self { table_bounds, ..fields }))),
         }
     }
 
@@ -65,7 +71,7 @@ impl Manifest {
     }
 
     pub fn write_to(&self, directory: &Path) -> Result<(), StoreError> {
-        write_checked_file(&directory.join(FILE_NAME), &(FORMAT_VERSION, self))
+        write_checked_file(&directory.join(FILE_NAME), &(FORMAT_VERSION, self, self.table_bounds))
     }
 
     pub fn get_engine_path(&self, directory: &Path) -> PathBuf {

@@ -91,6 +91,7 @@ impl Database {
         if is_new && Keyspace::ALL.into_iter().any(has_rows) {
             return Err(StoreError::from_damage(directory, MISSING_MANIFEST));
         }
+        engine.verify_bounds(manifest.table_bounds)?;
         // An earlier release must refuse the directory before it holds anything in this format.
         if format_version < FORMAT_VERSION {
             manifest.write_to(directory)?;

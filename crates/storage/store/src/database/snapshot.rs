@@ -224,7 +224,7 @@ impl Database {
         shared.check_failure()?;
         let previous_manifest = shared.progress.lock().manifest.clone();
         previous_manifest.remove_other_generations(&shared.directory)?;
-        let manifest = Manifest {
+        let mut manifest = Manifest {
             generation: previous_manifest.generation + 1,
             sequence_offset: None,
             ..manifest
@@ -233,6 +233,7 @@ impl Database {
             // The incomplete files may have filled the disk.
             previous_manifest.remove_other_generations(&shared.directory).and(Err(error))
         })?;
+        manifest.table_bounds = engine.compute_bounds();
 
         shared.get_engine().cancel_compactions();
         let _engine_guard = shared.engine_lock.write();

@@ -3,6 +3,7 @@
 //! Sorted changes are written straight to table files, so the trees need no journal or memtable.
 
 mod blobs;
+mod bounds;
 mod bulk_load;
 mod levels;
 mod quarantine;
@@ -17,6 +18,7 @@ mod writeback;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub(crate) use bounds::TableBounds;
 use lsm_tree::{Cache, Config, DescriptorTable};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use scan::RowScan;

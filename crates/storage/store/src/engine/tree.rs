@@ -138,21 +138,28 @@ impl Tree {
         self.inner.get_highest_persisted_seqno().map_or(0, |sequence| sequence + 1)
     }
 
+    /// Returns the version of the table list, which each checkpoint and compaction raises.
+    pub(super) fn get_list_version(&self) -> u64 {
+        self.inner.current_version().id()
+    }
+
     /// Writes the sorted `changes` atomically and durably. `sequence` is above that of every row.
+    /// Returns the version of a table list that contains them, unless there are none.
     pub fn write_changes(
         &self,
         sequence: u64,
         changes: impl Iterator<Item = Change>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Option<u64>, StoreError> {
         let mut changes = changes.peekable();
         if changes.peek().is_none() {
-            return Ok(());
+            return Ok(None);
         }
         self.update_tables(|tree| {
             let name = if matches!(tree, AnyTree::Blob(_)) { "blobs" } else { "tables" };
             write_tables(tree, sequence, changes, Some(Writeback::new(self.path().join(name))))?
                 .map_or(Ok(()), |tables| list_tables(tree, tables))
-        })
+        })?;
+        Ok(Some(self.get_list_version()))
     }
 
     /// Writes the sorted `changes` to files that are not part of the tree until [`Self::list_tables`].
@@ -229,9 +236,9 @@ impl Tree {
         last_level: usize,
     ) -> Result<bool, StoreError> {
         for strategy in Levels::from_tree(&self.inner).list_strategies(max_run_count, last_level) {
-            let version = self.inner.current_version().id();
+            let version = self.get_list_version();
             self.update_tables(|tree| tree.compact(strategy, SeqNo::MAX))?;
-            if self.inner.current_version().id() != version {
+            if self.get_list_version() != version {
                 return Ok(true);
             }
         }

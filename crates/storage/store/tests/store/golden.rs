@@ -36,13 +36,15 @@ fn golden_encodings_are_unchanged() {
     let mut log = Log::open(&directory.path().join("log"), 1 << 20, 7, |_, _| Ok(())).unwrap();
     log.append(&batch).unwrap();
     database.apply(7, &batch, "metadata".into()).unwrap();
-    database.write_checkpoint().unwrap();
+    database.write_backup(&directory.path().join("backup")).unwrap();
 
     let read_file = |path| Bytes::from(fs::read(directory.path().join(path)).unwrap());
     let mut vectors = vec![
         ("batch", batch),
         ("log_record", read_file("log/segment-00000000000000000007").slice(..1024)),
-        ("manifest", read_file("manifest")),
+        // The rest depends on concurrent compactions, which a backup does not have.
+        ("manifest_prefix", read_file("manifest").slice(..16)),
+        ("backup_manifest", read_file("backup/manifest")),
     ];
     vectors.extend(database.open_snapshot().map(|chunk| ("snapshot_chunk", chunk.unwrap())));
     let lines: Vec<_> = vectors.iter().map(|(name, bytes)| format!("{name} {bytes:x}\n")).collect();

@@ -134,6 +134,27 @@ fn interrupted_checkpoint_without_its_log_is_damage() {
 }
 
 #[test]
+fn tables_from_another_checkpoint_than_the_manifest_are_damage() {
+    let (directory, store) = create_store();
+    let [old_files, new_files] = [b"old", b"new"].map(|key| {
+        put_row(&store, Records, key, b"value");
+        store.database().write_checkpoint().unwrap();
+        read_files(directory.path())
+    });
+    for (tables, others, expected) in
+        [(&old_files, &new_files, "are older"), (&new_files, &old_files, "are newer")]
+    {
+        let mut files = others.clone();
+        files.retain(|path, _| !path.starts_with("tables-0"));
+        files.extend(tables.clone().into_iter().filter(|(path, _)| path.starts_with("tables-0")));
+        let error = Store::open(write_files(&files).path(), &CONFIG).err();
+        let is_expected =
+            matches!(&error, Some(StoreError::Damaged { detail, .. }) if detail.contains(expected));
+        assert!(is_expected, "{expected}: {error:?}");
+    }
+}
+
+#[test]
 fn log_directory_on_another_volume_stays_when_the_log_or_the_store_is_replaced() {
     let (directory, volume) =
         (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
