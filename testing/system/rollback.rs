@@ -8,7 +8,7 @@ use std::time::Duration;
 use vireo_cluster::{Node, PortReservation, Signal, find_leader};
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::Fault;
-use vireo_protocol::{Receipt, Request, SecretKey};
+use vireo_protocol::{ErrorCode, Receipt, Request, SecretKey};
 
 use crate::mirrors::find_mirror;
 use crate::recovery::{assert_conversation_resumes, start_conversation};
@@ -325,6 +325,28 @@ async fn assert_own_receipt_stops_relay(federation: TestFederation) {
     present_receipt(&relay.key).await.unwrap_err();
     assert!(!node.wait_for_exit(TIMEOUT).await.unwrap().success());
     assert_start_is_refused(node).await;
+}
+
+#[tokio::test]
+async fn exposed_relay_accepts_no_login_while_it_commits_the_evidence() {
+    let federation = TestFederation::start_without_mirrors(1).await;
+    let (relay, alice) = (federation.get_relay(0), federation.create_account(0).await);
+    let (mut witness, mut other) =
+        (RawSocket::connect(relay).await, RawSocket::connect(relay).await);
+    let _fault =
+        federation.inject_relay_fault(Fault::SlowDisk { sync_delay: 2 * TIMEOUT }, 0).await;
+
+    let receipt = Receipt { relay: relay.id, boot_id: 1, durable_index: 1 };
+    let receipt = relay.key.sign(federation.client.id(), receipt);
+    witness.write_request(Request::PresentReceipt(receipt)).await;
+    witness.write_request(witness.sign_login(&alice)).await;
+    // The response to the receipt, and the reason for closing the connection.
+    for _ in 0..2 {
+        assert!(witness.read_response().await.unwrap_err().detail.contains("rolled back"));
+    }
+    let error = other.send_request(other.sign_login(&alice)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert!(!federation.get_node(0).is_ready().await);
 }
 
 fn create_directory_client(federation: &TestFederation, relay_index: usize) -> DirectoryClient {

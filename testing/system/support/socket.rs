@@ -156,7 +156,8 @@ impl RawSocket {
         }
     }
 
-    async fn write_request(&mut self, request: Request) {
+    /// Sends `request` without waiting.
+    pub async fn write_request(&mut self, request: Request) {
         self.last_request_id += 1;
         self.write_bytes(encode(&ClientFrame { request_id: self.last_request_id, request })).await;
     }

@@ -231,8 +231,33 @@ fn lost_connection_is_dialed_only_to_present_the_receipt_of_a_recent_message() {
 
         let id = link.handle_connection(closed_at, Origin::Dialed, STEP).unwrap();
         assert!(link.poll_transmit(id, || None).contains(&receipt));
+        link.handle_frame(closed_at + STEP, id, LinkFrame::Pong).unwrap();
         link.handle_close(id);
         assert_eq!(link.poll_timeout(), None);
+    }
+}
+
+#[test]
+fn receipt_is_presented_on_each_connection_until_the_peer_has_checked_it() {
+    let [lost_receipt, new_receipt] = [1, 2].map(|boot_id| {
+        let record = Receipt { relay: RelayId([1; 32]), boot_id, durable_index: 1 };
+        LinkFrame::Receipt(Signed { record, signature: Signature([0; 64]) })
+    });
+    let mut link = create_link(0);
+    let id = link.handle_connection(Duration::ZERO, Origin::Dialed, STEP).unwrap();
+    for frame in [lost_receipt.clone(), LinkFrame::Pong, create_chunk(1)] {
+        link.handle_frame(STEP, id, frame).unwrap();
+    }
+    link.handle_close(id);
+
+    // The rolled-back peer sends its own receipt, and the connection breaks before it reads.
+    for now in [SECOND, 2 * SECOND, 400 * SECOND, 401 * SECOND] {
+        let id = link.handle_connection(now, Origin::Dialed, STEP).unwrap();
+        assert!(link.poll_transmit(id, || None).contains(&lost_receipt), "at {now:?}");
+        link.handle_frame(now, id, new_receipt.clone()).unwrap();
+        link.handle_timeout(now);
+        link.handle_close(id);
+        assert!(link.poll_timeout().is_some(), "no dial is due at {now:?}");
     }
 }
 

@@ -103,8 +103,10 @@ async fn serve_admin_api(relay: Arc<Relay>, registry: Arc<Registry>) -> anyhow::
 }
 
 async fn run_terms(relay: &Arc<Relay>) -> anyhow::Result<()> {
+    let mut terms = relay.lease.subscribe_terms();
     loop {
-        let leadership = relay.replica.wait_for_term().await?;
+        terms.changed().await?;
+        let Some(leadership) = terms.borrow_and_update().clone() else { continue };
         let (leader, mut tasks) = Leader::start(relay.clone(), leadership.commit_queue());
         *relay.leader.write() = Some(leader);
         relay.info_changed.notify_waiters();

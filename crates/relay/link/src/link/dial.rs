@@ -84,8 +84,10 @@ impl Link {
         let id = self.last_connection_id;
         self.connection =
             Some(Connection::new(id, now, is_preferred, round_trip, self.initial_window_bytes));
-        self.witnessed_at = None;
-        if let Some(receipt) = self.peer_receipt {
+        self.unchecked_receipt = self.unchecked_receipt.or(self.peer_receipt);
+        let newer_receipt =
+            self.peer_receipt.filter(|_| self.peer_receipt != self.unchecked_receipt);
+        for receipt in self.unchecked_receipt.into_iter().chain(newer_receipt) {
             self.queue.push_frame(LinkFrame::Receipt(receipt), 0, true);
         }
         self.queue.push_barrier(LinkFrame::Ping);
@@ -176,7 +178,7 @@ impl Link {
 
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(10));
 /// For how long an unreachable peer is dialed only to present its receipt.
-const MAX_PRESENTATION_DELAY: Duration = Duration::from_hours(24);
+pub(super) const MAX_PRESENTATION_DELAY: Duration = Duration::from_hours(24);
 const SIMULTANEOUS_DIAL_DURATION: Duration = Duration::from_secs(1);
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_ADDRESS_REFRESH_DELAY: Duration = Duration::from_secs(2);

@@ -42,6 +42,9 @@ pub struct Link {
     /// When the last message arrived, while `peer_receipt` may be the only evidence of its commit.
     /// A lost connection is then dialed again, to present that receipt.
     witnessed_at: Option<Duration>,
+    /// The oldest receipt that was presented without a `Pong`, which proves that the peer has checked
+    /// it. A rolled-back peer replaces `peer_receipt` before it reads anything.
+    unchecked_receipt: Option<Signed<Receipt>>,
     events: VecDeque<LinkEvent>,
 }
 
@@ -96,6 +99,7 @@ impl Link {
             last_used_at: now,
             peer_receipt: None,
             witnessed_at: None,
+            unchecked_receipt: None,
             events: VecDeque::new(),
         }
     }
@@ -242,7 +246,11 @@ impl Link {
                 self.signal_credit();
             }
             LinkFrame::Ping => self.queue.push_barrier(LinkFrame::Pong),
-            LinkFrame::Pong => connection.liveness.record_pong(now)?,
+            LinkFrame::Pong => {
+                connection.liveness.record_pong(now)?;
+                self.unchecked_receipt = None;
+                self.witnessed_at.take_if(|time| *time < connection.opened_at);
+            }
             LinkFrame::Hello { .. }
             | LinkFrame::FailoverHello { .. }
             | LinkFrame::AlreadyConnected => return Err(PeerViolation::RepeatedHandshake),

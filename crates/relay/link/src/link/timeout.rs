@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use vireo_protocol::LinkFrame;
 
+use super::dial::MAX_PRESENTATION_DELAY;
 use super::{Link, LinkEvent};
 
 impl Link {
@@ -25,7 +26,7 @@ impl Link {
             [
                 connection.liveness.get_ping_time(self.is_replicated),
                 connection.liveness.close_timer().get_deadline(),
-                self.witnessed_at.map(|time| time + WITNESS_DURATION),
+                self.get_witness_deadline(),
                 Some(self.last_used_at + IDLE_TIMEOUT),
             ]
         });
@@ -34,8 +35,9 @@ impl Link {
 
     /// Pings, dials, and closes a silent or idle connection, as far as each is due.
     pub fn handle_timeout(&mut self, now: Duration) {
+        let witness_deadline = self.get_witness_deadline();
         if let Some(connection) = &mut self.connection {
-            self.witnessed_at.take_if(|time| *time + WITNESS_DURATION <= now);
+            self.witnessed_at.take_if(|_| witness_deadline <= Some(now));
             let liveness = &mut connection.liveness;
             if liveness.get_ping_time(self.is_replicated).is_some_and(|time| time <= now) {
                 liveness.record_ping(now);
@@ -52,6 +54,11 @@ impl Link {
             }
         }
         self.dial_if_due(now);
+    }
+
+    fn get_witness_deadline(&self) -> Option<Duration> {
+        let duration = self.unchecked_receipt.map_or(WITNESS_DURATION, |_| MAX_PRESENTATION_DELAY);
+        Some(self.witnessed_at? + duration)
     }
 }
 

@@ -159,6 +159,18 @@ impl Dispatcher {
                 self.session.send_response(request_id, 0, Ok(response));
                 return Ok(());
             }
+            Request::PresentReceipt(receipt) => {
+                let result = rate_limits
+                    .check_address(self.client.address)
+                    .and_then(|()| self.service.check_receipt(receipt));
+                let response = result.clone().map(|()| Response::Account(AccountResponse::Done));
+                self.session.send_response(request_id, 0, response);
+                // A pipelined login would make the device replace the refused receipt.
+                if let Err(error) = result {
+                    self.session.close(Some(error));
+                }
+                return Ok(());
+            }
             Request::GetKeys(_) => rate_limits.check_key_query(self.get_caller()?)?,
             _ => rate_limits.check_address(self.client.address)?,
         }
@@ -215,15 +227,12 @@ async fn run_relay_request(service: &Service, request: Request) -> Result<Respon
         Request::GetRelay(relay) => Response::Relays(vec![service.get_descriptor(relay).await?]),
         Request::SampleRelays => Response::Relays(service.sample_relays().await),
         Request::GetTime => Response::Time(service.backend.get_info()?.time),
-        Request::PresentReceipt(receipt) => {
-            service.check_receipt(receipt)?;
-            Response::Account(AccountResponse::Done)
-        }
         Request::Login(_)
+        | Request::PresentReceipt(_)
         | Request::Account(_)
         | Request::Subscribe(_)
         | Request::SetNotificationDelay(_) => {
-            unreachable!("the dispatcher starts the requests of the logged-in account")
+            unreachable!("the dispatcher starts the requests that are ordered with the login")
         }
     })
 }

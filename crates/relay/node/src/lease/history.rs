@@ -20,11 +20,8 @@ pub(super) struct DurableReceipts {
     signed: OnceLock<Signed<Receipt>>,
 }
 
-/// Work for the task of the current term.
-pub(super) enum Command {
-    IssueReceipt(oneshot::Sender<Signed<Receipt>>),
-    ConfirmRollback(Receipt),
-}
+/// Asks the current term for a receipt that covers every commit so far.
+pub(super) type ReceiptRequest = oneshot::Sender<Signed<Receipt>>;
 
 impl Lease {
     /// Returns a receipt for peers and devices to keep. It covers every output released so far.
@@ -38,31 +35,32 @@ impl Lease {
     pub(super) async fn issue_receipts(
         &self,
         term: &Term,
-        mut commands: mpsc::Receiver<Command>,
+        mut requests: mpsc::Receiver<ReceiptRequest>,
     ) -> Result<(), LeaseTaskError> {
         self.load_stored_state()?;
         self.start_history(term.commit_queue().create_writer())?;
+        self.0.term.send_replace(Some(term.clone()));
         let mut writer = term.commit_queue().create_writer();
         writer.commit(Urgency::Immediate).await?;
         let mut ticks = interval(RENEWAL_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut pending_evidence = self.0.pending_evidence.subscribe();
         loop {
-            let command = tokio::select! {
+            let request = tokio::select! {
                 _ = ticks.tick() => None,
-                Some(command) = commands.recv() => Some(command),
+                _ = pending_evidence.changed() => None,
+                Some(request) = requests.recv() => Some(request),
             };
-            if let Some(Command::ConfirmRollback(evidence)) = command
-                && record_evidence(&mut writer, evidence)?
-            {
-                writer.commit(Urgency::Immediate).await?;
-                return Err(LeaseError::Rollback(evidence).into());
+            let evidence = *pending_evidence.borrow_and_update();
+            if let Some(evidence) = evidence {
+                self.confirm_rollback(&mut writer, evidence).await?;
             }
-            if let Some(Command::IssueReceipt(_)) = command {
+            if request.is_some() {
                 writer.commit(Urgency::Immediate).await?;
             }
             let receipt = self.0.durable_receipts.read().as_ref().map(|last| last.for_directory);
             let receipt = self.0.host.sign_receipt(receipt.expect("the boot is durable"));
-            if let Some(Command::IssueReceipt(reply)) = command {
+            if let Some(reply) = request {
                 // The caller may have timed out.
                 let _ = reply.send(receipt);
             }
@@ -71,6 +69,26 @@ impl Lease {
                 self.save_directory_addresses(&mut writer)?;
             }
         }
+    }
+
+    /// Commits the pending `evidence` and fails, unless the history contains it by now.
+    async fn confirm_rollback(
+        &self,
+        writer: &mut Writer,
+        evidence: Receipt,
+    ) -> Result<(), LeaseTaskError> {
+        let is_rollback = record_evidence(writer, evidence)?;
+        if is_rollback {
+            tracing::warn!(
+                boot_id = evidence.boot_id,
+                index = evidence.durable_index,
+                "the store lacks a receipt of this relay; the node stops unless it has lost leadership"
+            );
+            writer.commit(Urgency::Immediate).await?;
+            self.end_lease();
+        }
+        self.clear_pending_evidence();
+        if is_rollback { Err(LeaseError::Rollback(evidence).into()) } else { Ok(()) }
     }
 
     /// Makes the next group start a boot, and each group with writes raise its index.

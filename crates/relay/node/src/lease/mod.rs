@@ -21,7 +21,7 @@ use vireo_protocol::{Receipt, Route, SecretKey, Signed};
 use vireo_replication::{Replica, Term};
 
 use self::error::LeaseTaskError;
-use self::history::{Command, DurableReceipts};
+use self::history::{DurableReceipts, ReceiptRequest};
 use self::host::LeaseHost;
 
 /// The lease of this process. Clones share it.
@@ -38,8 +38,13 @@ struct Shared {
     extended: Notify,
     /// The newest receipt, sent once in each renewal interval while this node leads.
     receipt: watch::Sender<Option<Signed<Receipt>>>,
-    /// The commands of the current or last term.
-    commands: Mutex<Option<mpsc::Sender<Command>>>,
+    /// The last term whose commits all raise the receipts' index.
+    term: watch::Sender<Option<Term>>,
+    /// The queue of the current or last term.
+    receipt_requests: Mutex<Option<mpsc::Sender<ReceiptRequest>>>,
+    /// A receipt that the store lacks. It makes the lease invalid until a term has committed it, or
+    /// until the store contains it, as that of a former leader soon does.
+    pending_evidence: watch::Sender<Option<Receipt>>,
     /// The version of the descriptor in the directory, sent with each renewal.
     descriptor_version: watch::Sender<Option<u64>>,
     last_error: Mutex<Option<DirectoryError>>,
@@ -62,7 +67,9 @@ impl Lease {
             replica,
             extended: Notify::new(),
             receipt: watch::Sender::new(None),
-            commands: Mutex::new(None),
+            term: watch::Sender::new(None),
+            receipt_requests: Mutex::new(None),
+            pending_evidence: watch::Sender::new(None),
             descriptor_version: watch::Sender::new(None),
             last_error: Mutex::new(None),
             takeovers: watch::Sender::default(),
@@ -96,9 +103,18 @@ impl Lease {
         }
     }
 
+    /// Returns a receiver of each term, from the time at which receipts cover all of its commits.
+    pub fn subscribe_terms(&self) -> watch::Receiver<Option<Term>> {
+        let mut terms = self.0.term.subscribe();
+        terms.mark_changed();
+        terms
+    }
+
     /// Returns whether the relay may serve its accounts.
     pub fn is_valid(&self) -> bool {
-        self.0.clock.has_lease(&self.0.host) && self.get_suspension().is_none()
+        self.0.clock.has_lease(&self.0.host)
+            && self.get_suspension().is_none()
+            && self.0.pending_evidence.borrow().is_none()
     }
 
     /// Makes the lease invalid until the next renewal.
@@ -166,7 +182,7 @@ impl Lease {
     }
 
     /// Returns false if `receipt`, which a peer or device presents, proves a rollback. The node then
-    /// stops. A receipt that this relay did not sign proves nothing.
+    /// takes no further request, and stops. A receipt that this relay did not sign proves nothing.
     pub fn check_receipt(&self, receipt: Signed<Receipt>) -> bool {
         let mut reader = self.0.replica.database().reader();
         // The renewal loop stops the node if the history cannot be read.
@@ -177,7 +193,7 @@ impl Lease {
             .is_rollback_evidence(&receipt, &mut reader, &self.0.host)
             .unwrap_or(false);
         if is_evidence {
-            self.send_command(Command::ConfirmRollback(receipt.record));
+            self.add_evidence(receipt.record);
         }
         !is_evidence
     }
@@ -186,7 +202,10 @@ impl Lease {
     /// directory is refused. Call it after the partitions have stopped and before the replica does.
     pub async fn publish_final_receipt(&self) {
         let (reply, receipt) = oneshot::channel();
-        self.send_command(Command::IssueReceipt(reply));
+        if let Some(requests) = &*self.0.receipt_requests.lock() {
+            // The queue is closed on a follower.
+            let _ = requests.try_send(reply);
+        }
         let publish_receipt = async {
             let receipt = receipt.await.ok().filter(|_| self.is_valid())?;
             self.0.directory.renew_lease(Some(ReceiptUpdate { receipt, expected: None })).await.ok()
@@ -201,12 +220,12 @@ impl Lease {
         term: &Term,
         record_claims: &impl Fn(Vec<Signed<Route>>) -> F,
     ) -> Result<(), LeaseTaskError> {
-        let (sender, commands) = mpsc::channel(MAX_COMMAND_COUNT);
-        *self.0.commands.lock() = Some(sender);
+        let (sender, requests) = mpsc::channel(1);
+        *self.0.receipt_requests.lock() = Some(sender);
         self.0.receipt.send_replace(None);
         let error = tokio::select! {
             () = term.wait_for_end() => return Ok(()),
-            Err(error) = self.issue_receipts(term, commands) => error,
+            Err(error) = self.issue_receipts(term, requests) => error,
             Err(error) = self.renew_as_leader(record_claims) => error.into(),
         };
         let LeaseTaskError::Commit(_) = error else { return Err(error) };
@@ -216,15 +235,17 @@ impl Lease {
         }
     }
 
-    fn send_command(&self, command: Command) {
-        if let Some(commands) = &*self.0.commands.lock() {
-            // The queue is closed on a follower, and full only if it holds other evidence.
-            let _ = commands.try_send(command);
-        }
+    /// Keeps earlier evidence instead, if there is any. The refused witness presents `evidence` again.
+    fn add_evidence(&self, evidence: Receipt) {
+        self.0.pending_evidence.send_modify(|pending| _ = pending.get_or_insert(evidence));
+    }
+
+    fn clear_pending_evidence(&self) {
+        self.0.pending_evidence.send_replace(None);
+        self.0.extended.notify_waiters();
     }
 }
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A graceful stop does not wait for an unreachable directory.
 const FINAL_RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_COMMAND_COUNT: usize = 16;

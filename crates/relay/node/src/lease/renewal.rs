@@ -6,7 +6,7 @@ use vireo_lease::{LeaseError, LeaseGrant, RenewalAction, list_forked_boots};
 use vireo_protocol::directory::ReportRollback;
 use vireo_protocol::{ErrorCode, Receipt, Route, Signed};
 
-use super::{Command, Lease, RENEWAL_INTERVAL, Shared};
+use super::{Lease, RENEWAL_INTERVAL, Shared};
 
 impl Lease {
     /// Sends a renewal with each receipt.
@@ -22,9 +22,7 @@ impl Lease {
             match self.request_renewal(Some(receipt)).await? {
                 RenewalAction::Wait => {}
                 RenewalAction::RenewNow => receipts.mark_changed(),
-                RenewalAction::ConfirmRollback(evidence) => {
-                    self.send_command(Command::ConfirmRollback(evidence))
-                }
+                RenewalAction::ConfirmRollback(evidence) => self.add_evidence(evidence),
                 RenewalAction::Accept { claims, grant } => {
                     if claims.is_empty() || record_claims(claims).await {
                         self.extend_lease(grant);
@@ -39,12 +37,23 @@ impl Lease {
         loop {
             if self.0.replica.subscribe_status().borrow().is_ready {
                 self.load_stored_state()?;
+                self.clear_refuted_evidence()?;
                 if let RenewalAction::Accept { grant, .. } = self.request_renewal(None).await? {
                     self.extend_lease(grant);
                 }
             }
             sleep(RENEWAL_INTERVAL).await;
         }
+    }
+
+    fn clear_refuted_evidence(&self) -> Result<(), LeaseError> {
+        let Shared { host, replica, holder, pending_evidence, .. } = &*self.0;
+        let Some(evidence) = *pending_evidence.borrow() else { return Ok(()) };
+        let (receipt, mut reader) = (host.sign_receipt(evidence), replica.database().reader());
+        if !holder.read().is_rollback_evidence(&receipt, &mut reader, host)? {
+            self.clear_pending_evidence();
+        }
+        Ok(())
     }
 
     /// Withdraws this store's forked boots at the directory, so that the newest data can start.
