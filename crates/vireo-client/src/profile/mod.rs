@@ -13,6 +13,8 @@ mod files;
 mod format_3_tests;
 #[cfg(test)]
 mod format_4_tests;
+#[cfg(test)]
+mod format_5_tests;
 pub(crate) mod history;
 pub(crate) mod outbox;
 pub(crate) mod properties;
