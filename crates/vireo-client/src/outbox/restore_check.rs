@@ -6,7 +6,9 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, Cursor, Device, Envelope, FlowId, Message, MessageKey, Timestamp};
+use vireo_protocol::{
+    AccountId, Cursor, Device, Envelope, ErrorCode, FlowId, Message, MessageKey, Timestamp,
+};
 
 use super::causal_order::MAX_KEY_LEAD;
 use crate::client::Context;
@@ -112,13 +114,10 @@ impl RestoreCheck {
     pub async fn run(self, context: &Context) -> CheckResult {
         let _permit = context.key_queries.acquire((0, 0)).await;
         let options = context.federation.options();
-        (
-            self,
-            options
-                .retry_request(|| self.is_restored(context), Error::is_retryable)
-                .await
-                .unwrap_or(false),
-        )
+        let should_retry =
+            |error: &Error| error.is_retryable() || error.is_refusal(ErrorCode::DataDamaged);
+        let result = options.retry_request(|| self.is_restored(context), should_retry).await;
+        (self, result.unwrap_or(false))
     }
 
     async fn is_restored(self, context: &Context) -> Result<bool> {

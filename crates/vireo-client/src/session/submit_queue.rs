@@ -86,6 +86,8 @@ pub(super) struct SubmitQueue {
     unanswered_limit: Option<usize>,
     /// When the oldest unanswered request became the oldest.
     waiting_since: Option<Instant>,
+    /// When each submit of the window first got `data_damaged` on this connection.
+    damaged_since: HashMap<u64, Instant>,
 }
 
 impl SubmitQueue {
@@ -95,6 +97,7 @@ impl SubmitQueue {
 
     pub fn start_connection(&mut self, round_trip: Duration) {
         self.upload = UploadWindow::new(round_trip);
+        self.damaged_since.clear();
     }
 
     /// Notes a key query, which a short message will probably follow. If single messages fill the
@@ -179,8 +182,11 @@ impl SubmitQueue {
                 submit.envelope.message.key.timestamp() > relay_time + MAX_CLOCK_SKEW
             })
         };
+        let mut may_be_repaired =
+            || now < *self.damaged_since.entry(sequence).or_insert(now) + DAMAGE_RETRY_PERIOD;
         if let Err(error) = &result
-            && error.is_retryable()
+            && (error.is_retryable()
+                || error.is_refusal(ErrorCode::DataDamaged) && may_be_repaired())
             && !(error.is_refusal(ErrorCode::KeyInFuture) && has_future_key())
         {
             if error.is_refusal(ErrorCode::Overloaded) {
@@ -194,6 +200,7 @@ impl SubmitQueue {
             return;
         }
         let Some((submit, callback, class)) = self.window.remove(&sequence) else { return };
+        self.damaged_since.remove(&sequence);
         let Message { flow, key, ciphertext } = submit.envelope.message;
         let byte_count = count_bytes(&ciphertext);
         self.window_bytes -= byte_count;
@@ -315,6 +322,9 @@ fn count_bytes(ciphertext: &Blob) -> usize {
 /// The approximate size of a submit without its ciphertext.
 const ENVELOPE_BYTES: usize = 256;
 const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(5);
+/// A relay that repairs itself restarts long before this. Damage that stays must end in a result,
+/// because each retry delays the other submits.
+const DAMAGE_RETRY_PERIOD: Duration = Duration::from_mins(5);
 const MAX_WINDOW_MESSAGES: usize = 1024;
 const MAX_WAITING_SUBMISSIONS: usize = 1 << 22;
 
@@ -382,6 +392,30 @@ mod tests {
             }
             (result, now) = (Ok(MessageStatus::Pending), now + Duration::from_secs(60));
         }
+    }
+
+    #[test]
+    fn damage_is_final_only_after_the_retry_period_on_one_connection() {
+        let device_key = &SecretKey::from_seed([1; 32]);
+        let (signer, options) = (create_signer(device_key), SessionOptions::default());
+        let (mut queue, mut now) = (SubmitQueue::default(), Instant::now());
+        let (result_sender, results) = std::sync::mpsc::channel();
+        let (recipient, ciphertext) = (signer.account, Blob::default());
+        queue.push_submission(
+            Submission::Unsigned { recipient, ciphertext, key: None },
+            Box::new(move |result| result_sender.send(result).unwrap()),
+        );
+        let error = Error::from(ApiError::new(ErrorCode::DataDamaged, "refused"));
+        for attempt_index in 0..5 {
+            assert!(results.try_recv().is_err(), "got a result before attempt {attempt_index}");
+            if attempt_index == 2 {
+                queue.start_connection(Duration::ZERO);
+            }
+            queue.poll_transmit(now, &signer, |_| attempt_index);
+            queue.handle_response(attempt_index, Err(error.clone()), now, signer.now, &options);
+            now += DAMAGE_RETRY_PERIOD / 2;
+        }
+        assert_eq!(results.try_recv(), Ok(Err(error)));
     }
 
     #[test]

@@ -183,7 +183,9 @@ impl Driver {
             if error.is_refusal(ErrorCode::KeyInFuture) {
                 self.clock_refresh_at = now;
             }
-            if error.is_retryable() && !error.is_refusal(ErrorCode::AfterNotSaved) {
+            let is_retried = error.is_retryable()
+                || error.is_refusal(ErrorCode::DataDamaged) && self.submits.is_unanswered(id);
+            if is_retried && !error.is_refusal(ErrorCode::AfterNotSaved) {
                 self.connector.state.send_modify(|state| state.last_error = Some(error.clone()));
             }
         }
