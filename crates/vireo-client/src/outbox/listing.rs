@@ -14,7 +14,7 @@ pub struct OutboxMessage {
     /// The receiving account.
     pub recipient: AccountId,
     /// Set once the message is encrypted. From then on it may have reached the home, and cannot be
-    /// cancelled.
+    /// cancelled. It gets another key if it is sent again after a recovery.
     pub key: Option<MessageKey>,
     /// The draft's idempotency key.
     pub idempotency_key: Option<String>,
@@ -41,20 +41,21 @@ impl Client {
     }
 }
 
-fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>> {
+pub(super) fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>> {
     let mut statement = database.prepare_cached(
-        "SELECT id, recipient, NULL, idempotency_key, length(content), substr(content, 1, ?1)
+        "SELECT id, recipient, NULL, idempotency_key, length(content), substr(content, 1, ?1),
+         (SELECT key FROM sent WHERE message_id = outbox_queued.message_id)
          FROM outbox_queued CROSS JOIN outbox USING (id) WHERE job IS NULL
          UNION ALL
-         SELECT outbox.id, NULL, envelope, idempotency_key, length(content), substr(content, 1, ?1)
-         FROM outbox_sealed CROSS JOIN outbox USING (id) LEFT JOIN sent ON sent.key = outbox_sealed.key
+         SELECT outbox.id, NULL, envelope, idempotency_key, length(content), substr(content, 1, ?1),
+         NULL FROM outbox_sealed CROSS JOIN outbox USING (id) LEFT JOIN sent ON sent.key = outbox_sealed.key
          LEFT JOIN sent_contents ON sent_contents.id = sent.id
          WHERE job IS NULL ORDER BY 1",
     )?;
     let rows = statement.query_map([EXCERPT_BYTES], |row| {
         let (recipient, key) = match row.get::<_, Option<Encoded<Envelope>>>(2)? {
             Some(Encoded(Envelope { message, .. })) => (message.flow.recipient, Some(message.key)),
-            None => (AccountId(row.get(1)?), None),
+            None => (AccountId(row.get(1)?), row.get::<_, Option<_>>(6)?.map(MessageKey)),
         };
         Ok(OutboxMessage {
             id: row.get(0)?,
@@ -68,18 +69,18 @@ fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>> {
     Ok(rows.collect::<rusqlite::Result<_>>()?)
 }
 
-fn cancel_message(database: &Connection, id: u64) -> Result<()> {
+pub(super) fn cancel_message(database: &Connection, id: u64) -> Result<()> {
     let row_id = i64::try_from(id).unwrap_or(-1);
-    let sql =
-        "DELETE FROM outbox_queued WHERE id = (SELECT id FROM outbox WHERE id = ? AND job IS NULL)";
+    let sql = "DELETE FROM outbox_queued
+               WHERE id = (SELECT id FROM outbox WHERE id = ? AND job IS NULL) AND addressee_key IS NULL
+               AND NOT EXISTS (SELECT 1 FROM sent WHERE message_id = outbox_queued.message_id)";
     if database.execute_cached(sql, [row_id])? > 0 {
         let sql =
             "UPDATE outbox SET finished_at = 0, idempotency_key = NULL, digest = NULL WHERE id = ?";
         return database.execute_cached(sql, [row_id]).map(drop);
     }
-    let is_sealed =
-        database.prepare_cached("SELECT 1 FROM outbox_sealed WHERE id = ?")?.exists([row_id])?;
-    Err(Error::InvalidArgument(if is_sealed {
+    let sql = "SELECT 1 FROM outbox WHERE id = ? AND job IS NULL AND finished_at IS NULL";
+    Err(Error::InvalidArgument(if database.prepare_cached(sql)?.exists([row_id])? {
         format!("message {id} cannot be cancelled, because it may have reached the home")
     } else {
         format!("the outbox has no message with id {id}")

@@ -6,11 +6,14 @@
 mod budget;
 mod causal_order;
 mod future_keys;
+mod incarnation;
 pub(crate) mod listing;
 pub(crate) mod priority_semaphore;
 mod restore_check;
 pub(crate) mod results;
 mod sealing;
+#[cfg(test)]
+mod tests;
 mod transaction;
 
 use std::collections::{HashMap, HashSet};
@@ -21,7 +24,9 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
-use vireo_protocol::{AccountId, Cursor, DeviceList, MessageKey, Signed, Timestamp};
+use vireo_protocol::{
+    AccountId, CommittedRoute, Cursor, DeviceList, MessageKey, Signed, Timestamp,
+};
 
 use self::budget::{Budget, compute_cost};
 use self::restore_check::CheckResult;
@@ -76,6 +81,8 @@ struct Outbox {
     budget: Budget,
     /// The version of the account's device list that a login last passed to the profile.
     own_list_version: u64,
+    /// The last route of a login whose signatures were valid.
+    verified_route: Option<CommittedRoute>,
     /// Whether the last transaction used its whole budget.
     has_backlog: bool,
     poll_at: Instant,
@@ -99,6 +106,7 @@ pub(crate) async fn run_outbox(
         submitted_through: MessageKey::MIN,
         budget: Budget::default(),
         own_list_version: 0,
+        verified_route: None,
         has_backlog: false,
         poll_at: Instant::now() + POLL_INTERVAL,
     };
@@ -192,6 +200,8 @@ impl Outbox {
                 Instant::now() + POLL_INTERVAL + POLL_DELAY_PER_ROW * polled_rows.len() as u32;
         }
         let now = self.context.session.state().borrow().get_relay_time();
+        let route = self.verify_login_route();
+        let incarnation = route.map(|route| route.incarnation);
         let input = Input {
             own: self.context.to_recipient(),
             now,
@@ -200,7 +210,11 @@ impl Outbox {
             results: self.results.clone(),
             drafts: requests.iter_mut().flat_map(|request| request.drafts.drain(..)).collect(),
             polled_rows,
-            sender: self.context.get_sender(),
+            sender: self
+                .context
+                .get_sender()
+                .filter(|sender| Some(sender.incarnation) == incarnation),
+            route,
             anchor: self.get_anchor(),
             submitted_through: self.submitted_through,
             budget: self.budget.clone(),
@@ -220,6 +234,14 @@ impl Outbox {
         }
         self.apply_output(result?, waiters);
         Ok(())
+    }
+
+    fn verify_login_route(&mut self) -> Option<CommittedRoute> {
+        let route = self.context.session.state().borrow().login.as_ref()?.route;
+        if self.verified_route != Some(route) {
+            self.verified_route = self.context.federation.verify_record(route).ok();
+        }
+        self.verified_route
     }
 
     fn get_anchor(&self) -> Anchor {
@@ -248,6 +270,9 @@ impl Outbox {
             self.submitted_through = MessageKey::MIN;
         }
         self.has_backlog = output.is_budget_exhausted;
+        if let Some(route) = output.newer_route {
+            self.context.session.update_route(route);
+        }
         for (row_id, waiter) in output.row_ids.into_iter().zip(waiters) {
             match row_id {
                 Ok(id) => self.waiters.entry(id).or_default().push(waiter),

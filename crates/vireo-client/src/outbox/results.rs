@@ -12,7 +12,8 @@ use crate::crypto::payload::Notice;
 use crate::crypto::ratchets::Peer;
 use crate::profile::outbox::{self as table, Job, RowId, SubmitResult};
 use crate::profile::sent::{
-    MAX_RESEND_AGE, SentRecord, erase_deleted_records, load_record, qualify_failure, raise_status,
+    MAX_RESEND_AGE, SentRecord, erase_deleted_records, is_unsaved, load_record, qualify_failure,
+    raise_status,
 };
 use crate::profile::sql::Statements;
 use crate::repair::Repairs;
@@ -47,7 +48,10 @@ impl<'a> Results<'a> {
 
     /// Stores the outcome of a saved message. Only the device that has sent it tells the others.
     pub fn store_outcome(&mut self, key: MessageKey, status: MessageStatus) -> Result<()> {
-        if !raise_status(self.database, key, status.into())? {
+        // A new home does not know the key of a message that the outbox is about to send again.
+        if status == MessageStatus::Unknown && is_unsaved(self.database, key)?
+            || !raise_status(self.database, key, status.into())?
+        {
             return Ok(());
         }
         self.changed_keys.entry(key).or_insert(false);

@@ -1,10 +1,13 @@
 //! One transaction of the outbox: finish, queue, seal and load rows.
 
 use rusqlite::Connection;
-use vireo_protocol::{ApiError, DeviceList, Envelope, ErrorCode, MessageKey, Signed, Timestamp};
+use vireo_protocol::{
+    ApiError, CommittedRoute, DeviceList, Envelope, ErrorCode, MessageKey, Signed, Timestamp,
+};
 
 use super::budget::{Budget, compute_cost};
 use super::future_keys::lower_future_last_key;
+use super::incarnation::record_login_route;
 use super::results::Results;
 use super::sealing::{KeyState, seal_queued_rows};
 use crate::crypto::opener::Recipient;
@@ -33,6 +36,8 @@ pub(super) struct Input {
     pub polled_rows: Vec<RowId>,
     /// `None` while disconnected or checking for a restore.
     pub sender: Option<Sender>,
+    /// The verified route of the login of `sender`.
+    pub route: Option<CommittedRoute>,
     /// What the login implies about the home's timeline.
     pub anchor: Anchor,
     /// This process has submitted every sealed row up to this key.
@@ -49,6 +54,8 @@ pub(super) struct Output {
     pub sealed: Vec<(RowId, Envelope, u64)>,
     pub fetches: Vec<KeyFetch>,
     pub is_budget_exhausted: bool,
+    /// Set if another process has logged in after a recovery that this one does not know.
+    pub newer_route: Option<CommittedRoute>,
 }
 
 pub(super) fn run_transaction(
@@ -58,6 +65,10 @@ pub(super) fn run_transaction(
 ) -> Result<Output> {
     let mut output = Output::default();
     keys.restore_checks.initialize(database)?;
+    if let Some(route) = input.route {
+        output.newer_route = record_login_route(database, route)?;
+        input.sender.take_if(|_| output.newer_route.is_some());
+    }
     input.own_devices.iter().try_for_each(|list| store_device_list(database, list))?;
     if let Some(now) = input.now {
         output.finished = store_results(database, &mut input, now)?;

@@ -32,9 +32,12 @@ pub(crate) fn take_derived_outcomes(
     database: &Connection,
 ) -> Result<Vec<(MessageKey, MessageStatus)>> {
     let Cursor { incarnation, position } = load_cursor(database)?;
+    // A message that was sealed again after a recovery follows that recovery's `Reset`.
     let rows = database.query_rows::<(Encoded<MessageKey>, bool, bool, u64)>(
         "SELECT key, device IS NULL,
-         (last_gap.incarnation, last_gap.position) <= (sent.incarnation, sent.position), stored_at
+         (last_gap.incarnation, last_gap.position) <= (sent.incarnation, sent.position)
+         OR key_incarnation > sent.incarnation
+         AND (last_gap.incarnation, last_gap.position) <= (key_incarnation, 1), stored_at
          FROM dropped_outcomes CROSS JOIN sent USING (key) CROSS JOIN last_gap
          WHERE (dropped_outcomes.incarnation, dropped_outcomes.position) <= (?, ?)
          AND status = ? AND NOT is_reported",

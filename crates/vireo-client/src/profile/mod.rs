@@ -136,12 +136,13 @@ fn initialize_schema(connection: &Connection, path: &Path) -> Result<()> {
 }
 
 /// The statements that raise a profile from each format version, starting with an empty file.
-pub(crate) const MIGRATIONS: [&str; 5] = [
+pub(crate) const MIGRATIONS: [&str; 6] = [
     include_str!("schema.sql"),
     "ALTER TABLE fallback_prekeys ADD COLUMN fetched_at INTEGER NOT NULL DEFAULT 0;",
     "ALTER TABLE device_lists ADD COLUMN revocations BLOB;",
     include_str!("format_4.sql"),
     concat!(include_str!("format_5_sent.sql"), include_str!("format_5_repair.sql")),
+    include_str!("format_6.sql"),
 ];
 const FORMAT_VERSION: usize = MIGRATIONS.len();
 const DATABASE_FILE_NAME: &str = "profile.sqlite";

@@ -44,7 +44,9 @@ pub(crate) fn store_own_record(
     anchor: impl Into<Anchor>,
 ) -> Result<()> {
     if !insert_record(database, record, None, anchor.into())? {
-        let sql = "UPDATE sent SET key = ? WHERE message_id = ?";
+        // The outcome of the earlier key does not decide that of the new one.
+        let sql = "UPDATE sent SET key = ?, status = iif(status = x'01', status, x'00'),
+                   is_reported = 0 WHERE message_id = ?";
         database.execute_cached(sql, (record.key.0, record.id.0))?;
     }
     Ok(())
@@ -136,6 +138,11 @@ pub(crate) fn load_status(database: &Connection, key: MessageKey) -> Result<Opti
     database.query_value("SELECT status FROM sent WHERE key = ?", [key.0])
 }
 
+/// Returns whether the message that has or last had `key` is in the outbox.
+pub(crate) fn is_unsaved(database: &Connection, key: MessageKey) -> Result<bool> {
+    Ok(database.prepare_cached("SELECT 1 FROM unsaved WHERE key = ?")?.exists([key.0])?)
+}
+
 /// Returns `Unknown` for a failure of `key` if an earlier attempt may have delivered the message.
 pub(crate) fn qualify_failure(
     database: &Connection,
@@ -182,7 +189,7 @@ pub(crate) fn list_pending_messages(
     let rows = database.query_rows(
         "SELECT recipient, key FROM sent INDEXED BY sent_pending
          WHERE status = x'00' AND (recipient, key) > (?, ?)
-         AND key NOT IN (SELECT key FROM outbox_sealed) ORDER BY recipient, key LIMIT ?",
+         AND NOT EXISTS (SELECT 1 FROM unsaved WHERE id = sent.id) ORDER BY recipient, key LIMIT ?",
         (recipient.0, key.0, MAX_PAGE_ROWS),
     )?;
     Ok(rows.into_iter().map(|(Encoded(recipient), Encoded(key))| (recipient, key)).collect())
@@ -192,9 +199,11 @@ pub(crate) fn list_pending_messages(
 pub(crate) fn list_unreported_failures(
     database: &Connection,
 ) -> Result<Vec<(AccountId, MessageKey, SentStatus)>> {
+    // A dropped outcome is unknown only until the history decides it.
     let rows = database.query_rows(
         "SELECT recipient, key, status FROM sent WHERE device IS NULL AND NOT is_reported
-         AND status NOT IN (x'00', x'01')",
+         AND status NOT IN (x'00', x'01')
+         AND NOT (status = x'03' AND key IN (SELECT key FROM dropped_outcomes))",
         [],
     )?;
     let decode_row = |(Encoded(recipient), Encoded(key), Encoded(status))| (recipient, key, status);
@@ -225,7 +234,8 @@ pub(crate) fn delete_records(
 /// Removes the content of the deleted messages that are saved. A failure can still be reported.
 pub(crate) fn erase_deleted_records(database: &Connection) -> Result<()> {
     let sql = "SELECT id, device IS NULL FROM sent INDEXED BY sent_erasable
-               WHERE is_deleted AND NOT is_erased AND key NOT IN (SELECT key FROM outbox_sealed)";
+               WHERE is_deleted AND NOT is_erased
+               AND NOT EXISTS (SELECT 1 FROM unsaved WHERE id = sent.id)";
     for (id, is_own) in database.query_rows::<(i64, bool)>(sql, [])? {
         database.execute_cached("DELETE FROM sent_contents WHERE id = ?", [id])?;
         let sql = if is_own {

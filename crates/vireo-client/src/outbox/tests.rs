@@ -1,0 +1,178 @@
+//! Transactions of the outbox around a recovery, on an in-memory profile.
+
+use vireo_protocol::{
+    CommittedRoute, Cursor, MessageKey, MessageStatus, RelayId, Route, Timestamp,
+};
+
+use super::sealing::KeyState;
+use super::transaction::{Input, Output, run_transaction};
+use super::{Budget, listing};
+use crate::crypto::payload::Notice;
+use crate::crypto::prekeys::create_prekey_upload;
+use crate::crypto::sealer::Sender;
+use crate::entry::START_CURSOR;
+use crate::key_fetch::FetchedKeys;
+use crate::outcomes::Outcome;
+use crate::profile::device_lists::load_device_list;
+use crate::profile::history::{delete_entries, insert_entry, store_cursor};
+use crate::profile::outbox::{Job, queue_notice};
+use crate::profile::sent::{list_pending_messages, load_record, load_status, raise_status};
+use crate::profile::sql::{Encoded, Statements};
+use crate::repair::Repairs;
+use crate::test_device::{FEDERATION, TestDevice};
+use crate::{AccountId, Draft, Entry, EntryKind, Saved, SentStatus};
+
+const END_CURSOR: Cursor = Cursor { incarnation: 9, position: 0 };
+
+/// A sender whose first outbox row has been sealed under `first_key`, and queued again after a recovery.
+struct Fixture {
+    sender: TestDevice,
+    recipient: TestDevice,
+    incarnation: u64,
+    first_key: MessageKey,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (sender, recipient) = (TestDevice::generate(), TestDevice::generate());
+        let draft = Draft::new(recipient.identity.account, "text");
+        let mut fixture = Self { sender, recipient, incarnation: 1, first_key: MessageKey::MIN };
+        fixture.run_transaction(KeyState::default(), |input| input.drafts.push(draft));
+        (fixture.first_key, fixture.incarnation) = (fixture.seal_row(), 2);
+        assert!(fixture.run_transaction(KeyState::default(), |_| ()).sealed.is_empty());
+        fixture
+    }
+
+    fn run_transaction(&self, mut keys: KeyState, edit: impl FnOnce(&mut Input)) -> Output {
+        let mut input = Input {
+            own: self.sender.to_recipient(),
+            now: Some(Timestamp::now()),
+            own_devices: None,
+            results: Vec::new(),
+            outcomes: Vec::new(),
+            drafts: Vec::new(),
+            polled_rows: Vec::new(),
+            sender: Some(Sender { incarnation: self.incarnation, ..self.sender.to_sender() }),
+            route: None,
+            anchor: START_CURSOR.into(),
+            submitted_through: MessageKey::MIN,
+            budget: Budget::default(),
+        };
+        edit(&mut input);
+        run_transaction(&self.sender.database, input, &mut keys).unwrap()
+    }
+
+    /// Provides the recipient's keys, and returns the key that the row gets.
+    fn seal_row(&self) -> MessageKey {
+        let TestDevice { database, identity, .. } = &self.recipient;
+        let upload = create_prekey_upload(database, FEDERATION, &identity.to_device_key(), 1);
+        let fetched = FetchedKeys {
+            is_absent: false,
+            devices: load_device_list(database, identity.account).unwrap(),
+            claimed_devices: vec![identity.to_device().id],
+            prekeys: upload.unwrap().prekeys.iter().map(|prekey| prekey.record).collect(),
+        };
+        let mut keys = KeyState::default();
+        keys.fetched.insert(identity.account, fetched);
+        let sealed = self.run_transaction(keys, |_| ()).sealed;
+        sealed.iter().find(|(id, ..)| *id == 1).unwrap().1.message.key
+    }
+
+    fn store_saved_result(&self, key: MessageKey) -> Output {
+        let result = (1, key, Ok(Saved { key, status: MessageStatus::Pending }));
+        self.run_transaction(KeyState::default(), |input| input.results.push(result))
+    }
+
+    fn store_outcome(&self, key: MessageKey, outcome: Outcome) {
+        self.run_transaction(KeyState::default(), |input| input.outcomes.push((key, outcome)));
+    }
+
+    fn list_polled_keys(&self) -> Vec<MessageKey> {
+        let start = (AccountId([0; 32]), MessageKey::MIN);
+        let page = list_pending_messages(&self.sender.database, start).unwrap();
+        page.into_iter().map(|(_, key)| key).collect()
+    }
+
+    fn has_failure_report(&self) -> bool {
+        let jobs = self.sender.database.query_rows("SELECT job FROM outbox WHERE job NOTNULL", []);
+        let is_report = |(Encoded(job),)| matches!(job, Job::Notice(Notice::Undelivered { .. }));
+        jobs.unwrap().into_iter().any(is_report)
+    }
+
+    fn has_content(&self, key: MessageKey) -> bool {
+        load_record(&self.sender.database, key, true).unwrap().unwrap().content.is_some()
+    }
+}
+
+#[test]
+fn requeued_message_is_neither_polled_nor_reported_under_its_first_key() {
+    let fixture = Fixture::new();
+    assert_eq!(fixture.list_polled_keys(), []);
+    fixture.store_outcome(fixture.first_key, Outcome::Known(MessageStatus::Unknown));
+    assert!(!fixture.has_failure_report());
+}
+
+#[test]
+fn resealed_message_is_polled_whatever_the_status_of_its_first_key() {
+    let fixture = Fixture::new();
+    raise_status(&fixture.sender.database, fixture.first_key, SentStatus::Unknown).unwrap();
+    let key = fixture.seal_row();
+    fixture.store_saved_result(key);
+    assert_eq!(fixture.list_polled_keys(), [key]);
+}
+
+#[test]
+fn requeued_message_keeps_its_key_and_cannot_be_cancelled() {
+    let fixture = Fixture::new();
+    let database = &fixture.sender.database;
+    let error = listing::cancel_message(database, 1).unwrap_err();
+    assert!(error.to_string().contains("may have reached"), "{error}");
+    assert_eq!(listing::list_messages(database).unwrap()[0].key, Some(fixture.first_key));
+}
+
+#[test]
+fn deleted_message_that_is_requeued_keeps_its_content_until_it_is_saved() {
+    let fixture = Fixture::new();
+    delete_entries(&fixture.sender.database, END_CURSOR).unwrap();
+    let key = fixture.seal_row();
+    assert!(fixture.has_content(key));
+    fixture.store_saved_result(key);
+    assert!(!fixture.has_content(key));
+}
+
+#[test]
+fn dropped_outcome_is_derived_although_an_earlier_gap_is_read_later() {
+    let fixture = Fixture::new();
+    let (database, key, now) = (&fixture.sender.database, fixture.seal_row(), Timestamp::now());
+    fixture.store_saved_result(key);
+    let cursor = Cursor { incarnation: 2, position: 1 };
+    fixture.store_outcome(key, Outcome::Dropped { timeline_end: cursor });
+
+    insert_entry(database, &Entry { cursor, appended_at: now, kind: EntryKind::Reset }).unwrap();
+    store_cursor(database, cursor).unwrap();
+    Repairs { database, own: fixture.sender.to_recipient(), now }.handle_timeline_gap().unwrap();
+    fixture.run_transaction(KeyState::default(), |_| ());
+    assert!(!fixture.has_failure_report());
+    assert_eq!(load_status(database, key), Ok(Some(SentStatus::Delivered)));
+}
+
+#[test]
+fn process_at_a_former_home_neither_seals_nor_submits() {
+    let mut fixture = Fixture::new();
+    let (account_key, home) = (fixture.sender.account_key.clone(), RelayId([1; 32]));
+    let route = Route::new(account_key.to_id(), home);
+    let [former, current] = [route, route.recover_at(home)]
+        .map(|route| CommittedRoute::sign(account_key.sign(FEDERATION, route), &account_key));
+    for (route, newer_route, submitted_count, sealed_count) in
+        [(current, None, 1, 1), (former, Some(current), 0, 1), (current, None, 3, 3)]
+    {
+        fixture.incarnation = route.incarnation;
+        let database = &fixture.sender.database;
+        queue_notice(database, route.account, Notice::EMPTY).unwrap();
+        let output =
+            fixture.run_transaction(KeyState::default(), |input| input.route = Some(route));
+        assert_eq!((output.newer_route, output.sealed.len()), (newer_route, submitted_count));
+        let sql = "SELECT count(*) FROM outbox_sealed";
+        assert_eq!(database.query_rows::<(u32,)>(sql, []).unwrap(), [(sealed_count,)]);
+    }
+}
