@@ -4,11 +4,13 @@ use rusqlite::Connection;
 use vireo_protocol::{Cursor, ErrorCode, RelayId};
 
 use crate::account::discover_destination;
+use crate::crypto::inheritance::FirstIncarnation;
 use crate::crypto::opener::Recipient;
 use crate::inbox::deferred::find_last_placeholder;
 use crate::inbox::positions::{Item, check_positions, verify_signatures};
 use crate::inbox::reader::EntryReader;
 use crate::profile::history::{insert_entry, load_last_position, store_cursor};
+use crate::profile::properties::Property;
 use crate::session::Push;
 use crate::settings::StoredSettings;
 use crate::{Client, Entry, Error, Result};
@@ -19,11 +21,15 @@ impl Client {
     ///
     /// If the history already continues after the recovery, their old cursors get `Control` entries,
     /// and each message or failure follows at a new position. Ratchets keep the keys of 40 skipped
-    /// messages of a session, so earlier ones may be unreadable.
+    /// messages of a session, so earlier ones may be unreadable. A linked device gets no entry
+    /// from before its link.
     pub async fn fetch_archive(&self, relay_url: &str) -> Result<usize> {
         let relay = discover_destination(&self.context.federation, relay_url, &drop).await?;
         let mut entry_count = 0;
-        for incarnation in 1..self.get_account().await?.route.incarnation {
+        let first = self.context.profile.read(FirstIncarnation::load).await?;
+        for incarnation in
+            first.map_or(1, |first| first.0)..self.get_account().await?.route.incarnation
+        {
             match self.fetch_archived_incarnation(relay, incarnation).await {
                 Err(error) if error.is_refusal(ErrorCode::NotFound) => {}
                 result => entry_count += result?,

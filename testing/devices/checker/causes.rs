@@ -48,14 +48,7 @@ impl Checker<'_> {
                 || self.may_be_repeated(index));
         let has_only_copies = self.may_precede_recipient_recovery(index)
             && (self.is_lost_by_restore(message) || self.has_been_removed(message.device_index));
-        // The sender cannot know whether its recovery or removal has lost a restored device's request.
-        let may_have_lost_request = (self.may_precede_sender_recovery(index)
-            || self.has_been_removed(message.device_index))
-            && addressees
-                .iter()
-                .flat_map(|index| &devices[*index].lost_periods)
-                .any(|period| period.end > message.issued_at);
-        has_no_addressee_left || has_only_copies || may_have_lost_request
+        has_no_addressee_left || has_only_copies
     }
 
     /// Returns whether a device of the recipient was removed after the message was issued. One

@@ -127,7 +127,7 @@ impl<'a> Checker<'a> {
                 }
                 None => "every device",
                 Some(EntryKind::RepairFailed { reason: RepairFailure::AlreadyRead, .. })
-                    if self.was_read_earlier(index, device_index, is_reported) =>
+                    if self.was_read_earlier(index, device_index) =>
                 {
                     report.summary.add_count(
                         "messages not repeated to a device after a receipt or a restore",
@@ -144,27 +144,12 @@ impl<'a> Checker<'a> {
     }
 
     /// Returns whether the device showed the message before a restore, or another device did and this
-    /// one was no addressee. If the device had requested it instead, that repair must have failed.
-    fn was_read_earlier(&self, index: usize, device_index: usize, is_reported: bool) -> bool {
-        let message = &self.history.messages[index];
+    /// one was no addressee.
+    fn was_read_earlier(&self, index: usize, device_index: usize) -> bool {
         let is_addressee = self.is_addressee(self.list_envelopes(index)[0], device_index);
-        // A sender that has lost the request reports nothing if another device has read the message.
-        let sender_index = self.history.devices[message.device_index].account_index;
-        let is_request_lost = self.may_precede_sender_recovery(index)
-            && !self.iter_observations(sender_index).any(|observation| {
-                matches!(&observation.entry.kind, EntryKind::Resent { device, keys, .. }
-                    if Some(*device) == self.history.devices[device_index].id
-                    && keys.iter().any(|key| self.is_key_of(*key, index)))
-            })
-            && self
-                .iter_observations(message.recipient_index)
-                .any(|other| get_shown_message(other.entry) == Some(index));
-        let has_failed =
-            is_reported || is_request_lost || self.has_been_removed(message.device_index);
-        self.iter_observations(message.recipient_index).any(|observation| {
-            let is_own = observation.device_index == device_index;
-            get_shown_message(observation.entry) == Some(index) && (is_own || !is_addressee)
-                || is_own && has_failed && self.is_unreadable_entry(observation.entry, index)
+        self.iter_observations(self.history.messages[index].recipient_index).any(|observation| {
+            get_shown_message(observation.entry) == Some(index)
+                && (observation.device_index == device_index || !is_addressee)
         })
     }
 

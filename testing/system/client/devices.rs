@@ -82,3 +82,19 @@ async fn imported_key_adds_a_device_after_the_account_has_moved() {
     assert_conversation(&alice, &laptop, "text").await;
     assert_eq!(read_texts(&phone).await, ["text"]);
 }
+
+#[tokio::test]
+async fn device_that_is_linked_after_a_recovery_reads_no_earlier_archive() {
+    let federation = TestFederation::start(2).await;
+    let phone = federation.create_client("phone", 0).await;
+    let [former_url, url] = [0, 1].map(|index| &federation.get_relay(index).url);
+    let path = federation.get_profile_path("laptop");
+    let request = Client::request_link(&path, url, phone.account(), &drop).await.unwrap();
+    // The former home lists the device, whose link does not complete there.
+    apply_timeout(phone.approve_link(request.code(), false)).await.unwrap();
+    drop(request);
+    apply_timeout(phone.recover_at(url, None, &drop)).await.unwrap();
+    assert_eq!(apply_timeout(phone.synchronize()).await.unwrap().incarnation, 2);
+    let laptop = link_device(&federation, &phone, "laptop", false).await;
+    assert_eq!(apply_timeout(laptop.fetch_archive(former_url)).await, Ok(0));
+}

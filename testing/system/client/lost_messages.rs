@@ -143,7 +143,9 @@ async fn send_command_answers_a_request_once_and_leaves_the_timeline_unread() {
     assert_no_failure(&alice).await;
     deliver_text(&alice, &bob, "after").await;
     wait_for_texts(&bob, &["before", "between", "lost", "after"]).await;
-    assert!(!read_entries(&bob).await.contains(&EntryKind::Control));
+    // One is Bob's record of the unreadable entry. A second resend would be another.
+    let entries = read_entries(&bob).await;
+    assert_eq!(entries.iter().filter(|kind| **kind == EntryKind::Control).count(), 1);
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use vireo_client::{Client, Draft, EntryKind, MessageKey, MessageStatus, RepairFa
 use vireo_faults::Fault;
 
 use super::devices::link_device;
+use super::receipts::list_failures;
 use super::{assert_conversation, read_entries, send_text};
 use crate::support::{TIMEOUT, TestFederation, apply_timeout, wait_until};
 
@@ -92,7 +93,8 @@ async fn restored_recipient_gets_the_content_under_the_key_of_the_unreadable_ent
     let (alice, bob) = start_conversation(&federation).await;
     let bob = send_unreadable_text(&federation, &alice, bob).await;
     wait_for_texts(&bob, &["before", "between", "lost"]).await;
-    let entries = read_entries(&bob).await;
+    let mut entries = read_entries(&bob).await;
+    entries.retain(|kind| *kind != EntryKind::Control);
     assert!(
         matches!(entries[2..], [EntryKind::Unreadable { key, .. }, EntryKind::Message { key: repaired, .. }] if key == repaired),
         "{entries:?}"
@@ -155,10 +157,10 @@ async fn restored_profile_replaces_the_prekeys_that_it_has_lost() {
     send_text(&federation.create_client("carol", 0).await, account, "carol").await;
 
     let bob = federation.open_client("older backup").await;
-    assert_eq!(list_unreadable_keys(&bob).await.len(), 1);
+    assert_eq!(list_unreadable_keys(&bob).await.len(), 2);
     wait_until(async || bob.get_account().await.unwrap().prekey_count == 200).await;
     send_text(&federation.create_client("dave", 0).await, bob.account(), "dave").await;
-    assert_eq!(list_unreadable_keys(&bob).await.len(), 1);
+    assert_eq!(list_unreadable_keys(&bob).await.len(), 2);
 }
 
 #[tokio::test]
@@ -369,22 +371,93 @@ async fn restored_sender_passes_a_future_last_key_in_a_few_attempts() {
     assert!((1..=6).contains(&refusal_count), "the home refused {refusal_count} keys");
 }
 
-/// Bob never reads, so the report cannot depend on his answer.
-#[tokio::test]
-async fn restored_outbox_reports_at_once_a_first_message_that_it_withholds() {
-    let federation = TestFederation::start(2).await;
+/// Creates `alice backup`, whose outbox holds a first message to Bob, who has two devices. Alice has
+/// since sent that message if `is_sent`, and otherwise only a later one.
+async fn back_up_first_message(federation: &TestFederation, is_sent: bool) -> (Client, Client) {
     let (alice, bob) =
         tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
-    link_device(&federation, &bob, "laptop", false).await;
+    link_device(federation, &bob, "tablet", false).await;
+    let laptop = link_device(federation, &alice, "laptop", true).await;
     alice.close().await.unwrap();
     let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
     let alice = federation.open_client("alice").await;
     let outgoing = alice.enqueue(vec![Draft::new(bob.account(), "first")]).await.unwrap().remove(0);
     federation.back_up_profile("alice", "alice backup");
+    if !is_sent {
+        alice.cancel_message(outgoing.outbox_id().unwrap()).await.unwrap();
+    }
     federation.remove_fault(outage).await.unwrap();
-    apply_timeout(outgoing.wait_until_saved()).await.unwrap();
-    drop((alice, bob));
+    send_text(&alice, bob.account(), "second").await;
+    (laptop, bob)
+}
 
-    let alice = federation.open_client("alice backup").await;
-    assert_eq!(wait_for_repair_failure(&alice).await.1, RepairFailure::Unconfirmed);
+#[tokio::test]
+async fn withheld_message_is_reported_without_its_device_unless_it_was_shown() {
+    for (is_sent, expected) in [(false, &[RepairFailure::Unconfirmed][..]), (true, &[])] {
+        let federation = TestFederation::start(2).await;
+        let (laptop, bob) = back_up_first_message(&federation, is_sent).await;
+        // The device is lost before any of its notices or copies is saved.
+        let sql = format!(
+            "CREATE TRIGGER discard BEFORE INSERT ON outbox_queued WHEN NOT {is_sent}
+             AND (SELECT job FROM outbox WHERE id = new.id) IS NOT NULL
+             BEGIN SELECT raise(IGNORE); END"
+        );
+        federation.edit_profile("alice backup", &sql);
+        send_text(&federation.open_client("alice backup").await, bob.account(), "third").await;
+
+        read_entries(&bob).await;
+        send_text(&bob, laptop.account(), "follows the report").await;
+        assert_eq!(list_failures(&laptop).await, expected);
+    }
+}
+
+/// Returns the key of `lost` and an old backup of Bob, who has requested and acknowledged that message.
+async fn restore_after_request(federation: &TestFederation) -> (MessageKey, Client) {
+    let (alice, bob) = start_conversation(federation).await;
+    federation.back_up_profile("bob", "old backup");
+    federation.back_up_profile("bob", "second old backup");
+    let bob = send_unreadable_text(federation, &alice, bob).await;
+    alice.close().await.unwrap();
+    let key = list_unreadable_keys(&bob).await[0];
+    drop(bob);
+    let bob = federation.open_client("old backup").await;
+    assert_eq!((list_unreadable_keys(&bob).await, list_failures(&bob).await), (vec![key], vec![]));
+    (key, bob)
+}
+
+#[tokio::test]
+async fn restored_requester_resumes_only_a_pending_repair() {
+    let federation = TestFederation::start(2).await;
+    let (_, bob) = restore_after_request(&federation).await;
+    let alice = federation.open_client("alice").await;
+    let _timeline = alice.stream_timeline(None);
+    wait_for_texts(&bob, &["before", "between", "lost"]).await;
+    drop(bob);
+
+    // This time the timeline also shows that the repair has ended.
+    let bob = federation.open_client("second old backup").await;
+    read_entries(&bob).await;
+    bob.clone().close().await.unwrap();
+    send_text(&bob, alice.account(), "follows any request").await;
+    read_entries(&alice).await;
+    alice.clone().close().await.unwrap();
+    let is_resend = |kind: &EntryKind| matches!(kind, EntryKind::Resent { .. });
+    assert_eq!(read_entries(&alice).await.into_iter().filter(is_resend).count(), 1);
+    assert_eq!(list_failures(&alice).await, []);
+}
+
+#[tokio::test]
+async fn restored_requester_tells_a_sender_that_has_lost_its_device_and_its_timeline() {
+    let federation = TestFederation::start(2).await;
+    let (key, bob) = restore_after_request(&federation).await;
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    let export = federation.open_client("alice").await.export_key("secret").await.unwrap();
+    federation.remove_fault(outage).await.unwrap();
+
+    let (path, url) = (federation.get_profile_path("laptop"), &federation.get_relay(1).url);
+    let recovery = Client::recover_from_key(path, &export, "secret", url, None, &drop);
+    let laptop = apply_timeout(recovery).await.unwrap();
+    for client in [&bob, &laptop] {
+        assert_eq!(wait_for_repair_failure(client).await, (key, RepairFailure::SenderGone));
+    }
 }

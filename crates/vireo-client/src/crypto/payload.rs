@@ -3,8 +3,8 @@
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
-    AccountId, Blob, DecodeError, DeviceId, DeviceList, Digest, EncryptionKey, MessageKey, Signed,
-    decode, encode,
+    AccountId, Blob, Cursor, DecodeError, DeviceId, DeviceList, Digest, EncryptionKey, MessageKey,
+    Signed, decode, encode,
 };
 
 use crate::{RepairFailure, SentStatus};
@@ -222,7 +222,7 @@ pub(crate) enum Notice {
     /// The messages that a device has shown, and those that it lacks and may not request.
     OfferAnswer { shown: Vec<MessageId>, missing: Vec<MessageId> },
     /// From a restored profile to `device`: asks for a new session, and names the messages that it
-    /// had acknowledged before the restore and cannot decrypt now.
+    /// had shown before the restore and cannot decrypt now.
     Replayed { device: DeviceId, ids: Vec<MessageId> },
     /// From a device to its own account: the timeline entry for its resends.
     Resent { recipient: AccountId, device: DeviceId, keys: Vec<MessageKey> },
@@ -233,6 +233,9 @@ pub(crate) enum Notice {
     NotStored { recipient: AccountId, ids: Vec<MessageId>, is_requested: bool },
     /// A message that its sender took for a possible repetition is new to this device.
     FirstRead { id: MessageId },
+    /// From a device to itself: the entries that it acknowledges without having shown their message.
+    /// A restored profile resumes their repairs.
+    Unshown { cursors: Vec<Cursor> },
 }
 
 impl Notice {
@@ -262,7 +265,7 @@ impl Notice {
         }
     }
 
-    /// Returns whether only this notice tells a sender that a timeline entry was not read.
+    /// Returns whether only this notice records that a timeline entry was not read.
     pub fn is_reply(&self) -> bool {
         matches!(
             self,
@@ -270,6 +273,7 @@ impl Notice {
                 | Self::RepairAbandoned { .. }
                 | Self::OfferAnswer { .. }
                 | Self::Replayed { .. }
+                | Self::Unshown { .. }
         )
     }
 

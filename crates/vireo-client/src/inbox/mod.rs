@@ -2,8 +2,10 @@
 
 pub(crate) mod deferred;
 mod flows;
+mod pages;
 pub(crate) mod positions;
 pub(crate) mod reader;
+mod replay;
 mod scan;
 
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use vireo_protocol::{Cursor, TimelineEntry, Timestamp};
 use self::deferred::repeat_placeholders;
 use self::positions::{Item, check_positions, verify_signatures};
 use self::reader::EntryReader;
+use self::replay::Replay;
 use crate::client::Context;
 use crate::crypto::opener::Recipient;
 use crate::crypto::ratchets::delete_obsolete_keys;
@@ -68,6 +71,10 @@ async fn receive_entries(
     let mut cursor = context.profile.read(load_cursor).await?;
     progress.send_replace(Some(Ok(cursor)));
     let mut pushes = context.session.subscribe(cursor, MAX_BATCH_ENTRIES * MAX_VERIFYING_BATCHES);
+    let replay = tokio::select! {
+        replay = Replay::fetch(context) => replay?.map(Arc::new),
+        error = context.session.wait_for_login_refusal() => return Err(error),
+    };
     let mut batches = stream::poll_fn(move |context| pushes.poll_recv(context))
         .ready_chunks(MAX_BATCH_ENTRIES)
         .map(move |pushes| {
@@ -77,7 +84,6 @@ async fn receive_entries(
         .buffered(MAX_VERIFYING_BATCHES)
         .ready_chunks(MAX_VERIFYING_BATCHES);
     let mut collect_at = Instant::now();
-    let mut first_login = None;
     loop {
         let verified = tokio::select! {
             verified = batches.next() => verified.ok_or(Error::Closed)?,
@@ -90,14 +96,9 @@ async fn receive_entries(
             collect_at = Instant::now() + COLLECTION_INTERVAL;
         }
         let now = context.session.wait_for_relay_time().await?;
-        let login = match &first_login {
-            Some(login) => login,
-            None => first_login.insert(context.session.wait_for_login().await?),
-        };
-        let acknowledged =
-            Cursor { incarnation: login.route.incarnation, position: login.acknowledged_position };
+        let replay = replay.clone();
         let store = move |database: &Connection| {
-            store_items(database, recipient, items, now, acknowledged, is_collecting)
+            store_items(database, recipient, items, now, replay.as_deref(), is_collecting)
         };
         let (stored, has_only_messages) = context.profile.write(store).await?;
         if !has_only_messages {
@@ -117,12 +118,12 @@ fn store_items(
     recipient: Recipient,
     items: Vec<Item>,
     now: Timestamp,
-    acknowledged: Cursor,
+    replay: Option<&Replay>,
     is_collecting: bool,
 ) -> Result<(Cursor, bool)> {
     let mut stored = load_cursor(database)?;
     let mut reader = EntryReader::new(database, recipient)?;
-    reader.set_acknowledged_cursor(acknowledged);
+    reader.set_replay(replay);
     let mut read_through = None;
     let (mut has_only_messages, mut has_gap) = (true, false);
     for item in items {

@@ -9,6 +9,7 @@ use vireo_protocol::{Cursor, Event, InvalidSignature, Message, MessageKey, Times
 
 use super::deferred::{defer_entry, take_deferred_entry};
 use super::flows::IncomingFlows;
+use super::replay::{EarlierResult, Replay, has_reached};
 use crate::crypto::opener::{OpenError, Opener, Recipient, create_unreadable_error};
 use crate::crypto::payload::{
     Header, MessageId, Notice, Original, Payload, Purpose, get_key_suffix,
@@ -40,9 +41,11 @@ pub(crate) struct EntryReader<'a> {
     /// Whether the history continues after the current entry, so that readers may have passed it.
     is_deferring: bool,
     may_defer: bool,
-    /// This device's position at its home. Only a restored profile lacks entries up to it.
-    acknowledged: Option<Cursor>,
-    /// The messages up to that position that do not decrypt.
+    /// `None` unless the profile has been restored.
+    replay: Option<&'a Replay>,
+    /// The entries for this device whose message it has requested in this transaction.
+    unshown_cursors: Vec<Cursor>,
+    /// The messages that were shown before the restore and do not decrypt now.
     replayed_ids: HashMap<Peer, Vec<MessageId>>,
     /// The number of messages that have extended a read range.
     read_count: u64,
@@ -63,7 +66,8 @@ impl<'a> EntryReader<'a> {
             is_scanned: false,
             is_deferring: false,
             may_defer: false,
-            acknowledged: None,
+            replay: None,
+            unshown_cursors: Vec::new(),
             replayed_ids: HashMap::new(),
             read_count: 0,
             range_ends: HashMap::new(),
@@ -76,8 +80,8 @@ impl<'a> EntryReader<'a> {
         self.flows = None;
     }
 
-    pub fn set_acknowledged_cursor(&mut self, cursor: Cursor) {
-        self.acknowledged = Some(cursor);
+    pub fn set_replay(&mut self, replay: Option<&'a Replay>) {
+        self.replay = replay;
     }
 
     /// Advances to the entry at `cursor`, which is handled at `now` on the home's clock.
@@ -211,6 +215,11 @@ impl<'a> EntryReader<'a> {
 
     pub fn store_changes(self) -> Result<()> {
         let repairs = self.to_repairs();
+        // An archive is not acknowledged.
+        if self.flows.is_some() && !self.unshown_cursors.is_empty() {
+            let notice = Notice::Unshown { cursors: self.unshown_cursors };
+            queue_notice(self.database, self.recipient.account, notice)?;
+        }
         for (peer, ids) in self.replayed_ids {
             repairs.report_replayed_messages(peer, ids)?;
         }
@@ -284,10 +293,10 @@ impl<'a> EntryReader<'a> {
     ) -> Result<EntryKind, OpenError> {
         let (header, is_addressee) =
             (payload.decode_header(), payload.has_key_for(self.recipient.device));
-        let is_replayed = self.acknowledged.is_some_and(|cursor| has_reached(cursor, self.cursor));
+        let earlier_result = self.replay.and_then(|replay| replay.get_earlier_result(self.cursor));
         if let Some(Header { id, original_key: None, token: None, .. }) = header
             && is_addressee
-            && !is_replayed
+            && earlier_result.is_none()
         {
             self.to_repairs().report_first_read(peer.account, id, payload)?;
         }
@@ -301,11 +310,24 @@ impl<'a> EntryReader<'a> {
             (Err(OpenError::Unreadable(reason)), Some(header)) => (reason, header),
             (Err(error), _) => return Err(error),
         };
-        if is_addressee && is_replayed {
-            self.replayed_ids.entry(peer).or_default().push(header.id);
-            let (original, is_resend) = (header.to_original(key), header.original_key.is_some());
-            Ok(self.to_repairs().skip_replayed_message(peer.account, original, is_resend)?)
-        } else if self.request_repair(peer, key, payload, header)? {
+        let (repairs, original) = (self.to_repairs(), header.to_original(key));
+        let needs_entry = match earlier_result.filter(|_| is_addressee) {
+            Some(EarlierResult::Shown) => {
+                self.replayed_ids.entry(peer).or_default().push(header.id);
+                let is_resend = header.original_key.is_some();
+                return Ok(repairs.skip_replayed_message(peer.account, original, is_resend)?);
+            }
+            Some(EarlierResult::Requested) => {
+                repairs.resume_repair(peer, original, header.token)? && original.key == key
+            }
+            None => {
+                if is_addressee && !repairs.is_shown(peer.account, header.id)? {
+                    self.unshown_cursors.push(self.cursor);
+                }
+                self.request_repair(peer, key, payload, header)?
+            }
+        };
+        if needs_entry {
             Err(OpenError::Unreadable(format!("{reason}; the sender is asked to send it again")))
         } else {
             Ok(EntryKind::Control)
@@ -344,11 +366,12 @@ impl<'a> EntryReader<'a> {
         if payload.has_key_for(self.recipient.device) || header.token.is_some() {
             return Ok(repairs.start_repair(peer, original, header.token)? && original.key == key);
         }
+        repairs.report_missed_resend(peer.account, header.id)?;
         // A restored sender ignores requests for a message until it has left the outbox.
-        if header.original_key.is_none() {
-            repairs.retry_repair(peer.account, header.id)?;
+        if header.original_key.is_none() && !repairs.retry_repair(peer.account, header.id)? {
+            repairs.report_withheld_message(peer.account, original, payload)?;
         }
-        repairs.report_missed_resend(peer.account, header.id).map(|()| false)
+        Ok(false)
     }
 
     fn open_notice(&mut self, peer: Peer, payload: &Payload) -> Result<EntryKind, OpenError> {
@@ -425,9 +448,4 @@ impl<'a> EntryReader<'a> {
             EntryKind::Control
         })
     }
-}
-
-/// Returns whether a reader at `cursor` has passed `entry` within its incarnation.
-fn has_reached(cursor: Cursor, entry: Cursor) -> bool {
-    entry.incarnation == cursor.incarnation && entry <= cursor
 }

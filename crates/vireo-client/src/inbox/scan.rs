@@ -4,49 +4,30 @@
 //! for wake-ups and for new devices.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use rusqlite::Connection;
-use tokio::time::Instant;
-use vireo_protocol::limits::MAX_PAGE_ENTRIES;
-use vireo_protocol::{Cursor, Event, ReadTimeline, TimelineEntry, Timestamp};
+use vireo_protocol::{Cursor, Event, TimelineEntry, Timestamp};
 
-use super::positions::{Item, check_positions, verify_signatures};
+use super::pages::PageReader;
+use super::positions::{Item, verify_signatures};
 use super::reader::EntryReader;
 use crate::Result;
 use crate::client::Context;
 use crate::crypto::opener::{OpenError, Recipient};
 use crate::profile::properties::Property;
 use crate::profile::scan_cursor::{Scanned, load_scan_start};
-use crate::session::Push;
 
 impl Context {
     /// Answers the requests up to the end of the timeline, and returns whether there were any.
     pub async fn scan_timeline(&self) -> Result<bool> {
-        let (mut limit, mut has_requests) = (1, false);
+        let (mut pages, mut has_requests) = (PageReader::new(self), false);
         let has_sent = self
             .profile
             .read(|database| Ok(database.prepare_cached("SELECT 1 FROM recipients")?.exists([])?));
-        let mut has_entries = has_sent.await?;
-        while has_entries && !self.review.is_inbox_started.load(Ordering::Relaxed) {
+        let has_sent = has_sent.await?;
+        while has_sent && !self.review.is_inbox_started.load(Ordering::Relaxed) {
             let mut cursor = self.profile.read(load_scan_start).await?;
-            let started_at = Instant::now();
-            let read = ReadTimeline { after: cursor, limit, archived: false };
-            let page = self.session.read_timeline(read).await?;
-            if page.entries.is_empty() {
-                break;
-            }
-            let is_fast =
-                started_at.elapsed() < self.federation.add_round_trips(TARGET_PAGE_TIME, 1);
-            limit = if is_fast { limit * 4 } else { limit / 4 }.clamp(1, MAX_PAGE_ENTRIES);
-            let start = Push::Started {
-                incarnation: page.incarnation,
-                first_retained_position: page.first_retained_position,
-                last_position: page.last_position,
-            };
-            let pushes = std::iter::once(start).chain(page.entries.into_iter().map(Push::Entry));
-            let items = check_positions(&mut cursor, pushes.collect())?;
-            has_entries = cursor.position < page.last_position;
+            let Some(items) = pages.read_page(&mut cursor).await? else { break };
             let (own, now) = (self.to_recipient(), self.session.wait_for_relay_time().await?);
             has_requests |=
                 self.profile.write(move |database| scan_items(database, own, items, now)).await?;
@@ -87,6 +68,3 @@ fn scan_items(
     reader.store_changes()?;
     Scanned(scanned).store(database).map(|()| has_requests)
 }
-
-/// A page delays the answers to later requests by its transfer time.
-const TARGET_PAGE_TIME: Duration = Duration::from_millis(250);

@@ -11,7 +11,7 @@ use super::budget::{Budget, MAX_BATCH_BYTES, compute_cost};
 use super::causal_order::find_preceding_key;
 use super::restore_check::RestoreChecks;
 use super::transaction::Output;
-use crate::crypto::payload::{Extension, Original, Purpose};
+use crate::crypto::payload::{Extension, Purpose};
 use crate::crypto::ratchets::Peer;
 use crate::crypto::sealer::{Label, Sealer, Sender};
 use crate::key_fetch::{FetchedKeys, KeyFetch};
@@ -238,16 +238,6 @@ impl Batch<'_> {
                        WHERE message_id = ?";
             self.database
                 .execute_cached(sql, (addressee_key.map(|key| key.0), incarnation, id.0))?;
-        }
-        // No device can read or request this envelope, and this one may be gone before they say so.
-        if let Some(addressee_key) = addressee_key
-            && devices.is_empty()
-            && Addressees::load(self.database, recipient)?
-                .list_devices(addressee_key, &[])
-                .is_empty()
-        {
-            let (original, reason) = (Original { id, key }, RepairFailure::Unconfirmed);
-            queue_failure_report(self.database, account, recipient, original, reason)?;
         }
         Ok(())
     }

@@ -26,12 +26,14 @@ impl Context {
         }
     }
 
-    /// Stops waiting after `REPLY_TIMEOUT` on one connection, because a home with a full timeline
-    /// saves nothing until it gets an acknowledgement.
+    /// Stops waiting after `REPLY_TIMEOUT` on one connection without a slow transfer, because a home
+    /// with a full timeline saves nothing until it gets an acknowledgement.
     pub async fn wait_for_saved_replies(&self) -> Result<()> {
         let (mut last_login, mut started_at) = (None, Instant::now());
         while self.profile.read(has_unsaved_replies).await? {
             let login = self.session.wait_for_login().await?;
+            let progressed_at = self.session.state().borrow().transfer_progressed_at;
+            started_at = progressed_at.map_or(started_at, |time| started_at.max(time.into()));
             if last_login.replace(login.clone()).is_none_or(|last| !Arc::ptr_eq(&last, &login)) {
                 started_at = Instant::now();
             } else if started_at.elapsed() > REPLY_TIMEOUT {

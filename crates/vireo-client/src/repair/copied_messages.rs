@@ -62,23 +62,6 @@ impl Repairs<'_> {
         )
     }
 
-    /// Reports the replayed messages without a receipt if their sending `device` has been removed.
-    /// Only that device knew whether they had been requested.
-    pub(super) fn report_replayed_copies(
-        self,
-        device: DeviceId,
-        recipient: AccountId,
-        ids: &[MessageId],
-    ) -> Result<()> {
-        if load_own_device_list(self.database, self.own.account)?.is_active(device) {
-            return Ok(());
-        }
-        let messages = self.load_unconfirmed(recipient, ids)?.into_iter();
-        messages
-            .filter(|message| message.source == Some(device))
-            .try_for_each(|message| self.fail_offer(recipient, message.original))
-    }
-
     /// Handles the report that `device` of this account lacks the messages `ids`.
     pub(super) fn mark_orphaned_copies(
         self,

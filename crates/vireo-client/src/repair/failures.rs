@@ -55,12 +55,9 @@ impl Repairs<'_> {
                 self.review_missing_offers()?;
                 apply_changes(self.database, self.own.account, added, removed)
             }
-            Notice::Replayed { device, ids } if device == self.own.device => {
+            Notice::Replayed { ids, .. } => {
                 self.handle_replayed_messages(sender, &ids).map(|()| EntryKind::Control)
             }
-            Notice::Replayed { device, ids } => self
-                .report_replayed_copies(device, sender.account, &ids)
-                .map(|()| EntryKind::Control),
             Notice::Resent { recipient, device, keys } if is_own_account => {
                 Ok(EntryKind::Resent { recipient, device, keys })
             }

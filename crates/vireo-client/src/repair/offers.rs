@@ -219,7 +219,7 @@ impl Repairs<'_> {
         for &original in originals {
             if Some(original.key) <= migrated_key || self.is_shown(sender.account, original.id)? {
                 shown.push(original.id);
-            } else if self.retry_repair(sender.account, original.id)? {
+            } else if self.repeat_request(sender.account, original.id)? {
                 continue;
             } else if !devices.contains(&self.own.device) {
                 missing.push(original.id);

@@ -4,13 +4,13 @@
 use vireo_protocol::{AccountId, DeviceId};
 
 use super::Repairs;
-use crate::Result;
-use crate::crypto::payload::{MessageId, Notice, Payload};
+use crate::crypto::payload::{MessageId, Notice, Original, Payload};
 use crate::crypto::ratchets::Peer;
 use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::queue_notice;
 use crate::profile::sql::{Encoded, Statements};
+use crate::{RepairFailure, Result};
 
 impl Repairs<'_> {
     /// Handles the `payload` of such a message, before this addressee shows or requests it.
@@ -29,6 +29,26 @@ impl Repairs<'_> {
         }
         self.charge_quota(sender, 0)?;
         queue_notice(self.database, sender, Notice::FirstRead { id })
+    }
+
+    /// Reports such a message if this device lacks it and `payload` is for no active device. The report
+    /// is for the sender's whole account, because the sending device may be gone.
+    pub fn report_withheld_message(
+        self,
+        sender: AccountId,
+        original: Original,
+        payload: &Payload,
+    ) -> Result<()> {
+        let list = load_own_device_list(self.database, self.own.account)?;
+        if list.iter_active().any(|device| payload.has_key_for(device.id))
+            || self.is_shown(sender, original.id)?
+            || !self.has_quota(sender)?
+        {
+            return Ok(());
+        }
+        self.charge_quota(sender, 0)?;
+        let reason = RepairFailure::Unconfirmed;
+        queue_notice(self.database, sender, Notice::RepairAbandoned { original, reason })
     }
 
     /// Offers `id` to the devices that were listed, and omitted, when it was sealed. Their requests

@@ -3,12 +3,11 @@
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{AccountId, DeviceId, DeviceList, MessageKey};
 
-use super::responder::queue_failure_report;
 use super::{RECEIPT_RETENTION, Repairs};
-use crate::crypto::payload::{DevicePrefix, MessageId, Original, ReadReceipt, get_device_prefix};
+use crate::Result;
+use crate::crypto::payload::{DevicePrefix, MessageId, ReadReceipt, get_device_prefix};
 use crate::crypto::ratchets::Peer;
 use crate::profile::sql::{Encoded, Statements};
-use crate::{RepairFailure, Result};
 
 /// A device whose receipt covers a message.
 pub(super) struct Reader {
@@ -81,46 +80,15 @@ impl Repairs<'_> {
         Ok(rows.into_iter().map(decode_row).collect())
     }
 
-    /// Handles the messages that `reader` had acknowledged before it was restored.
-    ///
-    /// A device requests an unreadable message before it acknowledges it. So it has shown those
-    /// without a request, unless this account's timeline has lost one.
+    /// Records that `reader` had shown the messages `ids` before it was restored.
     pub(super) fn handle_replayed_messages(self, reader: Peer, ids: &[MessageId]) -> Result<()> {
         for &id in ids {
-            let mut rows = self.database.query_rows::<(_, Encoded<Vec<DeviceId>>, bool)>(
-                "SELECT key, resent_to,
-                 (incarnation, position) < (SELECT incarnation, position FROM last_gap)
-                 FROM sent WHERE message_id = ? AND recipient = ? AND device IS NULL
-                 AND NOT is_confirmed AND status IN (x'00', x'01')",
-                (id.0, reader.account.0),
-            )?;
-            let Some((Encoded(key), Encoded(resent_to), has_gap)) = rows.pop() else {
+            // A device of an earlier release also names the messages that it had requested.
+            if self.is_resend_due(reader, id)? {
                 continue;
-            };
-            let (original, readers) =
-                (Original { id, key }, self.list_readers(reader.account, id)?);
-            if resent_to.contains(&reader.device) {
-                // The restore has discarded the pending repair, which would have asked again.
-                if readers.iter().all(|other| other.device != reader.device)
-                    && self.may_have_lost_resend(reader, id)?
-                {
-                    self.repeat_resend(reader, original)?;
-                }
-            } else if !readers.is_empty() {
-                continue;
-            } else if has_gap {
-                let reason = RepairFailure::Unconfirmed;
-                queue_failure_report(
-                    self.database,
-                    self.own.account,
-                    reader.account,
-                    original,
-                    reason,
-                )?;
-            } else {
-                let sql = "UPDATE sent SET replayed_by = ? WHERE message_id = ?";
-                self.database.execute_cached(sql, (reader.device.0, id.0))?;
             }
+            let sql = "UPDATE sent SET replayed_by = ? WHERE message_id = ? AND recipient = ?";
+            self.database.execute_cached(sql, (reader.device.0, id.0, reader.account.0))?;
         }
         Ok(())
     }

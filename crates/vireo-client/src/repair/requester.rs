@@ -27,6 +27,21 @@ pub(super) struct PendingRepair {
     is_ending: bool,
 }
 
+impl PendingRepair {
+    /// The next review sends its first request, because no list has version 0.
+    fn new(sender: Peer, original: Original, token: Option<RepairToken>) -> Self {
+        Self {
+            sender,
+            original,
+            token,
+            attempt_count: 0,
+            requested_at: Timestamp(0),
+            list_version: 0,
+            is_ending: false,
+        }
+    }
+}
+
 impl Repairs<'_> {
     /// Records that the content of `id` is shown. Returns `None` if it has been shown before, and
     /// otherwise the key under which it was reported as unreadable, or `key`.
@@ -54,16 +69,24 @@ impl Repairs<'_> {
         {
             return Ok(false);
         }
-        self.send_request(PendingRepair {
-            sender,
-            original,
-            token,
-            attempt_count: 0,
-            requested_at: self.now,
-            list_version: 0,
-            is_ending: false,
-        })?;
-        Ok(true)
+        self.send_request(PendingRepair::new(sender, original, token)).map(|()| true)
+    }
+
+    /// Like [`Self::start_repair`], for a message that was requested before the profile was restored.
+    /// The request waits for the end of the timeline, because a later entry may have ended the repair.
+    pub fn resume_repair(
+        self,
+        sender: Peer,
+        original: Original,
+        token: Option<RepairToken>,
+    ) -> Result<bool> {
+        if self.is_shown(sender.account, original.id)? {
+            return Ok(false);
+        }
+        let stored = self.load_repair(sender.account, original.id)?;
+        let is_new = stored.is_none();
+        let repair = stored.unwrap_or(PendingRepair::new(sender, original, token));
+        self.store_repair(PendingRepair { list_version: 0, ..repair }).map(|()| is_new)
     }
 
     pub fn is_shown(self, sender: AccountId, id: MessageId) -> Result<bool> {
@@ -84,7 +107,7 @@ impl Repairs<'_> {
         self.queue_offer_answer(sender, Vec::new(), vec![id])
     }
 
-    /// Returns the entry for a message that this device cannot decrypt, and that it had acknowledged
+    /// Returns the entry for a message that this device cannot decrypt, and that it had shown
     /// before its profile was restored. The application may have processed it, so it is not requested.
     pub fn skip_replayed_message(
         self,
@@ -116,6 +139,19 @@ impl Repairs<'_> {
         // After the last attempt, the answers to earlier ones may still arrive.
         if repair.attempt_count < MAX_ATTEMPTS && !repair.is_ending {
             self.send_request(repair)?;
+        }
+        Ok(true)
+    }
+
+    /// Answers an offer with a request, which is not a further attempt: none has failed. Returns
+    /// whether the repair was pending.
+    pub(super) fn repeat_request(self, sender: AccountId, id: MessageId) -> Result<bool> {
+        let Some(repair) = self.load_repair(sender, id)? else { return Ok(false) };
+        // One request answers the offers of all the sender's devices in this transaction.
+        let is_queued = repair.requested_at == self.now && repair.list_version != 0;
+        if !is_queued && !repair.is_ending && self.has_quota(sender)? {
+            let attempt_count = repair.attempt_count.saturating_sub(1);
+            self.send_request(PendingRepair { attempt_count, ..repair })?;
         }
         Ok(true)
     }

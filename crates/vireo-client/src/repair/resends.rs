@@ -10,8 +10,6 @@ use super::Repairs;
 use crate::client::Context;
 use crate::crypto::payload::{MessageId, Notice, Original};
 use crate::crypto::ratchets::Peer;
-use crate::devices::compute_incarnation;
-use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{Job, queue_job, queue_notice};
 use crate::profile::sql::{Encoded, Statements};
 use crate::settings::StoredSettings;
@@ -57,15 +55,6 @@ impl Repairs<'_> {
     pub(super) fn is_resend_due(self, requester: Peer, id: MessageId) -> Result<bool> {
         let sql = "SELECT 1 FROM resends WHERE message_id = ? AND requester = ? AND is_due";
         Ok(self.database.prepare_cached(sql)?.exists((id.0, Encoded(requester)))?)
-    }
-
-    /// Returns whether this account has been recovered since it last resent `id` to `requester`.
-    pub(super) fn may_have_lost_resend(self, requester: Peer, id: MessageId) -> Result<bool> {
-        let incarnation =
-            compute_incarnation(load_own_device_list(self.database, self.own.account)?.version);
-        let sql =
-            "SELECT 1 FROM resends WHERE message_id = ? AND requester = ? AND key_incarnation < ?";
-        Ok(self.database.prepare_cached(sql)?.exists((id.0, Encoded(requester), incarnation))?)
     }
 
     /// Queues the scheduled resends that are within the quota, and this account's entries for them.

@@ -381,19 +381,21 @@ fn sender_without_a_known_device_list_is_not_gone() {
 }
 
 #[test]
-fn replay_repeats_only_a_resend_that_a_recovery_may_have_lost() {
-    // The account's incarnation is 1.
-    for (incarnation, is_repeated) in [(1, false), (0, true)] {
-        let fixture = Fixture::new();
-        let (requester, original) = (fixture.addressee, fixture.store_message(1));
-        assert_eq!(fixture.send_request(Duration::ZERO, requester, original, None), Some(Ok(())));
-        let key = MessageKey::generate_after(original.key, START_TIME);
-        resends::store_resend_key(&fixture.database, requester, original.id, key, incarnation)
-            .unwrap();
-        let repairs = fixture.to_repairs(Duration::ZERO);
-        repairs.handle_replayed_messages(requester, &[original.id]).unwrap();
-        assert_eq!(repairs.is_resend_due(requester, original.id), Ok(is_repeated));
+fn offers_are_answered_once_in_a_transaction_and_use_no_attempts() {
+    let fixture = Fixture::new();
+    let sender = fixture.addressee;
+    let original = Original { id: MessageId::generate(), key: MessageKey::MIN };
+    let assert_one_request =
+        || assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::RepairRequest { .. })]));
+    for index in 0..2 * MAX_ATTEMPTS {
+        let repairs = fixture.to_repairs(MILLISECOND * index);
+        (0..3).for_each(|_| {
+            repairs.answer_offer(sender, &[repairs.own.device], &[original]).unwrap()
+        });
+        assert_one_request();
     }
+    fixture.to_repairs(Duration::ZERO).retry_repair(sender.account, original.id).unwrap();
+    assert_one_request();
 }
 
 #[test]
@@ -409,14 +411,13 @@ fn open_offer_is_repeated_when_the_device_list_changes() {
     assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::Offer { .. })]));
 }
 
-/// One batch of entries can hold the gap and an offer from each device of the sender.
 #[test]
 fn timeline_gap_repeats_a_request_whose_attempts_are_exhausted() {
     let fixture = Fixture::new();
     let (sender, repairs) = (fixture.addressee, fixture.to_repairs(Duration::ZERO));
     let original = Original { id: MessageId::generate(), key: MessageKey::MIN };
     for _ in 0..MAX_ATTEMPTS {
-        repairs.answer_offer(sender, &[repairs.own.device], &[original]).unwrap();
+        repairs.start_repair(sender, original, None).unwrap();
     }
     assert_eq!(fixture.take_jobs().len(), MAX_ATTEMPTS as usize);
 

@@ -1,0 +1,74 @@
+//! What a restored profile learns from its home about the entries that it reads a second time.
+//!
+//! An acknowledged message was either shown or requested. A backup has neither record, so a device
+//! lists the requested ones in its own timeline before it acknowledges them.
+
+use std::collections::BTreeSet;
+
+use vireo_protocol::{Cursor, Event, TimelineEntry, Verify, decode};
+
+use super::pages::PageReader;
+use super::positions::Item;
+use crate::Result;
+use crate::client::Context;
+use crate::crypto::payload::{Notice, Payload, Purpose};
+use crate::profile::history::load_cursor;
+
+pub(crate) struct Replay {
+    /// This device's position at its home. Only a restored profile lacks entries up to it.
+    acknowledged: Cursor,
+    /// At most one for each entry that the home retains.
+    unshown: BTreeSet<Cursor>,
+}
+
+/// What the device did with a message before its profile was restored.
+#[derive(Clone, Copy)]
+pub(super) enum EarlierResult {
+    Shown,
+    Requested,
+}
+
+impl Replay {
+    /// Returns `None` unless the profile lacks entries that this device has acknowledged.
+    pub(super) async fn fetch(context: &Context) -> Result<Option<Self>> {
+        let login = context.session.wait_for_login().await?;
+        let acknowledged =
+            Cursor { incarnation: login.route.incarnation, position: login.acknowledged_position };
+        let stored = context.profile.read(load_cursor).await?;
+        if acknowledged.position == 0 || acknowledged <= stored {
+            return Ok(None);
+        }
+        let (own, mut unshown) = (context.to_recipient(), BTreeSet::new());
+        let (mut pages, mut cursor) = (PageReader::new(context), stored);
+        while let Some(items) = pages.read_page(&mut cursor).await? {
+            for item in items {
+                if let Item::Entry(TimelineEntry { event: Event::Message(envelope), .. }, _) = item
+                    && envelope.message.flow.device == own.device
+                    && let Ok(payload) = decode::<Payload>(&envelope.message.ciphertext)
+                    && payload.purpose == Purpose::Notice
+                    && let Ok(Notice::Unshown { cursors }) = payload.decode_notice()
+                    && envelope.verify(own.federation).is_ok()
+                {
+                    unshown.extend(cursors);
+                }
+            }
+        }
+        Ok(Some(Self { acknowledged, unshown }))
+    }
+
+    /// Returns `None` if the device has not acknowledged the entry at `cursor`.
+    pub(super) fn get_earlier_result(&self, cursor: Cursor) -> Option<EarlierResult> {
+        if !has_reached(self.acknowledged, cursor) {
+            None
+        } else if self.unshown.contains(&cursor) {
+            Some(EarlierResult::Requested)
+        } else {
+            Some(EarlierResult::Shown)
+        }
+    }
+}
+
+/// Returns whether a reader at `cursor` has passed `entry` within its incarnation.
+pub(super) fn has_reached(cursor: Cursor, entry: Cursor) -> bool {
+    entry.incarnation == cursor.incarnation && entry <= cursor
+}
