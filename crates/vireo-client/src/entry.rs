@@ -83,7 +83,8 @@ pub enum EntryKind {
         reason: ErrorCode,
     },
     /// A device of `recipient` cannot read a delivered message, and no resend follows. Both
-    /// accounts get this entry.
+    /// accounts get this entry. If the sender's conversation with `recipient` lacks `key`, its entry
+    /// is only that account's claim.
     RepairFailed {
         /// The message's sender.
         sender: AccountId,

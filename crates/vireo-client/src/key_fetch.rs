@@ -75,6 +75,7 @@ async fn request_keys(context: &Context, query: &KeyQuery) -> Result<FetchedKeys
         result => result?,
     };
     let devices = context.federation.verify_device_list(query.account, bundle.devices)?;
+    devices.validate().map_err(|error| Error::RelayMisbehaved(error.detail))?;
     let prekeys = context.federation.verify_record(bundle.prekeys)?;
     let claimed_devices = query.claim_devices.clone();
     if prekeys.is_empty()

@@ -3,7 +3,7 @@
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
-    AccountId, Blob, Cursor, DecodeError, DeviceId, DeviceList, Digest, EncryptionKey, MessageKey,
+    AccountId, ApiError, Blob, Cursor, DeviceId, DeviceList, Digest, EncryptionKey, MessageKey,
     Signed, decode, encode,
 };
 
@@ -62,12 +62,14 @@ impl Payload {
     }
 
     /// Decodes the content of a [`Purpose::Notice`].
-    pub fn decode_notice(&self) -> Result<Notice, DecodeError> {
+    pub fn decode_notice(&self) -> Result<Notice, ApiError> {
         let notice = self.iter_extensions().find_map(|extension| match extension {
             Extension::Notice(notice) => Some(notice),
             _ => None,
         });
-        notice.map_or_else(|| decode(&self.ciphertext), Ok)
+        let notice = notice.map_or_else(|| decode(&self.ciphertext), Ok)?;
+        ApiError::check_limit("the notice's id count", notice.count_ids(), MAX_NOTICE_IDS)?;
+        Ok(notice)
     }
 
     pub fn is_transient_session(&self, tag: SessionTag) -> bool {
@@ -156,6 +158,8 @@ pub(crate) fn get_key_suffix(key: MessageKey) -> KeySuffix {
 
 /// At most 720 bytes, which the largest message leaves free.
 pub(crate) const MAX_ENVELOPE_RECEIPTS: usize = 16;
+/// Bounds the work for one notice. An offer of this many messages has 32 KiB.
+pub(crate) const MAX_NOTICE_IDS: usize = 1024;
 const HEADER_DEVICE: DeviceId = DeviceId([0; 32]);
 /// The header's `message_type`.
 const HEADER_VERSION: usize = 1;
@@ -241,6 +245,15 @@ pub(crate) enum Notice {
 impl Notice {
     /// Has no effect other than that of its envelope's extensions.
     pub const EMPTY: Self = Self::OfferAnswer { shown: Vec::new(), missing: Vec::new() };
+
+    fn count_ids(&self) -> usize {
+        match self {
+            Self::Offer { originals, .. } => originals.len(),
+            Self::OfferAnswer { shown, missing } => shown.len() + missing.len(),
+            Self::Replayed { ids, .. } | Self::NotStored { ids, .. } => ids.len(),
+            _ => 0,
+        }
+    }
 
     /// Returns what a client without extensions gets instead, if it could not decode this notice.
     pub fn to_fallback(&self) -> Option<Self> {

@@ -11,7 +11,10 @@ pub(crate) fn load_device_list(
     database: &Connection,
     account: AccountId,
 ) -> Result<Option<Signed<DeviceList>>> {
-    database.query_value("SELECT devices FROM device_lists WHERE account = ?", [Encoded(account)])
+    let sql = "SELECT devices FROM device_lists WHERE account = ?";
+    let list: Option<Signed<DeviceList>> = database.query_value(sql, [Encoded(account)])?;
+    // Formats up to 5 have stored any list with a valid signature.
+    Ok(list.filter(|list| list.validate().is_ok()))
 }
 
 /// Returns the devices of `account` that messages are encrypted for; `None` without a list.
@@ -34,8 +37,11 @@ pub(crate) fn load_own_device_list(
 }
 
 /// Stores `devices` unless the same or a higher version is stored, and its revocations in
-/// either case.
+/// either case. Ignores a list that no home would accept.
 pub(crate) fn store_device_list(database: &Connection, devices: &Signed<DeviceList>) -> Result<()> {
+    if devices.validate().is_err() {
+        return Ok(());
+    }
     let stored = load_device_list(database, devices.account)?;
     let mut revocations = load_revocations(database, devices.account)?;
     let known_count = revocations.len();

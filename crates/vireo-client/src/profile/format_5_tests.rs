@@ -43,7 +43,7 @@ async fn version_5_keeps_its_contacts_history_outbox_and_sent_messages() {
 async fn version_5_keeps_its_received_ids_receipts_and_pending_repairs() {
     let (_directory, peer) = open_fixture(PEER).await;
     let sql = "SELECT (SELECT count(*) FROM received), (SELECT count(*) FROM receipts),
-               (SELECT count(*) FROM repairs)";
-    let read = peer.read(|database| database.query_rows::<(u32, u32, u32)>(sql, []));
-    assert_eq!(read.await.unwrap(), [(3, 1, 301)]);
+               (SELECT count(*) FROM repairs), (SELECT count(*) FROM offered_messages)";
+    let read = peer.read(|database| database.query_rows::<(u32, u32, u32, u32)>(sql, []));
+    assert_eq!(read.await.unwrap(), [(3, 1, 1 + 256, 300 - 256)]);
 }

@@ -111,18 +111,18 @@ pub(crate) fn queue_job(
     insert_queued_row(database, id, recipient, MessageId::generate(), content)
 }
 
-/// Queues again the notices that a recovery may have lost: those to `recipient`, or all.
-pub(crate) fn repeat_notices(database: &Connection, recipient: Option<AccountId>) -> Result<()> {
+/// Queues again the notices that a recovery may have lost: those to `recipient`, or all. Returns their number.
+pub(crate) fn repeat_notices(database: &Connection, recipient: Option<AccountId>) -> Result<usize> {
     let rows = database.query_rows::<(RowId, _, Encoded<Job>)>(
         "SELECT id, repeat_for, job FROM outbox
          WHERE repeat_for IS NOT NULL AND repeat_for = coalesce(?, repeat_for)",
         [recipient.map(|account| account.0)],
     )?;
-    for (id, Encoded(recipient), Encoded(job)) in rows {
+    for (id, Encoded(recipient), Encoded(job)) in &rows {
         database.execute_cached("UPDATE outbox SET repeat_for = NULL WHERE id = ?", [id])?;
-        queue_job(database, recipient, &job, &[])?;
+        queue_job(database, *recipient, job, &[])?;
     }
-    Ok(())
+    Ok(rows.len())
 }
 
 /// Returns whether the home has not answered a notice for which [`Notice::is_reply`] holds.

@@ -152,6 +152,9 @@ impl Repairs<'_> {
         // The requester chose `original.key`, so it must not select a row.
         let Some(key) = find_key(self.database, recipient, original.id)? else {
             let (sender, key) = (self.own.account, original.key);
+            if load_record(self.database, key, false)?.is_some() {
+                return Ok(EntryKind::Control);
+            }
             return Ok(EntryKind::RepairFailed { sender, recipient, key, reason });
         };
         update_status(self.database, self.own, key, status)?;

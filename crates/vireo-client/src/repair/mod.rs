@@ -7,6 +7,7 @@ mod acknowledgement;
 mod copied_messages;
 pub(crate) mod failures;
 pub(crate) mod inherited;
+mod offered_messages;
 mod offers;
 mod omitted_devices;
 mod quota;
@@ -44,7 +45,9 @@ pub(crate) fn delete_obsolete_rows(database: &Connection, read_through: Timestam
     let sql = "DELETE FROM received WHERE received_at < ?";
     database.execute_cached(sql, [(read_through - RECEIVED_ID_RETENTION).0])?;
     let sql = "DELETE FROM resend_quotas WHERE started_at < ?";
-    database.execute_cached(sql, [(read_through - quota::TOTAL_ENVELOPES.period).0])?;
+    database.execute_cached(sql, [(read_through - quota::TOTAL_PERIOD).0])?;
+    let sql = "DELETE FROM offered_messages WHERE offered_at < ?";
+    database.execute_cached(sql, [(read_through - MAX_RESEND_AGE).0])?;
     let oldest_key = MessageKey::new(read_through - RECEIPT_RETENTION, [0; 10]);
     for sql in [
         "DELETE FROM read_ranges WHERE last_key < ?",

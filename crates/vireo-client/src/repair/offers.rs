@@ -7,7 +7,7 @@ use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
 use super::Repairs;
 use super::responder::queue_failure_report;
-use crate::crypto::payload::{MessageId, Notice, Original};
+use crate::crypto::payload::{MAX_NOTICE_IDS, MessageId, Notice, Original};
 use crate::crypto::ratchets::Peer;
 use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::{load_active_devices, load_own_device_list};
@@ -136,7 +136,7 @@ impl Repairs<'_> {
     pub(super) fn offer_messages(self, recipient: AccountId, ids: &[MessageId]) -> Result<()> {
         let messages = self.load_unconfirmed(recipient, ids)?;
         let groups = messages.chunk_by(|first, second| first.devices == second.devices);
-        for group in groups.flat_map(|group| group.chunks(MAX_OFFER_MESSAGES)) {
+        for group in groups.flat_map(|group| group.chunks(MAX_NOTICE_IDS)) {
             let originals: Vec<_> = group.iter().map(|message| message.original).collect();
             for original in &originals {
                 let sql =
@@ -215,19 +215,20 @@ impl Repairs<'_> {
     ) -> Result<()> {
         let sql = "SELECT last_key FROM migrated_flows WHERE peer = ?";
         let migrated_key: Option<MessageKey> = self.database.query_value(sql, [Encoded(sender)])?;
-        let (mut shown, mut missing) = (Vec::new(), Vec::new());
+        let (mut shown, mut missing, mut requestable) = (Vec::new(), Vec::new(), Vec::new());
+        let is_addressee = devices.contains(&self.own.device);
         for &original in originals {
             if Some(original.key) <= migrated_key || self.is_shown(sender.account, original.id)? {
                 shown.push(original.id);
             } else if self.repeat_request(sender.account, original.id)? {
                 continue;
-            } else if !devices.contains(&self.own.device) {
+            } else if is_addressee {
+                requestable.push(original);
+            } else {
                 missing.push(original.id);
-            } else if self.has_quota(sender.account)? {
-                // The quota bounds the repairs that a short notice starts. The sender reports the rest.
-                self.start_repair(sender, original, None)?;
             }
         }
+        self.add_offered_messages(sender, &requestable)?;
         self.queue_offer_answer(sender.account, shown, missing)
     }
 
@@ -245,6 +246,3 @@ impl Repairs<'_> {
         Ok(())
     }
 }
-
-/// 32 KiB in one notice.
-const MAX_OFFER_MESSAGES: usize = 1024;

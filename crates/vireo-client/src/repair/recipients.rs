@@ -58,10 +58,16 @@ impl Repairs<'_> {
         {
             let incarnation = load_incarnation(self.database, account)?;
             if incarnation > last_incarnation {
+                // An account can claim any number of recoveries, so the review waits for its quota.
+                if !self.has_quota(account)? {
+                    continue;
+                }
                 self.offer_messages_since(account, Timestamp(checked_at) - MAX_RESEND_AGE)?;
                 let sql = "UPDATE recipients SET recovered_at = ? WHERE account = ?";
                 self.database.execute_cached(sql, (self.now.0, account.0))?;
-                repeat_notices(self.database, Some(account))?;
+                for _ in 0..repeat_notices(self.database, Some(account))? {
+                    self.charge_quota(account, 0)?;
+                }
                 repeat_receipts(self.database, Some(account), self.now)?;
             }
             self.fail_missing_offers(account)?;
@@ -92,7 +98,7 @@ impl Repairs<'_> {
             let Ok(fetched) = result else { continue };
             fetched.devices.iter().try_for_each(|list| store_device_list(self.database, list))?;
             self.review_changed_recipients()?;
-            let sql = "UPDATE recipients SET checked_at = ? WHERE account = ?";
+            let sql = "UPDATE recipients SET checked_at = ? WHERE account = ? AND NOT has_changed";
             self.database.execute_cached(sql, (self.now.0, account.0))?;
         }
         self.database.execute_cached(

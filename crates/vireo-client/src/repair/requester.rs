@@ -54,7 +54,8 @@ impl Repairs<'_> {
         if self.database.execute_cached(sql, (sender.0, id.0, self.now.0))? == 0 {
             return Ok(None);
         }
-        Ok(Some(self.take_repair(sender, id)?.map_or(key, |repair| repair.original.key)))
+        let Some(repair) = self.take_repair(sender, id)? else { return Ok(Some(key)) };
+        self.advance_offer_window(repair.sender).map(|()| Some(repair.original.key))
     }
 
     /// Asks for an unreadable message. Returns `false` if the history already has an entry for it.
@@ -163,10 +164,15 @@ impl Repairs<'_> {
         id: MessageId,
         reason: RepairFailure,
     ) -> Result<EntryKind> {
-        Ok(self.take_repair(sender, id)?.map_or(EntryKind::Control, |repair| {
-            let (recipient, key) = (self.own.account, repair.original.key);
-            EntryKind::RepairFailed { sender, recipient, key, reason }
-        }))
+        let Some(repair) = self.take_repair(sender, id)? else { return Ok(EntryKind::Control) };
+        match reason {
+            RepairFailure::SenderGone
+            | RepairFailure::Unanswered
+            | RepairFailure::Undeliverable => self.delete_offered_messages(repair.sender)?,
+            _ => self.advance_offer_window(repair.sender)?,
+        }
+        let (recipient, key) = (self.own.account, repair.original.key);
+        Ok(EntryKind::RepairFailed { sender, recipient, key, reason })
     }
 
     /// Like [`Self::fail_repair`], and tells the sender.

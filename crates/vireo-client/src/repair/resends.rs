@@ -72,7 +72,7 @@ impl Repairs<'_> {
                 if blocked.contains(&recipient) {
                     self.cancel_resend(requester, original, RepairFailure::Undeliverable)?;
                 } else if let Some(key) = self.queue_resend(requester, original)? {
-                    self.charge_quota(recipient, length)?;
+                    self.charge_content_quota(recipient, length)?;
                     keys.push(key);
                 }
             }

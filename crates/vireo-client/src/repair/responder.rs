@@ -44,8 +44,7 @@ impl Repairs<'_> {
 
     /// Returns whether a restored outbox still holds the message, and is about to send it.
     pub(super) fn is_queued(self, recipient: AccountId, id: MessageId) -> Result<bool> {
-        let sql = "SELECT 1 FROM outbox_queued WHERE recipient = ? AND message_id = ?";
-        Ok(self.database.prepare_cached(sql)?.exists((recipient.0, id.0))?)
+        Ok(self.database.prepare_cached(IS_QUEUED_SQL)?.exists((recipient.0, id.0))?)
     }
 
     /// Answers a request again because the resend was lost.
@@ -80,7 +79,7 @@ impl Repairs<'_> {
         {
             let attempt_count = copies.attempt_count + 1;
             let copies = Copies { devices: vec![device], attempt_count, ..copies };
-            self.charge_quota(account, queue_copies(self.database, account, copies)?)?;
+            self.charge_content_quota(account, queue_copies(self.database, account, copies)?)?;
         }
         Ok(())
     }
@@ -164,5 +163,8 @@ pub(crate) fn queue_failure_report(
     queue_notice(database, sender, Notice::Undelivered { recipient, key, outbox_id: None, status })
 }
 
+/// Runs for each id of a notice, so it must use an index.
+pub(super) const IS_QUEUED_SQL: &str =
+    "SELECT 1 FROM outbox_queued WHERE recipient = ? AND message_id = ?";
 /// For one message, to all devices together.
 const MAX_RESENDS: usize = 32;

@@ -1,5 +1,7 @@
 //! The bounds of repairs, on an in-memory profile with a simulated clock.
 
+mod hostile_notices;
+
 use std::collections::BTreeSet;
 
 use vireo_protocol::{
@@ -225,10 +227,11 @@ fn one_account_gets_64_mib_an_hour_and_then_only_short_messages() {
 }
 
 #[test]
-fn all_accounts_get_100_000_envelopes_a_week() {
+fn recipients_beyond_their_reserve_get_100_000_envelopes_a_week() {
     let (fixture, period) = (Fixture::new(), Duration::from_hours(7 * 24));
     let (original, repairs) = (fixture.store_message(1), fixture.to_repairs(Duration::ZERO));
-    (1..100_000).for_each(|_| repairs.charge_quota(fixture.identity.account, 0).unwrap());
+    (0..128).for_each(|_| repairs.charge_quota(fixture.addressee.account, 0).unwrap());
+    (129..100_000).for_each(|_| repairs.charge_quota(fixture.identity.account, 0).unwrap());
     let send_request = |elapsed| fixture.send_request(elapsed, fixture.addressee, original, None);
     assert_eq!(send_request(Duration::ZERO), Some(Ok(())));
     assert_eq!(send_request(period - MILLISECOND), None);

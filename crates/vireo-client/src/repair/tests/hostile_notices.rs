@@ -1,0 +1,170 @@
+//! What the notices of any account can cost a device.
+
+use rusqlite::StatementStatus;
+use vireo_protocol::encode;
+
+use super::*;
+use crate::crypto::payload::{MAX_NOTICE_IDS, Payload, Purpose};
+
+impl Fixture {
+    fn generate_stranger(&self) -> Peer {
+        Peer { account: SecretKey::generate().to_id(), ..self.addressee }
+    }
+
+    /// Returns the ids of the queued requests.
+    fn take_requests(&self) -> Vec<MessageId> {
+        let get_id = |job| match job {
+            Job::Notice(Notice::RepairRequest { original, .. }) => Some(original.id),
+            _ => None,
+        };
+        self.take_jobs().into_iter().filter_map(get_id).collect()
+    }
+}
+
+/// Returns `count` invented messages in key order.
+fn generate_originals(count: usize) -> Vec<Original> {
+    let keys =
+        (0..count as u32).map(|index| MessageKey::new(START_TIME + MILLISECOND * index, [0; 10]));
+    keys.map(|key| Original { id: MessageId::generate(), key }).collect()
+}
+
+#[test]
+fn notice_with_more_ids_than_an_offer_is_unreadable() {
+    let fixture = Fixture::new();
+    for (id_count, is_readable) in [(MAX_NOTICE_IDS, true), (MAX_NOTICE_IDS + 1, false)] {
+        let ids = vec![MessageId::generate(); id_count];
+        for notice in [
+            Notice::Offer { devices: Vec::new(), originals: generate_originals(id_count) },
+            Notice::OfferAnswer { shown: ids[..1].to_vec(), missing: ids[1..].to_vec() },
+            Notice::Replayed { device: fixture.addressee.device, ids },
+        ] {
+            let list = load_device_list(&fixture.database, fixture.addressee.account).unwrap();
+            let payload = Payload {
+                purpose: Purpose::Notice,
+                sender_devices: list.unwrap(),
+                wrapped_keys: Vec::new(),
+                ciphertext: encode(&notice).into(),
+            };
+            assert_eq!(payload.decode_notice().is_ok(), is_readable);
+        }
+    }
+}
+
+#[test]
+fn lookup_of_an_id_does_not_scan_the_queue() {
+    let fixture = Fixture::new();
+    let (repairs, stranger) = (fixture.to_repairs(Duration::ZERO), fixture.generate_stranger());
+    for original in generate_originals(1000) {
+        repairs.start_repair(stranger, original, None).unwrap();
+    }
+    assert_eq!(repairs.is_queued(stranger.account, MessageId::generate()), Ok(false));
+    let statement = fixture.database.prepare_cached(responder::IS_QUEUED_SQL).unwrap();
+    let step_count = statement.get_status(StatementStatus::VmStep);
+    assert!((1..100).contains(&step_count), "the lookup took {step_count} steps");
+}
+
+#[test]
+fn offered_messages_are_all_requested_in_order_as_their_sender_answers() {
+    let fixture = Fixture::new();
+    let (repairs, sender) = (fixture.to_repairs(Duration::ZERO), fixture.generate_stranger());
+    let originals = generate_originals(2000);
+    for offer in originals.chunks(MAX_NOTICE_IDS) {
+        repairs.answer_offer(sender, &[repairs.own.device], offer).unwrap();
+    }
+    for window in [0..256, 256..1280, 1280..2000, 0..0].map(|range| &originals[range]) {
+        assert_eq!(
+            fixture.take_requests(),
+            Vec::from_iter(window.iter().map(|original| original.id))
+        );
+        for &original in window {
+            repairs.accept_content(sender.account, original).unwrap();
+        }
+    }
+}
+
+#[test]
+fn offer_of_a_device_that_is_gone_costs_one_window() {
+    let fixture = Fixture::new();
+    let (repairs, sender) = (fixture.to_repairs(Duration::ZERO), fixture.generate_stranger());
+    repairs.answer_offer(sender, &[repairs.own.device], &generate_originals(1000)).unwrap();
+    let ids = fixture.take_requests();
+    assert_eq!(ids.len(), 256);
+    for id in ids {
+        repairs.fail_repair(sender.account, id, RepairFailure::SenderGone).unwrap();
+    }
+    repairs.advance_offer_window(sender).unwrap();
+    assert!(fixture.take_jobs().is_empty());
+}
+
+#[test]
+fn answers_to_strangers_are_bounded_in_bytes_and_stop_no_other_repair() {
+    let fixture = Fixture::new();
+    let (repairs, mut byte_count) = (fixture.to_repairs(Duration::ZERO), 0);
+    let ids = vec![MessageId::generate(); MAX_NOTICE_IDS];
+    for stranger in [(); 20].map(|()| fixture.generate_stranger().account) {
+        while repairs.has_quota(stranger).unwrap() {
+            repairs.queue_offer_answer(stranger, Vec::new(), ids.clone()).unwrap();
+            byte_count += encode(&fixture.take_jobs()).len();
+            assert!(byte_count < 50 << 20, "the answers have {byte_count} bytes");
+        }
+    }
+    fixture.store_message(1);
+    for (sender, count) in [(fixture.generate_stranger(), 128), (fixture.addressee, 1000)] {
+        for original in generate_originals(count) {
+            repairs.start_repair(sender, original, None).unwrap();
+        }
+        assert_eq!(fixture.take_requests().len(), count);
+    }
+}
+
+#[test]
+fn offer_after_a_claimed_recovery_waits_for_the_quota() {
+    let fixture = Fixture::new();
+    let (repairs, account) = (fixture.to_repairs(Duration::ZERO), fixture.addressee.account);
+    fixture.store_message(1);
+    recipients::record_recipient(&fixture.database, account, START_TIME).unwrap();
+    fixture
+        .database
+        .execute_batch("UPDATE recipients SET incarnation = 0, has_changed = 1")
+        .unwrap();
+    repairs.charge_content_quota(account, 80 << 20).unwrap();
+    repairs.review_changed_recipients().unwrap();
+    assert!(fixture.take_jobs().is_empty());
+    fixture.to_repairs(Duration::from_hours(1)).review_changed_recipients().unwrap();
+    assert!(matches!(fixture.take_jobs()[..], [Job::Notice(Notice::Offer { .. })]));
+}
+
+#[test]
+fn only_its_recipient_can_report_the_key_of_a_stored_message() {
+    let fixture = Fixture::new();
+    let (repairs, stored) = (fixture.to_repairs(Duration::ZERO), fixture.store_message(1));
+    let (forged, reason) =
+        (Original { id: MessageId::generate(), ..stored }, RepairFailure::Unanswered);
+    for (sender, original, expected) in [
+        (fixture.generate_stranger(), forged, None),
+        (fixture.generate_stranger(), stored, None),
+        (fixture.addressee, forged, None),
+        (fixture.addressee, stored, Some(reason)),
+    ] {
+        let entry = repairs.handle_notice(sender, Notice::RepairAbandoned { original, reason });
+        assert_eq!(get_failure(entry.unwrap()), expected);
+    }
+}
+
+#[test]
+fn invalid_device_list_is_neither_used_nor_kept() {
+    let (fixture, account_key) = (Fixture::new(), SecretKey::generate());
+    let (account, device) = (account_key.to_id(), fixture.identity.to_device());
+    let [valid, invalid] = [1, 2].map(|count| {
+        let list = DeviceList { account, version: count as u64, devices: vec![device; count] };
+        account_key.sign(FederationId([1; 32]), list)
+    });
+    // Format 5 has stored such lists.
+    let sql = "INSERT INTO device_lists (account, devices) VALUES (?, ?)";
+    fixture.database.execute_cached(sql, (account.0, Encoded(&invalid))).unwrap();
+    assert_eq!(load_device_list(&fixture.database, account), Ok(None));
+    for list in [&valid, &invalid] {
+        store_device_list(&fixture.database, list).unwrap();
+        assert_eq!(load_device_list(&fixture.database, account), Ok(Some(valid.clone())));
+    }
+}
