@@ -4,7 +4,9 @@ use futures_util::{StreamExt, stream};
 use serde_json::json;
 use vireo_client::{AccountId, Client, Draft, EntryKind, Error, MAX_CONTENT_BYTES};
 use vireo_faults::{ActiveFault, Fault};
+use vireo_protocol::{Cursor, Event, ReadTimeline};
 
+use super::devices::link_device;
 use super::repair::{start_conversation, wait_for_texts};
 use super::{assert_conversation, read_entries, send_text};
 use crate::support::{TestFederation, apply_timeout, wait_until};
@@ -134,4 +136,35 @@ async fn first_messages_for_a_dead_relay_do_not_block_one_for_a_healthy_relay() 
     alice.enqueue(drafts).await.unwrap();
     send_text(&alice, carol.account(), "first").await;
     assert_eq!(alice.list_outbox().await.unwrap().len(), 1500);
+}
+
+#[tokio::test]
+async fn failed_write_does_not_discard_a_fetched_revocation() {
+    let federation = TestFederation::start(1).await;
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 0));
+    let revoked = link_device(&federation, &bob, "laptop", false).await.device();
+    send_text(&alice, bob.account(), "before").await;
+    alice.close().await.unwrap();
+    bob.revoke_device(revoked).await.unwrap();
+
+    let sql = "CREATE TRIGGER fail BEFORE INSERT ON sent BEGIN SELECT raise(ABORT, 'full'); END";
+    federation.edit_profile("alice", sql);
+    let alice = federation.open_client("alice").await;
+    let outgoing = alice.enqueue(vec![Draft::new(bob.account(), "after")]).await.unwrap().remove(0);
+    wait_until(async || alice.enqueue(Vec::new()).await.is_err()).await;
+    federation.edit_profile("alice", "DROP TRIGGER fail");
+    let key = apply_timeout(outgoing.wait_until_saved()).await.unwrap().key;
+    apply_timeout(alice.wait_for_outcome(key)).await.unwrap();
+
+    let read =
+        ReadTimeline { after: Cursor { incarnation: 1, position: 0 }, limit: 99, archived: false };
+    let page = federation.start_device_session("bob").read_timeline(read).await.unwrap();
+    let has_keys = page.entries.into_iter().filter_map(|entry| match entry.event {
+        Event::Message(envelope) if envelope.message.flow.sender == alice.account() => {
+            Some(envelope.message.ciphertext.windows(32).any(|window| window == revoked.0))
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(has_keys), [true, false]);
 }

@@ -223,6 +223,10 @@ impl Outbox {
         let profile = &self.context.profile;
         let result =
             profile.write(move |database| run_transaction(database, input, &mut keys.lock())).await;
+        self.keys.lock().finish_transaction(result.is_ok());
+        if result.is_err() {
+            self.own_list_version = 0;
+        }
         let mut waiters = Vec::new();
         for request in requests {
             let ids = result.as_ref().map_err(Error::clone).map(|output| {

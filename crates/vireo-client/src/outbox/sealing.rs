@@ -36,8 +36,20 @@ pub(super) struct KeyState {
     pub fetching: HashSet<AccountId>,
     /// Fetched and not yet used.
     pub fetched: HashMap<AccountId, FetchedKeys>,
+    /// Used by a transaction that has not committed yet.
+    uncommitted: HashMap<AccountId, FetchedKeys>,
     /// Holds the device lists refreshed within `DEVICE_LIST_LIFETIME`.
     refreshed_at: HashMap<AccountId, Instant>,
+}
+
+impl KeyState {
+    /// After a rollback, the next transaction must store the fetched lists again.
+    pub fn finish_transaction(&mut self, is_committed: bool) {
+        for (account, fetched) in self.uncommitted.drain().filter(|_| !is_committed) {
+            self.refreshed_at.remove(&account);
+            self.fetched.insert(account, fetched);
+        }
+    }
 }
 
 /// Seals one batch, in equal shares of bytes, starting with the recipients that have least in flight.
@@ -250,6 +262,7 @@ impl Batch<'_> {
     ) -> Result<Result<ActiveDevices, Option<Vec<Device>>>> {
         let (database, now) = (self.database, self.sender.now);
         let fetched = self.keys.fetched.remove(&account);
+        self.keys.uncommitted.extend(fetched.clone().map(|fetched| (account, fetched)));
         match &fetched {
             Some(FetchedKeys { devices: Some(list), .. }) => {
                 store_device_list(database, list)?;
