@@ -8,6 +8,8 @@ use rustix::fs::inotify;
 use vireo_client::{Cursor, Draft};
 
 use super::conversation::list_texts;
+use super::devices::link_device;
+use super::outbox::leave_sealed_text;
 use super::repair::start_conversation;
 use super::send_text;
 use crate::support::{BINARY, TestFederation, apply_timeout, wait_until};
@@ -83,6 +85,30 @@ async fn deletion_keeps_the_messages_sent_after_the_entry_whether_or_not_it_was_
         alice.delete_history(Cursor { incarnation: 1, position }).await.unwrap();
         assert_eq!(list_texts(&alice, bob.account()).await.concat(), expected);
     }
+}
+
+#[tokio::test]
+async fn deleted_messages_leave_the_files_once_they_are_saved_and_copied() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let laptop = link_device(&federation, &alice, "laptop", false).await;
+    let texts = ["secret#0001;", "secret#0002;"];
+    let outage = leave_sealed_text(&federation, &alice, bob.account(), texts[0]).await;
+    drop(alice);
+    let alice = federation.open_client("alice").await;
+    alice.enqueue(vec![Draft::new(bob.account(), texts[1])]).await.unwrap();
+    alice.delete_history(Cursor { incarnation: 1, position: u64::MAX }).await.unwrap();
+    let path = federation.get_profile_path("alice");
+    assert_eq!(scan_profile(&path).1.len(), 2);
+
+    federation.remove_fault(outage).await.unwrap();
+    wait_until(async || {
+        laptop.synchronize().await.unwrap();
+        list_texts(&laptop, bob.account()).await == texts
+    })
+    .await;
+    assert!(list_texts(&alice, bob.account()).await.is_empty());
+    wait_until(async || scan_profile(&path).1.is_empty()).await;
 }
 
 #[tokio::test]

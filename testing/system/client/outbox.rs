@@ -14,7 +14,7 @@ use crate::support::{TestFederation, apply_timeout, wait_until};
 const SHORT_PERIOD: std::time::Duration = std::time::Duration::from_secs(5);
 
 /// Leaves `text` encrypted in the outbox of `alice`, with her home killed before it has saved it.
-async fn leave_sealed_text(
+pub(super) async fn leave_sealed_text(
     federation: &TestFederation,
     alice: &Client,
     recipient: AccountId,

@@ -221,8 +221,9 @@ impl Outbox {
         };
         let keys = self.keys.clone();
         let profile = &self.context.profile;
+        let operation = move |database: &_| run_transaction(database, input, &mut keys.lock());
         let result =
-            profile.write(move |database| run_transaction(database, input, &mut keys.lock())).await;
+            profile.write_with_deferred_erasure(operation, |output| output.has_erased).await;
         self.keys.lock().finish_transaction(result.is_ok());
         if result.is_err() {
             self.own_list_version = 0;

@@ -6,6 +6,7 @@ use rusqlite::Connection;
 use vireo_protocol::{AccountId, ApiError, ErrorCode, MessageKey, MessageStatus, Timestamp};
 
 use super::restore_check::skip_refused_keys;
+use super::transaction::Output;
 use crate::copies::{copy_to_other_devices, queue_copies};
 use crate::crypto::opener::Recipient;
 use crate::crypto::payload::Notice;
@@ -64,13 +65,14 @@ impl<'a> Results<'a> {
         Ok(())
     }
 
-    /// Queues the copies for the account's other devices, and returns the finished rows.
-    pub fn store_changes(self) -> Result<Vec<(RowId, Result<Saved>)>> {
+    /// Queues the copies for the account's other devices, and passes the finished rows to `output`.
+    pub(super) fn store_changes(self, output: &mut Output) -> Result<()> {
         if !self.changed_keys.is_empty() {
             copy_to_other_devices(self.database, self.own, self.changed_keys)?;
-            erase_deleted_records(self.database)?;
+            output.has_erased |= erase_deleted_records(self.database)?;
         }
-        Ok(self.finished)
+        output.finished = self.finished;
+        Ok(())
     }
 
     fn store_refusal(&mut self, id: RowId, key: MessageKey, error: ApiError) -> Result<()> {

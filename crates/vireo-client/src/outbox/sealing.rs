@@ -21,8 +21,10 @@ use crate::profile::device_lists::{
 };
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::{self as table, Job, QueuedRow};
+use crate::profile::properties::Property;
 use crate::profile::sent::{Anchor, SentRecord, store_own_record};
 use crate::profile::sql::Statements;
+use crate::profile::unsaved_erasure::DeletedRows;
 use crate::repair::read_ranges::take_receipts;
 use crate::repair::recipients::record_recipient;
 use crate::repair::resends::store_resend_key;
@@ -72,7 +74,9 @@ pub(super) fn seal_queued_rows(
     recipients.sort_by_cached_key(|recipient| budget.get_cost(*recipient));
     let sealer = Sealer::new(database, sender)?;
     anchor.cursor = anchor.cursor.max(load_cursor(database)?);
-    let mut batch = Batch { database, sender, sealer, keys, anchor };
+    let deleted_rows = DeletedRows::load(database)?.unwrap_or_default();
+    let mut batch =
+        Batch { database, sender, sealer, keys, anchor, deleted_rows, has_erased: false };
     let mut free_bytes = budget.get_free_bytes().min(MAX_BATCH_BYTES);
     for (index, &recipient) in recipients.iter().enumerate() {
         let share = free_bytes.div_ceil(recipients.len() - index);
@@ -86,6 +90,7 @@ pub(super) fn seal_queued_rows(
         free_bytes = free_bytes.saturating_sub(cost);
     }
     output.fetches.sort_by_key(|fetch| -fetch.last_row_id);
+    output.has_erased |= batch.has_erased;
     batch.sealer.store_changes()
 }
 
@@ -95,6 +100,9 @@ struct Batch<'a> {
     sealer: Sealer<'a>,
     keys: &'a mut KeyState,
     anchor: Anchor,
+    deleted_rows: DeletedRows,
+    /// Whether one of `deleted_rows` has left the queue.
+    has_erased: bool,
 }
 
 /// A recipient's active devices.
@@ -208,6 +216,8 @@ impl Batch<'_> {
         devices: &[Device],
         QueuedRow { id: row_id, message_id: id, job, addressee_key, mut content }: QueuedRow,
     ) -> Result<()> {
+        let is_deleted = self.deleted_rows.contains_row(row_id, job.as_ref());
+        self.has_erased |= is_deleted;
         let label = match &job {
             None => Label {
                 purpose: Purpose::Message,
@@ -244,6 +254,10 @@ impl Batch<'_> {
         let (status, content) = (SentStatus::Pending, Some(content.into()));
         let record = SentRecord { id, key, recipient, status, content };
         store_own_record(self.database, &record, self.anchor)?;
+        if is_deleted {
+            let sql = "UPDATE sent SET is_deleted = 1 WHERE message_id = ?";
+            self.database.execute_cached(sql, [id.0])?;
+        }
         if addressee_key.is_some() || incarnation > 1 {
             let sql =
                 "UPDATE sent SET addressee_key = coalesce(?, addressee_key), key_incarnation = ?

@@ -54,6 +54,8 @@ pub(super) struct Output {
     pub sealed: Vec<(RowId, Envelope, u64)>,
     pub fetches: Vec<KeyFetch>,
     pub is_budget_exhausted: bool,
+    /// Whether the transaction has removed plaintext that the application had deleted.
+    pub has_erased: bool,
     /// Set if another process has logged in after a recovery that this one does not know.
     pub newer_route: Option<CommittedRoute>,
 }
@@ -71,7 +73,7 @@ pub(super) fn run_transaction(
     }
     input.own_devices.iter().try_for_each(|list| store_device_list(database, list))?;
     if let Some(now) = input.now {
-        output.finished = store_results(database, &mut input, now)?;
+        store_results(database, &mut input, now, &mut output)?;
         Repairs { database, own: input.own, now }.review_changed_recipients()?;
     }
     let first_id = MessageId::generate();
@@ -97,7 +99,8 @@ fn store_results(
     database: &Connection,
     input: &mut Input,
     now: Timestamp,
-) -> Result<Vec<(RowId, Result<Saved>)>> {
+    output: &mut Output,
+) -> Result<()> {
     let mut results = Results::new(database, input.own, now);
     for (id, key, result) in input.results.drain(..) {
         results.store_answer(id, key, result)?;
@@ -122,7 +125,7 @@ fn store_results(
         let error = ApiError::new(ErrorCode::StaleIncarnation, "the account has been recovered");
         results.store_answer(id, envelope.message.key, Err(error))?;
     }
-    results.store_changes()
+    results.store_changes(output)
 }
 
 fn load_sealed_rows(database: &Connection, input: &mut Input, output: &mut Output) -> Result<()> {

@@ -26,18 +26,45 @@ impl Profile {
             let value = operation(database)?;
             if is_immediate {
                 shrink_file(database)?;
-            } else if !HasDeferredTruncation::is_set(database)? {
-                HasDeferredTruncation(true).store(database)?;
+            } else {
+                HasDeferredTruncation::set_flag(database)?;
             }
             Ok(value)
         });
         let value = write.await?;
         if is_immediate {
             self.wait_for_empty_log().await?;
-        } else if !std::mem::replace(&mut self.truncations.lock().is_scheduled, true) {
-            tokio::spawn(self.clone().run_deferred_truncation());
+        } else {
+            self.schedule_truncation();
         }
         Ok(value)
+    }
+
+    /// Like [`Self::write`]. If `has_erased` holds for the result, the deleted rows leave the files
+    /// within `TRUNCATION_INTERVAL`, or when the profile is next opened.
+    pub async fn write_with_deferred_erasure<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
+        has_erased: fn(&T) -> bool,
+    ) -> Result<T> {
+        let write = self.write(move |database| {
+            let value = operation(database)?;
+            if has_erased(&value) {
+                HasDeferredTruncation::set_flag(database)?;
+            }
+            Ok(value)
+        });
+        let value = write.await?;
+        if has_erased(&value) {
+            self.schedule_truncation();
+        }
+        Ok(value)
+    }
+
+    fn schedule_truncation(&self) {
+        if !std::mem::replace(&mut self.truncations.lock().is_scheduled, true) {
+            tokio::spawn(self.clone().run_deferred_truncation());
+        }
     }
 
     async fn run_deferred_truncation(self) {
@@ -102,6 +129,10 @@ impl TruncationSchedule {
 struct HasDeferredTruncation(bool);
 
 impl HasDeferredTruncation {
+    fn set_flag(database: &Connection) -> Result<()> {
+        if Self::is_set(database)? { Ok(()) } else { Self(true).store(database) }
+    }
+
     fn is_set(database: &Connection) -> Result<bool> {
         Ok(Self::load(database)?.is_some_and(|stored| stored.0))
     }

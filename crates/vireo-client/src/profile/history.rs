@@ -6,6 +6,7 @@ use vireo_protocol::{Cursor, Timestamp};
 use super::dropped_outcomes::record_entry;
 use super::sent::delete_records;
 use super::sql::{Encoded, Statements};
+use super::unsaved_erasure::DeletedRows;
 use crate::entry::START_CURSOR;
 use crate::{Entry, EntryKind, Result};
 
@@ -59,6 +60,9 @@ pub(crate) fn load_entries(database: &Connection, after: Cursor) -> Result<Vec<E
 }
 
 pub(crate) fn delete_entries(database: &Connection, through: Cursor) -> Result<usize> {
+    if through > load_cursor(database)? {
+        DeletedRows::add_queued_rows(database, true)?;
+    }
     delete_records(database, through, find_append_time(database, through)?)?;
     let sql = "DELETE FROM history_senders WHERE (incarnation, position) <= (?, ?)";
     database.execute_cached(sql, convert_to_parameters(through))?;

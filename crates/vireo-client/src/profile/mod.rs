@@ -21,6 +21,7 @@ pub(crate) mod properties;
 pub(crate) mod scan_cursor;
 pub(crate) mod sent;
 pub(crate) mod sql;
+pub(crate) mod unsaved_erasure;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

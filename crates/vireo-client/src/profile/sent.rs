@@ -8,6 +8,7 @@ use vireo_protocol::{AccountId, Blob, Cursor, DeviceId, MessageKey, Timestamp};
 
 use super::dropped_outcomes::take_early_failure;
 use super::sql::{Encoded, Statements};
+use super::unsaved_erasure::DeletedRows;
 use crate::crypto::payload::MessageId;
 use crate::{Result, SentStatus};
 
@@ -228,15 +229,20 @@ pub(crate) fn delete_records(
             database.execute_cached("UPDATE sent SET is_deleted = 1 WHERE id = ?", [id])?;
         }
     }
-    erase_deleted_records(database)
+    erase_deleted_records(database).map(drop)
 }
 
 /// Removes the content of the deleted messages that are saved. A failure can still be reported.
-pub(crate) fn erase_deleted_records(database: &Connection) -> Result<()> {
+/// Returns whether there were any.
+pub(crate) fn erase_deleted_records(database: &Connection) -> Result<bool> {
     let sql = "SELECT id, device IS NULL FROM sent INDEXED BY sent_erasable
                WHERE is_deleted AND NOT is_erased
                AND NOT EXISTS (SELECT 1 FROM unsaved WHERE id = sent.id)";
-    for (id, is_own) in database.query_rows::<(i64, bool)>(sql, [])? {
+    let rows = database.query_rows::<(i64, bool)>(sql, [])?;
+    if rows.is_empty() {
+        return Ok(false);
+    }
+    for (id, is_own) in rows {
         database.execute_cached("DELETE FROM sent_contents WHERE id = ?", [id])?;
         let sql = if is_own {
             "UPDATE sent SET is_erased = 1 WHERE id = ?"
@@ -245,7 +251,7 @@ pub(crate) fn erase_deleted_records(database: &Connection) -> Result<()> {
         };
         database.execute_cached(sql, [id])?;
     }
-    Ok(())
+    DeletedRows::add_queued_rows(database, false).map(|()| true)
 }
 
 /// Removes the deleted messages that are too old to be offered again.
