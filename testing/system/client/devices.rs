@@ -2,6 +2,7 @@
 
 use vireo_client::{Client, Draft, EntryKind, Error};
 
+use super::repair::wait_for_texts;
 use super::{assert_conversation, read_texts, send_text};
 use crate::support::{TestFederation, apply_timeout};
 
@@ -97,4 +98,30 @@ async fn device_that_is_linked_after_a_recovery_reads_no_earlier_archive() {
     assert_eq!(apply_timeout(phone.synchronize()).await.unwrap().incarnation, 2);
     let laptop = link_device(&federation, &phone, "laptop", false).await;
     assert_eq!(apply_timeout(laptop.fetch_archive(former_url)).await, Ok(0));
+}
+
+pub(super) async fn import_device(
+    federation: &TestFederation,
+    device: &Client,
+    name: &str,
+) -> Client {
+    let export = device.export_key("secret").await.unwrap();
+    apply_timeout(Client::import_key(federation.get_profile_path(name), &export, "secret"))
+        .await
+        .unwrap()
+}
+
+#[tokio::test]
+async fn linked_device_does_not_show_an_earlier_message_that_is_resent_to_its_approver() {
+    let federation = TestFederation::start(2).await;
+    let (alice, phone) =
+        (federation.create_client("alice", 0).await, federation.create_client("phone", 1).await);
+    let _timeline = alice.stream_timeline(None);
+    send_text(&alice, phone.account(), "earlier").await;
+    let laptop = import_device(&federation, &phone, "laptop").await;
+    assert_eq!(read_texts(&phone).await, ["earlier"]);
+    let tablet = link_device(&federation, &laptop, "tablet", false).await;
+    wait_for_texts(&laptop, &["earlier"]).await;
+    send_text(&alice, phone.account(), "later").await;
+    assert_eq!(read_texts(&tablet).await, ["later"]);
 }

@@ -179,7 +179,11 @@ impl<'a> EntryReader<'a> {
                 self.open_copies(peer, message.key, &payload, content)
             }
             Purpose::Message => {
-                let content = self.opener.decrypt_content(message, &payload, identity_key);
+                let content = if self.is_resend_for_another_device(peer, &payload)? {
+                    Err(create_unreadable_error("the resend is for another device"))
+                } else {
+                    self.opener.decrypt_content(message, &payload, identity_key)
+                };
                 let entry = self.open_content(peer, message.key, &payload, content);
                 let is_new = matches!(entry, Ok(EntryKind::Message { .. }));
                 self.update_read_range(peer, message.key, &payload, is_new)?;
@@ -231,6 +235,15 @@ impl<'a> EntryReader<'a> {
         }
         self.flows.map_or(Ok(()), IncomingFlows::store_changes)?;
         self.opener.store_changes()
+    }
+
+    /// Inherited keys also open the resends of messages from before the link, which are history.
+    fn is_resend_for_another_device(&self, peer: Peer, payload: &Payload) -> Result<bool> {
+        let Some(Header { id, original_key: Some(_), .. }) = payload.decode_header() else {
+            return Ok(false);
+        };
+        Ok(!payload.has_key_for(self.recipient.device)
+            && !self.to_repairs().is_shown_or_requested(peer.account, id)?)
     }
 
     fn advance_flow(

@@ -95,7 +95,7 @@ impl Repairs<'_> {
         Ok(self.database.prepare_cached(sql)?.exists((sender.0, id.0))?)
     }
 
-    pub(super) fn is_shown_or_requested(self, sender: AccountId, id: MessageId) -> Result<bool> {
+    pub fn is_shown_or_requested(self, sender: AccountId, id: MessageId) -> Result<bool> {
         Ok(self.is_shown(sender, id)? || self.load_repair(sender, id)?.is_some())
     }
 
