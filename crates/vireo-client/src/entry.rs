@@ -106,11 +106,12 @@ pub enum EntryKind {
         removed: Vec<DeviceId>,
     },
     /// This device's conversations may lack messages that `device` of this account has sent: this
-    /// profile was restored from a backup, or the home had no space for the copies.
+    /// profile was restored from a backup, the home had no space for the copies, or `device` did not
+    /// know of this device yet.
     SentMessagesMissing {
         /// The sending device, which may be this one.
         device: DeviceId,
-        /// The key of the first missing copy, whose timestamp locates the gap.
+        /// A key whose timestamp locates the gap.
         key: MessageKey,
     },
     /// A device of this account has sent messages again, at the request of a device of their recipient.

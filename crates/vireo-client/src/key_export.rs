@@ -9,6 +9,7 @@ use crate::account::start_account_key_session;
 use crate::client::IncompleteProfile;
 use crate::crypto::payload::{decrypt_once, encrypt_once};
 use crate::devices::add_device;
+use crate::omitted_copies::AddedAt;
 use crate::profile::history::store_cursor;
 use crate::profile::properties::{Location, Property};
 use crate::profile::run_blocking;
@@ -65,7 +66,12 @@ impl Client {
         let info = session.get_account().await?;
         let cursor =
             Cursor { incarnation: info.route.incarnation, position: info.acknowledged_position };
-        profile.profile.write(move |database| store_cursor(database, cursor)).await?;
+        let added_at = AddedAt(session.wait_for_relay_time().await?);
+        let store = profile.profile.write(move |database| {
+            added_at.store(database)?;
+            store_cursor(database, cursor)
+        });
+        store.await?;
         let devices =
             add_device(&federation, &session, &account_key, profile.identity.to_device()).await?;
         profile

@@ -38,6 +38,7 @@ mod key_export;
 mod key_fetch;
 mod link;
 mod maintenance;
+mod omitted_copies;
 mod options;
 mod outbox;
 mod outcomes;

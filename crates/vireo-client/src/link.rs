@@ -21,6 +21,7 @@ use crate::crypto::prekeys::generate_one_time_keys;
 use crate::crypto::sealer::{Sealer, Sender};
 use crate::devices::add_device;
 use crate::entry::START_CURSOR;
+use crate::omitted_copies::{AddedAt, add_copy_target};
 use crate::profile::device_lists::{load_own_device_list, store_device_list};
 use crate::profile::outbox::{RowId, insert_draft};
 use crate::profile::properties::{Identity, Location, Property};
@@ -193,6 +194,7 @@ pub(crate) fn seal_inherited_state(
         InheritedRepairs::load(database)?,
     ));
     let device = code.device.id;
+    add_copy_target(database, device)?;
     let mut sealer = Sealer::new(database, sender)?;
     // A repeated approval goes on in the first one's session, because the prekey is used once.
     for missing in sealer.select_sessions(sender.account, &[code.device])? {
@@ -234,6 +236,7 @@ pub(crate) fn open_inherited_state(
     let (state, repairs): (InheritedState, InheritedRepairs) = decode(&bytes)
         .or_else(|_| decode(&bytes).map(|state| (state, InheritedRepairs::default())))
         .map_err(|error| create_error(error.to_string()))?;
+    AddedAt(parts.first().map_or(now, |part| part.key.timestamp().min(now))).store(database)?;
     let account_seed = state.account_seed;
     state.store(database)?;
     repairs.store(Repairs { database, own: recipient, now })?;

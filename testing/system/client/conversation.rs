@@ -5,7 +5,7 @@ use serde_json::json;
 use vireo_client::{AccountId, Client, DeviceId, Draft, EntryKind, ExpiryReason, SentStatus};
 use vireo_faults::Fault;
 
-use super::devices::link_device;
+use super::devices::{import_device, link_device};
 use super::repair::start_conversation;
 use super::{read_entries, read_texts, send_text};
 use crate::support::{TestFederation, wait_until};
@@ -231,4 +231,28 @@ async fn unread_copies_block_neither_sending_nor_receiving() {
     assert!((1..=2).contains(&count_gaps(&laptop, notifier.device()).await));
     send_text(&notifier, bob.account(), "copied").await;
     wait_for_newest(&laptop, bob.account(), &[("copied", DELIVERED)]).await;
+}
+
+#[tokio::test]
+async fn imported_device_has_a_gap_only_for_messages_that_were_sent_after_its_import() {
+    let federation = TestFederation::start(2).await;
+    let (phone, bob) = start_conversation(&federation).await;
+    // The phone does not learn of new devices, like one that does not read its timeline.
+    let sql = "CREATE TRIGGER stale BEFORE UPDATE ON device_lists BEGIN SELECT raise(IGNORE); END";
+    federation.edit_profile("alice", sql);
+    let laptop = import_device(&federation, &phone, "laptop").await;
+    // The key of the next message exceeds that of this one, whatever the phone's estimate of the time.
+    send_text(&laptop, phone.account(), "note").await;
+    read_entries(&phone).await;
+    send_text(&phone, bob.account(), "not copied").await;
+    phone.list_outbox().await.unwrap();
+    federation.edit_profile("alice", "DROP TRIGGER stale");
+    read_entries(&phone).await;
+    wait_until(async || count_gaps(&laptop, phone.device()).await == 1).await;
+
+    let tablet = import_device(&federation, &phone, "tablet").await;
+    read_entries(&phone).await;
+    send_text(&phone, bob.account(), "copied").await;
+    wait_for_newest(&tablet, bob.account(), &[("copied", DELIVERED)]).await;
+    assert_eq!(count_gaps(&tablet, phone.device()).await, 0);
 }

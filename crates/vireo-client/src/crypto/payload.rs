@@ -240,6 +240,8 @@ pub(crate) enum Notice {
     /// From a device to itself: the entries that it acknowledges without having shown their message.
     /// A restored profile resumes their repairs.
     Unshown { cursors: Vec<Cursor> },
+    /// From a device to its own account: `devices` have no copies of its messages up to `key`.
+    CopiesOmitted { devices: Vec<DeviceId>, key: MessageKey },
 }
 
 impl Notice {

@@ -14,6 +14,7 @@ use crate::crypto::opener::Recipient;
 use crate::crypto::payload::MessageId;
 use crate::crypto::sealer::Sender;
 use crate::key_fetch::KeyFetch;
+use crate::omitted_copies::report_omitted_copies;
 use crate::outcomes::Outcome;
 use crate::profile::device_lists::store_device_list;
 use crate::profile::dropped_outcomes::{record_dropped_outcome, take_derived_outcomes};
@@ -71,7 +72,11 @@ pub(super) fn run_transaction(
         output.newer_route = record_login_route(database, route)?;
         input.sender.take_if(|_| output.newer_route.is_some());
     }
-    input.own_devices.iter().try_for_each(|list| store_device_list(database, list))?;
+    report_omitted_copies(database, input.own)?;
+    if let Some(list) = &input.own_devices {
+        store_device_list(database, list)?;
+        report_omitted_copies(database, input.own)?;
+    }
     if let Some(now) = input.now {
         store_results(database, &mut input, now, &mut output)?;
         Repairs { database, own: input.own, now }.review_changed_recipients()?;

@@ -9,6 +9,7 @@ use crate::copies::update_status;
 use crate::crypto::payload::{Notice, Original};
 use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
+use crate::omitted_copies::create_omission_entry;
 use crate::profile::outbox::{Job, find_job, queue_notice, repeat_notices};
 use crate::profile::sent::{
     find_key, list_unreported_failures, load_record, mark_reported, qualify_failure, raise_status,
@@ -57,6 +58,11 @@ impl Repairs<'_> {
             }
             Notice::Replayed { ids, .. } => {
                 self.handle_replayed_messages(sender, &ids).map(|()| EntryKind::Control)
+            }
+            Notice::CopiesOmitted { devices, key }
+                if is_own_account && devices.contains(&self.own.device) =>
+            {
+                create_omission_entry(self.database, sender.device, key)
             }
             Notice::Resent { recipient, device, keys } if is_own_account => {
                 Ok(EntryKind::Resent { recipient, device, keys })

@@ -1,0 +1,71 @@
+//! Reports the messages that a device has sent before it learned of a new device of its account.
+//!
+//! Only the new device knows when it was added, so it decides whether they are missing.
+
+use std::collections::BTreeSet;
+
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{DeviceId, MessageKey, Timestamp};
+
+use crate::crypto::opener::Recipient;
+use crate::crypto::payload::Notice;
+use crate::device_changes::list_active_ids;
+use crate::profile::device_lists::load_own_device_list;
+use crate::profile::outbox::queue_notice;
+use crate::profile::properties::Property;
+use crate::profile::sql::Statements;
+use crate::{EntryKind, Result};
+
+/// When this device was imported or linked, on the home's clock.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AddedAt(pub Timestamp);
+
+impl Property for AddedAt {
+    const NAME: &'static str = "added_at";
+}
+
+/// The devices for which the outbox has last made copies.
+#[derive(Serialize, Deserialize)]
+struct CopyTargets(BTreeSet<DeviceId>);
+
+impl Property for CopyTargets {
+    const NAME: &'static str = "copy_targets";
+}
+
+/// Tells the devices that the stored list has gained of the last message that was not copied to them.
+pub(crate) fn report_omitted_copies(database: &Connection, own: Recipient) -> Result<()> {
+    let active = list_active_ids(&load_own_device_list(database, own.account)?.record);
+    let Some(CopyTargets(known)) = CopyTargets::load(database)? else {
+        return CopyTargets(active).store(database);
+    };
+    if active == known {
+        return Ok(());
+    }
+    let devices = Vec::from_iter(&active - &known);
+    let sql = "SELECT key FROM sent WHERE device IS NULL AND recipient != ?
+               AND NOT EXISTS (SELECT 1 FROM unsaved WHERE id = sent.id) ORDER BY key DESC LIMIT 1";
+    if !devices.is_empty()
+        && let Some(key) = database.query_value(sql, [own.account.0])?
+    {
+        queue_notice(database, own.account, Notice::CopiesOmitted { devices, key })?;
+    }
+    CopyTargets(active).store(database)
+}
+
+/// Records that `device`, whose link this transaction approves, needs no report.
+pub(crate) fn add_copy_target(database: &Connection, device: DeviceId) -> Result<()> {
+    let Some(mut targets) = CopyTargets::load(database)? else { return Ok(()) };
+    targets.0.insert(device);
+    targets.store(database)
+}
+
+/// Returns the entry for the report that `device` has not copied its messages up to `key` to this one.
+pub(crate) fn create_omission_entry(
+    database: &Connection,
+    device: DeviceId,
+    key: MessageKey,
+) -> Result<EntryKind> {
+    let is_missing = AddedAt::load(database)?.is_none_or(|added_at| added_at.0 <= key.timestamp());
+    Ok(if is_missing { EntryKind::SentMessagesMissing { device, key } } else { EntryKind::Control })
+}
