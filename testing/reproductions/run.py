@@ -1,0 +1,111 @@
+"""Runs the reproductions in parallel, and compares their exit codes with expected_failures.toml.
+
+Each script gets its own network, process and mount namespaces, so this needs root.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
+SCRIPT_TIMEOUT_S = 600
+# The shell is process 1: it reaps orphans, and its exit kills what the script has left running.
+ISOLATION_COMMAND = [
+    *("unshare", "--net", "--pid", "--mount-proc", "--kill-child"),
+    *("bash", "-c", 'ip link set lo up || exit 2; "$@"; exit $((100 + $?))', "bash"),
+]
+# Distinguishes the script's exit code from that of `unshare`, which also fails with 1.
+EXIT_CODE_OFFSET = 100
+# Imports `lib` first, so that a syntax error or a missing package exits with 2.
+BOOTSTRAP_PROGRAM = """
+import os, runpy, sys
+del sys.argv[0]
+sys.path[0] = os.path.dirname(sys.argv[0])
+import lib
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
+
+
+def load_expected_exit_codes() -> dict[str, set[int]]:
+    """Returns the exit codes that each script may have."""
+    failures = tomllib.loads((SCRIPT_DIRECTORY / "expected_failures.toml").read_text())
+    exit_codes = {path.name: {0} for path in sorted(SCRIPT_DIRECTORY.glob("*-*"))}
+    readme = (PROJECT_DIRECTORY / "README.md").read_text()
+    for key, codes in (("always", {1}), ("intermittent", {0, 1})):
+        for name in failures[key]:
+            if name not in exit_codes:
+                sys.exit(f"expected_failures.toml lists {name!r}, which is not a script")
+            exit_codes[name] = codes
+    for name, codes in exit_codes.items():
+        if (f"`{name}`" in readme) != (1 in codes):
+            sys.exit(f"{name!r} is in only one of expected_failures.toml and README.md")
+    return exit_codes
+
+
+def run_script(name: str, log_path: Path) -> int | None:
+    """Returns the script's exit code, or `None` after a timeout."""
+    command = [*ISOLATION_COMMAND, sys.executable, "-c", BOOTSTRAP_PROGRAM, SCRIPT_DIRECTORY / name]
+    with tempfile.TemporaryDirectory(prefix="") as directory, log_path.open("wb") as log:
+        # One script runs a relay as another user.
+        os.chmod(directory, 0o755)
+        try:
+            result = subprocess.run(
+                command,
+                cwd=PROJECT_DIRECTORY,
+                env=os.environ | {"TMPDIR": directory, "PYTHONUNBUFFERED": "1"},
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                timeout=SCRIPT_TIMEOUT_S,
+                check=False,
+            )
+        except subprocess.TimeoutExpired:
+            return None
+    return result.returncode - EXIT_CODE_OFFSET
+
+
+def check_script(name: str, expected_codes: set[int], log_directory: Path) -> str:
+    """Runs one script, prints its result, and returns "ok", "expected failure" or "FAILED"."""
+    log_path, started_at = log_directory / f"{name}.log", time.monotonic()
+    exit_code = run_script(name, log_path)
+    result, detail = "expected failure" if exit_code else "ok", ""
+    if exit_code not in expected_codes:
+        actual = "timeout" if exit_code is None else f"exit code {exit_code}"
+        output = log_path.read_text(errors="replace")[-4000:]
+        result, detail = "FAILED", f": {actual}, expected {sorted(expected_codes)}\n{output}"
+    print(f"{name} ({time.monotonic() - started_at:.0f} s) ... {result}{detail}", flush=True)
+    return result
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the scripts to run; by default all")
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
+    parser.add_argument("--log-directory", type=Path, default=Path("target/reproductions/logs"))
+    arguments = parser.parse_args()
+    exit_codes = load_expected_exit_codes()
+    if unknown_names := set(arguments.names) - set(exit_codes):
+        parser.error(f"unknown scripts: {sorted(unknown_names)}")
+    arguments.log_directory.mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        counts = Counter(
+            executor.map(
+                lambda name: check_script(name, exit_codes[name], arguments.log_directory),
+                arguments.names or exit_codes,
+            )
+        )
+    print(f"{counts['expected failure']} expected failures")
+    print(f"reproductions: {counts['ok']} passed, {counts['FAILED']} failed")
+    sys.exit(counts["FAILED"] > 0)
+
+
+if __name__ == "__main__":
+    main()
