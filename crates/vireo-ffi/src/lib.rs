@@ -1,15 +1,18 @@
 //! The UniFFI interface of `vireo-client`, from which the Python package is generated. It converts
 //! types and has no logic of its own.
 
-mod exit;
+#[cfg(all(target_os = "linux", target_pointer_width = "64"))]
+mod file_locks;
 mod messages;
 mod process;
 mod records;
+mod wake_ups;
 
 use std::collections::HashMap;
 
-use futures_util::future::try_join_all;
-use tokio::sync::Mutex;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, try_join_all};
+use parking_lot::Mutex;
 use vireo_client::{self as client, Cursor, PushSubscription};
 
 use crate::messages::{ConversationMessage, OutboxMessage};
@@ -41,17 +44,21 @@ impl Client {
         relay_url: String,
         invite: Option<String>,
     ) -> Result<Self> {
-        ProcessLocal::create(client::Client::open_or_create(directory, &relay_url, invite))
-            .await
-            .map(Self)
+        ProcessLocal::create(async move {
+            client::Client::open_or_create(directory, &relay_url, invite).await
+        })
+        .await
+        .map(Self)
     }
 
     /// Creates a profile as a new device of the account that `export_key` exported.
     #[uniffi::constructor]
     async fn import_key(directory: String, export: String, passphrase: String) -> Result<Self> {
-        ProcessLocal::create(client::Client::import_key(directory, &export, &passphrase))
-            .await
-            .map(Self)
+        ProcessLocal::create(async move {
+            client::Client::import_key(directory, &export, &passphrase).await
+        })
+        .await
+        .map(Self)
     }
 
     /// Creates a profile from an exported key and claims the account for `relay_url`, like
@@ -64,14 +71,17 @@ impl Client {
         relay_url: String,
         invite: Option<String>,
     ) -> Result<Self> {
-        let recovery = client::Client::recover_from_key(
-            directory,
-            &export,
-            &passphrase,
-            &relay_url,
-            invite,
-            &drop,
-        );
+        let recovery = async move {
+            client::Client::recover_from_key(
+                directory,
+                &export,
+                &passphrase,
+                &relay_url,
+                invite,
+                &drop,
+            )
+            .await
+        };
         ProcessLocal::create(recovery).await.map(Self)
     }
 
@@ -100,7 +110,7 @@ impl Client {
         idempotency_key: Option<String>,
     ) -> Result<Outcome> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 let saved =
                     client.send(Draft { recipient, content, idempotency_key }.try_into()?).await?;
                 Ok(Outcome::new(saved.key, saved.status))
@@ -111,16 +121,13 @@ impl Client {
     /// Sends `drafts`, to any recipients, pipelined and in order. Returns one result for each.
     async fn send_batch(&self, drafts: Vec<Draft>) -> Result<Vec<SendResult>> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 let outgoing = client.enqueue(convert_drafts(drafts)?).await?;
-                run_task(async {
-                    let mut results = Vec::new();
-                    for outgoing in outgoing {
-                        results.push(outgoing.wait_until_saved().await.into());
-                    }
-                    Ok(results)
-                })
-                .await
+                let mut results = Vec::new();
+                for outgoing in outgoing {
+                    results.push(outgoing.wait_until_saved().await.into());
+                }
+                Ok(results)
             })
             .await
     }
@@ -130,7 +137,7 @@ impl Client {
     /// Returns the outbox id of each draft, or `None` if its idempotency key conflicts.
     async fn enqueue(&self, drafts: Vec<Draft>) -> Result<Vec<Option<u64>>> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 let outgoing = client.enqueue(convert_drafts(drafts)?).await?;
                 Ok(outgoing.iter().map(client::Outgoing::outbox_id).collect())
             })
@@ -140,7 +147,7 @@ impl Client {
     /// Lists the messages that the home has not saved yet, oldest first, without the network.
     async fn list_outbox(&self) -> Result<Vec<OutboxMessage>> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 Ok(client.list_outbox().await?.into_iter().map(OutboxMessage::from).collect())
             })
             .await
@@ -148,7 +155,7 @@ impl Client {
 
     /// Removes a message from the outbox. Fails if it may have reached the home.
     async fn cancel_message(&self, id: u64) -> Result<()> {
-        self.0.run_call(async |client| Ok(client.cancel_message(id).await?)).await
+        self.0.run_call(|client| async move { Ok(client.cancel_message(id).await?) }).await
     }
 
     /// Reads the stored messages to and from `contact`, newest first, without the network. Pass the
@@ -161,7 +168,7 @@ impl Client {
         limit: u32,
     ) -> Result<Vec<ConversationMessage>> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 let (contact, before) =
                     (parse_text(&contact)?, before.as_deref().map(parse_text).transpose()?);
                 let page = client.read_conversation(contact, before, limit as usize).await?;
@@ -172,13 +179,13 @@ impl Client {
 
     /// Asks the home for the outcomes that the profile lacks, and stores them.
     async fn refresh_outcomes(&self) -> Result<()> {
-        self.0.run_call(async |client| Ok(client.refresh_outcomes().await?)).await
+        self.0.run_call(|client| async move { Ok(client.refresh_outcomes().await?) }).await
     }
 
     /// Asks the home for the status of a saved message.
     async fn get_status(&self, key: String) -> Result<Outcome> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 let key = parse_text(&key)?;
                 Ok(Outcome::new(key, client.get_status(key).await?))
             })
@@ -188,7 +195,7 @@ impl Client {
     /// Waits until a saved message is delivered, expired or unknown.
     async fn wait_for_outcome(&self, key: String) -> Result<Outcome> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 let key = parse_text(&key)?;
                 Ok(Outcome::new(key, client.wait_for_outcome(key).await?))
             })
@@ -197,34 +204,39 @@ impl Client {
 
     /// Waits for the outcome of each of `keys`.
     async fn wait_for_outcomes(&self, keys: Vec<String>) -> Result<Vec<Outcome>> {
-        let wait_for_all = move |client: client::Client| async move {
-            let outcomes = keys.iter().map(async |key| {
-                let key = parse_text(key)?;
-                Ok(Outcome::new(key, client.wait_for_outcome(key).await?))
-            });
-            try_join_all(outcomes).await
-        };
-        self.0.run_call(async |client| run_task(wait_for_all(client.clone())).await).await
+        self.0
+            .run_call(|client| async move {
+                let outcomes = keys.iter().map(async |key| {
+                    let key = parse_text(key)?;
+                    Ok(Outcome::new(key, client.wait_for_outcome(key).await?))
+                });
+                try_join_all(outcomes).await
+            })
+            .await
     }
 
     /// Starts reading the entries after `after`, or from the start.
     #[uniffi::method(default(after = None))]
     async fn open_timeline(&self, after: Option<Cursor>) -> Result<Timeline> {
         self.0
-            .run_call(async |client| Ok(Timeline(Mutex::new(client.stream_timeline(after)).into())))
+            .run_call(|client| async move {
+                // This starts to store new entries.
+                drop(client.stream_timeline(after));
+                Ok(Timeline { client: client.into(), cursor: Mutex::new(after) })
+            })
             .await
     }
 
     /// Stores every entry that the home has now, and returns the cursor of the last.
     async fn synchronize(&self) -> Result<Cursor> {
-        self.0.run_call(async |client| Ok(client.synchronize().await?)).await
+        self.0.run_call(|client| async move { Ok(client.synchronize().await?) }).await
     }
 
     /// Reads one page of the stored entries after `after`, without the network. Empty at the end.
     #[uniffi::method(default(after = None))]
     async fn read_history(&self, after: Option<Cursor>) -> Result<Vec<Entry>> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 Ok(client.read_history(after).await?.into_iter().map(Entry::from).collect())
             })
             .await
@@ -232,19 +244,23 @@ impl Client {
 
     /// Deletes the stored entries up to `through` permanently.
     async fn delete_history(&self, through: Cursor) -> Result<()> {
-        self.0.run_call(async |client| Ok(client.delete_history(through).await.map(drop)?)).await
+        self.0
+            .run_call(|client| async move { Ok(client.delete_history(through).await.map(drop)?) })
+            .await
     }
 
     /// Gets the account's current route.
     async fn get_route(&self) -> Result<Route> {
-        self.0.run_call(async |client| Ok(client.get_account().await?.route.into())).await
+        self.0.run_call(|client| async move { Ok(client.get_account().await?.route.into()) }).await
     }
 
     /// Moves the account, with its messages, to the relay at `relay_url`.
     #[uniffi::method(default(invite = None))]
     async fn move_to(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
         self.0
-            .run_call(async |client| Ok(client.move_to(&relay_url, invite, &drop).await?.into()))
+            .run_call(|client| async move {
+                Ok(client.move_to(&relay_url, invite, &drop).await?.into())
+            })
             .await
     }
 
@@ -252,14 +268,16 @@ impl Client {
     #[uniffi::method(default(invite = None))]
     async fn recover_at(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
         self.0
-            .run_call(async |client| Ok(client.recover_at(&relay_url, invite, &drop).await?.into()))
+            .run_call(|client| async move {
+                Ok(client.recover_at(&relay_url, invite, &drop).await?.into())
+            })
             .await
     }
 
     /// Gets the relays to which a closing home may move the account.
     async fn get_standby_preferences(&self) -> Result<StandbyPreferences> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 let preferences = client.get_standby_preferences().await?;
                 let preferred_homes =
                     preferences.preferred_homes.iter().map(ToString::to_string).collect();
@@ -276,7 +294,7 @@ impl Client {
         any_relay: bool,
     ) -> Result<()> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 let preferred_homes = preferred_homes
                     .iter()
                     .map(|home| parse_text(home))
@@ -290,14 +308,18 @@ impl Client {
     /// Returns the id of the federation's relay at `relay_url`.
     async fn discover_relay(&self, relay_url: String) -> Result<String> {
         self.0
-            .run_call(async |client| Ok(client.discover_relay(&relay_url).await?.to_string()))
+            .run_call(
+                |client| async move { Ok(client.discover_relay(&relay_url).await?.to_string()) },
+            )
             .await
     }
 
     /// After a recovery, adds the unread entries that the former home at `relay_url` holds to the
     /// history at their old cursors. Returns their number.
     async fn fetch_archive(&self, relay_url: String) -> Result<u64> {
-        self.0.run_call(async |client| Ok(client.fetch_archive(&relay_url).await? as u64)).await
+        self.0
+            .run_call(|client| async move { Ok(client.fetch_archive(&relay_url).await? as u64) })
+            .await
     }
 
     /// Adds the device whose `LinkRequest` has `code`, and returns its id. With
@@ -305,7 +327,7 @@ impl Client {
     #[uniffi::method(default(share_account_key = false))]
     async fn approve_link(&self, code: String, share_account_key: bool) -> Result<String> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 Ok(client.approve_link(&code.parse()?, share_account_key).await?.to_string())
             })
             .await
@@ -314,7 +336,7 @@ impl Client {
     /// Lists the account's devices.
     async fn list_devices(&self) -> Result<Vec<Device>> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 let devices = client.list_devices().await?.into_iter();
                 Ok(devices
                     .map(|device| Device { id: device.id.to_string(), revoked: device.revoked })
@@ -325,18 +347,22 @@ impl Client {
 
     /// Revokes another device of the account.
     async fn revoke_device(&self, device: String) -> Result<()> {
-        self.0.run_call(async |client| Ok(client.revoke_device(parse_text(&device)?).await?)).await
+        self.0
+            .run_call(|client| async move { Ok(client.revoke_device(parse_text(&device)?).await?) })
+            .await
     }
 
     /// Returns the account key as one line of text, encrypted under `passphrase`.
     async fn export_key(&self, passphrase: String) -> Result<String> {
-        self.0.run_call(async |client| Ok(client.export_key(&passphrase).await?)).await
+        self.0.run_call(|client| async move { Ok(client.export_key(&passphrase).await?) }).await
     }
 
     /// Blocks or unblocks `sender`.
     async fn set_blocked(&self, sender: String, blocked: bool) -> Result<()> {
         self.0
-            .run_call(async |client| Ok(client.set_blocked(parse_text(&sender)?, blocked).await?))
+            .run_call(|client| async move {
+                Ok(client.set_blocked(parse_text(&sender)?, blocked).await?)
+            })
             .await
     }
 
@@ -349,7 +375,7 @@ impl Client {
         vapid_key: Option<Vec<u8>>,
     ) -> Result<()> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 let vapid_key = vapid_key.map(Into::into);
                 let subscription =
                     endpoint.map(|endpoint| PushSubscription { endpoint, vapid_key });
@@ -361,19 +387,21 @@ impl Client {
     /// Names `account` in this profile.
     async fn set_contact(&self, name: String, account: String) -> Result<()> {
         self.0
-            .run_call(async |client| Ok(client.set_contact(&name, parse_text(&account)?).await?))
+            .run_call(|client| async move {
+                Ok(client.set_contact(&name, parse_text(&account)?).await?)
+            })
             .await
     }
 
     /// Removes a contact and returns whether it existed.
     async fn remove_contact(&self, name: String) -> Result<bool> {
-        self.0.run_call(async |client| Ok(client.remove_contact(&name).await?)).await
+        self.0.run_call(|client| async move { Ok(client.remove_contact(&name).await?) }).await
     }
 
     /// Returns the account id of each contact name.
     async fn list_contacts(&self) -> Result<HashMap<String, String>> {
         self.0
-            .run_call(async |client| {
+            .run_call(|client| async move {
                 let contacts = client.list_contacts().await?.into_iter();
                 Ok(contacts.map(|(name, account)| (name, account.to_string())).collect())
             })
@@ -382,40 +410,46 @@ impl Client {
 
     /// Asks the home whether the account has been closed.
     async fn is_account_closed(&self) -> Result<bool> {
-        self.0.run_call(async |client| Ok(client.get_account().await?.closed)).await
+        self.0.run_call(|client| async move { Ok(client.get_account().await?.closed) }).await
     }
 
     /// Closes the account permanently, which needs the account key.
     async fn close_account(&self) -> Result<()> {
-        self.0.run_call(async |client| Ok(client.close_account().await?)).await
+        self.0.run_call(|client| async move { Ok(client.close_account().await?) }).await
     }
 
     /// Finishes refilling prekeys. A short-lived program calls this before it exits.
     async fn finish_maintenance(&self) -> Result<()> {
-        self.0.run_call(async |client| Ok(client.clone().close().await?)).await
+        self.0.run_call(|client| async move { Ok(client.clone().close().await?) }).await
     }
 }
 
 /// Every entry after a cursor, once and in order.
 #[derive(uniffi::Object)]
-struct Timeline(ProcessLocal<Mutex<client::Timeline>>);
+struct Timeline {
+    client: ProcessLocal<client::Client>,
+    /// The last entry that has been returned.
+    cursor: Mutex<Option<Cursor>>,
+}
 
 #[uniffi::export(async_runtime = "tokio")]
 impl Timeline {
-    /// Waits for the next entry, and returns it with those that are available at once.
+    /// Waits for the next entry, and returns it with those that are available at once. In Python,
+    /// a cancelled call skips no entry.
     async fn next_entries(&self) -> Result<Vec<Entry>> {
-        self.0
-            .run_call(async |timeline| {
-                Ok(timeline
-                    .lock()
-                    .await
-                    .next_entries()
-                    .await?
-                    .into_iter()
-                    .map(Entry::from)
-                    .collect())
-            })
-            .await
+        loop {
+            let after = *self.cursor.lock();
+            let read = self.client.run_call(|client| async move {
+                Ok(client.stream_timeline(after).next_entries().await?)
+            });
+            let entries = read.await?;
+            // No suspension point may follow the update. A concurrent call may have returned these.
+            let mut cursor = self.cursor.lock();
+            if *cursor == after {
+                *cursor = entries.last().map(|entry| entry.cursor);
+                return Ok(entries.into_iter().map(Entry::from).collect());
+            }
+        }
     }
 }
 
@@ -423,7 +457,7 @@ impl Timeline {
 #[derive(uniffi::Object)]
 struct LinkRequest {
     code: String,
-    request: ProcessLocal<Mutex<Option<client::LinkRequest>>>,
+    approval: ProcessLocal<Shared<BoxFuture<'static, client::Result<client::Client>>>>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -432,9 +466,15 @@ impl LinkRequest {
     #[uniffi::constructor]
     async fn create(directory: String, relay_url: String, account: String) -> Result<Self> {
         let account = parse_text(&account)?;
-        let request =
-            run_call(client::Client::request_link(directory, &relay_url, account, &drop)).await??;
-        Ok(Self { code: request.code().to_string(), request: Mutex::new(Some(request)).into() })
+        let request = run_call(async move {
+            client::Client::request_link(directory, &relay_url, account, &drop).await
+        })
+        .await??;
+        let code = request.code().to_string();
+        // A task, which continues between a cancelled call and the next.
+        let approval = run_call(request.wait_for_approval())
+            .map(|result| result.unwrap_or(Err(client::Error::Closed)));
+        Ok(Self { code, approval: approval.boxed().shared().into() })
     }
 
     /// Returns the code to approve within 10 minutes.
@@ -442,25 +482,13 @@ impl LinkRequest {
         self.code.clone()
     }
 
-    /// Waits until the code has been approved, and returns the new device's client. Call it once.
+    /// Waits until the code has been approved, and returns the new device's client. A call that
+    /// was cancelled can be repeated.
     async fn wait_for_approval(&self) -> Result<Client> {
-        self.request
-            .run_call(async |request| {
-                let request = request.lock().await.take().ok_or(client::Error::Closed)?;
-                Ok(Client(request.wait_for_approval().await?.into()))
-            })
-            .await
+        self.approval.run_call(|approval| async { Ok(Client(approval.await?.into())) }).await
     }
 }
 
 fn convert_drafts(drafts: Vec<Draft>) -> Result<Vec<client::Draft>> {
     drafts.into_iter().map(Draft::try_into).collect()
-}
-
-/// Runs `future` as a Tokio task, so that its many wake-ups do not pass through the caller's event loop.
-async fn run_task<T: Send + 'static>(
-    future: impl Future<Output = Result<T>> + Send + 'static,
-) -> Result<T> {
-    let task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(future));
-    task.await.map_err(|_| client::Error::Closed)?
 }

@@ -1,16 +1,18 @@
 //! Refuses calls in a forked child, which has neither the runtime's threads nor SQLite's locks.
 
 use std::sync::OnceLock;
+use std::task::Poll;
+
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Result;
-use crate::exit::wake_until_exit;
 use crate::records::Error;
 
 /// The process that started the runtime.
 static RUNTIME_PROCESS_ID: OnceLock<u32> = OnceLock::new();
 
 /// Fails if this process was forked from one that had used the library.
-pub(crate) fn check_process() -> Result<()> {
+fn check_process() -> Result<()> {
     let process_id = std::process::id();
     let expected = *RUNTIME_PROCESS_ID.get_or_init(|| process_id);
     if process_id == expected {
@@ -24,9 +26,22 @@ pub(crate) fn check_process() -> Result<()> {
 }
 
 /// Awaits the body of an exported asynchronous call, unless this process is a forked child.
-pub(crate) async fn run_call<T>(body: impl Future<Output = T>) -> Result<T> {
+///
+/// The body starts on the caller's thread, so that calls take effect in order. It continues as a
+/// task: a caller whose event loop has stopped would otherwise keep the client's locks. A
+/// cancellation can therefore discard the result of a body that has completed.
+pub(crate) async fn run_call<T: Send + 'static>(
+    body: impl Future<Output = T> + Send + 'static,
+) -> Result<T> {
     check_process()?;
-    Ok(wake_until_exit(body).await)
+    #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
+    crate::file_locks::enable_description_locks();
+    let mut body = Box::pin(body);
+    if let Poll::Ready(output) = futures_util::poll!(&mut body) {
+        return Ok(output);
+    }
+    let task = ProcessLocal::from(AbortOnDropHandle::new(tokio::spawn(body)));
+    Ok(task.wait_for_output().await.map_err(|_| vireo_client::Error::Closed)?)
 }
 
 /// A value that a forked child can neither use nor drop.
@@ -34,13 +49,29 @@ pub(crate) struct ProcessLocal<T>(Option<T>);
 
 impl<T> ProcessLocal<T> {
     /// Awaits `future`, unless this process is a forked child.
-    pub async fn create(future: impl Future<Output = vireo_client::Result<T>>) -> Result<Self> {
+    pub async fn create(
+        future: impl Future<Output = vireo_client::Result<T>> + Send + 'static,
+    ) -> Result<Self>
+    where
+        T: Send + 'static,
+    {
         Ok(run_call(future).await??.into())
     }
 
-    /// Like [`run_call`], with the value.
-    pub async fn run_call<R>(&self, body: impl AsyncFnOnce(&T) -> Result<R>) -> Result<R> {
-        run_call(body(self.get_unchecked())).await?
+    /// Like [`run_call`], with a clone of the value.
+    pub async fn run_call<R: Send + 'static, F>(&self, body: impl FnOnce(T) -> F) -> Result<R>
+    where
+        T: Clone,
+        F: Future<Output = Result<R>> + Send + 'static,
+    {
+        run_call(body(self.get()?.clone())).await?
+    }
+
+    async fn wait_for_output(mut self) -> T::Output
+    where
+        T: Future + Unpin,
+    {
+        self.0.as_mut().expect("only `drop` takes the value").await
     }
 
     /// For a synchronous call.

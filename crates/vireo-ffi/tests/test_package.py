@@ -3,11 +3,13 @@
 import asyncio
 import json
 import os
+import sqlite3
 import subprocess
 import sys
 import tempfile
 import time
 import unittest
+from contextlib import closing, suppress
 from pathlib import Path
 
 import vireo
@@ -67,6 +69,49 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
             await alice.send(alice.get_account_id(), content)
             message = (await anext(timeline)).message
             self.assertEqual(message and message.content, content)
+
+    async def test_cancellation_at_any_suspension_skips_no_entry(self) -> None:
+        alice = await self.create_client("alice", 0)
+        await alice.wait_for_outcome((await alice.send(alice.get_account_id(), b"text")).key)
+        await alice.synchronize()
+        expected = await alice.read_history()
+        for suspension_count in range(1, 6):
+            timeline = await alice.open_timeline()
+            call = timeline.next_entries()
+            try:
+                for _ in range(suspension_count):
+                    await asyncio.wait([call.send(None)])
+                call.close()
+                entries = await asyncio.wait_for(timeline.next_entries(), 30)
+            except StopIteration as completion:
+                entries = completion.value
+            self.assertEqual(entries, expected)
+
+    async def test_sqlite3_backup_keeps_the_write_ahead_log(self) -> None:
+        alice = await self.create_client("alice", 0)
+        path = f"{self.directory}/alice/profile.sqlite"
+        with closing(sqlite3.connect(path)) as source, closing(sqlite3.connect(":memory:")) as copy:
+            source.backup(copy)
+        await alice.set_contact("later", alice.get_account_id())
+        self.assertTrue(os.path.exists(f"{path}-wal"))
+        command = [BINARY_DIRECTORY / "vireo", "--profile", Path(path).parent, "contact", "list"]
+        self.assertIn(b"later", await asyncio.to_thread(subprocess.check_output, command))
+
+    async def test_calls_that_are_not_resumed_block_no_other_call(self) -> None:
+        alice = await self.create_client("alice", 0)
+        calls = [alice.set_contact("self", alice.get_account_id()) for _ in range(32)]
+        for call in calls:
+            self.addCleanup(call.close)
+            with suppress(StopIteration):
+                call.send(None)
+        await asyncio.wait_for(alice.set_contact("other", alice.get_account_id()), 30)
+        self.assertEqual(set(await alice.list_contacts()), {"self", "other"})
+
+    async def test_exception_of_a_signal_handler_is_never_discarded(self) -> None:
+        script_path = Path(__file__).with_name("interrupt_calls.py")
+        command = [sys.executable, script_path, f"{self.directory}/alice", self.urls[0]]
+        output = await asyncio.to_thread(subprocess.check_output, command, timeout=90)
+        self.assertEqual(output, b"0 discarded\n")
 
     async def test_recoveries_keep_the_archive_and_the_account_id(self) -> None:
         phone = await self.create_client("phone", 0)
@@ -151,6 +196,8 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         request = await vireo.LinkRequest.create(
             f"{self.directory}/laptop", self.urls[0], phone.get_account_id()
         )
+        with self.assertRaises(asyncio.TimeoutError):
+            await asyncio.wait_for(request.wait_for_approval(), 0.1)
         await phone.approve_link(request.get_code())
         laptop = await request.wait_for_approval()
         ids = [device.id for device in await laptop.list_devices()]

@@ -3,10 +3,10 @@
 Start with `Client.open_or_create`. Calls retry without limit: bound them with `asyncio.wait_for`.
 """
 
-import atexit
 from collections import deque
 from collections.abc import AsyncIterator
 
+from ._calls import install_driver as _install_driver
 from ._native import (
     Client,
     ConversationMessage,
@@ -28,7 +28,6 @@ from ._native import (
     Status,
     Timeline,
 )
-from ._native import prepare_exit as _prepare_exit
 
 __all__ = [
     "Client",
@@ -71,12 +70,14 @@ class _TimelineIterator(AsyncIterator[Entry]):
         self._entries: deque[Entry] = deque()
 
     async def __anext__(self) -> Entry:
-        if not self._entries:
-            # A cancellation can discard a batch that a `Timeline` has already returned.
-            timeline = await self._client.open_timeline(self._after)
-            self._entries.extend(await timeline.next_entries())
-            self._after = self._entries[-1].cursor
+        while not self._entries:
+            after = self._after
+            entries = await (await self._client.open_timeline(after)).next_entries()
+            # Another task that shares this iterator may have loaded the same entries.
+            if self._after is after:
+                self._entries.extend(entries)
+                self._after = entries[-1].cursor
         return self._entries.popleft()
 
 
-atexit.register(_prepare_exit)
+_install_driver()

@@ -1,0 +1,19 @@
+# A2: a backup through Python's `sqlite3` lost later messages
+
+**Found by.** The tester of public bug reports (a model).
+
+**Symptom.** After a program had backed up its open profile, a kill lost everything that it had enqueued since.
+
+**Cause.** The process had two copies of SQLite, and POSIX locks do not exclude their own process. Python's copy took itself for the last
+user and deleted the write-ahead log, to which the client kept committing.
+
+**Fix.** On 64-bit Linux, the package replaces `fcntl` in its private SQLite, so that every lock is an open file description lock. The
+report suggested one such lock on the shared range. That keeps the log, but closing the other connection would still drop the write lock in
+the middle of a transaction, and the backup's read marks would not hold off a checkpoint. The Rust library is unchanged: it shares its
+SQLite with the application, whose databases in rollback mode need POSIX semantics. Windows locks belong to a handle already. macOS and
+32-bit Linux are not fixed: the replacement cannot be variadic in stable Rust, and neither could be tested.
+
+**Cost.** Two `unsafe` blocks. A forked child shares the locks, so a parent that is killed in a transaction leaves the profile locked until
+that child exits.
+
+**Test.** `test_sqlite3_backup_keeps_the_write_ahead_log` fails on 1b487a5. The script `reports-sqlite-backup-loses-outbox` passes.
