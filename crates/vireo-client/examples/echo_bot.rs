@@ -1,6 +1,6 @@
 //! Answers each message with its own content: `echo_bot PROFILE RELAY_URL [INVITE]`.
 
-use vireo_client::{Client, Draft, EntryKind};
+use vireo_client::{Client, Draft, EntryKind, MAX_CONTENT_BYTES};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -14,7 +14,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     loop {
         let (mut replies, mut last_cursor) = (Vec::new(), None);
         for entry in timeline.next_entries().await? {
-            if let EntryKind::Message { sender, key, content, .. } = entry.kind {
+            if let EntryKind::Message { sender, key, mut content, .. } = entry.kind {
+                // A profile of an earlier release can hold a message that is too long to send.
+                content.truncate(MAX_CONTENT_BYTES);
                 // The key makes this safe to repeat if the bot is killed before `delete_history`.
                 replies.push(Draft::new(sender, content).with_key(format!("{sender}/{key}")));
             }

@@ -5,6 +5,8 @@ import sys
 
 import vireo
 
+MAX_CONTENT_BYTES = 244 * 1024
+
 
 async def run_bot(profile: str, relay_url: str, invite: str | None = None) -> None:
     client = await vireo.Client.open_or_create(profile, relay_url, invite)
@@ -18,7 +20,9 @@ async def run_bot(profile: str, relay_url: str, invite: str | None = None) -> No
 def create_reply(message: vireo.Message) -> vireo.Draft:
     # The key makes this safe to repeat if the bot is killed before delete_history.
     key = f"{message.sender}/{message.key}"
-    return vireo.Draft(recipient=message.sender, content=message.content, idempotency_key=key)
+    # A profile of an earlier release can hold a message that is too long to send.
+    content = message.content[:MAX_CONTENT_BYTES]
+    return vireo.Draft(recipient=message.sender, content=content, idempotency_key=key)
 
 
 asyncio.run(run_bot(*sys.argv[1:]))

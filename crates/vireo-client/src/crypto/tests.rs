@@ -191,6 +191,15 @@ fn largest_message_to_the_most_devices_fits_an_envelope() {
 }
 
 #[test]
+fn content_above_the_limit_is_unreadable_and_the_session_continues() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    let message = alice.seal_message(&bob, &"x".repeat(MAX_CONTENT_BYTES + 1));
+    let reason = bob.open_message(&message).map(|text| text.len()).unwrap_err();
+    assert!(reason.contains("message length"), "{reason}");
+    assert_exchange(&alice, &bob);
+}
+
+#[test]
 fn link_code_detects_a_typo_another_account_and_expiry() {
     let TestDevice { database, identity, .. } = TestDevice::generate();
     let now = Timestamp(1_000_000);

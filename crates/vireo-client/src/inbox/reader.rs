@@ -315,6 +315,13 @@ impl<'a> EntryReader<'a> {
         }
         let (reason, header) = match (content, header) {
             (Ok(content), header) => {
+                // Applications may rely on the limit, for example to forward the content.
+                vireo_protocol::ApiError::check_limit(
+                    "message length",
+                    content.len(),
+                    crate::MAX_CONTENT_BYTES,
+                )
+                .map_err(create_unreadable_error)?;
                 let Peer { account: sender, device } = peer;
                 let key = header.map_or(key, |header| header.to_original(key).key);
                 let kind = EntryKind::Message { sender, device, key, content };
