@@ -19,7 +19,7 @@ impl Client {
     /// Opens the profile in `options.directory`; if it has no account, creates one at `relay_url`.
     ///
     /// A registration that still fails after 30 s returns its error, because no client exists yet
-    /// to report it. Repeating the call continues the registration.
+    /// to report it. One that is only slow gets 60 s. Repeating the call continues the registration.
     pub async fn open_or_create(
         options: impl Into<ClientOptions>,
         relay_url: &str,
@@ -30,19 +30,28 @@ impl Client {
             Err(Error::NoAccount(_)) => {}
             result => return result,
         }
-        let deadline = tokio::time::Instant::now() + REGISTRATION_TIMEOUT;
-        let (error_sender, mut errors) = tokio::sync::mpsc::channel(1);
-        let report_error = |progress| match progress {
-            Err(error) if tokio::time::Instant::now() >= deadline => {
-                _ = error_sender.try_send(error)
-            }
-            Err(error) => tracing::warn!(%error, "retrying the registration"),
-            Ok(_) => {}
+        let last_error = parking_lot::Mutex::new(None);
+        let record_progress = |progress: Result<PlacementStatus>| {
+            let error =
+                progress.err().inspect(|error| tracing::warn!(%error, "retrying the registration"));
+            let detail = "the relay is waiting for the directory to register the account";
+            *last_error.lock() = error.or_else(|| Some(Error::Unreachable(detail.to_owned())));
         };
-        tokio::select! {
-            result = Self::create(options, relay_url, invite, &report_error) => result,
-            Some(error) = errors.recv() => Err(error),
+        let mut creation =
+            std::pin::pin!(Self::create(options.clone(), relay_url, invite, &record_progress));
+        // Creating a profile takes about 20 round trips, so it can be slow without any failure.
+        for _ in 0..2 {
+            match tokio::time::timeout(REGISTRATION_TIMEOUT, &mut creation).await {
+                // Another process has created it meanwhile.
+                Ok(Err(Error::AccountExists(_))) => return Self::open(options).await,
+                Ok(result) => return result,
+                Err(_) => last_error.lock().take().map_or(Ok(()), Err)?,
+            }
         }
+        Err(Error::Unreachable(format!(
+            "the registration at {relay_url} did not finish within {:?}",
+            2 * REGISTRATION_TIMEOUT
+        )))
     }
 
     /// Creates a profile in `options.directory` and registers a new account at `relay_url`. Repeating an

@@ -9,7 +9,7 @@ use futures_util::future::select_ok;
 use quick_cache::sync::Cache;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Duration, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -104,7 +104,8 @@ fn create_stall_error(stall_timeout: Duration) -> io::Error {
 }
 
 async fn connect_host(address: &str, options: &SessionOptions) -> io::Result<TcpStream> {
-    let attempts = lookup_host(address).await?.map(|address| connect_tcp(address, options));
+    let targets = vireo_transport::NODE_RESOLVER.resolve_address(address).await?;
+    let attempts = targets.into_iter().map(|address| connect_tcp(address, options));
     race_attempts(attempts.collect()).await.ok_or(io::ErrorKind::AddrNotAvailable)?
 }
 
