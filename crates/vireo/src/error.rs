@@ -19,6 +19,11 @@ impl CodedError {
     }
 }
 
+/// Fails a command that has already printed its errors.
+#[derive(Debug, thiserror::Error)]
+#[error("the errors have been printed")]
+pub(crate) struct ReportedError;
+
 /// Returns the code of the outermost [`CodedError`] in `error`, or `failed` if it has none.
 pub(crate) fn get_error_code(error: &anyhow::Error) -> &str {
     error.downcast_ref::<CodedError>().map_or("failed", |error| &error.code)

@@ -36,6 +36,7 @@ pub fn run_command_line() -> ExitCode {
     let output = Output::new(arguments.json);
     match start_runtime(arguments, output) {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<error::ReportedError>() => ExitCode::FAILURE,
         Err(error) => {
             output.print_error(&error);
             ExitCode::FAILURE

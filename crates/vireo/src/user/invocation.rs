@@ -46,7 +46,26 @@ impl Invocation {
     }
 
     pub async fn open_client(&self) -> Result<&Client> {
-        Ok(self.set_client(Client::open(&self.profile_directory).await?))
+        Ok(self.set_client(self.wait_for_profile(Client::open(&self.profile_directory)).await?))
+    }
+
+    /// Bounds `operation`, which needs the profile's write lock, by an explicit `--timeout`. There
+    /// is no default, which would cancel each attempt to migrate a large profile.
+    pub async fn wait_for_profile<T>(
+        &self,
+        operation: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T> {
+        let Some(timeout) = self.timeout else { return Ok(operation.await?) };
+        let timeout = timeout.max(MIN_PROFILE_TIMEOUT);
+        let create_error = |_| {
+            let detail = format!(
+                "timed out after {} waiting for profile {:?}; a suspended process may hold its lock",
+                humantime::format_duration(timeout),
+                self.profile_directory
+            );
+            CodedError::new("timeout", detail)
+        };
+        Ok(tokio::time::timeout(timeout, operation).await.map_err(create_error)??)
     }
 
     /// Keeps `client`, to close it when the command ends.
@@ -103,11 +122,13 @@ impl Invocation {
 
     /// Closes the client, and gives a library error its code and a hint.
     pub async fn finish(mut self, result: Result<()>) -> Result<()> {
-        let closed = match self.client.take() {
-            Some(client) => client.close().await,
-            None => Ok(()),
-        };
-        result.and(closed.map_err(Into::into)).map_err(convert_error)
+        // The next command repeats the work of `close`, so its failure does not undo this one.
+        if let Some(client) = self.client.take()
+            && let Err(error) = self.wait_for_profile(client.close()).await
+        {
+            tracing::warn!(%error, "cannot close the profile");
+        }
+        result.map_err(convert_error)
     }
 
     fn is_transfer_progressing(&self) -> bool {
@@ -188,6 +209,8 @@ fn get_default_profile() -> Option<PathBuf> {
 }
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A short `--timeout` for the network must still let a message reach the outbox.
+const MIN_PROFILE_TIMEOUT: Duration = Duration::from_secs(5);
 const TRANSFER_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const DEFAULT_LONG_TIMEOUT: Duration = Duration::from_secs(600);
 

@@ -13,6 +13,7 @@ use super::contact::Contacts;
 use super::content::{read_file, read_stdin_lines};
 use super::invocation::convert_error;
 use super::status::StatusLine;
+use crate::error::ReportedError;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("content").required(true))]
@@ -53,26 +54,27 @@ pub(super) async fn send_messages(arguments: Arguments, invocation: &Invocation)
     };
     let (sender, mut receiver) = mpsc::channel(MAX_UNREPORTED_MESSAGES);
     // An input error is returned after the results of the messages before it.
-    let enqueue =
-        async { Ok(enqueue_contents(client, &arguments, &recipients, contents, sender).await) };
+    let enqueue = async {
+        Ok(enqueue_contents(invocation, client, &arguments, &recipients, contents, sender).await)
+    };
     let report = async {
-        let mut last_refusal = None;
+        let mut outcome: Result<()> = Ok(());
         while let Some((recipient, outgoing)) = receiver.recv().await {
             match report_result(invocation, client, recipient, outgoing, arguments.wait).await {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => {
-                    if let Some(earlier) = last_refusal.replace(error) {
-                        invocation.output.print_error(&convert_error(earlier));
-                    }
+                    invocation.output.print_error(&convert_error(error));
+                    outcome = Err(ReportedError.into());
                 }
                 result => result?,
             }
         }
-        last_refusal.map_or(Ok(()), Err)
+        outcome
     };
     tokio::try_join!(enqueue, report)?.0
 }
 
 async fn enqueue_contents(
+    invocation: &Invocation,
     client: &Client,
     arguments: &Arguments,
     recipients: &[AccountId],
@@ -96,7 +98,8 @@ async fn enqueue_contents(
             }));
             Ok(())
         });
-        for (recipient, outgoing) in recipients.iter().cycle().zip(client.enqueue(drafts).await?) {
+        let messages = invocation.wait_for_profile(client.enqueue(drafts)).await?;
+        for (recipient, outgoing) in recipients.iter().cycle().zip(messages) {
             sender.send((*recipient, outgoing)).await?;
         }
         input_result?;
