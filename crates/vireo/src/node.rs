@@ -3,9 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use tokio_util::sync::CancellationToken;
 use vireo_mirror_host::standalone;
 
-use crate::{error::CodedError, signals::create_shutdown_token};
+use crate::{
+    error::CodedError,
+    signals::{create_shutdown_token, ignore_hangups},
+};
 
 /// Default log filter of a node. Raft logs each failed request, which the node summarizes itself.
 pub(crate) const LOG_FILTER: &str = "warn,vireo=info,openraft=off";
@@ -19,22 +23,26 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run_relay(arguments: Arguments) -> Result<()> {
     let config = vireo_relay::RelayConfig::load(&arguments.config).map_err(convert_config_error)?;
-    vireo_transport::raise_open_file_limit()?;
-    vireo_relay::run(config, create_shutdown_token()?).await
+    vireo_relay::run(config, prepare_process()?).await
 }
 
 pub(crate) async fn run_directory(arguments: Arguments) -> Result<()> {
     let config =
         vireo_directory::DirectoryConfig::load(&arguments.config).map_err(convert_config_error)?;
-    vireo_transport::raise_open_file_limit()?;
-    Ok(vireo_directory::run(config, create_shutdown_token()?).await?)
+    Ok(vireo_directory::run(config, prepare_process()?).await?)
 }
 
 pub(crate) async fn run_mirror(arguments: Arguments) -> Result<()> {
     let config =
         standalone::StandaloneConfig::load(&arguments.config).map_err(convert_config_error)?;
+    standalone::run(config, prepare_process()?).await
+}
+
+/// Sets a node's file limit and signal handlers, and returns its shutdown token.
+fn prepare_process() -> std::io::Result<CancellationToken> {
     vireo_transport::raise_open_file_limit()?;
-    standalone::run(config, create_shutdown_token()?).await
+    ignore_hangups()?;
+    create_shutdown_token()
 }
 
 fn convert_config_error(error: impl Into<anyhow::Error>) -> CodedError {

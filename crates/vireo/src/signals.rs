@@ -18,3 +18,14 @@ pub(crate) fn create_shutdown_token() -> std::io::Result<CancellationToken> {
     });
     Ok(token)
 }
+
+/// Keeps a node running when its terminal closes or a log rotation signals it.
+pub(crate) fn ignore_hangups() -> std::io::Result<()> {
+    let mut hangups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            tracing::warn!("ignoring SIGHUP; restart the node to apply a new configuration");
+        }
+    });
+    Ok(())
+}
