@@ -4,6 +4,7 @@
 mod process;
 mod sampled;
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -11,11 +12,15 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use prometheus_client::encoding::text;
 pub use prometheus_client::registry::Registry;
 pub use sampled::{register_counter_fn, register_gauge_fn};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
 
 /// The `[metrics]` section of a node's configuration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +43,7 @@ pub fn create_registry() -> Registry {
 ///
 /// An error of `check_readiness` is the body of a 503 response to `/readyz`.
 pub async fn serve_metrics(
-    listener: TcpListener,
+    mut listener: TcpListener,
     registry: impl Into<Arc<Registry>>,
     check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
 ) -> io::Result<()> {
@@ -55,7 +60,20 @@ pub async fn serve_metrics(
         .route("/metrics", get(get_metrics))
         .route("/healthz", get("running\n"))
         .route("/readyz", get(get_readiness));
-    axum::serve(listener, router).await
+    let mut connections = VecDeque::<AbortOnDropHandle<_>>::new();
+    loop {
+        let (stream, _) = axum::serve::Listener::accept(&mut listener).await;
+        connections.retain(|connection| !connection.is_finished());
+        if connections.len() >= MAX_CONNECTION_COUNT
+            && let Some(oldest) = connections.pop_front()
+        {
+            oldest.abort();
+            let _ = oldest.await;
+        }
+        let service = TowerToHyperService::new(router.clone());
+        let connection = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+        connections.push_back(AbortOnDropHandle::new(tokio::spawn(connection)));
+    }
 }
 
 /// Returns the current values of `registry` in the OpenMetrics text format.
@@ -65,4 +83,7 @@ pub fn encode_metrics(registry: &Registry) -> String {
     body
 }
 
+/// A further connection replaces the oldest, so that idle ones neither exhaust the node's file
+/// descriptors nor block a health check.
+const MAX_CONNECTION_COUNT: usize = 64;
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";

@@ -13,7 +13,7 @@ use tokio_rustls::TlsConnector;
 use crate::identity::{Identity, PublicKey, start_client_config};
 use crate::socket::{configure_stream, create_socket};
 use crate::verifier::ServerVerifier;
-use crate::{MonitoredStream, ProxyRules, Tunnel};
+use crate::{MonitoredStream, NODE_RESOLVER, ProxyRules, Resolver, Tunnel};
 
 /// The dialing end of a connection.
 pub type ClientStream = tokio_rustls::client::TlsStream<MonitoredStream<TcpStream>>;
@@ -58,8 +58,7 @@ impl Dialer {
         let tunnel = self.proxy.select_tunnel(address).map_err(convert_error)?;
         let next_hop =
             tunnel.as_ref().map_or_else(|| address.to_owned(), Tunnel::get_proxy_address);
-        let targets = timeout(limit, self.policy.resolve_address(&next_hop)).await;
-        let targets = targets.map_err(create_timeout_error)??;
+        let targets = self.policy.resolve_address(&next_hop).await?;
         let mut stream = self.connect_first(&targets).await.map_err(convert_error)?;
         if let Some(tunnel) = tunnel {
             timeout(limit, tunnel.open(&mut stream))
@@ -106,7 +105,7 @@ pub struct DialPolicy {
     /// Whether to connect to addresses for which [`is_private_address`] holds. `false` by default,
     /// because other operators choose the addresses in relay descriptors.
     pub allow_private_addresses: bool,
-    /// Bound on each of name resolution, TCP connection and TLS handshake. Each is one round trip
+    /// Bound on each of the TCP connection and the TLS handshake. Each is one round trip
     /// of one packet, so there is no progress to observe within it.
     pub timeout: Duration,
 }
@@ -121,9 +120,20 @@ impl Default for DialPolicy {
 impl DialPolicy {
     /// Resolves `address` (`host:port`) to the socket addresses that this policy allows.
     pub async fn resolve_address(&self, address: &str) -> Result<Vec<SocketAddr>, DialError> {
-        let targets: Vec<_> = tokio::net::lookup_host(address)
+        self.resolve_address_with(&NODE_RESOLVER, address).await
+    }
+
+    /// Like [`Self::resolve_address`], for names whose lookups must not delay those of nodes.
+    pub async fn resolve_address_with(
+        &self,
+        resolver: &Resolver,
+        address: &str,
+    ) -> Result<Vec<SocketAddr>, DialError> {
+        let targets: Vec<_> = resolver
+            .resolve_address(address)
             .await
             .map_err(|cause| DialError::Io { address: address.to_owned(), cause })?
+            .into_iter()
             .filter(|target| self.allow_private_addresses || !is_private_address(target.ip()))
             .take(MAX_TARGET_COUNT)
             .collect();

@@ -12,6 +12,7 @@ mod listener;
 #[cfg(unix)]
 mod open_files;
 mod proxy;
+mod resolver;
 mod socket;
 #[cfg(unix)]
 pub mod threads;
@@ -24,6 +25,7 @@ pub use frame::{FrameCodec, FrameError};
 pub use identity::{Identity, PublicKey, get_peer_key};
 pub use listener::{Accepted, Listener, ServerStream};
 #[cfg(unix)]
-pub use open_files::raise_open_file_limit;
+pub use open_files::{get_open_file_limit, raise_open_file_limit};
 pub use proxy::{ProxyRules, Tunnel};
+pub use resolver::{NODE_RESOLVER, Resolver};
 pub use socket::bind_tcp_listener;

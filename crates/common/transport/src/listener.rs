@@ -32,6 +32,7 @@ pub struct Listener {
     config: Arc<ServerConfig>,
     tasks: JoinSet<io::Result<Accepted>>,
     handshakes: HashMap<Id, Handshake>,
+    max_handshake_count: usize,
 }
 
 struct Handshake {
@@ -88,7 +89,18 @@ impl Listener {
         config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
         config.send_tls13_tickets = 0;
         let (socket, config) = (bind_tcp_listener(address)?, Arc::new(config));
-        Ok(Self { socket, config, tasks: JoinSet::new(), handshakes: HashMap::new() })
+        // Anyone can start a handshake, which must not take the descriptors that the store needs.
+        #[cfg(unix)]
+        let max_handshake_count = (crate::get_open_file_limit() / 16).clamp(1, MAX_HANDSHAKE_COUNT);
+        #[cfg(not(unix))]
+        let max_handshake_count = MAX_HANDSHAKE_COUNT;
+        Ok(Self {
+            socket,
+            config,
+            tasks: JoinSet::new(),
+            handshakes: HashMap::new(),
+            max_handshake_count,
+        })
     }
 
     /// Returns the bound address.
@@ -132,7 +144,7 @@ impl Listener {
 
     /// At the bound, returns the handshake that stalls first, and when.
     fn find_replaceable_handshake(&self) -> Option<(Instant, Id)> {
-        if self.handshakes.len() < MAX_HANDSHAKE_COUNT {
+        if self.handshakes.len() < self.max_handshake_count {
             return None;
         }
         self.handshakes.iter().map(|(&id, handshake)| (handshake.get_stall_time(), id)).min()

@@ -108,7 +108,7 @@ async fn wake_device(service: Arc<Service>, caller: Caller) {
             }
         }
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let result = service.push_client.send_wake_up(&subscription).await;
+            let result = service.push_client.send_wake_up(caller.account, &subscription).await;
             if matches!(result, Err(PushError::Expired(_))) {
                 service.expired_endpoints.insert(caller, &subscription.endpoint);
             }

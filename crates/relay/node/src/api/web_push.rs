@@ -1,5 +1,7 @@
 //! Sends content-free Web Push messages (RFC 8030), with VAPID authorization (RFC 8292).
 
+use std::hash::Hash;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -7,12 +9,13 @@ use axum::http::{StatusCode, header};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use p256::ecdsa::signature::Signer;
 use p256::ecdsa::{Signature, SigningKey};
+use quick_cache::sync::Cache;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use serde_json::json;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use url::{Host, Url};
-use vireo_protocol::{PushSubscription, Timestamp};
-use vireo_transport::{DialPolicy, build_device_client_config, is_private_address};
+use vireo_protocol::{AccountId, PushSubscription, Timestamp};
+use vireo_transport::{DialPolicy, Resolver, build_device_client_config, is_private_address};
 
 pub(crate) struct PushClient {
     client: reqwest::Client,
@@ -20,6 +23,8 @@ pub(crate) struct PushClient {
     /// Tells a push service whom to contact.
     relay_url: String,
     request_permits: Semaphore,
+    service_permits: KeyedSemaphore<url::Origin>,
+    account_permits: KeyedSemaphore<AccountId>,
 }
 
 /// No message contains the endpoint's path, which is a secret.
@@ -38,7 +43,7 @@ impl PushClient {
         // A redirect or a proxy would evade the policy on private addresses.
         let client = reqwest::Client::builder()
             .tls_backend_preconfigured(build_device_client_config(None))
-            .dns_resolver(PolicyResolver(policy))
+            .dns_resolver(PolicyResolver(policy, Arc::default()))
             .redirect(reqwest::redirect::Policy::none())
             .no_proxy()
             .local_address(policy.source_address)
@@ -47,13 +52,26 @@ impl PushClient {
             .build()?;
         let allow_private_addresses = policy.allow_private_addresses;
         let request_permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
-        Ok(Self { client, allow_private_addresses, relay_url, request_permits })
+        Ok(Self {
+            client,
+            allow_private_addresses,
+            relay_url,
+            request_permits,
+            service_permits: KeyedSemaphore::new(MAX_REQUESTS_PER_SERVICE),
+            account_permits: KeyedSemaphore::new(MAX_REQUESTS_PER_ACCOUNT),
+        })
     }
 
     pub(crate) async fn send_wake_up(
         &self,
+        account: AccountId,
         subscription: &PushSubscription,
     ) -> Result<(), PushError> {
+        let origin = Url::parse(&subscription.endpoint)
+            .map_err(|error| PushError::Permanent(error.into()))?
+            .origin();
+        let _service_permit = self.service_permits.acquire_permit(origin).await;
+        let _account_permit = self.account_permits.acquire_permit(account).await;
         let _permit = self.request_permits.acquire().await;
         let request = self.build_request(subscription).map_err(PushError::Permanent)?;
         let response = request.send().await;
@@ -119,19 +137,44 @@ impl PushClient {
     }
 }
 
-struct PolicyResolver(DialPolicy);
+/// Bounds the concurrent requests for each key, so that no key takes all of them.
+struct KeyedSemaphore<K> {
+    semaphores: Cache<K, Arc<Semaphore>>,
+    permit_count: usize,
+}
+
+impl<K: Clone + Eq + Hash> KeyedSemaphore<K> {
+    fn new(permit_count: usize) -> Self {
+        Self { semaphores: Cache::new(MAX_SEMAPHORE_COUNT), permit_count }
+    }
+
+    async fn acquire_permit(
+        &self,
+        key: K,
+    ) -> Result<OwnedSemaphorePermit, tokio::sync::AcquireError> {
+        let create_semaphore = || Ok(Arc::new(Semaphore::new(self.permit_count)));
+        self.semaphores.get_or_insert_with(&key, create_semaphore)?.acquire_owned().await
+    }
+}
+
+/// Has its own resolver, because users choose the names.
+struct PolicyResolver(DialPolicy, Arc<Resolver>);
 
 impl Resolve for PolicyResolver {
     fn resolve(&self, name: Name) -> Resolving {
-        let policy = self.0;
+        let (policy, resolver) = (self.0, self.1.clone());
         Box::pin(async move {
-            let addresses = policy.resolve_address(&format!("{}:0", name.as_str())).await?;
+            let addresses =
+                policy.resolve_address_with(&resolver, &format!("{}:0", name.as_str())).await?;
             Ok(Box::new(addresses.into_iter()) as Addrs)
         })
     }
 }
 
 const MAX_CONCURRENT_REQUESTS: usize = 256;
+const MAX_REQUESTS_PER_SERVICE: usize = 64;
+const MAX_REQUESTS_PER_ACCOUNT: usize = 8;
+const MAX_SEMAPHORE_COUNT: usize = 10_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const TIME_TO_LIVE: Duration = Duration::from_secs(24 * 3600);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(12 * 3600);
@@ -149,7 +192,11 @@ mod tests {
         for host in ["127.0.0.1", "localhost"] {
             let endpoint = format!("https://{host}:{port}/secret-path");
             let subscription = PushSubscription { endpoint, vapid_key: None };
-            let error = client.send_wake_up(&subscription).await.unwrap_err().to_string();
+            let error = client
+                .send_wake_up(AccountId([1; 32]), &subscription)
+                .await
+                .unwrap_err()
+                .to_string();
             assert!(error.contains("private") && !error.contains("secret-path"), "{error}");
         }
         assert_eq!(listener.accept().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
