@@ -151,16 +151,27 @@ fn load_keyed_messages(
     before: MessageKey,
     page: &mut Page,
 ) -> Result<()> {
+    // A queued message gets its key when it is sealed, on either side of a provisional `before`.
+    let before_id = parse_provisional_key(before).filter(|_| before != MessageKey::MAX);
+    let sql = "SELECT key FROM sent WHERE ?3 IS NOT NULL AND recipient = ?1 AND key >= ?2
+               AND outbox_id < ?3 ORDER BY key DESC LIMIT 1";
+    let before = match database.query_value(sql, (contact.0, before.0, before_id))? {
+        Some(MessageKey(key)) => {
+            MessageKey(u128::from_be_bytes(key).saturating_add(1).to_be_bytes())
+        }
+        None => before,
+    };
     // A message to the own account is listed once, as a received one.
     let mut statement = database.prepare_cached(
         "SELECT key, NULL, device, status, content FROM sent CROSS JOIN sent_contents USING (id)
          WHERE recipient = ?1 AND key < ?2 AND NOT is_deleted AND ?1 != ?3
+         AND coalesce(outbox_id < ?4, 1)
          UNION ALL
          SELECT key, entry, NULL, NULL, NULL FROM history_senders CROSS JOIN history
          USING (incarnation, position) WHERE sender = ?1 AND key < ?2
          ORDER BY 1 DESC",
     )?;
-    let mut rows = statement.query((contact.0, before.0, own.account.0))?;
+    let mut rows = statement.query((contact.0, before.0, own.account.0, before_id))?;
     while page.has_capacity()
         && let Some(row) = rows.next()?
     {

@@ -254,6 +254,8 @@ impl Batch<'_> {
         let (status, content) = (SentStatus::Pending, Some(content.into()));
         let record = SentRecord { id, key, recipient, status, content };
         store_own_record(self.database, &record, self.anchor)?;
+        let sql = "UPDATE sent SET outbox_id = ? WHERE message_id = ?";
+        self.database.execute_cached(sql, (row_id, id.0))?;
         if is_deleted {
             let sql = "UPDATE sent SET is_deleted = 1 WHERE message_id = ?";
             self.database.execute_cached(sql, [id.0])?;

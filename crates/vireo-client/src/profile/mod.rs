@@ -143,7 +143,7 @@ pub(crate) const MIGRATIONS: [&str; 6] = [
     "ALTER TABLE device_lists ADD COLUMN revocations BLOB;",
     include_str!("format_4.sql"),
     concat!(include_str!("format_5_sent.sql"), include_str!("format_5_repair.sql")),
-    include_str!("format_6.sql"),
+    concat!(include_str!("format_6.sql"), include_str!("format_6_pages.sql")),
 ];
 const FORMAT_VERSION: usize = MIGRATIONS.len();
 const DATABASE_FILE_NAME: &str = "profile.sqlite";

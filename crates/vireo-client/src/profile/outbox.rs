@@ -74,6 +74,12 @@ pub(crate) fn insert_draft_with_id(
                 return Ok(Err(ApiError::new(ErrorCode::KeyConflict, detail)));
             }
             None => {
+                for alias in list_key_aliases(key, draft.recipient) {
+                    let row = database.query_rows::<(RowId, [u8; 32])>(sql, [alias])?.pop();
+                    if let Some((id, _)) = row.filter(|(_, stored)| *stored == expected) {
+                        return Ok(Ok(id));
+                    }
+                }
                 message_id = derive_message_id(database, &[&expected, key.as_bytes()].concat())?
             }
         }
@@ -83,6 +89,14 @@ pub(crate) fn insert_draft_with_id(
     let id = database.last_insert_rowid();
     insert_queued_row(database, id, draft.recipient, message_id, &draft.content)?;
     Ok(Ok(id))
+}
+
+/// Lists the forms in which one idempotency key is stored: by a call for `recipient` alone, by
+/// `send_to_many`, and by `vireo send --also-to`.
+fn list_key_aliases(key: &str, recipient: AccountId) -> [String; 3] {
+    let suffixes = [format!("/{recipient}/0"), format!("/{recipient}"), String::new()];
+    let base = suffixes.iter().find_map(|suffix| key.strip_suffix(suffix)).unwrap_or(key);
+    suffixes.map(|suffix| format!("{base}{suffix}"))
 }
 
 pub(crate) fn queue_notice(
