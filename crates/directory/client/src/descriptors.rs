@@ -118,6 +118,11 @@ impl DescriptorCache {
             .collect()
     }
 
+    /// Returns the relays that any record has shown as revoked or decommissioned.
+    pub fn list_removed_relays(&self) -> Vec<RelayId> {
+        self.removal_times.lock().keys().copied().collect()
+    }
+
     /// Returns the descriptor of `relay`, from the directory if it is not cached.
     pub async fn get(
         &self,

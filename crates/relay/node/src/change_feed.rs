@@ -17,6 +17,8 @@ use crate::Relay;
 struct ChangedRelays {
     ids: Mutex<BTreeSet<RelayId>>,
     id_added: Notify,
+    /// Notified when the feed has omitted changes, so that any relay may have changed.
+    gap_found: Notify,
 }
 
 impl Relay {
@@ -45,6 +47,7 @@ impl Relay {
             let batch = feed.next_changes().await;
             if batch.follows_gap {
                 self.routes.clear();
+                changed_relays.gap_found.notify_one();
             }
             for change in batch.changes {
                 match change {
@@ -65,11 +68,12 @@ impl Relay {
     }
 
     async fn refresh_descriptors(&self, changed_relays: &ChangedRelays) -> Infallible {
-        while self.descriptors.load_all().await.is_err() {
-            tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
-        }
+        self.reload_descriptors().await;
         loop {
-            changed_relays.id_added.notified().await;
+            tokio::select! {
+                () = changed_relays.id_added.notified() => {}
+                () = changed_relays.gap_found.notified() => self.reload_descriptors().await,
+            }
             let ids = std::mem::take(&mut *changed_relays.ids.lock());
             for id in ids {
                 self.refresh_descriptor(id).await;
@@ -77,10 +81,24 @@ impl Relay {
         }
     }
 
+    async fn reload_descriptors(&self) {
+        while self.descriptors.load_all().await.is_err() {
+            tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
+        }
+        self.descriptors
+            .list_removed_relays()
+            .into_iter()
+            .for_each(|id| self.disconnect_if_removed(id));
+    }
+
     async fn refresh_descriptor(&self, id: RelayId) {
         while self.descriptors.refresh(id).await.is_err() {
             tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await;
         }
+        self.disconnect_if_removed(id);
+    }
+
+    fn disconnect_if_removed(&self, id: RelayId) {
         if self.descriptors.get_cached(id).is_none()
             && let Ok(leader) = self.get_leader()
         {
