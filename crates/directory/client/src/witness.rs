@@ -3,9 +3,10 @@
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use vireo_protocol::directory::{
-    CheckedRequest, CheckedResponse, DirectoryEvidence, ReportId, Request, Response,
+    CheckedRequest, CheckedResponse, DirectoryEvidence, DirectoryReceipt, ReportId, Request,
+    Response,
 };
-use vireo_protocol::{ApiError, DecodeError, decode, encode};
+use vireo_protocol::{ApiError, DecodeError, Signed, decode, encode};
 
 /// Holds the [`DirectoryEvidence`] of one process.
 #[derive(Default)]
@@ -24,6 +25,11 @@ impl Witness {
     /// Returns a copy of the evidence.
     pub fn get_evidence(&self) -> DirectoryEvidence {
         self.evidence.lock().clone()
+    }
+
+    /// Returns the receipt of the newest known decision.
+    pub fn get_receipt(&self) -> Option<Signed<DirectoryReceipt>> {
+        self.evidence.lock().receipt
     }
 
     /// Returns a receiver of the report that the directory's last response has requested.

@@ -40,6 +40,8 @@ impl Transaction<'_> {
                 takeover.wait_reason = Some(characters.take(MAX_REASON_LENGTH).collect());
             }
             ExportProgress::Sealed(base) => takeover.base = takeover.base.or(Some(base)),
+            ExportProgress::Exporting(_) | ExportProgress::Complete
+                if !self.admit_export(&mut takeover)? => {}
             ExportProgress::Exporting(count) => {
                 (takeover.phase, takeover.remaining_count) =
                     (TakeoverPhase::Exporting, Some(count));

@@ -18,11 +18,11 @@ impl Leader {
         host: &dyn Host,
         handle_request: impl FnOnce(&mut Transaction) -> Result<T, RequestError>,
     ) -> Result<T, RequestError> {
-        let mut tracker = WriteTracker { state, has_register: false, relays: BTreeSet::new() };
+        let mut tracker = WriteTracker { state, has_decision: false, relays: BTreeSet::new() };
         let result = handle_request(&mut self.begin_transaction(&mut tracker, host))?;
-        let WriteTracker { state, has_register, relays } = tracker;
+        let WriteTracker { state, has_decision, relays } = tracker;
         let mut transaction = self.begin_transaction(state, host);
-        if has_register {
+        if has_decision {
             transaction.record_decision()?;
         }
         relays.into_iter().try_for_each(|relay| transaction.update_snapshot(relay))?;
@@ -32,12 +32,16 @@ impl Leader {
 
 impl Transaction<'_> {
     /// Must precede every other transaction of a term. A new `group_id` shows a forced bootstrap,
-    /// which may have lost decisions.
-    pub fn start_term(&mut self, group_id: Option<u64>) -> Result<(), RequestError> {
+    /// which may have lost decisions. For a store that has recorded no group, `is_forced` shows it.
+    pub fn start_term(
+        &mut self,
+        group_id: Option<u64>,
+        is_forced: bool,
+    ) -> Result<(), RequestError> {
         let head = read_head(self.state)?;
         if group_id.is_some() && head.group_id != group_id {
             HISTORY_HEAD.write(self.state, &HistoryHead { group_id, ..head });
-            if head.group_id.is_some() {
+            if head.group_id.is_some() || is_forced {
                 self.start_repair(head.get_generation() + 1)?;
             }
         }
@@ -110,7 +114,8 @@ impl HistoryHead {
 /// Notes which decisions a transaction writes, so that no rule has to report its own.
 struct WriteTracker<'a> {
     state: &'a mut dyn State,
-    has_register: bool,
+    /// Whether a row that no snapshot contains has changed.
+    has_decision: bool,
     /// The relays whose snapshots may have changed.
     relays: BTreeSet<RelayId>,
 }
@@ -120,7 +125,7 @@ impl WriteTracker<'_> {
         fn parse_id<T>(key: &[u8], prefix: Key<T>) -> Option<[u8; 32]> {
             key.strip_prefix(&prefix[..])?.try_into().ok()
         }
-        self.has_register |= parse_id(key, REGISTERS).is_some();
+        self.has_decision |= parse_id(key, REGISTERS).or(parse_id(key, RECEIPTS)).is_some();
         let ids = [
             parse_id(key, RELAYS),
             parse_id(key, CLOSING_RELAYS),
@@ -128,6 +133,8 @@ impl WriteTracker<'_> {
             parse_id(key, DEPOSITS),
             parse_id(key, TAKEOVERS),
             parse_id(key, WITHDRAWN_BOOTS),
+            parse_id(key, EXPORT_CONSENTS),
+            parse_id(key, POLICY_EXPORTS),
         ];
         self.relays.extend(ids.into_iter().flatten().map(RelayId));
     }

@@ -24,7 +24,8 @@ pub fn read_routes(
     Ok(routes)
 }
 
-/// Counts the accounts of `home` in one page of the registers above `after`.
+/// Counts the accounts of `home` in one page of the registers above `after`, with those that it
+/// has claimed, because a stored claim cannot be aborted.
 pub fn count_accounts(
     source: &mut impl RowSource,
     home: RelayId,
@@ -35,7 +36,7 @@ pub fn count_accounts(
     let has_more = page.cursor.is_some();
     let rows = page.decode_rows()?;
     Ok(AccountCountPage {
-        account_count: rows.iter().filter(|(_, register)| register.route.home == home).count()
+        account_count: rows.iter().filter(|(_, register)| register.names_relay(home)).count()
             as u64,
         cursor: rows.last().filter(|_| has_more).map(|(_, register)| register.route.account),
     })

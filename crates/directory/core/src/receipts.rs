@@ -1,11 +1,16 @@
 //! Each relay's newest receipt, and the process that may replace it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vireo_protocol::directory::{ReceiptUpdate, ReportRollback};
-use vireo_state::ReadError;
+use vireo_protocol::directory::{
+    Admission, ReceiptPage, ReceiptUpdate, RepairStage, ReportRollback,
+};
+use vireo_protocol::{FederationId, RelayId, Signed, Verified};
+use vireo_state::{ReadError, RowSource, ScanLimit};
 
-use crate::rows::{RECEIPTS, WITHDRAWN_BOOTS};
+use crate::history::read_head;
+use crate::rows::{RECEIPTS, RELAYS, WITHDRAWN_BOOTS};
 use crate::{Caller, ConnectionId, RequestError, Transaction};
 
 /// The connection that last presented a relay's stored boot id.
@@ -15,7 +20,50 @@ pub(crate) struct RelayProcess {
     renewal_time: Duration,
 }
 
+/// Returns the receipts of `witness` and, if it is admitted, of its successors in the ring of ids.
+///
+/// A receipt changes each second, so it cannot be in the snapshots, which every relay gets.
+pub fn read_receipt_page(
+    source: &mut impl RowSource,
+    federation: FederationId,
+    witness: RelayId,
+) -> Result<ReceiptPage, ReadError> {
+    let own_key = RECEIPTS.join(&witness.0);
+    let mut receipts = BTreeMap::from_iter(own_key.read(source)?.map(|receipt| (witness, receipt)));
+    let row = RELAYS.join(&witness.0).read(source)?;
+    if row.is_some_and(|row| row.admission == Admission::Admitted) {
+        let limit = ScanLimit::from_row_count(WITNESSED_RELAY_COUNT);
+        let mut rows = RECEIPTS.scan(source, &own_key, limit)?.decode_rows()?;
+        if rows.len() < WITNESSED_RELAY_COUNT {
+            rows.extend(RECEIPTS.scan(source, &[], limit)?.decode_rows()?);
+        }
+        for (key, receipt) in rows.into_iter().take(WITNESSED_RELAY_COUNT) {
+            receipts.insert(RelayId(*key.last_chunk().expect("the key ends with the id")), receipt);
+        }
+    }
+    Ok(ReceiptPage { federation, receipts: receipts.into_iter().collect() })
+}
+
 impl Transaction<'_> {
+    /// Merges `page` while the directory collects snapshots. The index rises across boots.
+    pub fn restore_receipts(
+        &mut self,
+        page: &Verified<Signed<ReceiptPage>>,
+    ) -> Result<(), RequestError> {
+        if read_head(self.state)?.repair_stage != Some(RepairStage::Snapshots) {
+            return Ok(());
+        }
+        for (relay, receipt) in &page.receipts {
+            let key = RECEIPTS.join(&relay.0);
+            let boot_ids = WITHDRAWN_BOOTS.join(&relay.0).read(self.state)?.unwrap_or_default();
+            let stored_index = key.read(self.state)?.map(|stored| stored.durable_index);
+            if stored_index < Some(receipt.durable_index) && !boot_ids.contains(&receipt.boot_id) {
+                key.write(self.state, receipt);
+            }
+        }
+        Ok(())
+    }
+
     /// Returns false if the update was ignored because another copy of the relay is running.
     ///
     /// The signature is not verified: TLS has authenticated the relay, and only it reads the receipt.
@@ -79,6 +127,8 @@ impl Transaction<'_> {
     }
 }
 
+/// About 2 KiB for each node of a relay, in each second in which any receipt has changed.
+const WITNESSED_RELAY_COUNT: usize = 16;
 /// Per relay. None is ever deleted, because a device keeps a receipt for any length of time.
 const MAX_WITHDRAWN_BOOT_COUNT: usize = 1024;
 /// A process whose connection is open counts as running until it has missed two renewals.

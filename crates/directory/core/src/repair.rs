@@ -35,6 +35,7 @@ pub fn check_request(source: &mut impl RowSource, request: &Request) -> Result<(
             | Request::ReadMirrorRegister(_)
             | Request::MirrorOperation(_)
             | Request::RecordTail(_)
+            | Request::ReadReceipts(_)
     );
     let is_allowed = !request.needs_current_history()
         || (report.stage == RepairStage::Routes && is_needed_for_start);
@@ -79,7 +80,7 @@ impl Transaction<'_> {
             let key = REGISTERS.join(&route.account.0);
             let current = key.read(self.state)?.map(|row| row.route);
             if current.is_some_and(|current| current.rank() >= route.rank())
-                || (is_late && !self.can_report_late(caller, route.home)?)
+                || (is_late && !self.can_report_late(caller, route.home, current)?)
             {
                 continue;
             }
@@ -161,14 +162,15 @@ impl Transaction<'_> {
     /// Also returns whether any relay has finished `report`.
     fn list_missing_relays(&mut self, report: ReportId) -> Result<(Vec<RelayId>, bool), ReadError> {
         let (mut missing_relays, mut has_report) = (Vec::new(), false);
-        for RelayRow { relay, admission, .. } in self.list_relay_rows()? {
+        for row in self.list_relay_rows()? {
+            let RelayRow { relay, admission, .. } = row;
             let last_report = REPORTS.join(&relay.0).read(self.state)?;
             let is_skipped = report.stage == RepairStage::Routes
                 && last_report.is_none_or(|last| last.generation != report.generation);
             has_report |= last_report == Some(report);
             if last_report != Some(report)
                 && !is_skipped
-                && admission == Admission::Admitted
+                && (admission == Admission::Admitted || self.may_host_accounts(&row)?)
                 && self.read_takeover(relay)?.phase != TakeoverPhase::Complete
             {
                 missing_relays.push(relay);
@@ -177,17 +179,43 @@ impl Transaction<'_> {
         Ok((missing_relays, has_report))
     }
 
-    fn can_report_late(&mut self, caller: RelayId, home: RelayId) -> Result<bool, ReadError> {
+    /// Returns false for a relay that is decommissioned or has never started.
+    pub(crate) fn may_host_accounts(&mut self, row: &RelayRow) -> Result<bool, ReadError> {
+        Ok(row.admission != Admission::Decommissioned
+            && (row.descriptor.is_some()
+                || RECEIPTS.join(&row.relay.0).read(self.state)?.is_some()
+                || self.read_mirrors(row.relay)?.epoch > 0))
+    }
+
+    /// Returns whether there has been a repair to which `relay` has not reported its routes.
+    pub(crate) fn is_report_missing(&mut self, relay: RelayId) -> Result<bool, ReadError> {
         let generation = read_head(self.state)?.get_generation();
         let report = ReportId { generation, stage: RepairStage::Routes };
-        Ok(generation > 0
-            && REPORTS.join(&home.0).read(self.state)? != Some(report)
-            && (caller == home || self.read_takeover(home)?.exporter == Some(caller)))
+        Ok(generation > 0 && REPORTS.join(&relay.0).read(self.state)? != Some(report))
+    }
+
+    /// A route that no home has learned of would take the account from a relay that serves it. So
+    /// any other caller, such as a device, restores a route only if no relay can serve `current`.
+    fn can_report_late(
+        &mut self,
+        caller: RelayId,
+        home: RelayId,
+        current: Option<CommittedRoute>,
+    ) -> Result<bool, ReadError> {
+        let is_unserved = match current {
+            Some(current) => self.get_admission(current.home)? == Some(Admission::Decommissioned),
+            None => true,
+        };
+        Ok(self.is_report_missing(home)?
+            && (is_unserved
+                || caller == home
+                || self.read_takeover(home)?.exporter == Some(caller)))
     }
 
     /// Voids every release of the accounts of `relay`, because an `AbortMove` may be lost. The
     /// relay gets no lease until it has compared its accounts with their registers, as after a
-    /// takeover. Its exporter, if it has one, starts again.
+    /// takeover. Its exporter, if it has one, starts again: the new epoch also voids an import
+    /// whose commit the destination had not learned of.
     fn start_repair_epoch(&mut self, relay: RelayId) -> Result<(), ReadError> {
         let mut takeover = self.read_takeover(relay)?;
         // Both bounds exceed the epochs that were in use without being in a reported snapshot.
@@ -206,6 +234,7 @@ impl Transaction<'_> {
         } else if self.get_admission(relay)? != Some(Admission::Decommissioned) {
             takeover.phase = TakeoverPhase::Returning;
         }
+        EXPORT_HOLDS.join(&relay.0).write(self.state, &ExportHold::Unreported);
         self.set_export_listed(&takeover, true)?;
         self.write_takeover(&takeover);
         self.append_change(Change::Relay(relay))

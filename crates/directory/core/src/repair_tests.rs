@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use vireo_protocol::directory::{
-    Admission, DirectoryEvidence, ReceiptUpdate, RepairStage, ReportRollback,
+    Admission, DirectoryEvidence, ReceiptUpdate, RelaySnapshot, RepairStage, ReportRollback,
 };
 use vireo_protocol::mirror::MirrorOperation;
 use vireo_protocol::takeover::TakeoverPhase;
-use vireo_protocol::{CommittedRoute, Receipt, Route, SecretKey, Verify};
+use vireo_protocol::{CommittedRoute, Receipt, RelayDescriptor, Route, SecretKey, Signed, Verify};
 use vireo_state::{Keyspace, MemoryState};
 
+use crate::rows::{EXPORT_CONSENTS, POLICY_EXPORTS, PolicyExport};
 use crate::tests::{TestDirectory, create_key};
 use crate::*;
 
@@ -74,7 +75,7 @@ fn skipped_relay_restores_only_its_own_routes_and_only_until_it_has_reported() {
         let routes = routes.verify(key.to_id()).unwrap();
         directory.run_request(|transaction| transaction.restore_routes(caller, &routes))
     };
-    directory.run_request(|transaction| transaction.start_term(Some(2)));
+    directory.run_request(|transaction| transaction.start_term(Some(2), false));
     let mut report = read_repair(&mut directory.state).unwrap().unwrap();
     assert_eq!(restore_route(&mut directory, former_home, first_route), 1);
     directory.skip_reports();
@@ -123,7 +124,7 @@ fn repair_waits_for_a_relay_that_only_a_snapshot_names() {
     let evidence = directory.read_evidence();
     directory.restore_backup(MemoryState::default());
     for group_id in [1, 2] {
-        directory.run_request(|transaction| transaction.start_term(Some(group_id)));
+        directory.run_request(|transaction| transaction.start_term(Some(group_id), false));
     }
     directory.host.term_clock = Duration::from_hours(1);
     directory.run_request(|transaction| transaction.advance_repair());
@@ -136,6 +137,125 @@ fn repair_waits_for_a_relay_that_only_a_snapshot_names() {
         (status.report.stage, status.missing_relays),
         (RepairStage::Snapshots, vec![create_caller(1).relay])
     );
+}
+
+#[test]
+fn forced_bootstrap_of_a_store_without_a_group_starts_one_repair() {
+    let mut directory = TestDirectory::with_claim();
+    directory.run_request(|transaction| transaction.start_term(Some(1), true));
+    directory.skip_reports();
+    directory.run_request(|transaction| transaction.start_term(Some(1), true));
+    assert_eq!(read_repair(&mut directory.state), Ok(None));
+}
+
+#[test]
+fn repair_waits_for_a_revoked_relay_unless_it_has_never_started() {
+    let mut directory = TestDirectory::with_relays();
+    directory.store_receipt(5, 1);
+    for relay in [0, 1].map(|index| create_caller(index).relay) {
+        directory.run_request(|transaction| transaction.set_admission(relay, Admission::Revoked));
+    }
+    directory.run_request(|transaction| transaction.start_term(Some(2), true));
+    let status = directory.run_request(|transaction| transaction.read_repair_status()).unwrap();
+    assert_eq!(status.missing_relays, [create_caller(0).relay]);
+}
+
+#[test]
+fn lost_receipt_starts_a_repair_that_keeps_the_highest_one_of_no_withdrawn_boot() {
+    let (mut directory, caller) = (TestDirectory::with_relays(), create_caller(0));
+    let read_page = |directory: &mut TestDirectory| {
+        let key = create_federation_key();
+        let page = read_receipt_page(&mut directory.state, key.to_id(), create_caller(1).relay);
+        key.sign(key.to_id(), page.unwrap()).verify(key.to_id()).unwrap()
+    };
+    let evidence = directory.store_receipt(5, 1);
+    directory.store_receipt(6, 9);
+    let withdrawn_page = read_page(&mut directory);
+    let report = ReportRollback { evidence, forked_boot_ids: vec![6] };
+    directory.run_request(|transaction| transaction.report_rollback(caller, report));
+    let (backup, old_page) = (directory.state.clone(), read_page(&mut directory));
+    let expected = directory.store_receipt(5, 2);
+    let (evidence, new_page) = (directory.read_evidence(), read_page(&mut directory));
+
+    directory.restore_backup(backup);
+    directory.present_evidence(&evidence);
+    for page in [new_page, old_page, withdrawn_page] {
+        directory.run_request(|transaction| transaction.restore_receipts(&page));
+    }
+    directory.skip_reports();
+    let renewal = directory.run_request(|transaction| transaction.renew_lease(caller, None));
+    assert_eq!(renewal.receipt, Some(expected));
+}
+
+#[test]
+fn repair_restores_the_newest_descriptor_consents_and_policy_export() {
+    let (mut directory, relay) = (TestDirectory::with_relays(), create_caller(0).relay);
+    let write_rows = |directory: &mut TestDirectory, version, policy_export| {
+        let descriptor = RelayDescriptor {
+            relay,
+            version,
+            client_urls: Vec::new(),
+            peer_addresses: Vec::new(),
+            protocol_versions: Vec::new(),
+        };
+        let descriptor = create_key(10).sign(create_federation_key().to_id(), descriptor);
+        directory.run_request(|transaction| transaction.publish_descriptor(relay, descriptor));
+        directory.run_request(|transaction| {
+            let consents = [(create_caller(1).relay, version == 2)].into();
+            EXPORT_CONSENTS.join(&relay.0).write(transaction.state, &consents);
+            POLICY_EXPORTS.join(&relay.0).write(transaction.state, &policy_export);
+            Ok(())
+        });
+        (directory.state.clone(), directory.read_evidence())
+    };
+    let (backup, old_evidence) = write_rows(&mut directory, 1, PolicyExport::Current);
+    let (expected, evidence) = write_rows(&mut directory, 2, PolicyExport::Earlier);
+    for backup in [backup, MemoryState::default()] {
+        directory.restore_backup(backup);
+        directory.run_request(|transaction| transaction.start_term(Some(2), true));
+        directory.present_evidence(&evidence);
+        directory.present_evidence(&old_evidence);
+        directory.skip_reports();
+        for key in [b"r", b"E", b"T"].map(|prefix| [&prefix[..], &relay.0].concat()) {
+            let [actual, expected] =
+                [&directory.state, &expected].map(|state| state.rows(Keyspace::Queues));
+            assert_eq!(actual[&key[..]], expected[&key[..]], "key {key:?}");
+        }
+    }
+}
+
+#[test]
+fn snapshot_without_an_extension_is_merged() {
+    let (mut directory, relay) = (TestDirectory::with_relays(), create_caller(1).relay);
+    directory.run_request(|transaction| transaction.start_term(Some(2), true));
+    let (key, federation) = (create_federation_key(), directory.leader.config.federation);
+    let content = [&[0, 1, 1, 0, 0, 1, 0, 0, 0, 0][..], &relay.0, &[0; 11]].concat().into();
+    let snapshot = key.sign(federation, RelaySnapshot { federation, relay, sequence: 3, content });
+    let snapshots = vec![snapshot].verify(federation).unwrap();
+    directory.run_request(|transaction| transaction.restore_snapshots(&snapshots));
+    let record = queries::read_relay(&mut directory.state, relay).unwrap().unwrap();
+    assert_eq!(record.admission, Admission::Revoked);
+}
+
+#[test]
+fn any_client_restores_a_route_only_if_no_relay_can_serve_the_stored_one() {
+    let mut directory = TestDirectory::with_relays();
+    let [first_home, second_home, device] = [0, 1, 2].map(|index| create_caller(index).relay);
+    let (key, account_key) = (create_federation_key(), create_key(20));
+    let first_route = Route::new(account_key.to_id(), first_home);
+    let restore_route = |directory: &mut TestDirectory, route| {
+        let routes = vec![CommittedRoute::sign(account_key.sign(key.to_id(), route), &key)];
+        let routes = routes.verify(key.to_id()).unwrap();
+        directory.run_request(|transaction| transaction.restore_routes(device, &routes))
+    };
+    directory.run_request(|transaction| transaction.start_term(Some(2), true));
+    directory.skip_reports();
+    assert_eq!(restore_route(&mut directory, first_route), 1);
+    assert_eq!(restore_route(&mut directory, first_route.move_to(second_home)), 0);
+    directory.run_request(|transaction| {
+        transaction.set_admission(first_home, Admission::Decommissioned)
+    });
+    assert_eq!(restore_route(&mut directory, first_route.move_to(second_home)), 1);
 }
 
 /// A failure means that existing directories, and the snapshots that relays hold, need a migration.
@@ -157,12 +277,25 @@ impl TestDirectory {
     fn with_relays() -> Self {
         let mut directory = Self::with_claim();
         directory.restore_backup(MemoryState::default());
-        directory.run_request(|transaction| transaction.start_term(Some(1)));
+        directory.run_request(|transaction| transaction.start_term(Some(1), false));
         for index in 0..2 {
             directory
                 .run_request(|transaction| transaction.authorize_relay(create_caller(index).relay));
         }
         directory
+    }
+
+    /// Replaces the receipt of caller 0.
+    fn store_receipt(&mut self, boot_id: u64, durable_index: u64) -> Signed<Receipt> {
+        let caller = create_caller(0);
+        let receipt = Receipt { relay: caller.relay, boot_id, durable_index };
+        let receipt = create_key(10).sign(create_federation_key().to_id(), receipt);
+        self.run_request(|transaction| {
+            let expected =
+                transaction.renew_lease(caller, None)?.receipt.map(|stored| stored.record);
+            transaction.renew_lease(caller, Some(ReceiptUpdate { receipt, expected }))
+        });
+        receipt
     }
 
     fn run_request<T>(

@@ -35,6 +35,9 @@ pub(crate) const HISTORY_HEAD: Key<HistoryHead> = Key::new(prefixes::HISTORY_HEA
 pub(crate) const TERMS: Key<u64> = Key::new(prefixes::TERMS);
 pub(crate) const SNAPSHOTS: Key<SnapshotRow> = Key::new(prefixes::SNAPSHOTS);
 pub(crate) const SNAPSHOT_SEQUENCES: Key<u64> = Key::new(prefixes::SNAPSHOT_SEQUENCES);
+pub(crate) const SNAPSHOT_EXTENSIONS: Key<SnapshotExtension> =
+    Key::new(prefixes::SNAPSHOT_EXTENSIONS);
+pub(crate) const EXPORT_HOLDS: Key<ExportHold> = Key::new(prefixes::EXPORT_HOLDS);
 pub(crate) const REPORTS: Key<ReportId> = Key::new(prefixes::REPORTS);
 
 pub(crate) fn build_snapshot_key(sequence: u64) -> Key<SnapshotRow> {
@@ -75,6 +78,11 @@ pub(crate) struct RegisterRow {
 }
 
 impl RegisterRow {
+    /// Returns whether `relay` is the home, or becomes it when the stored claim commits.
+    pub fn names_relay(&self, relay: RelayId) -> bool {
+        self.route.home == relay || self.claim.is_some_and(|claim| claim.home == relay)
+    }
+
     /// Each epoch of the home's `takeover` acts as an `AbortMove` of all its accounts.
     pub fn into_register(self, takeover: &Takeover) -> Register {
         let Self { route, fence_epoch, claim } = self;
@@ -131,6 +139,26 @@ pub(crate) struct SnapshotContent {
     /// Without the fields that only show progress.
     pub takeover: Takeover,
     pub withdrawn_boot_ids: Vec<u64>,
+}
+
+/// Follows the [`SnapshotContent`] in a relay's copy, unless an earlier release has signed that.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SnapshotExtension {
+    /// The sequence number of the decision that last changed the other fields.
+    pub sequence: u64,
+    pub descriptor: Option<Signed<RelayDescriptor>>,
+    pub export_consents: BTreeMap<RelayId, bool>,
+    pub policy_export: Option<PolicyExport>,
+}
+
+/// Whether the export of a relay that has not served since a repair may release accounts.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ExportHold {
+    /// No exporter has reported the relay's routes.
+    Unreported,
+    /// The exporter has, and waits for the reports of other relays.
+    Waiting,
+    Released,
 }
 
 /// A claim that the claimed home has not acknowledged.

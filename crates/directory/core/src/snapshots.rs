@@ -27,13 +27,12 @@ pub fn read_snapshots(
     if read_head(source)?.repair_stage == Some(RepairStage::Snapshots) {
         return Ok(Vec::new());
     }
-    let convert_row = |(_, SnapshotRow { relay, sequence, content })| RelaySnapshot {
-        federation,
-        relay,
-        sequence,
-        content: encode(&content).into(),
+    let convert_row = |(_, SnapshotRow { relay, sequence, content })| {
+        let extension = SNAPSHOT_EXTENSIONS.join(&relay.0).read(source)?.unwrap_or_default();
+        let content = encode(&(content, extension)).into();
+        Ok(RelaySnapshot { federation, relay, sequence, content })
     };
-    Ok(rows.into_iter().map(convert_row).collect())
+    rows.into_iter().map(convert_row).collect()
 }
 
 /// Returns the sequence number of the snapshot of `relay`, or 0 if it has none.
@@ -47,15 +46,26 @@ pub fn read_snapshot_sequence(
 impl Transaction<'_> {
     /// Replaces the snapshot of `relay` if its rows have changed.
     pub(crate) fn update_snapshot(&mut self, relay: RelayId) -> Result<(), ReadError> {
-        match self.build_snapshot(relay)? {
-            Some(content) => self.write_snapshot(relay, content),
-            None => Ok(()),
-        }
+        let Some(content) = self.build_snapshot(relay)? else { return Ok(()) };
+        let has_new_extension = self.update_extension(relay)?;
+        self.write_snapshot(relay, content, has_new_extension)
     }
 
     pub(crate) fn merge_snapshot(&mut self, snapshot: &RelaySnapshot) -> Result<(), RequestError> {
-        let (relay, presented) = (snapshot.relay, decode_row(&snapshot.content)?);
-        let stored = self.build_snapshot(relay)?;
+        let (content, extension): (SnapshotContent, _) = decode_row(&snapshot.content)
+            .or_else(|_| decode_row(&snapshot.content).map(|row| (row, Default::default())))?;
+        let stored = self.build_snapshot(snapshot.relay)?;
+        let is_void = stored.as_ref().is_some_and(|stored| stored.generation > content.generation);
+        self.merge_content(snapshot.relay, content, stored)?;
+        if is_void { Ok(()) } else { self.merge_extension(snapshot.relay, extension) }
+    }
+
+    fn merge_content(
+        &mut self,
+        relay: RelayId,
+        presented: SnapshotContent,
+        stored: Option<SnapshotContent>,
+    ) -> Result<(), RequestError> {
         let merged = stored.iter().cloned().fold(presented, merge_contents);
         if stored.as_ref() == Some(&merged) {
             return Ok(());
@@ -79,7 +89,50 @@ impl Transaction<'_> {
         if stored.is_none_or(|stored| stored.admission != merged.admission) {
             self.write_relay(RelayRow { relay, admission: merged.admission, descriptor: None })?;
         }
-        Ok(self.write_snapshot(relay, merged)?)
+        Ok(self.write_snapshot(relay, merged, false)?)
+    }
+
+    fn merge_extension(
+        &mut self,
+        relay: RelayId,
+        presented: SnapshotExtension,
+    ) -> Result<(), RequestError> {
+        let key = SNAPSHOT_EXTENSIONS.join(&relay.0);
+        if presented.sequence <= key.read(self.state)?.unwrap_or_default().sequence {
+            return Ok(());
+        }
+        key.write(self.state, &presented);
+        EXPORT_CONSENTS.join(&relay.0).write(self.state, &presented.export_consents);
+        match presented.policy_export {
+            Some(export) => POLICY_EXPORTS.join(&relay.0).write(self.state, &export),
+            None => POLICY_EXPORTS.join(&relay.0).delete(self.state),
+        }
+        match self.get_admission(relay)? {
+            Some(admission @ Admission::Admitted) => {
+                self.write_relay(RelayRow { relay, admission, descriptor: presented.descriptor })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the extension has changed. While a repair collects snapshots, a new sequence
+    /// number would make the restored rows outrank all of them.
+    fn update_extension(&mut self, relay: RelayId) -> Result<bool, ReadError> {
+        let key = SNAPSHOT_EXTENSIONS.join(&relay.0);
+        let previous = key.read(self.state)?.unwrap_or_default();
+        let mut extension = SnapshotExtension {
+            sequence: previous.sequence,
+            descriptor: RELAYS.join(&relay.0).read(self.state)?.and_then(|row| row.descriptor),
+            export_consents: EXPORT_CONSENTS.join(&relay.0).read(self.state)?.unwrap_or_default(),
+            policy_export: POLICY_EXPORTS.join(&relay.0).read(self.state)?,
+        };
+        let has_changed = extension != previous
+            && read_head(self.state)?.repair_stage != Some(RepairStage::Snapshots);
+        if has_changed {
+            extension.sequence = self.record_decision()?;
+            key.write(self.state, &extension);
+        }
+        Ok(has_changed)
     }
 
     fn build_snapshot(&mut self, relay: RelayId) -> Result<Option<SnapshotContent>, ReadError> {
@@ -129,9 +182,10 @@ impl Transaction<'_> {
         &mut self,
         relay: RelayId,
         content: SnapshotContent,
+        has_new_extension: bool,
     ) -> Result<(), ReadError> {
         match self.read_snapshot(relay)? {
-            Some(previous) if previous.content == content => return Ok(()),
+            Some(previous) if previous.content == content && !has_new_extension => return Ok(()),
             Some(previous) => build_snapshot_key(previous.sequence).delete(self.state),
             None => {}
         }

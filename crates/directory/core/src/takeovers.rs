@@ -9,7 +9,8 @@ use vireo_protocol::takeover::{Loss, Takeover, TakeoverNotice, TakeoverPhase};
 use vireo_state::{ReadError, ScanLimit};
 
 use crate::rows::{
-    DEPOSITS, EXPORTS, MIRROR_REGISTERS, POLICY_EXPORTS, PolicyExport, RELAYS, TAKEOVERS,
+    DEPOSITS, EXPORT_HOLDS, EXPORTS, MIRROR_REGISTERS, POLICY_EXPORTS, PolicyExport, RELAYS,
+    TAKEOVERS,
 };
 use crate::{RequestError, Transaction};
 
@@ -32,6 +33,7 @@ impl Transaction<'_> {
             if row.admission == Admission::Decommissioned || self.is_renewing(relay) {
                 continue;
             }
+            self.resume_export(relay)?;
             let (mut takeover, register) = (self.read_takeover(relay)?, self.read_mirrors(relay)?);
             let timeout = if takeover.base.is_some() { EXPORTER_TIMEOUT } else { RENEWAL_TIMEOUT };
             if takeover.exporter.is_some_and(|exporter| !self.has_renewed_within(exporter, timeout))
@@ -138,6 +140,7 @@ impl Transaction<'_> {
         let takeover = self.read_takeover(caller)?;
         if (takeover.phase, takeover.epoch) == (TakeoverPhase::Returning, epoch) {
             self.write_takeover(&Takeover { phase: TakeoverPhase::Inactive, ..takeover });
+            EXPORT_HOLDS.join(&caller.0).delete(self.state);
         }
         Ok(())
     }

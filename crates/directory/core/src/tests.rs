@@ -81,6 +81,16 @@ fn accounts_of_one_home_are_counted_across_pages() {
 }
 
 #[test]
+fn claimed_account_counts_for_both_relays() {
+    let mut directory = TestDirectory::with_claim();
+    let counts = [HOME, DESTINATION, 9].map(|seed| {
+        let page = queries::count_accounts(&mut directory.state, create_key(seed).to_id(), None);
+        page.unwrap().account_count
+    });
+    assert_eq!(counts, [1, 1, 0]);
+}
+
+#[test]
 fn id_of_small_order_is_not_admitted() {
     let (mut directory, relay) = (TestDirectory::with_claim(), RelayId([0; 32]));
     let result = directory.begin_transaction().set_admission(relay, Admission::Admitted);

@@ -15,6 +15,7 @@ use vireo_replication::{Replica, ReplicaOptions, ReplicationError};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
 use crate::DirectoryConfig;
+use crate::repair::record_forced_bootstrap;
 use crate::server::serve_clients;
 use crate::service::Service;
 
@@ -25,6 +26,7 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
     let listener =
         Listener::bind_protocols(config.listen, &identity, &[DIRECTORY_PROTOCOL, MIRROR_PROTOCOL])?;
     let metrics_listener = config.metrics.listen.map(bind_tcp_listener).transpose()?;
+    record_forced_bootstrap(&config.data_directory)?;
     let replica = Replica::open(ReplicaOptions {
         data_directory: config.data_directory.clone(),
         store: config.storage.clone(),

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -10,14 +10,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vireo_directory_core::{
     Caller, RELAY_CONTACT_TIMEOUT, RequestError, Transaction, check_request, is_rollback_evidence,
-    queries, read_receipt, read_repair, read_requested_report, read_snapshot_sequence,
-    read_snapshots,
+    queries, read_receipt, read_receipt_page, read_repair, read_requested_report,
+    read_snapshot_sequence, read_snapshots,
 };
 use vireo_protocol::directory::*;
 use vireo_protocol::{ApiError, ErrorCode, RelayId, Signed, Verify, decode, encode};
-use vireo_replication::ReplicationError;
-use vireo_storage::Reader;
+use vireo_replication::{Bootstrap, ReplicationError, read_bootstrap_request};
 use vireo_storage::Urgency::Immediate;
+use vireo_storage::{Reader, read_checked_file, write_checked_file};
 
 use crate::leader::LeaderHandle;
 use crate::service::{Service, convert_request_error, create_unavailable_error, run_work};
@@ -35,11 +35,22 @@ pub(crate) struct Witnesses {
     signed_snapshots: Mutex<HashMap<RelayId, Signed<RelaySnapshot>>>,
 }
 
+/// Keeps the fact of a forced bootstrap beyond its request, which the replica deletes.
+pub(crate) fn record_forced_bootstrap(data_directory: &Path) -> Result<(), ReplicationError> {
+    if read_bootstrap_request(data_directory)? == Some(Bootstrap::Forced) {
+        write_checked_file(&data_directory.join(FORCED_BOOTSTRAP_FILE_NAME), &true)?;
+    }
+    Ok(())
+}
+
 impl Service {
     /// Returns whether `leader` may handle requests, or false if its term has ended meanwhile.
     pub async fn start_term(&self, leader: &LeaderHandle) -> Result<bool, ReplicationError> {
         let group_id = self.replica.read_group_id()?;
-        let start = move |transaction: &mut Transaction| Ok(transaction.start_term(group_id));
+        let path = self.config.data_directory.join(FORCED_BOOTSTRAP_FILE_NAME);
+        let is_forced = read_checked_file(&path)?.unwrap_or(false);
+        let start =
+            move |transaction: &mut Transaction| Ok(transaction.start_term(group_id, is_forced));
         let Ok(result) = leader.run_transaction(Immediate, start).await else { return Ok(false) };
         let result =
             result.map_err(convert_request_error).and_then(|()| self.load_unchecked_relays());
@@ -122,7 +133,13 @@ impl Service {
         }
         self.witnesses.unchecked_relays.lock().retain(|&relay| relay != caller.relay);
         let is_renewal = matches!(request, Request::RenewLease(_));
-        let needs_snapshots = is_renewal || matches!(request, Request::MirrorOperation(_));
+        let needs_snapshots = is_renewal
+            || matches!(
+                request,
+                Request::MirrorOperation(_)
+                    | Request::SetExportConsent(_)
+                    | Request::PublishDescriptor(_)
+            );
         let result = match self.admit_request(&request).await {
             Ok(()) => match self.dispatch_request(caller, request).await {
                 // The client fails over only after an error of the whole frame.
@@ -132,7 +149,7 @@ impl Service {
             Err(error) => Err(error),
         };
         let (after, mut snapshots) = (checked.snapshot_sequence, Vec::new());
-        if needs_snapshots && result.is_ok() {
+        if needs_snapshots && result.is_ok() && self.is_federation_member(caller.relay.0) {
             snapshots = self.read_applied(|reader| read_snapshots(reader, federation, after))?;
         }
         if is_renewal && result.is_ok() {
@@ -205,6 +222,26 @@ impl Service {
         let snapshots = run_work(snapshot_count, &self.compute_permits, verify).await??;
         self.run_on_leader(Immediate, move |transaction| transaction.restore_snapshots(&snapshots))
             .await
+    }
+
+    pub async fn read_receipts(
+        &self,
+        caller: Caller,
+        _: ReadReceipts,
+    ) -> Result<Signed<ReceiptPage>, ApiError> {
+        let federation = self.key.to_id();
+        let page =
+            self.read_applied(|reader| read_receipt_page(reader, federation, caller.relay))?;
+        Ok(self.key.sign(federation, page))
+    }
+
+    pub async fn restore_receipts(
+        &self,
+        _: Caller,
+        RestoreReceipts(page): RestoreReceipts,
+    ) -> Result<(), ApiError> {
+        let page = page.verify(self.key.to_id())?;
+        self.run_on_leader(Immediate, move |transaction| transaction.restore_receipts(&page)).await
     }
 
     pub async fn restore_routes(
@@ -301,5 +338,6 @@ impl Service {
     }
 }
 
+const FORCED_BOOTSTRAP_FILE_NAME: &str = "forced-bootstrap";
 const MONITOR_INTERVAL: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -147,6 +147,8 @@ impl Service {
             FinishReturn => finish_return,
             RecordTail => record_tail,
             RestoreSnapshots => restore_snapshots,
+            ReadReceipts => read_receipts,
+            RestoreReceipts => restore_receipts,
             RestoreRoutes => restore_routes,
             FinishReport => finish_report,
             ReadRepair => read_repair_status,

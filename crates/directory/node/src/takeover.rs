@@ -9,7 +9,7 @@ use vireo_mirror_rules::Cipher;
 use vireo_protocol::directory::{MAX_OPERATION_COUNT, OperationResult, ReadClaimDelay};
 use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, SegmentId};
 use vireo_protocol::takeover::*;
-use vireo_protocol::{ApiError, Blob};
+use vireo_protocol::{ApiError, Blob, ErrorCode};
 use vireo_storage::Urgency::{Immediate, Lazy};
 
 use crate::service::Service;
@@ -115,10 +115,16 @@ impl Service {
         caller: Caller,
         ReportExport(id, progress): ReportExport,
     ) -> Result<Takeover, ApiError> {
-        self.run_on_leader(Immediate, move |transaction| {
+        let is_exporting = matches!(progress, ExportProgress::Exporting(_));
+        let report = move |transaction: &mut Transaction| {
             transaction.report_export(caller.relay, id, progress)
-        })
-        .await
+        };
+        let takeover = self.run_on_leader(Immediate, report).await?;
+        if is_exporting && !takeover.phase.is_sealed() {
+            let reason = takeover.wait_reason.unwrap_or_default();
+            return Err(ApiError::new(ErrorCode::InvalidRequest, reason));
+        }
+        Ok(takeover)
     }
 
     pub async fn apply_export_operations(

@@ -8,13 +8,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::ensure;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use vireo_core::AdminQuery;
+use vireo_core::{AdminQuery, SLOT_COUNT, read_stored_routes};
 use vireo_directory_client::{DirectoryClient, Witness};
 use vireo_protocol::directory::*;
-use vireo_protocol::{FederationId, Verify, encode};
+use vireo_protocol::{Blob, CommittedRoute, FederationId, Signed, Verify, encode};
 use vireo_storage::{StoreError, read_checked_file, write_checked_file};
 
 use crate::Relay;
@@ -24,8 +25,9 @@ use crate::drain::{DrainHost, LeaderDrainHost};
 pub(crate) struct EvidenceStore {
     pub witness: Arc<Witness>,
     data_directory: PathBuf,
+    receipt_page: Mutex<Option<Signed<ReceiptPage>>>,
     /// The content of the files; locked while they are written.
-    saved: Mutex<DirectoryEvidence>,
+    saved: Mutex<(DirectoryEvidence, Option<Signed<ReceiptPage>>)>,
 }
 
 impl EvidenceStore {
@@ -35,10 +37,15 @@ impl EvidenceStore {
             tracing::warn!("ignoring the stored evidence of the directory's decisions: {error:#}");
             DirectoryEvidence::default()
         });
+        let receipt_page = read_receipt_page(data_directory, federation).unwrap_or_else(|error| {
+            tracing::warn!("ignoring the stored receipts of other relays: {error:#}");
+            None
+        });
         Arc::new(Self {
             witness: Arc::new(Witness::new(evidence.clone())),
             data_directory: data_directory.to_owned(),
-            saved: Mutex::new(evidence),
+            receipt_page: Mutex::new(receipt_page.clone()),
+            saved: Mutex::new((evidence, receipt_page)),
         })
     }
 
@@ -57,7 +64,7 @@ impl EvidenceStore {
 
     /// The receipt is first, so that it covers the snapshots after any crash.
     fn write_files(&self) -> Result<(), StoreError> {
-        let mut saved = self.saved.lock();
+        let (saved, saved_page) = &mut *self.saved.lock();
         let evidence = self.witness.get_evidence();
         if let Some(receipt) = evidence.receipt.filter(|_| evidence.receipt != saved.receipt) {
             write_checked_file(&self.data_directory.join(RECEIPT_FILE_NAME), &receipt)?;
@@ -67,6 +74,11 @@ impl EvidenceStore {
             write_checked_file(&self.data_directory.join(SNAPSHOTS_FILE_NAME), &snapshots)?;
         }
         *saved = evidence;
+        let page = self.receipt_page.lock().clone();
+        if let Some(page) = page.filter(|page| Some(page) != saved_page.as_ref()) {
+            write_checked_file(&self.data_directory.join(RECEIPT_PAGE_FILE_NAME), &page)?;
+            *saved_page = Some(page);
+        }
         Ok(())
     }
 }
@@ -82,6 +94,15 @@ fn read_evidence(directory: &Path, federation: FederationId) -> anyhow::Result<D
     Ok(evidence)
 }
 
+fn read_receipt_page(
+    directory: &Path,
+    federation: FederationId,
+) -> anyhow::Result<Option<Signed<ReceiptPage>>> {
+    let page: Option<Signed<ReceiptPage>> =
+        read_checked_file(&directory.join(RECEIPT_PAGE_FILE_NAME))?;
+    Ok(page.verify(federation)?.into_inner())
+}
+
 impl Relay {
     /// Never returns. Followers run it too, because any node may hold the newest evidence.
     pub(crate) async fn witness_directory(&self) -> ! {
@@ -94,7 +115,23 @@ impl Relay {
         };
         tokio::select! {
             never = save_evidence => never,
+            never = self.witness_receipts() => never,
             never = self.send_reports() => never,
+        }
+    }
+
+    /// Each change of a stored receipt is a decision, so an idle federation needs no requests.
+    async fn witness_receipts(&self) -> ! {
+        let mut last_decision = None;
+        loop {
+            sleep(RECEIPT_PAGE_INTERVAL).await;
+            let decision = self.evidence.witness.get_receipt();
+            if decision != last_decision
+                && let Ok(page) = self.directory.execute_request(ReadReceipts).await
+            {
+                *self.evidence.receipt_page.lock() = Some(page);
+                last_decision = decision;
+            }
         }
     }
 
@@ -104,7 +141,12 @@ impl Relay {
         loop {
             let request = requests.wait_for(|report| *report > finished_report).await;
             let report = request.ok().and_then(|report| *report).expect("the witness is alive");
-            match self.send_report(report).await {
+            // A report of routes waits for a commit, which may need the directory.
+            let result = tokio::select! {
+                result = self.send_report(report) => result,
+                _ = requests.wait_for(|requested| *requested > Some(report)) => continue,
+            };
+            match result {
                 Ok(()) => {
                     tracing::warn!(stage = ?report.stage, "the directory has lost decisions; sent this relay's report for its repair");
                     finished_report = Some(report);
@@ -120,9 +162,7 @@ impl Relay {
     async fn send_report(&self, report: ReportId) -> anyhow::Result<()> {
         match report.stage {
             RepairStage::Snapshots => self.report_snapshots().await?,
-            RepairStage::Routes => {
-                report_routes(&LeaderDrainHost(&self.get_leader()?), &self.directory).await?
-            }
+            RepairStage::Routes => self.report_own_routes().await?,
         }
         Ok(self.directory.execute_request(FinishReport(report)).await?)
     }
@@ -137,7 +177,42 @@ impl Relay {
                 byte_count = 0;
             }
         }
-        Ok(self.directory.execute_request(RestoreSnapshots(page)).await?)
+        self.directory.execute_request(RestoreSnapshots(page)).await?;
+        let receipt_page = self.evidence.receipt_page.lock().clone();
+        if let Some(receipt_page) = receipt_page {
+            self.directory.execute_request(RestoreReceipts(receipt_page)).await?;
+        }
+        Ok(())
+    }
+
+    /// The directory accepts one report, so a store that is rolled back must not send it.
+    async fn report_own_routes(&self) -> anyhow::Result<()> {
+        let record = self.directory.read_relay(self.id, Consistency::Linearizable).await?;
+        let is_revoked = record.is_some_and(|record| record.admission == Admission::Revoked);
+        let leader = if is_revoked { None } else { Some(self.get_leader()?) };
+        for &(relay, receipt) in &self.directory.execute_request(ReadReceipts).await?.receipts {
+            let is_current = relay != self.id || self.lease.check_receipt(receipt);
+            ensure!(is_current, "the store lacks the directory's receipt");
+        }
+        match leader {
+            Some(leader) => report_routes(&LeaderDrainHost(&leader), &self.directory).await,
+            None => self.report_stored_routes().await,
+        }
+    }
+
+    /// Needs no commit, which the mirrors of a revoked relay refuse.
+    async fn report_stored_routes(&self) -> anyhow::Result<()> {
+        for slot in 0..SLOT_COUNT as u8 {
+            let mut next_cursor = Some(Blob::default());
+            while let Some(cursor) = next_cursor {
+                let mut reader = self.replica.database().reader();
+                let read_page = move || read_stored_routes(&mut reader, slot, &cursor);
+                let (routes, cursor) = tokio::task::spawn_blocking(read_page).await??;
+                send_routes(&routes, &self.directory).await?;
+                next_cursor = cursor;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -162,11 +237,7 @@ async fn report_partition(
     loop {
         let query = AdminQuery::ListRoutes { after };
         let (routes, cursor) = host.query_partition(index, query).await?.into_routes()?;
-        let mut calls = Vec::new();
-        for chunk in routes.chunks(MAX_RESTORED_ROUTE_COUNT) {
-            calls.push(directory.execute_request(RestoreRoutes(chunk.to_vec())));
-        }
-        try_join_all(calls).await?;
+        send_routes(&routes, directory).await?;
         if cursor.is_none() {
             return Ok(());
         }
@@ -174,6 +245,17 @@ async fn report_partition(
     }
 }
 
+async fn send_routes(routes: &[CommittedRoute], directory: &DirectoryClient) -> anyhow::Result<()> {
+    let mut calls = Vec::new();
+    for chunk in routes.chunks(MAX_RESTORED_ROUTE_COUNT) {
+        calls.push(directory.execute_request(RestoreRoutes(chunk.to_vec())));
+    }
+    Ok(try_join_all(calls).await.map(drop)?)
+}
+
+const RECEIPT_PAGE_FILE_NAME: &str = "relay-receipts";
+/// The interval of lease renewals, which replace the receipts.
+const RECEIPT_PAGE_INTERVAL: Duration = Duration::from_secs(1);
 const RECEIPT_FILE_NAME: &str = "directory-receipt";
 const SNAPSHOTS_FILE_NAME: &str = "directory-snapshots";
 /// Bounds the fsyncs of a relay on which accounts arrive and leave all the time.

@@ -145,7 +145,8 @@ pub(crate) fn generate_node_id() -> NodeId {
     rand::random_range(1..1 << 53)
 }
 
-pub(crate) fn read_request(data_directory: &Path) -> Result<Option<Bootstrap>, StoreError> {
+/// Returns the bootstrap that the next start of the node in `data_directory` performs.
+pub fn read_request(data_directory: &Path) -> Result<Option<Bootstrap>, StoreError> {
     read_checked_file(&data_directory.join(REQUEST_FILE_NAME))
 }
 

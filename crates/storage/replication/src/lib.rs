@@ -28,7 +28,7 @@ mod status;
 mod test_node;
 mod types;
 
-pub use bootstrap::{Bootstrap, request_bootstrap};
+pub use bootstrap::{Bootstrap, read_request as read_bootstrap_request, request_bootstrap};
 pub use config::{ReplicaOptions, ReplicationConfig, Role};
 pub use error::ReplicationError;
 pub use external_log::ExternalLog;

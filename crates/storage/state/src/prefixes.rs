@@ -109,6 +109,10 @@ pub mod directory {
         SNAPSHOTS = Queues, *b"s";
         /// By relay id: the sequence number of its snapshot.
         SNAPSHOT_SEQUENCES = Queues, *b"S";
+        /// By relay id: the part of its snapshot that follows the row of [`SNAPSHOTS`].
+        SNAPSHOT_EXTENSIONS = Queues, *b"X";
+        /// By relay id, from the end of a repair until the relay has returned.
+        EXPORT_HOLDS = Queues, *b"O";
         /// By relay id: the last report that it has finished for a repair.
         REPORTS = Queues, *b"o";
         /// By relay id: the boots of its stale copies.

@@ -16,6 +16,7 @@ use vireo_protocol::{
 };
 
 use super::TakeoverCondition;
+use super::repair::{HOSTILE, RepairCondition};
 use super::world::*;
 use crate::fixtures::*;
 use crate::node::{Batch, Node};
@@ -132,7 +133,9 @@ impl World {
             self.run_transaction(|transaction| transaction.report_liveness(create_relay_id(0)));
         }
         for index in usize::from(self.is_silent || self.is_sealed || self.is_stalled)..RELAY_COUNT {
-            if self.admit_request(index, RenewLease(None)).is_none() {
+            if self.stopped_relay == Some(index)
+                || self.admit_request(index, RenewLease(None)).is_none()
+            {
                 continue;
             }
             let renewal = self
@@ -208,10 +211,18 @@ impl World {
         self.nodes.push(node);
         self.terms[EXPORT] += 1;
         self.commit_departures(EXPORT);
-        self.run_transaction(|transaction| {
+        if self.omits(RepairCondition::HoldExports) {
+            self.finish_late_report(2);
+        }
+        // The hostile relay delays an export only until it reports or is declared lost.
+        self.finish_late_report(HOSTILE);
+        let takeover = self.run_transaction(|transaction| {
             transaction.report_export(exporter, id, ExportProgress::Exporting(0))
-        })
-        .map(drop)
+        })?;
+        if !takeover.phase.is_sealed() {
+            self.nodes.truncate(RELAY_COUNT);
+        }
+        takeover.phase.is_sealed().then_some(())
     }
 
     pub fn offer_account(&mut self, account: AccountId, relay: usize) {
@@ -304,6 +315,7 @@ impl World {
             transaction.set_export_consent(create_relay_id(EXPORTER), &consent)
         });
         result.expect("the directory's state is in memory");
+        self.receive_evidence(EXPORTER);
     }
 
     fn read_mirror_epoch(&mut self) -> u64 {

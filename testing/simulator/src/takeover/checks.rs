@@ -61,7 +61,7 @@ impl World {
     }
 
     /// The user of an account without a policy moves it.
-    fn drain_export(&mut self, second: usize) {
+    pub fn drain_export(&mut self, second: usize) {
         self.commit_departures(EXPORT);
         for account in (0..ACCOUNT_COUNT).map(create_account_id) {
             let (summary, relay) = (self.nodes[EXPORT].summarize_account(account), 1 + second % 2);

@@ -7,6 +7,7 @@
 mod actions;
 mod checks;
 mod repair;
+mod stopped_destination;
 mod world;
 
 use rand::seq::IndexedRandom;

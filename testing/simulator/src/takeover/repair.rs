@@ -44,6 +44,10 @@ pub enum RepairCondition {
     WaitForReports,
     /// A repair voids all earlier releases.
     VoidReleases,
+    /// An export waits for the report of a skipped relay.
+    HoldExports,
+    /// Relays report each other's receipts.
+    ReportReceipts,
 }
 
 /// Runs the walk of `seed`, completes any repair, and checks that every account is served with all
@@ -51,7 +55,7 @@ pub enum RepairCondition {
 pub fn run_repair_seed(seed: u64, without: Option<RepairCondition>) -> Result<(), String> {
     let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(seed), None);
     world.repair.without = without;
-    world.run_transaction(|transaction| transaction.start_term(Some(0)));
+    world.run_transaction(|transaction| transaction.start_term(Some(0), false));
     world.apply_step(Step::ChangeAdmission);
     let actions = ACTION_WEIGHTS.into_iter().map(|(action, weight)| (Step::Other(action), weight));
     // A recovery defers its claim for a fixed time, which a repair can outlast.
@@ -68,14 +72,15 @@ pub fn run_repair_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
         world.check_repair()
     });
     let result = result.and_then(|()| world.complete_repair());
-    result.and_then(|()| world.check_liveness()).map_err(|error| format!("{trace:?}\n{error}"))
+    result.and_then(|()| world.check_liveness()).map_err(|error| format!("{trace:?}\n{error}"))?;
+    super::stopped_destination::run_seed(seed, without)
 }
 
 #[derive(Default)]
 pub(super) struct RepairState {
     pub without: Option<RepairCondition>,
     evidence: [DirectoryEvidence; HOSTILE + 1],
-    backups: Vec<MemoryState>,
+    pub backups: Vec<MemoryState>,
     old_evidence: Vec<DirectoryEvidence>,
     old_routes: Vec<CommittedRoute>,
     /// The hostile relay's, as the federation's operator has last set it.
@@ -143,7 +148,7 @@ impl World {
         read_repair(&mut self.directory_state).expect(READABLE).is_some()
     }
 
-    fn omits(&self, condition: RepairCondition) -> bool {
+    pub(super) fn omits(&self, condition: RepairCondition) -> bool {
         self.repair.without == Some(condition)
     }
 
@@ -168,7 +173,7 @@ impl World {
 
     /// Restores any backup, with or without a forced bootstrap. That is required if only the silent
     /// relay could detect the restore.
-    fn restore_backup(&mut self) -> Option<()> {
+    pub(super) fn restore_backup(&mut self) -> Option<()> {
         let mut backup = self.repair.backups.choose(&mut self.random)?.clone();
         // A route that others have read, but that no home has stored, is a documented limit.
         let stored_routes = [0, 1, 2].map(|index| self.list_routes(index)).concat();
@@ -192,7 +197,7 @@ impl World {
             || (can_detect(0) && !self.list_running_relays().any(can_detect));
         self.restart_directory(backup);
         let group_id = is_forced.then(|| self.random.random());
-        self.run_transaction(|transaction| transaction.start_term(group_id));
+        self.run_transaction(|transaction| transaction.start_term(group_id, false));
         self.repair.unrepaired_count += 1;
         self.repair.was_repairing = false;
         if !self.omits(RepairCondition::WaitForReceipts) {
@@ -211,7 +216,7 @@ impl World {
         }
     }
 
-    fn send_report(&mut self, index: usize) -> Option<()> {
+    pub(super) fn send_report(&mut self, index: usize) -> Option<()> {
         let relay = create_relay_id(index);
         self.present_receipt(self.repair.evidence[index].receipt);
         self.receive_evidence(index);
@@ -235,6 +240,13 @@ impl World {
         self.run_transaction(|transaction| transaction.finish_report(relay, report));
         self.receive_evidence(index);
         Some(())
+    }
+
+    /// Ends the report of relay `index` without any route.
+    pub(super) fn finish_late_report(&mut self, index: usize) -> Option<()> {
+        let relay = create_relay_id(index);
+        let report = read_requested_report(&mut self.directory_state, relay).expect(READABLE)?;
+        self.run_transaction(|transaction| transaction.finish_report(relay, report))
     }
 
     fn restore_snapshots(&mut self, evidence: DirectoryEvidence) {
@@ -275,7 +287,7 @@ impl World {
         self.run_transaction(|transaction| transaction.end_repair_stage(status.report))
     }
 
-    fn compare_accounts(&mut self, index: usize) -> Option<()> {
+    pub(super) fn compare_accounts(&mut self, index: usize) -> Option<()> {
         let relay = create_relay_id(index);
         self.admit_request(index, RenewLease(None))?;
         let takeover = self.run_transaction(|transaction| Ok(transaction.read_takeover(relay)?))?;
@@ -342,7 +354,6 @@ impl World {
         let is_repairing = self.is_repairing();
         if std::mem::replace(&mut self.repair.was_repairing, is_repairing) && !is_repairing {
             self.repair.unrepaired_count -= 1;
-            self.give_export_consent();
         }
         if is_repairing {
             return match self.repair.unrepaired_count > 0 {
@@ -408,5 +419,5 @@ fn is_covered(route: &CommittedRoute, others: &[CommittedRoute]) -> bool {
 }
 
 /// The hostile relay has no node, so it can share its index with the export.
-const HOSTILE: usize = RELAY_COUNT;
-const READABLE: &str = "the directory's state is in memory";
+pub(super) const HOSTILE: usize = RELAY_COUNT;
+pub(super) const READABLE: &str = "the directory's state is in memory";

@@ -45,7 +45,9 @@ pub(super) struct World {
     pub packets: Vec<Packet>,
     /// Relay 0 does not renew its lease.
     pub is_silent: bool,
-    /// Its mirror delays every commit, and so its renewals. It runs unless it is silent too.
+    /// Another relay, whose process does not run.
+    pub stopped_relay: Option<usize>,
+    /// The mirror of relay 0 delays every commit, and so its renewals. It runs unless it is silent too.
     pub is_stalled: bool,
     /// A takeover has started although the relay was running and reached the directory.
     pub has_needless_takeover: bool,
@@ -87,6 +89,7 @@ impl World {
             lease_ends: Default::default(),
             packets: Vec::new(),
             is_silent: false,
+            stopped_relay: None,
             is_stalled: false,
             has_needless_takeover: false,
             is_sealed: false,
@@ -118,13 +121,17 @@ impl World {
 
     pub fn can_serve(&self, index: usize) -> bool {
         index < RELAY_COUNT
+            && self.stopped_relay != Some(index)
             && self.time < self.lease_ends[index]
             && !(index == 0 && (self.is_sealed || self.is_stalled || self.is_suspended))
     }
 
     /// Handles `input`, polls, commits, and sends the outputs. A sealed or stalled relay does not.
     pub fn run_node(&mut self, index: usize, input: Option<Input>) {
-        if index >= self.nodes.len() || (index == 0 && (self.is_sealed || self.is_stalled)) {
+        if index >= self.nodes.len()
+            || self.stopped_relay == Some(index)
+            || (index == 0 && (self.is_sealed || self.is_stalled))
+        {
             return;
         }
         self.nodes[index].runtime.has_lease = self.can_serve(index);

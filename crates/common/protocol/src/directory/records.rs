@@ -110,7 +110,7 @@ pub struct ChangePage {
 /// The number of a relay's accounts in one range of account ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountCountPage {
-    /// The accounts in the range whose committed route names the relay.
+    /// The accounts in the range whose committed route or stored claim names the relay.
     pub account_count: u64,
     /// The last account of the range, unless no later one exists.
     pub cursor: Option<AccountId>,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, CommittedRoute, FederationId, RelayId, Signable, Signed};
+use crate::{Blob, CommittedRoute, FederationId, Receipt, RelayId, Signable, Signed};
 
 /// Maximum number of routes in one [`RestoreRoutes`], which fits the request size of any client.
 pub const MAX_RESTORED_ROUTE_COUNT: usize = 256;
@@ -55,6 +55,23 @@ pub struct RelaySnapshot {
 
 impl Signable for RelaySnapshot {
     const DOMAIN: &'static str = "vireo/relay-snapshot/1";
+
+    fn get_signer(&self) -> [u8; 32] {
+        self.federation.0
+    }
+}
+
+/// The directory's stored receipts of one relay and of the relays for which it keeps them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptPage {
+    /// The signer.
+    pub federation: FederationId,
+    /// At most one for each relay.
+    pub receipts: Vec<(RelayId, Signed<Receipt>)>,
+}
+
+impl Signable for ReceiptPage {
+    const DOMAIN: &'static str = "vireo/receipt-page/1";
 
     fn get_signer(&self) -> [u8; 32] {
         self.federation.0
@@ -137,8 +154,17 @@ pub enum RepairStage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreSnapshots(pub Vec<Signed<RelaySnapshot>>);
 
-/// From any client: stores each route that outranks its register. Outside a repair, that needs the
-/// route's home or its exporter, before the home has finished its report.
+/// From a relay: reads its [`ReceiptPage`]. One that is not admitted gets only its own receipt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadReceipts;
+
+/// From any client: merges the receipts in [`RepairStage::Snapshots`], and otherwise does nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreReceipts(pub Signed<ReceiptPage>);
+
+/// From any client: stores each route that outranks its register. Outside a repair, the route's home
+/// must not have finished its report, and only that home or its exporter can replace a route to a
+/// relay that is not decommissioned.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreRoutes(pub Vec<CommittedRoute>);
 

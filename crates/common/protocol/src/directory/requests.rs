@@ -101,6 +101,8 @@ define_requests! {
     WriteBackup -> (),
     RecordClosure -> (),
     ReadClosure -> Option<Signed<AccountClosure>>,
+    ReadReceipts -> Signed<ReceiptPage>,
+    RestoreReceipts -> (),
 }
 
 impl Request {
@@ -110,6 +112,7 @@ impl Request {
             && !matches!(
                 self,
                 Self::RestoreSnapshots(_)
+                    | Self::RestoreReceipts(_)
                     | Self::RestoreRoutes(_)
                     | Self::FinishReport(_)
                     | Self::ReadRepair(_)

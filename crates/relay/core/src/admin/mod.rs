@@ -1,6 +1,7 @@
 //! Operators' queries and their results.
 
 mod answer;
+mod stored_routes;
 
 use serde::{Deserialize, Serialize};
 use vireo_protocol::call::UnexpectedResponse;
@@ -10,6 +11,7 @@ use vireo_protocol::{
 };
 
 pub(crate) use self::answer::QueryHandler;
+pub use self::stored_routes::read_stored_routes;
 
 /// The maximum number of rows that one query reads.
 pub const MAX_ADMIN_ROWS: usize = 512;
