@@ -3,7 +3,7 @@
 use argon2::{Algorithm, Argon2, Params, Version};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountSettings, RouteRank, SecretKey, decode, encode};
+use vireo_protocol::{AccountSettings, CommittedRoute, RouteRank, SecretKey, decode, encode};
 
 use crate::account::start_account_key_session;
 use crate::client::IncompleteProfile;
@@ -11,7 +11,7 @@ use crate::crypto::payload::{decrypt_once, encrypt_once};
 use crate::devices::add_device;
 use crate::omitted_copies::AddedAt;
 use crate::profile::history::store_cursor;
-use crate::profile::properties::{Location, Property};
+use crate::profile::properties::{Location, Property, store_committed_route};
 use crate::profile::run_blocking;
 use crate::settings::StoredSettings;
 use crate::{Client, ClientOptions, Cursor, Error, Result};
@@ -34,12 +34,13 @@ impl Client {
         let location = location.ok_or_else(|| Error::NoAccount(profile.directory.clone()))?;
         let settings = profile.read(StoredSettings::load_or_default).await?.settings;
         let settings = AccountSettings { push_subscriptions: Default::default(), ..settings };
+        let route = profile.read(CommittedRoute::load).await?;
         let salt = rand::random();
         let key = derive_key(passphrase, salt).await?;
         let ciphertext = encrypt_once(
             &key,
             PREFIX.as_bytes(),
-            &encode(&(KeyExport { account_seed, location }, settings)),
+            &encode(&(KeyExport { account_seed, location }, settings, route)),
         );
         Ok(format!("{PREFIX}{}", BASE64_STANDARD.encode([&salt[..], &ciphertext].concat())))
     }
@@ -96,7 +97,7 @@ pub(crate) async fn prepare_import(
             Error::InvalidArgument(format!("the exported key is not `{PREFIX}` followed by base64"))
         })?;
     let key = derive_key(passphrase, *salt).await?;
-    let (KeyExport { account_seed, location }, settings) =
+    let (KeyExport { account_seed, location }, settings, route) =
         decrypt_once(&key, PREFIX.as_bytes(), ciphertext)
             .and_then(|plaintext| decode_export(&plaintext))
             .ok_or_else(|| {
@@ -107,18 +108,22 @@ pub(crate) async fn prepare_import(
     let account_key = SecretKey::from_seed(account_seed);
     let profile =
         IncompleteProfile::create(options, Some(account_key.to_id()), Some(account_seed)).await?;
-    let store = profile.profile.write(move |database| match StoredSettings::load(database)? {
-        Some(_) => Ok(()),
-        None => StoredSettings::from(settings).store(database),
+    let store = profile.profile.write(move |database| {
+        route.map_or(Ok(()), |route| store_committed_route(database, route))?;
+        match StoredSettings::load(database)? {
+            Some(_) => Ok(()),
+            None => StoredSettings::from(settings).store(database),
+        }
     });
     store.await?;
     Ok((profile, account_key, location))
 }
 
-/// The settings are absent from the exports of earlier releases.
-fn decode_export(plaintext: &[u8]) -> Option<(KeyExport, AccountSettings)> {
+/// The settings and the route are absent from the exports of earlier releases.
+fn decode_export(plaintext: &[u8]) -> Option<(KeyExport, AccountSettings, Option<CommittedRoute>)> {
     decode(plaintext)
-        .or_else(|_| decode(plaintext).map(|export| (export, AccountSettings::default())))
+        .or_else(|_| decode(plaintext).map(|(export, settings)| (export, settings, None)))
+        .or_else(|_| decode(plaintext).map(|export| (export, AccountSettings::default(), None)))
         .ok()
 }
 

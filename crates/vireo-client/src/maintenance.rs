@@ -16,7 +16,7 @@ use crate::crypto::fallback::{
 use crate::crypto::prekeys::{create_prekey_upload, raise_upload_sequence};
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::delete_finished_rows;
-use crate::profile::properties::{Location, Property};
+use crate::profile::properties::{Location, Property, store_committed_route};
 
 impl Context {
     /// Maintains the account after each login and periodically.
@@ -95,7 +95,12 @@ impl Context {
     pub async fn fetch_account(&self) -> Result<AccountInfo> {
         let info = self.session.get_account().await?;
         let devices = verify_account(&self.federation, self.account, &info)?;
-        self.profile.write(move |database| store_device_list(database, &devices)).await?;
+        let route = info.route;
+        let store = self.profile.write(move |database| {
+            store_committed_route(database, route)?;
+            store_device_list(database, &devices)
+        });
+        store.await?;
         Ok(*info)
     }
 

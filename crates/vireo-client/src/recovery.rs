@@ -116,6 +116,7 @@ impl Claim<'_> {
     ) -> Result<CommittedRoute> {
         // Read first, because the session follows the account to its current home.
         let known_home = self.profile.read(Location::load).await?.map(|location| location.home);
+        let known_route = self.profile.read(CommittedRoute::load).await?;
         let destination = discover_destination(self.federation, relay_url, on_progress).await?;
         let (current, is_recovered) = self
             .federation
@@ -123,7 +124,8 @@ impl Claim<'_> {
             .retry_request(
                 || async {
                     let account = self.account_key.to_id();
-                    let route = self.federation.look_up_route(account).await?;
+                    let route =
+                        self.federation.look_up_or_restore_route(account, known_route).await?;
                     let route = route.ok_or_else(|| ApiError::new_not_registered(account))?;
                     Ok((route, self.is_recovered_at(destination, route).await?))
                 },

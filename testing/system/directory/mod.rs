@@ -5,6 +5,7 @@ mod leases;
 mod operation;
 mod records;
 mod repair;
+mod restored_state;
 mod slow_path;
 
 use vireo_directory_client::{ClientOptions, DirectoryClient, DirectoryError};

@@ -4,8 +4,8 @@ use rusqlite::Connection;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
-    AccountId, Device, EncryptionKey, FederationInfo, MessageKey, Receipt, RelayDescriptor,
-    RelayId, RouteRank, SecretKey, Signed,
+    AccountId, CommittedRoute, Device, EncryptionKey, FederationInfo, MessageKey, Receipt,
+    RelayDescriptor, RelayId, RouteRank, SecretKey, Signed,
 };
 
 use super::sql::{Encoded, Statements};
@@ -77,6 +77,19 @@ impl Location {
 
 impl Property for Location {
     const NAME: &'static str = "location";
+}
+
+/// The account's newest known route, for a restored directory to which no relay can report it.
+impl Property for CommittedRoute {
+    const NAME: &'static str = "committed_route";
+}
+
+/// Stores the verified `route` of the profile's account, unless the stored one is newer.
+pub(crate) fn store_committed_route(database: &Connection, route: CommittedRoute) -> Result<()> {
+    match CommittedRoute::load(database)? {
+        Some(stored) if !route.supersedes(&stored) => Ok(()),
+        _ => route.store(database),
+    }
 }
 
 /// The last key that this device assigned.

@@ -9,7 +9,7 @@ use quick_cache::sync::Cache;
 use tokio::time::timeout;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::call::{self, Call};
-use vireo_protocol::directory::{ReadClaimDelay, ReadClosure, RecordClosure};
+use vireo_protocol::directory::{ReadClaimDelay, ReadClosure, RecordClosure, RestoreRoutes};
 use vireo_protocol::{
     AccountClosure, AccountId, CommittedRoute, DeviceList, FederationId, FederationInfo,
     RelayDescriptor, RelayId, SecretKey, Signed, Timestamp, Verify,
@@ -129,6 +129,21 @@ impl Federation {
     /// Asks the directory for the route of `account`; `None` if it is not registered.
     pub async fn look_up_route(&self, account: AccountId) -> Result<Option<CommittedRoute>> {
         self.call_directory(self.0.directory.look_up_route(account)).await
+    }
+
+    /// Like [`Self::look_up_route`], but first offers `known_route` to a directory that has lost it.
+    pub(crate) async fn look_up_or_restore_route(
+        &self,
+        account: AccountId,
+        known_route: Option<CommittedRoute>,
+    ) -> Result<Option<CommittedRoute>> {
+        let route = self.look_up_route(account).await?;
+        let is_lost =
+            |known: &CommittedRoute| route.is_none_or(|route| route.rank() < known.rank());
+        let Some(lost_route) = known_route.filter(is_lost) else { return Ok(route) };
+        self.call_directory(self.0.directory.execute_request(RestoreRoutes(vec![lost_route])))
+            .await?;
+        self.look_up_route(account).await
     }
 
     /// Asks the directory for how long a recovery from `home` should try a move first.

@@ -1,0 +1,161 @@
+//! A repair of the directory loses nothing of relays that are stopped, revoked or decommissioned.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use vireo_client::Client;
+use vireo_cluster::Node;
+use vireo_faults::copy_directory;
+use vireo_protocol::RelayId;
+
+use super::repair::{run_command, wait_for_repair};
+use crate::mirrors::find_mirror;
+use crate::support::{TestFederation, apply_timeout, stop_node, wait_until};
+
+#[tokio::test]
+async fn repeated_export_waits_for_the_skipped_destination() {
+    let federation = TestFederation::start_with(3, |spec| {
+        spec.cluster.directory_voter_count = 1;
+        spec.cluster.relays[2].config_overrides = toml::toml! { mirror_host.max_relay_count = 0 };
+    })
+    .await;
+    let node = get_directory_node(&federation);
+    let (vanished, destination) = (federation.get_relay(0), federation.get_relay(2));
+    let (recipient, sender) =
+        (federation.create_account(0).await, federation.create_account(1).await);
+    recipient.set_standby_homes(&[destination.id]).await;
+    sender.deliver_text(recipient.id, "before").await;
+    find_mirror(&federation).await;
+    write_backup(node).await;
+    vanished.nodes[0].kill().await.unwrap();
+    let id = vanished.id.to_string();
+    let read_takeover = async || {
+        let mut takeovers = run_command(node, &["takeovers"]).await.expect_success().into_iter();
+        takeovers.find(|takeover| takeover["relay"] == id).unwrap_or_default()
+    };
+    wait_until(async || run_command(node, &["take-over", &id]).await.is_success).await;
+    wait_until(async || read_takeover().await["phase"] == "complete").await;
+    sender.deliver_text(recipient.id, "after").await;
+
+    stop_node(&destination.nodes[0]).await;
+    restore_backup(node).await;
+    skip_all_except(node, federation.get_relay(1).id).await;
+    wait_until(async || {
+        let takeover = read_takeover().await;
+        assert_eq!(takeover["phase"], "sealing");
+        takeover["wait_reason"].to_string().contains(&destination.id.to_string())
+    })
+    .await;
+    destination.nodes[0].start().unwrap();
+    wait_until(async || read_takeover().await["phase"] == "complete").await;
+    assert_eq!(recipient.read_texts().await, ["before", "after"]);
+}
+
+#[tokio::test]
+async fn revoked_relay_reports_its_routes_without_its_mirror() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.directory_voter_count = 1).await;
+    let (node, revoked) = (get_directory_node(&federation), federation.get_relay(0));
+    find_mirror(&federation).await;
+    write_backup(node).await;
+    let account = federation.create_account(0).await;
+    revoked.nodes[0].kill().await.unwrap();
+    run_command(node, &["revoke", &revoked.id.to_string()]).await.expect_success();
+    restore_backup(node).await;
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [revoked.id] })).await;
+    revoked.nodes[0].start().unwrap();
+    assert_eq!(federation.look_up_route(account.id).await, Some(account.route()));
+}
+
+#[tokio::test]
+async fn empty_store_is_refused_and_does_not_replace_the_report_of_the_newest() {
+    let federation = start_without_mirrors().await;
+    let (node, relay) = (get_directory_node(&federation), federation.get_relay(0));
+    let (home, witness) = (&relay.nodes[0], federation.get_node(1));
+    let account = federation.create_account(0).await;
+    account.deliver_text(account.id, "unread").await;
+    stop_node(home).await;
+    // Each registration makes the witness save its evidence.
+    wait_until(async || {
+        federation.create_account(1).await;
+        let page = fs::read(witness.data_directory.join("relay-receipts")).unwrap_or_default();
+        page.windows(32).any(|bytes| bytes == relay.id.0)
+    })
+    .await;
+    fs::create_dir(node.root_directory.join("backup")).unwrap();
+    restore_backup(node).await;
+
+    let newest = home.root_directory.join("newest");
+    fs::rename(&home.data_directory, &newest).unwrap();
+    home.start().unwrap();
+    wait_until(async || {
+        assert!(!home.is_ready().await);
+        home.exit_status().is_some()
+    })
+    .await;
+    assert!(home.read_log_tail().contains("rollback detected"));
+    fs::remove_dir_all(&home.data_directory).unwrap();
+    fs::rename(newest, &home.data_directory).unwrap();
+    home.start().unwrap();
+    assert_eq!(federation.look_up_route(account.id).await, Some(account.route()));
+    assert_eq!(account.read_texts().await, ["unread"]);
+}
+
+#[tokio::test]
+async fn account_of_a_decommissioned_relay_recovers_from_its_profile_or_key() {
+    let federation = start_without_mirrors().await;
+    let (node, lost) = (get_directory_node(&federation), federation.get_relay(0));
+    write_backup(node).await;
+    let alice = federation.create_client("alice", 0).await;
+    let bob = federation.create_client("bob", 0).await;
+    let export = bob.export_key("passphrase").await.unwrap();
+    lost.nodes[0].kill().await.unwrap();
+    let declaration = ["declare-lost", &lost.id.to_string(), "--with-mirrors", "--yes"];
+    wait_until(async || run_command(node, &declaration).await.is_success).await;
+    restore_backup(node).await;
+    assert_eq!(federation.look_up_route(alice.account()).await, None);
+
+    let (new_home, path) = (federation.get_relay(1), federation.root_directory().join("imported"));
+    apply_timeout(alice.recover_at(&new_home.url, None, &drop)).await.unwrap();
+    let recovery =
+        Client::recover_from_key(path, &export, "passphrase", &new_home.url, None, &drop);
+    apply_timeout(recovery).await.unwrap();
+    for account in [alice.account(), bob.account()] {
+        let route = federation.look_up_route(account).await.unwrap();
+        assert_eq!((route.home, route.incarnation), (new_home.id, 2));
+    }
+}
+
+async fn start_without_mirrors() -> TestFederation {
+    TestFederation::start_with(2, |spec| {
+        spec.cluster.directory_voter_count = 1;
+        spec.cluster.disable_mirrors();
+    })
+    .await
+}
+
+fn get_directory_node(federation: &TestFederation) -> &Node {
+    &federation.cluster().directory_nodes()[0]
+}
+
+async fn write_backup(node: &Node) {
+    let path = node.root_directory.join("backup");
+    run_command(node, &["backup", path.to_str().unwrap()]).await.expect_success();
+}
+
+async fn restore_backup(node: &Node) {
+    node.kill().await.unwrap();
+    copy_directory(&node.root_directory.join("backup"), &node.data_directory).unwrap();
+    run_command(node, &["force-bootstrap", "--yes"]).await.expect_success();
+    node.start().unwrap();
+}
+
+/// Ends the repair with the reports of `running`.
+async fn skip_all_except(node: &Node, running: RelayId) {
+    let has_reported = |status: &Value| {
+        status["stage"] == "snapshots" && !status.to_string().contains(&running.to_string())
+    };
+    wait_until(async || run_command(node, &["repair"]).await.lines.iter().any(has_reported)).await;
+    run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
+    wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
+}
