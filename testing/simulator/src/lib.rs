@@ -17,6 +17,8 @@ mod mirror;
 mod model;
 mod modified_export;
 mod node;
+#[cfg(test)]
+mod recovered_senders;
 mod relay_pair;
 #[cfg(test)]
 mod sender_checks;

@@ -49,14 +49,62 @@ impl RelayPair {
         key
     }
 
-    fn submit_key(&mut self, sender: AccountId, recipient: AccountId, key: MessageKey) {
+    pub fn submit_key(&mut self, sender: AccountId, recipient: AccountId, key: MessageKey) {
+        let incarnation = self.get_route(sender).incarnation;
         let envelope =
             create_envelope(FlowId { sender, device: create_device_id(0), recipient }, key, 0);
         self.send_request(
             sender,
             0,
-            AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1 }),
+            AccountRequest::Submit(Submit { envelope, after: None, incarnation }),
         );
+    }
+
+    pub fn get_route(&self, account: AccountId) -> Route {
+        self.registers.get_route(account).expect("the account is registered")
+    }
+
+    #[cfg(test)]
+    pub fn get_status(
+        &mut self,
+        sender: AccountId,
+        key: MessageKey,
+    ) -> vireo_protocol::MessageStatus {
+        let index = get_relay_index(self.get_route(sender).home);
+        match self.nodes[index].read_account(sender, AccountRequest::GetStatus(key)) {
+            Ok(vireo_protocol::AccountResponse::Status(status)) => status,
+            result => panic!("expected the status of {key}, got {result:?}"),
+        }
+    }
+
+    /// Reads the first page of the timeline at the account's home.
+    #[cfg(test)]
+    pub fn read_timeline(&mut self, account: AccountId) -> vireo_protocol::TimelinePage {
+        let after = vireo_protocol::Cursor { incarnation: 1, position: 0 };
+        let read = vireo_protocol::ReadTimeline { after, limit: u32::MAX, archived: false };
+        let index = get_relay_index(self.get_route(account).home);
+        match self.nodes[index].read_account(account, AccountRequest::ReadTimeline(read)) {
+            Ok(vireo_protocol::AccountResponse::Timeline(page)) => page,
+            result => panic!("expected the timeline of {account}, got {result:?}"),
+        }
+    }
+
+    #[cfg(test)]
+    pub fn send_placement(&mut self, placement: vireo_protocol::Placement) {
+        let index = get_relay_index(placement.route.home);
+        let input = Input::Place { request_id: 0, placement, settings: None };
+        self.deliver_input(index, Some(input), |_| {});
+    }
+
+    #[cfg(test)]
+    pub fn recover_account(&mut self, account: AccountId, index: usize) {
+        let current = self.get_route(account);
+        let route = current.recover_at(create_relay_id(index));
+        self.send_placement(create_initial_placement(route));
+        let claim = Input::Claim(sign_record(route));
+        self.deliver_input(get_relay_index(current.home), Some(claim), |_| {});
+        self.run_for(Duration::from_secs(2));
+        assert_eq!(self.nodes[index].get_served_route(account), Some(route));
     }
 
     pub fn send_request(
@@ -65,7 +113,7 @@ impl RelayPair {
         device_index: usize,
         request: AccountRequest,
     ) {
-        let home = self.registers.get_route(account).expect("the account is registered").home;
+        let home = self.get_route(account).home;
         let input = Input::Request {
             request_id: 0,
             account,

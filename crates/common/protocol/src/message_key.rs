@@ -30,6 +30,18 @@ impl MessageKey {
         )
     }
 
+    /// Builds the key of the `Cancel` with which the sender's `incarnation` probes a flow.
+    pub fn new_probe(incarnation: u64) -> Self {
+        let mut bytes = [0; 10];
+        bytes[2..].copy_from_slice(&incarnation.to_be_bytes());
+        Self::new(Timestamp(0), bytes)
+    }
+
+    /// Returns whether the key has the timestamp of [`Self::new_probe`], and so is always overdue.
+    pub fn is_probe(self) -> bool {
+        self.timestamp() == Timestamp(0)
+    }
+
     /// Generates a random key above `previous`, with the later of its timestamp and `now`.
     pub fn generate_after(previous: Self, now: Timestamp) -> Self {
         if now > previous.timestamp() {

@@ -23,6 +23,8 @@ pub enum Mutant {
     RetireOnTimer,
     /// The sender's home expires a transmitted message by itself.
     ExpireTransmitted,
+    /// A recovered sender transmits without a probe.
+    NoProbe,
     /// A move loses the content of the flow records.
     MoveOmitsFlowRecords,
     /// A move loses the key records.

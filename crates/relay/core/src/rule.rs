@@ -72,6 +72,8 @@ pub enum Rule {
     RetireWithheld,
     /// A flow record was deleted.
     FlowRetired,
+    /// A recovered sender's home learned the highest key that a flow has delivered.
+    FlowProbed,
     /// A `Deliver` was sent.
     Transmitted,
     /// A `Deliver` was sent for a message that had been sent before.

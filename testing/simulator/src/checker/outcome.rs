@@ -41,6 +41,12 @@ impl OutcomeChecker {
         status: MessageStatus,
         registers: &Registers,
     ) -> CheckResult {
+        // A recovered sender cannot tell whether a key below an appended one was appended too.
+        let is_overtaken = status == MessageStatus::Unknown
+            && registers.get_route(flow.sender).is_some_and(|route| route.incarnation > 1)
+            && self.0.range((key, flow)..).any(|(&(other_key, other_flow), observations)| {
+                other_key > key && other_flow == flow && observations.is_appended
+            });
         let observations = self.0.entry((key, flow)).or_default();
         let previous = observations.final_status;
         ensure!(
@@ -54,7 +60,7 @@ impl OutcomeChecker {
             MessageStatus::Delivered => observations.is_appended,
             MessageStatus::Expired(ExpiryReason::AccountNotFound) => incarnation.is_none(),
             MessageStatus::Expired(_) => !observations.is_appended,
-            MessageStatus::Unknown => incarnation > Some(1),
+            MessageStatus::Unknown => incarnation > Some(1) || is_overtaken,
         };
         ensure!(
             is_true,

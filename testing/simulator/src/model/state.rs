@@ -51,6 +51,8 @@ pub(super) enum Action {
     /// A relay's packet also stays in the network; the directory's response becomes a packet.
     ReceiveWithFault(Shared<Packet>),
     Submit,
+    /// The device of a recovered sender submits a key below all of its earlier ones.
+    SubmitLowerKey,
     Move {
         account_index: usize,
         relay: usize,
@@ -126,6 +128,9 @@ impl State {
         let remaining = self.remaining;
         let mut add_action = |count: u8, action| actions.extend((count > 0).then_some(action));
         add_action(remaining.message_count, Action::Submit);
+        if self.get_route(0).incarnation > 1 {
+            add_action(remaining.message_count, Action::SubmitLowerKey);
+        }
         let counts = [
             (remaining.sender_move_count, remaining.sender_offer_count),
             (remaining.recipient_move_count, remaining.recipient_offer_count),
@@ -166,7 +171,11 @@ impl State {
                 self.remaining.fault_count -= 1;
                 self.receive_packet(&packet, true)
             }
-            Action::Submit => self.submit_message(),
+            Action::Submit => self.submit_message(create_key(self.submitted_count)),
+            Action::SubmitLowerKey => {
+                let lag = Duration::from_millis(1 + u64::from(self.submitted_count));
+                self.submit_message(MessageKey::new(START_TIME - lag, [0; 10]))
+            }
             Action::Move { account_index, relay: destination }
             | Action::Recover { account_index, relay: destination } => {
                 let route = self.get_route(account_index);
@@ -262,9 +271,9 @@ impl State {
     }
 
     /// Submits the next message at the sender's home. It counts against the bound once it is saved.
-    fn submit_message(&mut self) -> CheckResult {
+    fn submit_message(&mut self, key: MessageKey) -> CheckResult {
         let (flow, route) = (create_flow(), self.get_route(0));
-        let envelope = create_envelope(flow, create_key(self.submitted_count), 0);
+        let envelope = create_envelope(flow, key, 0);
         let request = AccountRequest::Submit(Submit {
             envelope,
             after: None,
@@ -278,12 +287,7 @@ impl State {
             checks: Default::default(),
         };
         self.run_node(get_relay_index(route.home), Some(input))?;
-        if self
-            .checkers
-            .submits
-            .list_saved_messages(route)
-            .contains(&(flow, create_key(self.submitted_count)))
-        {
+        if self.checkers.submits.list_saved_messages(route).contains(&(flow, key)) {
             self.submitted_count += 1;
             self.remaining.message_count -= 1;
         }

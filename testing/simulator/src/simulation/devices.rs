@@ -284,6 +284,10 @@ impl Simulation {
             }
             _ => false,
         };
+        // A restored device also sends a key below the last one of the earlier incarnation.
+        let lower_key = previous
+            .filter(|(_, request_id)| !is_same_incarnation(*request_id))
+            .map(|(key, _)| MessageKey::new(key.timestamp() - Duration::from_millis(1), [1; 10]));
         let previous = previous.filter(|(_, request_id)| {
             self.profile.is_after_used
                 && is_same_incarnation(*request_id)
@@ -295,6 +299,9 @@ impl Simulation {
             incarnation: route.incarnation,
         };
         clients.submits.push(submit.clone());
+        if let Some(key) = lower_key {
+            self.start_submit(Submit { envelope: create_envelope(flow, key, 0), ..submit });
+        }
         self.start_submit(submit);
     }
 

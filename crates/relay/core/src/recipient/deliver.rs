@@ -64,6 +64,17 @@ impl IncomingFlow<'_, '_> {
         Ok(verdict)
     }
 
+    /// Stores the sender's rank, so that no former home raises `delivered_through` after the answer.
+    pub(super) fn answer_probe(&mut self, key: MessageKey) -> Verdict {
+        if self.is_over_flow_quota() || !self.account.transaction.runtime.has_disk_space {
+            return self.record_verdict(Rule::DeliverDeferred, Verdict::RetryLater);
+        }
+        self.record.cancelled_through = self.record.cancelled_through.max(key);
+        self.save_record();
+        let delivered_through = self.record.delivered_through;
+        self.record_verdict(Rule::CancelAccepted, Verdict::Cancelled { delivered_through })
+    }
+
     pub(super) fn cancel_messages(&mut self, key: MessageKey) -> Verdict {
         if !self.account.transaction.is_overdue(key) {
             return self.record_verdict(Rule::CancelDeferred, Verdict::RetryLater);

@@ -170,6 +170,9 @@ fn apply_flow_request(
         FlowOperation::Deliver { ref envelope, previous_key } => {
             Decision::Reply(flow.deliver_message(envelope, previous_key)?)
         }
+        FlowOperation::Cancel { key, .. } if key.is_probe() => {
+            Decision::Reply(flow.answer_probe(key))
+        }
         FlowOperation::Cancel { key, .. } => Decision::Reply(flow.cancel_messages(key)),
         FlowOperation::ConfirmRetire { key, .. } => {
             flow.confirm_retirement(key);

@@ -4,6 +4,7 @@ mod backlog;
 mod expiry;
 mod invalid_envelopes;
 mod outbox;
+mod probe;
 mod routing;
 mod scheduler;
 mod submit;

@@ -181,6 +181,10 @@ impl Scheduler {
                 Ok(())
             };
         }
+        if outbox.needs_probe() {
+            self.start_probe(outbox, destination);
+            return Ok(());
+        }
 
         if is_faulty {
             allowed_count = self.verify_unsent(outbox, &envelopes, in_flight_count == 0)?;

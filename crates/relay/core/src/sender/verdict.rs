@@ -58,6 +58,16 @@ impl Scheduler {
             (&Verdict::Expired(reason), Some(0)) => {
                 self.resolve_in_flight(outbox, 1, MessageStatus::Expired(reason))?
             }
+            (&Verdict::Cancelled { delivered_through }, _)
+                if is_cancelling && outbox.needs_probe() =>
+            {
+                // A reply with another key answers an earlier incarnation.
+                if reply.key == outbox.get_probe_key()
+                    && !self.finish_probe(outbox, delivered_through)?
+                {
+                    self.retry_flow(outbox, PERSISTENT_REFUSAL);
+                }
+            }
             (&Verdict::Cancelled { delivered_through }, _) if is_cancelling => {
                 self.finish_cancellation(outbox, reply.key, delivered_through)?;
             }
@@ -150,7 +160,8 @@ pub(crate) fn handle_retire(
             let first_key = transaction.with_account(hosting, |account| {
                 Outbox::open(account, flow)?.find_pending_key(MessageKey::MIN)
             })?;
-            if first_key.is_some_and(|key| key <= highest_key) {
+            // The record of a probe excludes the former home until the flow's first delivery.
+            if first_key.is_some_and(|key| key <= highest_key || highest_key.is_probe()) {
                 transaction.record_rule(Rule::RetireWithheld);
                 return Ok(());
             }

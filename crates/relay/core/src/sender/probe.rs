@@ -1,0 +1,62 @@
+//! The probe with which a recovered sender learns a flow's `delivered_through`.
+//!
+//! A recovery loses the flow's `last_key`, but the recipient's record stays. That home would answer
+//! `Delivered` for a new key below its watermark, so such a key must never be transmitted.
+
+use vireo_protocol::{FlowOperation, MessageKey, MessageStatus};
+
+use super::outbox::Outbox;
+use super::scheduler::{Phase, Scheduler};
+use crate::store::Destination;
+use crate::{Result, Rule};
+
+impl Outbox<'_, '_> {
+    pub(super) fn needs_probe(&self) -> bool {
+        #[cfg(feature = "mutants")]
+        if crate::Mutant::NoProbe.is_enabled(&self.account.transaction) {
+            return false;
+        }
+        self.account.route.incarnation > 1 && self.flow.transmitted_through == MessageKey::MIN
+    }
+
+    pub(super) fn get_probe_key(&self) -> MessageKey {
+        MessageKey::new_probe(self.account.route.incarnation)
+    }
+}
+
+impl Scheduler {
+    pub(super) fn start_probe(&mut self, outbox: &mut Outbox<'_, '_>, destination: Destination) {
+        let operation = FlowOperation::Cancel { flow: outbox.id.flow, key: outbox.get_probe_key() };
+        self.get_loaded_flow(outbox.id).phase = Phase::Cancelling;
+        self.send_flow_request(outbox, destination, operation);
+    }
+
+    /// Resolves the messages up to `delivered_through`, and restores the flow's `last_key`.
+    ///
+    /// Returns false, and changes nothing, if no device could submit a key above the new `last_key`.
+    pub(super) fn finish_probe(
+        &mut self,
+        outbox: &mut Outbox<'_, '_>,
+        delivered_through: MessageKey,
+    ) -> Result<bool> {
+        let transaction = &outbox.account.transaction;
+        if delivered_through > outbox.flow.last_key
+            && (!transaction.runtime.is_clock_trusted
+                || transaction.is_in_future(delivered_through))
+        {
+            return Ok(false);
+        }
+        // An earlier incarnation may have delivered a lower key too, so it cannot be expired.
+        outbox.resolve_range(MessageKey::MIN, delivered_through, |key| {
+            if key == delivered_through { MessageStatus::Delivered } else { MessageStatus::Unknown }
+        })?;
+        if outbox.find_pending_key(MessageKey::MIN)?.is_none_or(|key| key > delivered_through) {
+            outbox.flow.last_key = outbox.flow.last_key.max(delivered_through);
+            outbox.flow.transmitted_through = outbox.get_probe_key().min(outbox.flow.last_key);
+            outbox.account.transaction.write_row(&outbox.id.flow_key(), &outbox.flow);
+            outbox.account.transaction.record_rule(Rule::FlowProbed);
+        }
+        self.restart_flow(outbox.id, None);
+        Ok(true)
+    }
+}

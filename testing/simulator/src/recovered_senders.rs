@@ -1,0 +1,67 @@
+//! Scripted runs with a sender whose recovery has lost the last keys of its flows.
+
+use std::time::Duration;
+
+use vireo_core::{Input, LinkState};
+use vireo_protocol::MessageStatus::{Delivered, Pending, Unknown};
+use vireo_protocol::{ErrorCode, FlowReply, MessageKey, PeerMessage, Verdict};
+
+use crate::fixtures::{START_TIME, create_relay_id};
+use crate::relay_pair::{ACCOUNTS, RelayPair};
+
+#[test]
+fn key_below_a_delivered_one_is_reported_and_later_ones_are_refused() {
+    let (mut pair, [sender, recipient, _]) = (recover_after_delivery(), ACCOUNTS);
+    pair.submit_key(sender, recipient, create_key(1));
+    assert_eq!(pair.get_status(sender, create_key(1)), Unknown);
+    assert_eq!(pair.read_timeline(sender).last_position, 2);
+    pair.submit_key(sender, recipient, create_key(2));
+    assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyOutOfOrder);
+    pair.submit_key(sender, recipient, create_key(1001));
+    assert_eq!(pair.get_status(sender, create_key(1001)), Delivered);
+    assert_eq!(pair.read_timeline(recipient).last_position, 2);
+}
+
+#[test]
+fn queue_longer_than_one_step_is_divided_at_the_delivered_key() {
+    let (mut pair, [sender, recipient, _]) = (recover_after_delivery(), ACCOUNTS);
+    pair.nodes[1].shared.link_states.insert(create_relay_id(0), LinkState::Connecting);
+    (400..1010).for_each(|offset_ms| pair.submit_key(sender, recipient, create_key(offset_ms)));
+    pair.nodes[1].shared.link_states.clear();
+    pair.run_for(Duration::from_secs(1));
+    for offset_ms in 400..1010 {
+        let expected = if offset_ms < 1000 { Unknown } else { Delivered };
+        assert_eq!(pair.get_status(sender, create_key(offset_ms)), expected, "{offset_ms}");
+    }
+    assert_eq!(pair.read_timeline(recipient).last_position, 10);
+}
+
+#[test]
+fn watermark_in_the_future_resolves_nothing() {
+    let (mut pair, [sender, recipient, _]) = (recover_after_delivery(), ACCOUNTS);
+    pair.nodes[1].shared.link_states.insert(create_relay_id(0), LinkState::Connecting);
+    pair.submit_key(sender, recipient, create_key(1001));
+    pair.nodes[1].shared.link_states.clear();
+    pair.deliver_input(1, Some(Input::CreditAvailable(create_relay_id(0))), |input| {
+        if let Input::Peer { message: PeerMessage::FlowReply(FlowReply { verdict, .. }), .. } =
+            input
+        {
+            *verdict = Verdict::Cancelled { delivered_through: MessageKey::MAX };
+        }
+    });
+    assert_eq!(pair.get_status(sender, create_key(1001)), Pending);
+    pair.run_for(Duration::from_secs(3));
+    assert_eq!(pair.get_status(sender, create_key(1001)), Delivered);
+}
+
+/// Delivers `create_key(1000)`, and recovers its sender at relay 1.
+fn recover_after_delivery() -> RelayPair {
+    let mut pair = RelayPair::new();
+    pair.submit_key(ACCOUNTS[0], ACCOUNTS[1], create_key(1000));
+    pair.recover_account(ACCOUNTS[0], 1);
+    pair
+}
+
+fn create_key(offset_ms: u64) -> MessageKey {
+    MessageKey::new(START_TIME + Duration::from_millis(offset_ms), [0; 10])
+}
