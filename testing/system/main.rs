@@ -4,6 +4,7 @@ mod admin;
 mod admission;
 mod client;
 mod client_api;
+mod clock_steps;
 mod damage;
 mod delivery;
 mod dev;

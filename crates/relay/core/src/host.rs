@@ -116,12 +116,12 @@ pub enum TrafficClass {
 /// The clocks and the health of the relay, read immediately before a batch of inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RuntimeStatus {
-    /// The wall clock, which may step.
+    /// The wall clock, which may step. While that is untrusted, the best estimate of the time.
     pub now: Timestamp,
     /// Monotonic time since the partition started.
     pub uptime: Duration,
-    /// False if `now` is over 5 minutes from the directory's clock. This suspends submits, expiry
-    /// and collection.
+    /// False if the wall clock is over 5 minutes from the directory's, or has just stepped with
+    /// it. This suspends submits, expiry and collection.
     pub is_clock_trusted: bool,
     /// False if the relay's lease has ended. No account is served without it. A renewal counts only
     /// after the claims that it carried have been handled.

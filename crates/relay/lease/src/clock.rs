@@ -16,6 +16,8 @@ pub struct LeaseClock {
     directory_offset_ms: AtomicU64,
     /// The last `directory_offset_ms` that the wall clock agreed with; 0 if there is none.
     agreed_offset_ms: AtomicU64,
+    /// The uptime from which a step of both clocks is accepted; 0 if there is no such step.
+    step_accepted_at_ms: AtomicU64,
 }
 
 impl LeaseClock {
@@ -26,6 +28,7 @@ impl LeaseClock {
             lease_end_ms: AtomicU64::new(0),
             directory_offset_ms: offset_ms.into(),
             agreed_offset_ms: AtomicU64::new(0),
+            step_accepted_at_ms: AtomicU64::new(0),
         }
     }
 
@@ -62,29 +65,55 @@ impl LeaseClock {
         time: Timestamp,
         host: &impl Host,
     ) {
-        if host.read_uptime_ms() - request_uptime_ms <= MAX_ROUND_TRIP_MS {
-            let offset_ms = time.0.wrapping_sub(request_uptime_ms);
-            self.directory_offset_ms.store(offset_ms, Ordering::Relaxed);
-            if self.is_synchronized(host) {
-                self.agreed_offset_ms.store(offset_ms, Ordering::Relaxed);
+        let uptime_ms = host.read_uptime_ms();
+        if uptime_ms - request_uptime_ms > MAX_ROUND_TRIP_MS {
+            return;
+        }
+        let offset_ms = time.0.wrapping_sub(request_uptime_ms);
+        let previous_offset_ms = self.directory_offset_ms.swap(offset_ms, Ordering::Relaxed);
+        let mut accepted_at_ms = self.step_accepted_at_ms.swap(0, Ordering::Relaxed);
+        if !self.is_near_directory_time(host.read_wall_clock(), host) {
+            return;
+        }
+        if let Some(step) = self.get_directory_step() {
+            // Both clocks may follow one faulty time source, so the step must last for a while.
+            if accepted_at_ms == 0 || get_distance(offset_ms, previous_offset_ms) > MAX_CLOCK_SKEW {
+                let delay = (step / STEP_DELAY_DIVISOR).min(MAX_STEP_DELAY);
+                accepted_at_ms = uptime_ms + delay.as_millis() as u64;
+            }
+            if uptime_ms < accepted_at_ms {
+                return self.step_accepted_at_ms.store(accepted_at_ms, Ordering::Relaxed);
             }
         }
+        self.agreed_offset_ms.store(offset_ms, Ordering::Relaxed);
+    }
+
+    /// Returns how far the directory's clock has stepped since the last agreement, if it has.
+    fn get_directory_step(&self) -> Option<Duration> {
+        let agreed_ms = self.agreed_offset_ms.load(Ordering::Relaxed);
+        let step = get_distance(self.directory_offset_ms.load(Ordering::Relaxed), agreed_ms);
+        (agreed_ms != 0 && step > MAX_CLOCK_SKEW).then_some(step)
     }
 
     /// Returns the wall clock while it is synchronized, else extrapolates from when it last was.
     /// Either of two clocks that disagree may have stepped, so neither is used then.
     pub fn estimate_time(&self, host: &impl Host) -> Option<Timestamp> {
         let now = host.read_wall_clock();
-        if self.is_near_directory_time(now, host) {
+        if self.is_trusted_time(now, host) {
             return Some(now);
         }
         let offset_ms = self.agreed_offset_ms.load(Ordering::Relaxed);
         (offset_ms != 0).then(|| Timestamp(offset_ms.wrapping_add(host.read_uptime_ms())))
     }
 
-    /// Returns whether the wall clock is within [`MAX_CLOCK_SKEW`] of the directory's.
+    /// Returns whether the wall clock is within [`MAX_CLOCK_SKEW`] of the directory's, and the
+    /// two have not just stepped together.
     pub fn is_synchronized(&self, host: &impl Host) -> bool {
-        self.is_near_directory_time(host.read_wall_clock(), host)
+        self.is_trusted_time(host.read_wall_clock(), host)
+    }
+
+    fn is_trusted_time(&self, time: Timestamp, host: &impl Host) -> bool {
+        self.is_near_directory_time(time, host) && self.get_directory_step().is_none()
     }
 
     fn is_near_directory_time(&self, time: Timestamp, host: &impl Host) -> bool {
@@ -94,4 +123,60 @@ impl LeaseClock {
     }
 }
 
+fn get_distance(offset_ms: u64, other_offset_ms: u64) -> Duration {
+    Duration::from_millis(offset_ms.wrapping_sub(other_offset_ms).cast_signed().unsigned_abs())
+}
+
 const MAX_ROUND_TRIP_MS: u64 = 15_000;
+/// The damage of a wrong step grows with its size, so each hour must last for 5 s.
+const STEP_DELAY_DIVISOR: u32 = 720;
+const MAX_STEP_DELAY: Duration = Duration::from_mins(10);
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::{Receipt, Signed};
+
+    use super::*;
+
+    #[test]
+    fn step_of_both_clocks_is_trusted_only_after_it_has_lasted() {
+        let clock = LeaseClock::new(&SteppedHost { uptime_s: 0, step_days: 0 });
+        // The last value is the step that the estimated time includes.
+        for (uptime_s, step_days, expected_days) in [
+            (0, 0, 0),
+            (1, 2, 0),
+            (200, 0, 0),
+            (300, 2, 0),
+            (539, 2, 0),
+            (540, 400, 0),
+            (1139, 400, 0),
+            (1140, 400, 400),
+        ] {
+            let host = SteppedHost { uptime_s, step_days };
+            clock.set_directory_time(host.read_uptime_ms(), host.read_wall_clock(), &host);
+            let expected = SteppedHost { uptime_s, step_days: expected_days }.read_wall_clock();
+            assert_eq!(clock.estimate_time(&host), Some(expected), "uptime_s is {uptime_s}");
+            assert_eq!(clock.is_synchronized(&host), step_days == expected_days);
+        }
+    }
+
+    struct SteppedHost {
+        uptime_s: u64,
+        step_days: u64,
+    }
+
+    impl Host for SteppedHost {
+        fn read_uptime_ms(&self) -> u64 {
+            1000 * self.uptime_s
+        }
+
+        fn read_wall_clock(&self) -> Timestamp {
+            Timestamp(1_800_000_000_000 + self.read_uptime_ms())
+                + Duration::from_hours(24 * self.step_days)
+        }
+
+        fn is_own_receipt(&self, _: &Signed<Receipt>) -> bool {
+            true
+        }
+    }
+}

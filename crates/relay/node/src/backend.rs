@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 use vireo_core::{Input, RequestChecks, RequestId};
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, InitialSettings, KeyBundle, KeyQuery,
-    MoveOrRecover, Placement, Receipt, RelayInfo, Signed,
+    MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
 };
 
 use crate::Relay;
@@ -27,10 +27,14 @@ impl Backend for Relay {
         Ok(RelayInfo {
             descriptor,
             federation: self.directory.get_federation(),
-            time: self.lease.estimate_time().ok_or_else(|| {
-                let detail = "the relay's clock is over 5 minutes from the directory's";
-                ApiError::new(ErrorCode::Unavailable, detail)
-            })?,
+            time: self.get_time()?,
+        })
+    }
+
+    fn get_time(&self) -> Result<Timestamp, ApiError> {
+        self.lease.estimate_time().ok_or_else(|| {
+            let detail = "the relay's clock is over 5 minutes from the directory's";
+            ApiError::new(ErrorCode::Unavailable, detail)
         })
     }
 

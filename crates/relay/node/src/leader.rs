@@ -53,7 +53,7 @@ impl Leader {
             }),
             commit_queue: commit_queue.clone(),
             exports: Exports::default(),
-            invites: Arc::new(Invites::new(commit_queue.create_writer())),
+            invites: Arc::new(Invites::new(commit_queue.create_writer(), relay.clone())),
             input_queues: (0..relay.partition_count).map(|_| SharedQueue::default()).collect(),
             relay,
             lookups,

@@ -6,7 +6,7 @@ use futures_util::future::BoxFuture;
 use vireo_core::RequestChecks;
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, InitialSettings, KeyBundle, KeyQuery,
-    MoveOrRecover, Placement, Receipt, RelayInfo, Signed,
+    MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
 };
 
 use crate::api::{Invites, Reply, Sessions};
@@ -18,6 +18,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Describes the relay, or tells why this node does not serve devices now.
     fn get_info(&self) -> Result<RelayInfo, ApiError>;
+
+    /// Returns the time, which a step of the wall clock does not affect.
+    fn get_time(&self) -> Result<Timestamp, ApiError>;
 
     /// Like [`Self::get_info`], but a node of a group first waits a few seconds to become leader.
     fn wait_for_info(&self) -> BoxFuture<'_, Result<RelayInfo, ApiError>>;

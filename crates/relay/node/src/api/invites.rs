@@ -1,5 +1,6 @@
 //! Invite codes, stored with the relay's other durable state.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -7,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, ApiError, Digest, ErrorCode, Timestamp};
 use vireo_state::{Key, ScanLimit, decode_row, prefixes};
 use vireo_storage::{Urgency, Writer};
+
+use crate::api::Backend;
 
 /// The stored record of an invite code.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,12 +49,15 @@ pub struct CreatedInvite {
 }
 
 /// The invites of a relay, during one leadership term.
-pub struct Invites(Mutex<Writer>);
+pub struct Invites {
+    writer: Mutex<Writer>,
+    backend: Arc<dyn Backend>,
+}
 
 impl Invites {
-    /// Uses `writer` for the rows of [`prefixes::relay::INVITES`].
-    pub fn new(writer: Writer) -> Self {
-        Self(Mutex::new(writer))
+    /// Uses `writer` for the rows of [`prefixes::relay::INVITES`], and the time of `backend`.
+    pub fn new(writer: Writer, backend: Arc<dyn Backend>) -> Self {
+        Self { writer: Mutex::new(writer), backend }
     }
 
     /// Generates a code and stores its invite.
@@ -60,11 +66,11 @@ impl Invites {
         ApiError::check_limit("note length", note.len(), MAX_NOTE_BYTES)?;
         ApiError::check_limit("max_uses", max_uses as usize, MAX_USE_COUNT)?;
         let code = hex::encode(rand::random::<[u8; 16]>());
-        let expires_at = Timestamp::now() + lifetime;
+        let expires_at = self.backend.get_time()? + lifetime;
         let invite =
             Invite { id: compute_id(&code), note, expires_at, max_uses, accounts: Vec::new() };
         self.run_transaction(|writer| {
-            let invite_count = remove_expired_invites(writer)?.len() + 1;
+            let invite_count = self.remove_expired_invites(writer)?.len() + 1;
             ApiError::check_limit(
                 "the number of unexpired invites",
                 invite_count,
@@ -78,7 +84,7 @@ impl Invites {
 
     /// Returns the unexpired invites that are readable.
     pub async fn list_invites(&self) -> Result<Vec<Invite>, ApiError> {
-        self.run_transaction(remove_expired_invites).await
+        self.run_transaction(|writer| self.remove_expired_invites(writer)).await
     }
 
     /// Removes and returns the invite `id`. The accounts that it admitted stay.
@@ -89,7 +95,7 @@ impl Invites {
             return Err(not_found);
         }
         self.run_transaction(|writer| {
-            let result = read_invite(writer, id).transpose().ok_or(not_found)?;
+            let result = self.read_invite(writer, id).transpose().ok_or(not_found)?;
             // An unreadable row is deleted too, because a read error may be temporary.
             build_key(id).delete(writer);
             result.map_err(|error| {
@@ -102,7 +108,8 @@ impl Invites {
     pub(crate) async fn redeem_code(&self, code: &str, account: AccountId) -> Result<(), ApiError> {
         let create_refusal = |detail| ApiError::new(ErrorCode::NotAdmitted, detail);
         self.run_transaction(|writer| {
-            let mut invite = read_invite(writer, &compute_id(code))?
+            let mut invite = self
+                .read_invite(writer, &compute_id(code))?
                 .ok_or_else(|| create_refusal("the invite code is unknown, expired or revoked"))?;
             if !invite.accounts.contains(&account) {
                 if invite.accounts.len() >= invite.max_uses as usize {
@@ -124,40 +131,44 @@ impl Invites {
         transaction: impl FnOnce(&mut Writer) -> Result<T, ApiError>,
     ) -> Result<T, ApiError> {
         let (result, ticket) = {
-            let mut writer = self.0.lock();
+            let mut writer = self.writer.lock();
             (transaction(&mut writer), writer.commit(Urgency::Immediate))
         };
         ticket.await.map_err(|error| ApiError::new(ErrorCode::Unavailable, error.to_string()))?;
         result
     }
-}
 
-/// Returns the invite `id` unless it has expired.
-fn read_invite(writer: &mut Writer, id: &str) -> Result<Option<Invite>, ApiError> {
-    let invite = build_key(id).read(writer).map_err(create_damage_error)?;
-    Ok(invite.filter(|invite| invite.expires_at > Timestamp::now()))
-}
-
-/// Returns the remaining invites, without the unreadable ones, which admit no account.
-fn remove_expired_invites(writer: &mut Writer) -> Result<Vec<Invite>, ApiError> {
-    let limit = ScanLimit::from_row_count(MAX_INVITE_COUNT);
-    let page = INVITES.scan(writer, &[], limit).unwrap_or_else(|error| {
-        tracing::error!(%error, "skipping unreadable invites");
-        INVITES.scan_readable(writer, &[], limit)
-    });
-    let mut invites = Vec::new();
-    for (key, value) in page.rows {
-        let Ok(invite) = decode_row::<Invite>(&value) else {
-            tracing::error!(?key, "skipping an invite that cannot be decoded");
-            continue;
-        };
-        if invite.expires_at > Timestamp::now() {
-            invites.push(invite);
-        } else {
-            build_key(&invite.id).delete(writer);
-        }
+    /// Returns the invite `id` unless it has expired.
+    fn read_invite(&self, writer: &mut Writer, id: &str) -> Result<Option<Invite>, ApiError> {
+        let now = self.backend.get_time()?;
+        let invite = build_key(id).read(writer).map_err(create_damage_error)?;
+        Ok(invite.filter(|invite| invite.expires_at > now))
     }
-    Ok(invites)
+
+    /// Returns the remaining invites, without the unreadable ones, which admit no account.
+    fn remove_expired_invites(&self, writer: &mut Writer) -> Result<Vec<Invite>, ApiError> {
+        // Until the relay serves, its clock may not have been compared with the directory's.
+        let is_clock_checked = self.backend.get_info().is_ok();
+        let now = self.backend.get_time()?;
+        let limit = ScanLimit::from_row_count(MAX_INVITE_COUNT);
+        let page = INVITES.scan(writer, &[], limit).unwrap_or_else(|error| {
+            tracing::error!(%error, "skipping unreadable invites");
+            INVITES.scan_readable(writer, &[], limit)
+        });
+        let mut invites = Vec::new();
+        for (key, value) in page.rows {
+            let Ok(invite) = decode_row::<Invite>(&value) else {
+                tracing::error!(?key, "skipping an invite that cannot be decoded");
+                continue;
+            };
+            if invite.expires_at > now {
+                invites.push(invite);
+            } else if is_clock_checked {
+                build_key(&invite.id).delete(writer);
+            }
+        }
+        Ok(invites)
+    }
 }
 
 fn write_invite(writer: &mut Writer, invite: &Invite) {

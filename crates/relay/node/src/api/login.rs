@@ -6,6 +6,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use quick_cache::sync::Cache;
 use ring::hmac;
 use serde::{Deserialize, Serialize};
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
     AccountId, ApiError, DeviceId, Digest, ErrorCode, FederationId, Login, Nonce, RelayId,
     SecretKey, Signed, Timestamp, Verify, decode, encode,
@@ -81,10 +82,13 @@ impl Authenticator {
         let (tag, claims) = bytes.split_at_checked(ring::digest::SHA256_OUTPUT_LEN)?;
         hmac::verify(&self.token_key, claims, tag).ok()?;
         let (caller, expires_at): (Caller, Timestamp) = decode(claims).ok()?;
-        (now < expires_at).then_some(caller)
+        // Two nodes' clocks can differ from the directory's in opposite directions.
+        let is_from_future = expires_at > now + TOKEN_LIFETIME + 2 * MAX_CLOCK_SKEW;
+        (now < expires_at && !is_from_future).then_some(caller)
     }
 }
 
+pub(crate) const TOKEN_LIFETIME: Duration = Duration::from_secs(3600);
 /// Beyond this count a challenge is evicted, and its login fails.
 const MAX_CHALLENGE_COUNT: usize = 100_000;
 const CHALLENGE_LIFETIME: Duration = Duration::from_secs(60);
@@ -102,6 +106,8 @@ mod tests {
         assert_eq!(create(1).verify_token(&token, Timestamp(99)), Some(caller));
         assert_eq!(create(2).verify_token(&token, Timestamp(99)), None);
         assert_eq!(authenticator.verify_token(&token, Timestamp(100)), None);
+        let future_token = authenticator.create_token(caller, Timestamp(0) + 2 * TOKEN_LIFETIME);
+        assert_eq!(authenticator.verify_token(&future_token, Timestamp(0)), None);
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(token).unwrap();
         for index in 0..bytes.len() {
             let mut changed = bytes.clone();

@@ -154,6 +154,8 @@ impl Service {
         placement: &Placement,
         invite: Option<&str>,
     ) -> Result<(), ApiError> {
+        // A placement stores the time with its devices and its deferred recovery.
+        self.backend.get_time()?;
         if let Some(initial_state) = &placement.initial_state {
             // Bounds the signatures to verify.
             check_standby_route_count(&initial_state.standby_routes)?;

@@ -83,7 +83,8 @@ impl Role for ServingRole {
         }
         self.has_lease = relay.lease.is_valid();
         RuntimeStatus {
-            now: Timestamp::now(),
+            // Without an estimate the API admits no request that stores a time.
+            now: relay.lease.estimate_time().unwrap_or_else(Timestamp::now),
             uptime,
             is_clock_trusted: relay.lease.is_clock_synchronized(),
             has_lease: self.has_lease,

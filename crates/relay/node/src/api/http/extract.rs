@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use vireo_protocol::limits::MAX_FRAME_BYTES;
-use vireo_protocol::{ApiError, ErrorCode, Timestamp};
+use vireo_protocol::{ApiError, ErrorCode};
 
 use super::problem::Problem;
 use crate::api::login::Caller;
@@ -64,8 +64,9 @@ impl FromRequestParts<Arc<Service>> for Caller {
         service: &Arc<Service>,
     ) -> Result<Self, Problem> {
         let detail = "the request needs an unexpired bearer token from POST /v1/logins";
+        let now = service.backend.get_time()?;
         let caller = get_bearer_token(&parts.headers)
-            .and_then(|token| service.authenticator.verify_token(token, Timestamp::now()))
+            .and_then(|token| service.authenticator.verify_token(token, now))
             .ok_or_else(|| ApiError::new(ErrorCode::Unauthorized, detail))?;
         service.rate_limits.check_request(caller)?;
         Ok(caller)

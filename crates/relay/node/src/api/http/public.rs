@@ -1,7 +1,5 @@
 //! The operations that need no token.
 
-use std::time::Duration;
-
 use axum::Json;
 use axum::response::NoContent;
 use serde::{Deserialize, Serialize};
@@ -14,6 +12,7 @@ use vireo_protocol::{
 
 use super::extract::{JsonBody, Path};
 use super::{Problem, Routes, ServiceState};
+use crate::api::login::TOKEN_LIFETIME;
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -131,7 +130,7 @@ async fn log_in(
         let read = call::read_timeline(ReadTimeline { after, limit: 1, archived: true });
         service.call_partition(caller, read).await.map_err(|_| refusal)?;
     }
-    let expires_at = Timestamp::now() + TOKEN_LIFETIME;
+    let expires_at = service.backend.get_time()? + TOKEN_LIFETIME;
     let token = authenticator.create_token(caller, expires_at);
     Ok(Json(LoginResult { token, expires_at, receipt: service.backend.get_receipt() }))
 }
@@ -146,5 +145,3 @@ async fn present_receipt(
     service.check_receipt(receipt)?;
     Ok(NoContent)
 }
-
-const TOKEN_LIFETIME: Duration = Duration::from_secs(3600);
