@@ -28,3 +28,4 @@ delivery window, takes one more round trip. A message that was saved below the w
 **Tests.** `recovered_senders` in the simulator. The model has the new action `SubmitLowerKey`, and the seeded devices send a lower
 key after a recovery; both catch the mutant `no-probe`. The outcome checker now also accepts `unknown` if the sender was recovered
 and a higher key of that flow has been appended.
+Two messages pass with two recoveries (20,122 states, in the test suite), and with one recovery and one fault (434,588 states, run once).
