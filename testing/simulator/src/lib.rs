@@ -5,6 +5,8 @@
 //! computed.
 
 #[cfg(test)]
+mod accounts;
+#[cfg(test)]
 mod background_work;
 mod campaign;
 mod checker;

@@ -95,6 +95,9 @@ impl IncomingFlow<'_, '_> {
         if self.account.header.is_closed {
             return Ok(Some(ExpiryReason::AccountClosed));
         }
-        Ok(self.account.is_sender_blocked(self.id.sender)?.then_some(ExpiryReason::SenderBlocked))
+        // An account's devices coordinate through its messages to itself.
+        let is_blocked = self.id.sender != self.id.recipient
+            && self.account.is_sender_blocked(self.id.sender)?;
+        Ok(is_blocked.then_some(ExpiryReason::SenderBlocked))
     }
 }
