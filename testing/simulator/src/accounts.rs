@@ -33,3 +33,18 @@ fn block_of_the_own_id_discards_no_message() {
     let key = pair.send_message(ACCOUNT, ACCOUNT);
     assert_eq!(pair.get_status(ACCOUNT, key), MessageStatus::Delivered);
 }
+
+#[test]
+fn submit_needs_the_acknowledgement_of_only_one_device() {
+    let mut pair =
+        create_pair(|config| (config.max_timeline_bytes, config.max_outbox_bytes) = (256, 256));
+    let unregistered = AccountId([9; 32]);
+    for _ in 0..5 {
+        pair.send_message(ACCOUNT, unregistered);
+        pair.run_for(SECOND);
+    }
+    assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::QuotaExceeded);
+    acknowledge_timeline(&mut pair, 0);
+    pair.send_message(ACCOUNT, unregistered);
+    assert_eq!(pair.last_error, None);
+}

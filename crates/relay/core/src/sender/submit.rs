@@ -1,7 +1,5 @@
 //! The rules that save a message, and its status.
 
-use std::time::Duration;
-
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
     AccountId, AccountResponse, ApiError, DeviceId, Envelope, ErrorCode, MessageKey, MessageStatus,
@@ -159,6 +157,7 @@ impl AccountTransaction<'_> {
 
     fn check_capacity(&mut self) -> Result<Option<Refusal>> {
         let Transaction { config, runtime, .. } = self.transaction;
+        let max_total_bytes = config.max_timeline_bytes.saturating_add(config.max_outbox_bytes);
         Ok(if self.header.is_closed {
             Some(Refusal::AccountClosed)
         } else if !runtime.is_clock_trusted {
@@ -167,12 +166,10 @@ impl AccountTransaction<'_> {
             Some(Refusal::DiskFull)
         } else if self.header.outbox_bytes >= config.max_outbox_bytes {
             Some(Refusal::OutboxFull)
-        } else if self.header.timeline_bytes
-            >= config.max_timeline_bytes.saturating_add(config.max_outbox_bytes)
-        {
+        } else if self.header.timeline_bytes >= max_total_bytes {
             // Expiry reports are appended even to a full timeline, so only this bounds them.
-            self.schedule_trim(Duration::ZERO)?;
-            Some(Refusal::TimelineFull)
+            self.reclaim_timeline_quota()?;
+            (self.header.timeline_bytes >= max_total_bytes).then_some(Refusal::TimelineFull)
         } else {
             None
         })
