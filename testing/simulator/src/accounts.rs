@@ -48,3 +48,21 @@ fn submit_needs_the_acknowledgement_of_only_one_device() {
     pair.send_message(ACCOUNT, unregistered);
     assert_eq!(pair.last_error, None);
 }
+
+#[test]
+fn device_that_is_revoked_after_a_recovery_cannot_read_the_archive() {
+    let mut pair = RelayPair::new();
+    pair.recover_account(ACCOUNT, 0);
+    let read_archive = |pair: &mut RelayPair, device_index| {
+        let after = Cursor { incarnation: 1, position: 0 };
+        let read = ReadTimeline { after, limit: 1, archived: true };
+        pair.send_request(ACCOUNT, device_index, AccountRequest::ReadTimeline(read));
+        pair.last_error.take().map(|error| error.code)
+    };
+    assert_eq!(read_archive(&mut pair, 1), None);
+    let mut list = create_initial_placement(pair.get_route(ACCOUNT)).initial_state.unwrap().devices;
+    (list.record.version, list.record.devices[1].revoked) = (2, true);
+    pair.send_request(ACCOUNT, 0, AccountRequest::SetDevices(list));
+    assert_eq!(read_archive(&mut pair, 0), None);
+    assert_eq!(read_archive(&mut pair, 1), Some(ErrorCode::Unauthorized));
+}

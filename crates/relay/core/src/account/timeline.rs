@@ -38,8 +38,13 @@ impl Transaction<'_> {
                 format!("this relay has no archive of incarnation {incarnation} of {account}");
             return Err(ApiError::new(ErrorCode::NotFound, detail).into());
         };
-        if !self.read_devices(storage)?.is_active(device) {
-            return Err(create_unauthorized_error(account, device).into());
+        // The archive's device list lacks the revocations of later incarnations.
+        let newest_storage = (entry.hosting.map(|hosting| hosting.storage))
+            .or(entry.archives.last().map(|(_, storage)| *storage));
+        for storage in newest_storage.into_iter().chain([storage]) {
+            if !self.read_devices(storage)?.is_active(device) {
+                return Err(create_unauthorized_error(account, device).into());
+            }
         }
         let header = self.read_or_default(&storage.header_key())?;
         self.read_page(storage, &header, device, Cursor { incarnation, ..read.after }, read.limit)
