@@ -66,3 +66,21 @@ fn device_that_is_revoked_after_a_recovery_cannot_read_the_archive() {
     assert_eq!(read_archive(&mut pair, 0), None);
     assert_eq!(read_archive(&mut pair, 1), Some(ErrorCode::Unauthorized));
 }
+
+#[test]
+fn discarded_sent_copy_is_not_reported_as_delivered() {
+    let mut pair = create_pair(|config| config.max_timeline_bytes = 800);
+    let flow = FlowId { sender: ACCOUNT, device: create_device_id(0), recipient: ACCOUNT };
+    let statuses = [1, 2, 3, 4, 5].map(|index| {
+        let key = MessageKey::new(START_TIME, [index; 10]);
+        let mut envelope = create_envelope(flow, key, 0);
+        envelope.message.ciphertext = [&[3], &ACCOUNT.0[..]].concat().into();
+        let submit = Submit { envelope, after: None, incarnation: 1 };
+        pair.send_request(ACCOUNT, 0, AccountRequest::Submit(submit));
+        pair.get_status(ACCOUNT, key)
+    });
+    assert_eq!(statuses[..2], [MessageStatus::Delivered; 2]);
+    assert_eq!(statuses[2..], [MessageStatus::Unknown; 3]);
+    let entries = pair.read_timeline(ACCOUNT).entries;
+    assert!(matches!(entries[2..], [TimelineEntry { event: Event::Unknown { .. }, .. }]));
+}

@@ -5,7 +5,7 @@ use vireo_protocol::limits::{
 };
 use vireo_protocol::{
     AccountId, AccountResponse, ApiError, Cursor, DeviceId, ErrorCode, Event, FlowId, Message,
-    ReadTimeline, TimelineEntry, TimelinePage,
+    MessageKey, MessageStatus, ReadTimeline, TimelineEntry, TimelinePage,
 };
 use vireo_state::{Keyspace, ReadError, ScanLimit};
 
@@ -114,6 +114,7 @@ impl AccountTransaction<'_> {
             is_sent_copy = true;
             let Message { flow, key, .. } = envelope.message;
             if !self.has_space_for_copies()? {
+                self.record_discard(key)?;
                 if self.has_reported_discard(flow)? {
                     return Ok(());
                 }
@@ -134,6 +135,16 @@ impl AccountTransaction<'_> {
             let subscriptions =
                 self.transaction.read_or_default(&self.storage.push_subscriptions_key())?;
             self.transaction.outputs.push(Output::Wake { account: self.id(), subscriptions });
+        }
+        Ok(())
+    }
+
+    /// Gives a discarded copy its final status, which the flow's `Delivered` verdict then keeps.
+    fn record_discard(&mut self, key: MessageKey) -> Result {
+        let row_key = self.storage.key_record_key(key);
+        if let Some(mut record) = self.transaction.read_row(&row_key)? {
+            record.status = MessageStatus::Unknown;
+            self.transaction.write_row(&row_key, &record);
         }
         Ok(())
     }

@@ -113,10 +113,14 @@ impl<'o, 'a> Outbox<'o, 'a> {
     fn resolve_entry(&mut self, entry: OutboxEntry, status: MessageStatus) -> Result {
         let (flow, key) = (self.id.flow, entry.key);
         let record_key = self.id.storage.key_record_key(key);
-        let record = match entry.digest {
+        let record = match entry.digest.filter(|_| flow.sender != flow.recipient) {
             Some(digest) => Some(KeyRecord { digest, status, retain_until: None }),
             None => self.account.transaction.read_row(&record_key)?,
         };
+        // A discarded sent copy already has its status and its report.
+        let is_discarded = flow.sender == flow.recipient
+            && record.is_some_and(|record| record.status == MessageStatus::Unknown);
+        let status = if is_discarded { MessageStatus::Unknown } else { status };
         if let Some(mut record) = record {
             record.status = status;
             record.retain_until = self.account.transaction.is_overdue(key).then(|| {
@@ -137,6 +141,6 @@ impl<'o, 'a> Outbox<'o, 'a> {
             _ => (Rule::ResolvedDelivered, None),
         };
         self.account.transaction.record_rule(rule);
-        report.map_or(Ok(()), |event| self.account.append_event(event))
+        report.filter(|_| !is_discarded).map_or(Ok(()), |event| self.account.append_event(event))
     }
 }
