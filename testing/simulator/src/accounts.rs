@@ -84,3 +84,17 @@ fn discarded_sent_copy_is_not_reported_as_delivered() {
     let entries = pair.read_timeline(ACCOUNT).entries;
     assert!(matches!(entries[2..], [TimelineEntry { event: Event::Unknown { .. }, .. }]));
 }
+
+#[test]
+fn moves_neither_restart_nor_shorten_the_retention() {
+    let mut pair = create_pair(|config| config.timeline_retention = 10 * SECOND);
+    pair.send_message(ACCOUNTS[1], ACCOUNT);
+    (0..DEVICES_PER_ACCOUNT).for_each(|index| acknowledge_timeline(&mut pair, index));
+    for (home_index, expected_count) in [(1, 1), (0, 1), (1, 1), (0, 0)] {
+        let route = pair.get_route(ACCOUNT).move_to(create_relay_id(home_index));
+        pair.send_placement(create_move(route));
+        assert_eq!(pair.get_route(ACCOUNT), route);
+        pair.run_for(3 * SECOND);
+        assert_eq!(pair.read_timeline(ACCOUNT).entries.len(), expected_count);
+    }
+}

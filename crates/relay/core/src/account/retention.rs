@@ -8,7 +8,7 @@ use vireo_protocol::{DeviceId, Timestamp};
 use super::AccountTransaction;
 use super::timeline::get_event_bytes;
 use crate::damage::ignore_damage;
-use crate::store::{WORK_LIMIT, parse_position};
+use crate::store::{DeviceCursor, WORK_LIMIT, parse_position};
 use crate::timer::{TimerKind, TimerProgress, round_due_time};
 use crate::{Result, Rule};
 
@@ -82,6 +82,8 @@ impl AccountTransaction<'_> {
         }
         let (read_by_any, through) = self.read_acknowledged_positions()?;
         if through > self.header.trimmed_position {
+            let cursor = DeviceCursor { acknowledged_position: through, last_active_at: due_at };
+            self.transaction.write_row(&self.storage.trim_cursor_key(), &cursor);
             self.arm_trim_timer(due_at, through);
         } else if read_by_any > self.header.trimmed_position {
             self.arm_timer(TimerKind::Trim, now + retention.max(IDLE_CHECK_INTERVAL));
@@ -115,6 +117,14 @@ impl AccountTransaction<'_> {
             }
         }
         Ok((read_by_any, read_by_any.min(read_by_active)))
+    }
+
+    /// Arms the timer that was due at `due_at` when the account became inactive.
+    pub fn restart_trim_timer(&mut self, due_at: Timestamp) -> Result {
+        let cursor = ignore_damage(self.transaction.read_row(&self.storage.trim_cursor_key()))?;
+        let cursor = cursor.flatten().filter(|cursor| cursor.last_active_at <= due_at);
+        self.arm_trim_timer(due_at, cursor.map_or(0, |cursor| cursor.acknowledged_position));
+        Ok(())
     }
 
     fn arm_trim_timer(&mut self, due_at: Timestamp, through: u64) {

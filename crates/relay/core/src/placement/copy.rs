@@ -67,11 +67,13 @@ impl PlacementHandler<'_> {
     pub(super) fn restart_timers(&mut self, hosting: Hosting) -> Result {
         self.transaction.with_account(hosting, |account| {
             for kind in TimerKind::ACCOUNT_KINDS {
-                if let Some(mut due_at) = account.cancel_timer(kind) {
-                    if kind == TimerKind::Collect {
-                        due_at = due_at.max(account.compute_grace_period_end());
+                let Some(due_at) = account.cancel_timer(kind) else { continue };
+                match kind {
+                    TimerKind::Collect => {
+                        account.arm_timer(kind, due_at.max(account.compute_grace_period_end()))
                     }
-                    account.arm_timer(kind, due_at);
+                    TimerKind::Trim => account.restart_trim_timer(due_at)?,
+                    _ => account.arm_timer(kind, due_at),
                 }
             }
             if account.header.outbox_count > 0 {

@@ -67,6 +67,12 @@ impl StorageId {
         self.table_prefix(Table::Cursors).join(&device.0)
     }
 
+    /// The position and the due time of the last `Trim` timer, which move with the account.
+    pub fn trim_cursor_key(self) -> Key<DeviceCursor> {
+        // No device has this small-order key.
+        self.cursor_key(DeviceId(OutgoingFlow::UNKNOWN_PEER.0))
+    }
+
     pub fn read_floor_key(self, device: DeviceId) -> Key<u64> {
         self.table_prefix(Table::ReadFloors).join(&device.0)
     }
