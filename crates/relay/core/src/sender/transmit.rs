@@ -133,7 +133,10 @@ impl Scheduler {
         } else {
             self.look_up_recipient(outbox);
         }
-        self.get_loaded_flow(id).has_refreshed_route = true;
+        // The expiry of an invalid envelope may have emptied and unloaded the flow.
+        if let Some(loaded) = self.flows.get_mut(&id) {
+            loaded.has_refreshed_route = true;
+        }
         Ok(())
     }
 
