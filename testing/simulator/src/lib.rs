@@ -26,6 +26,8 @@ mod relay_pair;
 mod sender_checks;
 mod simulation;
 mod takeover;
+#[cfg(test)]
+mod transmission;
 
 pub use campaign::{Report, find_violation, run_campaign};
 pub use checker::{Property, Violation};

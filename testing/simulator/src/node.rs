@@ -42,6 +42,8 @@ pub struct SharedState {
     confirmed_ranks: BTreeMap<AccountId, RouteRank>,
     /// What a scripted test or the model reports for a peer that is not in `links`; `Up` by default.
     pub link_states: BTreeMap<RelayId, LinkState>,
+    /// The peer for which a scripted test reports no credit.
+    pub paused_peer: Option<RelayId>,
     /// The production links of a seeded run.
     pub links: BTreeMap<RelayId, Link>,
     pub mutant: Option<Mutant>,
@@ -110,6 +112,7 @@ impl Node {
             confirmed_ranks: BTreeMap::new(),
             reachability: Reachability::Reachable,
             link_states: BTreeMap::new(),
+            paused_peer: None,
             links: BTreeMap::new(),
             mutant,
             random_counter: 0,
@@ -366,7 +369,8 @@ impl Host for NodeHost<'_> {
     }
 
     fn has_credit(&mut self, peer: RelayId, class: TrafficClass) -> bool {
-        self.shared.links.get_mut(&peer).is_none_or(|link| link.has_credit(class))
+        self.shared.paused_peer != Some(peer)
+            && self.shared.links.get_mut(&peer).is_none_or(|link| link.has_credit(class))
     }
 
     fn consume_credit(&mut self, peer: RelayId, byte_count: usize) {

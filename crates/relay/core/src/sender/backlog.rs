@@ -128,7 +128,7 @@ fn list_queued_peers(transaction: &mut Transaction<'_>, slot: u8) -> Result<Vec<
 }
 
 /// Returns up to `flow_count` flows of `peer` after the key `after`, and the cursor if more may follow.
-fn read_queue_page(
+pub(super) fn read_queue_page(
     transaction: &mut Transaction<'_>,
     peer: RelayId,
     after: &[u8],
@@ -149,7 +149,7 @@ fn read_queue_page(
 }
 
 const MIN_PAGE_FLOWS: usize = 32;
-const MAX_PAGE_FLOWS: usize = 128;
+pub(super) const MAX_PAGE_FLOWS: usize = 128;
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(10);
 /// Limits the lookups for a peer that stays unreachable to one page per interval.

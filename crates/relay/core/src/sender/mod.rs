@@ -5,6 +5,7 @@ mod expiry;
 mod invalid_envelopes;
 mod outbox;
 mod probe;
+mod route_check;
 mod routing;
 mod scheduler;
 mod submit;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::backlog::Backlog;
 use super::invalid_envelopes::FaultySenders;
 use super::outbox::OutboxEntry;
+use super::route_check::RouteCheck;
 use crate::TrafficClass;
 use crate::store::OutboxId;
 use vireo_protocol::{Envelope, MessageKey, RelayId};
@@ -78,6 +79,7 @@ pub(super) enum Phase {
 pub(super) struct PeerQueue {
     classes: [ClassQueue; 2],
     pub backlog: Backlog,
+    pub route_check: RouteCheck,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

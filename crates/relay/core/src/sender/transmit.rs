@@ -60,7 +60,7 @@ impl Scheduler {
                 || (class == TrafficClass::Backlog
                     && self.load_backlog(transaction, peer, link_state));
             if !has_flows
-                || (link_state == LinkState::Up && !transaction.host.has_credit(peer, class))
+                || (link_state == LinkState::Up && !self.check_credit(transaction, peer, class))
             {
                 return flow_count;
             }
@@ -309,6 +309,7 @@ impl Scheduler {
                 self.evict_flow(id);
             }
         }
+        self.check_routes(transaction);
         self.schedule_all_peers(uptime);
     }
 
