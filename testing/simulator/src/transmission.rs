@@ -56,3 +56,17 @@ fn flow_without_credit_follows_a_recovery() {
     assert!(keys.iter().all(|key| pair.get_status(SENDER, *key) == MessageStatus::Unknown));
     assert_eq!(pair.get_status(SENDER, untransmitted_key), MessageStatus::Delivered);
 }
+
+#[test]
+fn queue_of_a_blocked_sender_is_transmitted_once() {
+    let (mut pair, keys) = queue_messages(100);
+    pair.send_request(RECIPIENT, 0, AccountRequest::SetBlocked { sender: SENDER, blocked: true });
+    let mut request_count = 0;
+    resume_peer(&mut pair, |input| {
+        request_count +=
+            usize::from(matches!(input, Input::Peer { message: PeerMessage::FlowRequest(_), .. }));
+    });
+    assert_eq!(request_count, keys.len());
+    let expected = MessageStatus::Expired(ExpiryReason::SenderBlocked);
+    assert!(keys.iter().all(|key| pair.get_status(SENDER, *key) == expected));
+}

@@ -17,6 +17,8 @@ pub enum Mutant {
     NoCancelledCheck,
     /// `Deliver` ignores `previous_key`.
     NoPreviousKeyCheck,
+    /// `Deliver` appends a message whose `previous_key` has expired.
+    AppendAfterExpiredKey,
     /// `Deliver` ignores the flow floor.
     NoFlowFloorCheck,
     /// A flow record is deleted without the sender's confirmation.

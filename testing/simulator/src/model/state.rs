@@ -53,6 +53,7 @@ pub(super) enum Action {
     Submit,
     /// The device of a recovered sender submits a key below all of its earlier ones.
     SubmitLowerKey,
+    ToggleBlock,
     Move {
         account_index: usize,
         relay: usize,
@@ -131,6 +132,7 @@ impl State {
         if self.get_route(0).incarnation > 1 {
             add_action(remaining.message_count, Action::SubmitLowerKey);
         }
+        add_action(remaining.block_change_count, Action::ToggleBlock);
         let counts = [
             (remaining.sender_move_count, remaining.sender_offer_count),
             (remaining.recipient_move_count, remaining.recipient_offer_count),
@@ -175,6 +177,19 @@ impl State {
             Action::SubmitLowerKey => {
                 let lag = Duration::from_millis(1 + u64::from(self.submitted_count));
                 self.submit_message(MessageKey::new(START_TIME - lag, [0; 10]))
+            }
+            Action::ToggleBlock => {
+                let (flow, home) = (create_flow(), self.get_route(1).home);
+                let blocked = self.remaining.block_change_count.is_multiple_of(2);
+                self.remaining.block_change_count -= 1;
+                let input = Input::Request {
+                    request_id: 0,
+                    account: flow.recipient,
+                    device: flow.device,
+                    request: AccountRequest::SetBlocked { sender: flow.sender, blocked },
+                    checks: Default::default(),
+                };
+                self.run_node(get_relay_index(home), Some(input))
             }
             Action::Move { account_index, relay: destination }
             | Action::Recover { account_index, relay: destination } => {

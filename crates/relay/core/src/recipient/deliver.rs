@@ -30,8 +30,16 @@ impl IncomingFlow<'_, '_> {
             let reason = self.record.refusal_reason.unwrap_or(ExpiryReason::Deadline);
             return Ok(self.record_verdict(Rule::DeliverCancelled, Verdict::Expired(reason)));
         }
+        let refusal_reason = self.find_refusal_reason()?;
+        let may_follow_expired_key = refusal_reason.is_some();
+        #[cfg(feature = "mutants")]
+        let may_follow_expired_key = may_follow_expired_key
+            || crate::Mutant::AppendAfterExpiredKey.is_enabled(&self.account.transaction);
         // This keeps `delivered_through` from passing an expired key that the sender has not resolved.
-        if previous_key > Some(delivered_through) {
+        // A refusal does not raise it, so one attempt can refuse a whole window.
+        if previous_key > Some(delivered_through)
+            && !(may_follow_expired_key && previous_key <= Some(cancelled_through))
+        {
             return Ok(self.record_verdict(Rule::DeliverOutOfOrder, Verdict::OutOfOrder));
         }
         if key <= flow_floor {
@@ -41,7 +49,6 @@ impl IncomingFlow<'_, '_> {
             ));
         }
 
-        let refusal_reason = self.find_refusal_reason()?;
         let is_full = refusal_reason.is_none() && !self.account.reclaim_timeline_quota()?;
         if is_full
             || self.is_over_flow_quota()

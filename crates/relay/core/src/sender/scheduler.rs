@@ -324,4 +324,4 @@ const MAX_BACKLOG_FLOWS_PER_PEER: usize = 2048;
 const MAX_EARLIER_KEYS: usize = 16;
 const NEW_FLOW_WINDOW: usize = 2048;
 /// Small, so that probing a blocked flow retransmits little. Each verdict widens it.
-const RETRY_WINDOW: usize = 8;
+pub(super) const RETRY_WINDOW: usize = 8;

@@ -9,7 +9,7 @@ use vireo_protocol::{
 use vireo_reliability::Backoff;
 
 use super::outbox::{Outbox, OutboxEntry};
-use super::scheduler::{Phase, Scheduler};
+use super::scheduler::{Phase, RETRY_WINDOW, Scheduler};
 use super::transmit::REPLY_TIMEOUT;
 use crate::account::HostingState;
 use crate::transaction::Transaction;
@@ -90,6 +90,8 @@ impl Scheduler {
             }
             (Verdict::Moving, _) => self.retry_flow(outbox, TRANSIENT_REFUSAL),
             (Verdict::OutOfOrder | Verdict::Expired(_), _) => {
+                // Each attempt may resolve only one message, and must not repeat a whole window.
+                self.get_loaded_flow(id).window = RETRY_WINDOW;
                 self.retry_flow(outbox, BROKEN_PIPELINE)
             }
             _ => self.retry_flow(outbox, PERSISTENT_REFUSAL),
