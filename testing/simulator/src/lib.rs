@@ -18,6 +18,8 @@ mod invalid_envelopes;
 mod mirror;
 mod model;
 mod modified_export;
+#[cfg(test)]
+mod moves;
 mod node;
 #[cfg(test)]
 mod recovered_senders;

@@ -55,6 +55,18 @@ impl PlacementHandler<'_> {
             || self.transaction.host.is_decommissioned(home)
     }
 
+    /// Keeps the delay from running out while this relay itself prevents the move.
+    pub(super) fn postpone_deferred_claim(&mut self) {
+        let runtime = self.transaction.runtime;
+        if let Some(claim) = &mut self.deferred_claim
+            && runtime.is_clock_trusted
+            && claim.due_at < runtime.now
+        {
+            claim.due_at = runtime.now;
+            self.transaction.write_row(&build_deferred_claim_key(self.account), claim);
+        }
+    }
+
     /// Aborts the pending move, whose stage must be `Copy`, and starts the deferred claim.
     pub(super) fn start_deferred_claim(&mut self, entry: &mut AccountEntry) {
         let Some(DeferredClaim { route, storage, .. }) = self.deferred_claim.take() else { return };

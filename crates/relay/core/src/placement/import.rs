@@ -47,21 +47,32 @@ impl Import {
 }
 
 impl PlacementHandler<'_> {
-    /// Starts to copy the account from `source`, unless a copy is in progress or too many are.
+    /// Starts to copy the account from `source`, unless a copy is in progress or must wait.
+    ///
+    /// Afterwards the route has a storage id, which records that this relay has accepted it.
     pub(super) fn start_import(
         &mut self,
         pending: &mut PendingRoute,
         source: RelayId,
         source_rank: RouteRank,
-    ) {
+    ) -> Result {
+        let earlier_storage = pending.storage;
+        if earlier_storage.is_none() {
+            pending.storage = Some(self.allocate_storage()?);
+        }
         let imports =
             self.transfers.imports.iter().filter(|(account, _)| **account != self.account);
         let source_count = imports.clone().filter(|(_, import)| import.source == source).count();
         // Each source may have one import, so that unreachable ones cannot exclude the others.
-        if self.import.is_some() || (source_count > 0 && imports.count() >= MAX_IMPORTS) {
-            return;
+        if self.import.is_some()
+            || self.is_waiting_for_space()
+            || (source_count > 0 && imports.count() >= MAX_IMPORTS)
+        {
+            return Ok(());
         }
-        self.discard_import(pending.storage.take());
+        if earlier_storage.is_some() {
+            self.replace_storage(pending)?;
+        }
         let pull = Pull {
             route: pending.route,
             transfer_id: self.transaction.host.generate_random(),
@@ -81,6 +92,18 @@ impl PlacementHandler<'_> {
         };
         self.import = Some(import);
         self.repeat_pull();
+        Ok(())
+    }
+
+    pub(super) fn is_waiting_for_space(&self) -> bool {
+        !self.transaction.runtime.has_disk_space || self.import_paused_until.is_some()
+    }
+
+    /// Discards the partial copy of `pending`, and keeps the route.
+    fn replace_storage(&mut self, pending: &mut PendingRoute) -> Result {
+        let storage = pending.storage.replace(self.allocate_storage()?);
+        self.discard_import(storage);
+        Ok(())
     }
 
     /// Returns whether the import has been repeated for about a minute without a reply.
@@ -146,10 +169,22 @@ impl PlacementHandler<'_> {
         let (Some(import), Some(pending)) = (import, entry.pending.as_deref_mut()) else {
             return Ok(());
         };
+        let has_disk_space = self.transaction.runtime.has_disk_space;
         let result = match &reply.result {
+            // The source repeats the offer of a standby route, but no device may repeat another.
+            PullResult::Chunk(_) if !has_disk_space && pending.route.standby => {
+                Err(create_disk_full_error())
+            }
+            PullResult::Chunk(_) if !has_disk_space => {
+                // The copy itself may have filled the disk, and would soon do so again.
+                let pause = Duration::from_secs(import.copied_bytes / PAUSED_BYTES_PER_SECOND);
+                self.import_paused_until = Some(self.transaction.runtime.uptime + pause);
+                self.replace_storage(pending)?;
+                Ok(())
+            }
             PullResult::Chunk(chunk) => self.apply_chunk(pending, import, chunk)?,
             PullResult::Restart => {
-                self.start_import(pending, peer, import.source_rank);
+                self.start_import(pending, peer, import.source_rank)?;
                 Ok(())
             }
             PullResult::NotOffered => Err(ApiError::new(
@@ -186,13 +221,7 @@ impl PlacementHandler<'_> {
         chunk: &Chunk,
     ) -> Result<Result<(), ApiError>> {
         let route = pending.route.record;
-        if !self.transaction.runtime.has_disk_space {
-            return Ok(Err(create_disk_full_error()));
-        }
-        let storage = match pending.storage {
-            Some(storage) => storage,
-            None => *pending.storage.insert(self.allocate_storage()?),
-        };
+        let storage = pending.storage.expect("an import has a storage id");
         import.digest = extend_digest(import.digest, &chunk.rows);
         for row in &chunk.rows {
             import.copied_bytes +=
@@ -262,6 +291,8 @@ impl PlacementHandler<'_> {
 /// Bounds the chunks in transit to one partition, which is the moves' share of memory and links.
 const MAX_IMPORTS: usize = 32;
 const MAX_IMPORT_BYTES: u64 = 64 << 30;
+/// A copy that meets a full disk waits a second for each of these that it has discarded.
+const PAUSED_BYTES_PER_SECOND: u64 = 1 << 20;
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PULL_INTERVAL: Duration = Duration::from_secs(8);
 const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);

@@ -305,24 +305,8 @@ impl PlacementHandler<'_> {
             // The directory may refuse every attempt, so only a new offer starts another.
             self.transaction.record_rule(Rule::ImportDiscarded);
             self.fail_placement(entry, &create_conflict_error(&requested, current));
-        } else if is_predecessor
-            && pending.stage == Stage::Copy
-            && self.is_deferred_claim_due(current.home)
-        {
-            self.start_deferred_claim(entry);
         } else if is_predecessor {
-            // Both stages can still be aborted, and have not involved the current home.
-            let is_starting =
-                matches!(pending.stage, Stage::Copy | Stage::Claim(None)) && self.import.is_none();
-            match is_starting.then(|| self.transaction.host.check_reachability(self.account)) {
-                None | Some(Reachability::Reachable) => {
-                    self.advance_pending_route(pending, register)
-                }
-                Some(Reachability::Unknown) => {}
-                Some(Reachability::Unreachable { cause }) => {
-                    self.fail_placement(entry, &create_unreachable_error(&requested, &cause))
-                }
-            }
+            self.continue_placement(entry, register)?;
         } else if current.rank() >= compute_predecessor_rank(&requested) {
             if let Stage::Imported(_) = pending.stage {
                 self.transaction.record_rule(Rule::ImportDiscarded);
@@ -346,7 +330,37 @@ impl PlacementHandler<'_> {
     }
 
     /// Continues a route whose predecessor is still the register's route.
-    fn advance_pending_route(&mut self, pending: &mut PendingRoute, register: &Register) {
+    fn continue_placement(&mut self, entry: &mut AccountEntry, register: &Register) -> Result {
+        let Some(&PendingRoute { route, storage, stage }) = entry.pending.as_deref() else {
+            return Ok(());
+        };
+        let is_claim_due = stage == Stage::Copy && self.is_deferred_claim_due(register.route.home);
+        // Both stages can still be aborted, and have not involved the current home.
+        let is_starting = is_claim_due
+            || (matches!(stage, Stage::Copy | Stage::Claim(None)) && self.import.is_none());
+        // The device of an accepted move may be gone, so that move waits instead of failing.
+        let is_accepted = stage == Stage::Copy && storage.is_some() && !route.standby;
+        match is_starting.then(|| self.transaction.host.check_reachability(self.account)) {
+            None | Some(Reachability::Reachable) => {
+                if is_claim_due {
+                    self.start_deferred_claim(entry);
+                } else if self.is_waiting_for_space() {
+                    self.postpone_deferred_claim();
+                }
+                if let Some(pending) = &mut entry.pending {
+                    self.advance_pending_route(pending, register)?;
+                }
+            }
+            Some(Reachability::Unknown) => {}
+            Some(Reachability::Unreachable { .. }) if is_accepted => self.postpone_deferred_claim(),
+            Some(Reachability::Unreachable { cause }) => {
+                self.fail_placement(entry, &create_unreachable_error(&route, &cause))
+            }
+        }
+        Ok(())
+    }
+
+    fn advance_pending_route(&mut self, pending: &mut PendingRoute, register: &Register) -> Result {
         let (home, rank) = (register.route.home, register.route.rank());
         // A takeover of the home has started or ended.
         if self.import.as_ref().is_some_and(|import| {
@@ -375,8 +389,9 @@ impl PlacementHandler<'_> {
             _ => {}
         }
         if pending.stage == Stage::Copy {
-            self.start_import(pending, register.get_source(), rank);
+            self.start_import(pending, register.get_source(), rank)?;
         }
+        Ok(())
     }
 
     fn reset_import(&mut self, pending: &mut PendingRoute, rule: Rule) {

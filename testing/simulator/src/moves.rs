@@ -1,0 +1,58 @@
+//! Scripted moves that no device repeats, with a fault at one of the two relays.
+
+use std::time::Duration;
+
+use vireo_core::{Input, Reachability};
+use vireo_protocol::{AccountId, InitialSettings, MoveOrRecover, Route};
+
+use crate::fixtures::*;
+use crate::node::Node;
+use crate::relay_pair::{ACCOUNTS, RelayPair};
+
+const ACCOUNT: AccountId = ACCOUNTS[0];
+
+#[test]
+fn accepted_move_outlasts_a_full_disk() {
+    assert_move_outlasts(|node, has_fault| node.runtime.has_disk_space = !has_fault);
+}
+
+#[test]
+fn accepted_move_outlasts_an_unreachable_peer_port_after_a_restart() {
+    assert_move_outlasts(|node, has_fault| {
+        node.disk.sync();
+        node.restart_process(1);
+        node.shared.reachability = match has_fault {
+            true => Reachability::Unreachable { cause: "refused".into() },
+            false => Reachability::Reachable,
+        };
+    });
+}
+
+/// Applies a fault to the destination for longer than the delay of the move's deferred recovery.
+fn assert_move_outlasts(set_fault: impl Fn(&mut Node, bool)) {
+    let mut pair = RelayPair::new();
+    pair.nodes[0].runtime.has_lease = false;
+    let route = request_move_or_recovery(&mut pair);
+    set_fault(&mut pair.nodes[1], true);
+    pair.nodes[0].runtime.has_lease = true;
+    pair.run_for(Duration::from_hours(2));
+    assert_eq!(pair.get_route(ACCOUNT).version, 1);
+    set_fault(&mut pair.nodes[1], false);
+    pair.run_for(Duration::from_secs(5));
+    assert_eq!(pair.nodes[1].get_served_route(ACCOUNT), Some(route));
+}
+
+/// Returns the route of the move.
+fn request_move_or_recovery(pair: &mut RelayPair) -> Route {
+    let (current, home) = (pair.get_route(ACCOUNT), create_relay_id(1));
+    let settings =
+        InitialSettings { account: ACCOUNT, incarnation: 2, settings: Default::default() };
+    let request = Box::new(MoveOrRecover {
+        move_route: sign_record(current.move_to(home)),
+        recovery: create_initial_placement(current.recover_at(home)),
+        settings: sign_record(settings),
+        delay_ms: 60_000,
+    });
+    pair.deliver_input(1, Some(Input::MoveOrRecover { request_id: 0, request }), |_| {});
+    current.move_to(home)
+}
