@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use vireo_core::{Input, Reachability};
-use vireo_protocol::{AccountId, InitialSettings, MoveOrRecover, Route};
+use vireo_core::{AccountState, Input, Reachability};
+use vireo_protocol::{AccountId, InitialSettings, MoveOrRecover, PeerMessage, Pull, Route};
 
 use crate::fixtures::*;
 use crate::node::Node;
@@ -26,6 +26,19 @@ fn accepted_move_outlasts_an_unreachable_peer_port_after_a_restart() {
             false => Reachability::Reachable,
         };
     });
+}
+
+#[test]
+fn time_to_read_a_chunk_does_not_count_as_the_silence_of_its_destination() {
+    let mut pair = RelayPair::new();
+    let route = sign_record(pair.get_route(ACCOUNT).move_to(create_relay_id(2)));
+    let message = PeerMessage::Pull(Pull { route, transfer_id: 1, chunk_index: 0 });
+    pair.deliver_input(0, Some(Input::Peer { peer: route.home, message }), |_| {});
+    pair.nodes[0].runtime.uptime += Duration::from_secs(30);
+    for expected in [AccountState::Exporting, AccountState::Active] {
+        pair.run_for(Duration::from_secs(10));
+        assert_eq!(pair.nodes[0].summarize_account(ACCOUNT).unwrap().state, expected);
+    }
 }
 
 /// Applies a fault to the destination for longer than the delay of the move's deferred recovery.

@@ -279,8 +279,9 @@ fn handle_timer(
     progress: TimerProgress,
 ) -> Result {
     match timer.kind {
-        TimerKind::Expiry => transaction
-            .with_timer_account(timer, |account| scheduler.expire_messages(account, progress)),
+        TimerKind::Expiry => transaction.with_timer_account(timer, |account| {
+            scheduler.expire_messages(account, timer.due_at, progress)
+        }),
         TimerKind::FlowExpiry => scheduler.expire_flow(transaction, timer, &progress),
         TimerKind::Collect => transaction
             .with_timer_account(timer, |account| account.collect_records(retirements, progress)),

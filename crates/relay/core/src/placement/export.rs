@@ -29,6 +29,8 @@ pub(super) struct Export {
     /// The newest request.
     pull: Pull,
     pulled_at: Duration,
+    /// The first tick after `pulled_at`. The time until then may have been spent reading the chunk.
+    idle_since: Duration,
     /// The answer to `pull`, or none while it waits for the register.
     chunk: Option<Arc<Chunk>>,
     /// The last key that the scan has sent, or none once it has sent every table.
@@ -48,6 +50,7 @@ impl Export {
         Self {
             pull,
             pulled_at: uptime,
+            idle_since: uptime,
             chunk: None,
             cursor: Some(Bytes::new()),
             dirty_keys: Arc::default(),
@@ -87,10 +90,13 @@ impl Export {
     }
 
     /// A fenced export ends only through the register.
-    pub fn is_abandoned(&self, uptime: Duration, host: &mut dyn Host) -> bool {
+    pub fn is_abandoned(&mut self, uptime: Duration, host: &mut dyn Host) -> bool {
+        if self.idle_since <= self.pulled_at {
+            self.idle_since = uptime;
+        }
         let timeout = IDLE_TIMEOUT + host.get_transit_time(self.pull.route.home);
         self.fenced_at.is_none()
-            && (uptime > self.pulled_at + timeout || self.dirty_keys.len() > MAX_DIRTY_KEYS)
+            && (uptime > self.idle_since + timeout || self.dirty_keys.len() > MAX_DIRTY_KEYS)
     }
 }
 

@@ -26,11 +26,12 @@ impl Scheduler {
     pub fn expire_messages(
         &mut self,
         account: &mut AccountTransaction<'_>,
+        due_at: Timestamp,
         progress: TimerProgress,
     ) -> Result {
         let mut flows = Vec::new();
         let cursor = visit_pending_flows(account, progress.cursor, |outbox| {
-            if outbox.expire_overdue(outbox.flow.last_key)? {
+            if outbox.expire_overdue(due_at, outbox.flow.last_key)? {
                 flows.push((outbox.id, outbox.flow.peer()));
             }
             Ok(())
@@ -65,7 +66,7 @@ impl Scheduler {
         let through = MessageKey(parse_field(&progress.cursor, id.outbox_prefix().len())?);
         transaction.with_account(hosting, |account| {
             let mut outbox = Outbox::open(account, id.flow)?;
-            if outbox.expire_overdue(through)? {
+            if outbox.expire_overdue(timer.due_at, through)? {
                 self.load_flow(id, outbox.flow.peer(), TrafficClass::Backlog, false);
             }
             Ok(())
@@ -160,14 +161,21 @@ impl Outbox<'_, '_> {
 
     /// Expires overdue messages that were never transmitted, and arms a timer for the next deadline of
     /// the messages up to `through`. Returns whether the flow starts with an overdue message.
-    fn expire_overdue(&mut self, through: MessageKey) -> Result<bool> {
+    fn expire_overdue(&mut self, timer_due_at: Timestamp, through: MessageKey) -> Result<bool> {
         let Transaction { config, runtime, .. } = self.account.transaction;
         self.expire_untransmitted()?;
         let highest_overdue_key = self.get_highest_overdue_key();
-        let next_key =
-            self.find_pending_key(self.get_transmitted_through().min(highest_overdue_key))?;
-        match next_key.filter(|key| *key <= through) {
-            Some(key) if key <= highest_overdue_key => self.arm_flow_timer(runtime.now, through),
+        let transmitted_through = self.get_transmitted_through();
+        // A handler that misses the cache is repeated, and its scans must then start at the same keys.
+        let after = if transmitted_through <= highest_overdue_key {
+            transmitted_through
+        } else {
+            MessageKey::new(timer_due_at - config.delivery_window, [0xff; 10])
+        };
+        match self.find_pending_key(after)?.filter(|key| *key <= through) {
+            Some(key) if key > transmitted_through && key <= highest_overdue_key => {
+                self.arm_flow_timer(runtime.now, through)
+            }
             Some(key) => {
                 let interval = (config.delivery_window / 10_000).max(MIN_EXPIRY_INTERVAL);
                 let due_at = key.deadline(config.delivery_window).max(runtime.now + interval);
