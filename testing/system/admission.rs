@@ -9,7 +9,7 @@ use toml::{Table, toml};
 use vireo_faults::{Fault, flip_bit_in_pattern};
 use vireo_relay::admin::AdminClient;
 
-use crate::support::{CliOutput, TIMEOUT, TestFederation, stop_node};
+use crate::support::{CliOutput, HttpClient, TIMEOUT, TestFederation, stop_node};
 
 async fn start_federation(admission: Table) -> TestFederation {
     TestFederation::start_with(3, |spec| {
@@ -132,4 +132,15 @@ async fn damaged_invite_does_not_block_the_others() {
     for invite in [intact, damaged] {
         assert!(register("refused", invite).await.expect_error("not_admitted").contains("revoked"));
     }
+}
+
+#[tokio::test]
+async fn hop_of_the_first_route_version_is_admitted_as_a_move() {
+    let federation = start_federation(toml! { registrations = "open" moves = "closed" }).await;
+    let (alice, relay) = (federation.create_account(1).await, federation.get_relay(0));
+    let hop = alice.route().hop_to(relay.id, true).unwrap();
+    let route = alice.account_key.sign(federation.client.id(), hop);
+    let request = json!({ "placement": { "route": route, "initial_state": null } });
+    let (_, body) = HttpClient::new(relay).post("/v1/placements", &request).await;
+    assert_eq!(body["detail"], "this relay admits no accounts from other relays", "{body}");
 }

@@ -1,10 +1,12 @@
 //! The JSON API, slow readers and rate limits.
 
+use std::time::{Duration, Instant};
+
 use reqwest::Method;
 use serde_json::{Value, json};
 use toml::toml;
 use vireo_protocol::limits::{MAX_CIPHERTEXT_BYTES, MAX_FRAME_BYTES};
-use vireo_protocol::{Cursor, ErrorCode, MessageKey, Request, Submit, Timestamp};
+use vireo_protocol::{AccountRequest, Cursor, ErrorCode, MessageKey, Request, Submit, Timestamp};
 
 use crate::support::{
     HttpClient, RawSocket, TestAccount, TestFederation, apply_timeout, wait_until,
@@ -185,4 +187,22 @@ async fn address_at_its_connection_limit_is_refused_until_one_closes() {
     assert!(!is_served().await);
     drop(socket);
     wait_until(is_served).await;
+}
+
+#[tokio::test]
+async fn read_waits_if_the_entries_after_its_cursor_were_dropped() {
+    let federation = TestFederation::start_with(1, |spec| {
+        spec.cluster.relays[0].config_overrides = toml! { limits.timeline_retention = "1s" }
+    })
+    .await;
+    let alice = federation.create_account(0).await;
+    alice.deliver_text(alice.id, "dropped").await;
+    let request = AccountRequest::Acknowledge(Cursor { incarnation: 1, position: 1 });
+    alice.session.update_account(request).await.unwrap();
+    wait_until(async || alice.read_page(0).await.unwrap().entries.is_empty()).await;
+    let client =
+        HttpClient::new(federation.get_relay(0)).log_in(federation.client.id(), &alice).await;
+    let started_at = Instant::now();
+    assert_eq!(client.get("/v1/timeline?wait_ms=2000").await.0, 200);
+    assert!(started_at.elapsed() >= Duration::from_secs(2));
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use reqwest::RequestBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use vireo_protocol::ApiError;
+use vireo_protocol::{ApiError, ErrorCode};
 use vireo_transport::build_device_client_config;
 
 use crate::admin::endpoint::Endpoint;
@@ -22,13 +22,17 @@ pub enum ClientError {
     /// The node gave no answer.
     #[error("the relay is not running, or runs as another user: {0:#}")]
     Unreachable(anyhow::Error),
-    /// The node refused the request.
+    /// The node refused the request, or its answer is unreadable.
     #[error(transparent)]
     Refused(ApiError),
 }
 
 impl From<reqwest::Error> for ClientError {
     fn from(error: reqwest::Error) -> Self {
+        if error.is_decode() {
+            let detail = format!("the relay's answer is unreadable: {:#}", anyhow::anyhow!(error));
+            return Self::Refused(ApiError::new(ErrorCode::Unavailable, detail));
+        }
         Self::Unreachable(error.into())
     }
 }

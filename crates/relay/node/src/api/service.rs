@@ -8,7 +8,7 @@ use vireo_protocol::call::AccountCall;
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, CommittedRoute, ErrorCode, FederationId,
     InitialSettings, MoveOrRecover, Placement, PlacementStatus, Receipt, RelayDescriptor, RelayId,
-    Response, Signed, Verify, check_standby_route_count,
+    Response, Signed, Verify, check_standby_route_count, has_small_order,
 };
 
 use crate::api::login::{Authenticator, Caller};
@@ -135,7 +135,7 @@ impl Service {
     }
 
     /// Makes the checks that must precede the partition's: the relay's policy on push endpoints,
-    /// and the bound on the signatures to verify.
+    /// the form of account ids, and the bound on the signatures to verify.
     fn validate_request(&self, request: &AccountRequest) -> Result<(), ApiError> {
         match request {
             AccountRequest::SetPushSubscription(Some(subscription)) => self
@@ -143,6 +143,12 @@ impl Service {
                 .build_request(subscription)
                 .map(drop)
                 .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, format!("{error:#}"))),
+            AccountRequest::Submit(submit) => {
+                check_account_id("recipient", submit.envelope.message.flow.recipient)
+            }
+            AccountRequest::SetBlocked { sender, blocked: true } => {
+                check_account_id("sender", *sender)
+            }
             AccountRequest::SetStandbyPolicy(policy) => policy.check_home_count(),
             AccountRequest::SetStandbyRoutes(routes) => check_standby_route_count(routes),
             _ => Ok(()),
@@ -161,8 +167,9 @@ impl Service {
             check_standby_route_count(&initial_state.standby_routes)?;
         }
         let route = placement.route.record;
-        let (policy, subject) = match route.version {
-            1 => (self.admission.registrations, "new accounts"),
+        // A hop is a move that keeps the version.
+        let (policy, subject) = match (route.version, route.hop) {
+            (1, None) => (self.admission.registrations, "new accounts"),
             _ => (self.admission.moves, "accounts from other relays"),
         };
         if policy == AdmissionPolicy::Open {
@@ -186,6 +193,15 @@ impl Service {
         };
         Err(ApiError::new(ErrorCode::NotAdmitted, detail))
     }
+}
+
+/// JSON parsers refuse such an id, so a listing that contained it would be unreadable.
+fn check_account_id(name: &str, account: AccountId) -> Result<(), ApiError> {
+    if has_small_order(&account.0) {
+        let detail = format!("{name} {account} is a small-order point, not a public key");
+        return Err(ApiError::new(ErrorCode::InvalidRequest, detail));
+    }
+    Ok(())
 }
 
 const SAMPLED_RELAY_COUNT: usize = 16;

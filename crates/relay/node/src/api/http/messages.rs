@@ -96,7 +96,10 @@ async fn read_timeline(
         session.subscribe(None, after);
         let _registration = service.backend.sessions().register(caller, session.clone())?;
         let page = read_page(&service, caller, read).await?;
-        if (page.incarnation, page.last_position) != (after.incarnation, after.position) {
+        let is_at_end =
+            (page.incarnation, page.last_position) == (after.incarnation, after.position);
+        let are_entries_dropped = page.entries.is_empty() && limit > 0 && !query.archived;
+        if !is_at_end && !are_entries_dropped {
             return Ok(Json(page));
         }
         let timeout = MAX_WAIT.min(Duration::from_millis(query.wait_ms));
