@@ -7,10 +7,11 @@ days expired saved messages.
 
 **Cause.** The relay compared its clock only with the directory's, and not with its own monotonic clock.
 
-**Fix.** A step of both clocks by over 5 minutes is untrusted until it has lasted 5 s for each hour of its size, at most 10 minutes.
+**Fix.** A step of both clocks by over 10 minutes is untrusted until it has lasted 5 s for each hour of its size, at most 10 minutes.
 It must be accepted in the end: a real correction looks the same, and so does a virtual machine that was paused. A fixed delay would
 be either too short for large steps or a long outage after each small pause. A confirmation by the operator would stop 400 relays
-after a correction of a shared time source.
+after a correction of a shared time source. The first version had a threshold of 5 minutes, which an existing test refuted: the directory
+alone can move by 10 within the allowed skew.
 
 **Cost.** After a pause that the monotonic clock does not count, submits wait: 40 s for 8 hours.
 

@@ -88,11 +88,12 @@ impl LeaseClock {
         self.agreed_offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 
-    /// Returns how far the directory's clock has stepped since the last agreement, if it has.
+    /// Returns how far the directory's clock has stepped since the last agreement, if that is too
+    /// far for a wall clock that has not stepped to agree with both values.
     fn get_directory_step(&self) -> Option<Duration> {
         let agreed_ms = self.agreed_offset_ms.load(Ordering::Relaxed);
         let step = get_distance(self.directory_offset_ms.load(Ordering::Relaxed), agreed_ms);
-        (agreed_ms != 0 && step > MAX_CLOCK_SKEW).then_some(step)
+        (agreed_ms != 0 && step > 2 * MAX_CLOCK_SKEW).then_some(step)
     }
 
     /// Returns the wall clock while it is synchronized, else extrapolates from when it last was.
