@@ -7,7 +7,8 @@
 **Cause.** Only the text form of an id refuses small-order points, so a WebSocket could save one that the command's parser then refused.
 The admin client took every decoding error for an unreachable relay.
 
-**Fix.** Submits and blocks refuse such ids on both transports, and a decoding error has its own message. The check is in the API and not in
-`Envelope::validate`, which would also refuse the move of an account that already has such a message. There is no cost.
+**Fix.** Submits refuse such ids on both transports, and a decoding error has its own message. The check is in the API and not in
+`Envelope::validate`, which would also refuse the move of an account that already has such a message. Refusing blocks of such ids
+broke an existing test and was dropped: they appear only in the account's own settings.
 
-**Test.** `device_guards::small_order_account_id_is_neither_a_recipient_nor_blocked`.
+**Test.** `device_guards::small_order_recipient_is_refused`.

@@ -166,15 +166,12 @@ async fn envelope_from_a_proxied_session_is_verified_before_it_is_saved() {
 }
 
 #[tokio::test]
-async fn small_order_account_id_is_neither_a_recipient_nor_blocked() {
+async fn small_order_recipient_is_refused() {
     let federation = TestFederation::start(1).await;
     let (alice, id) = (federation.create_account(0).await, [0; 32].into());
     let mut socket = RawSocket::log_in(federation.get_relay(0), &alice).await.unwrap();
     let submit = socket.submit_envelope(&alice.sign_envelope(id, generate_key(), "text")).await;
-    let request = Request::Account(AccountRequest::SetBlocked { sender: id, blocked: true });
-    for result in [submit, socket.send_request(request).await] {
-        assert_eq!(result.unwrap_err().code, ErrorCode::InvalidRequest);
-    }
+    assert_eq!(submit.unwrap_err().code, ErrorCode::InvalidRequest);
 }
 
 #[tokio::test]

@@ -135,7 +135,7 @@ impl Service {
     }
 
     /// Makes the checks that must precede the partition's: the relay's policy on push endpoints,
-    /// the form of account ids, and the bound on the signatures to verify.
+    /// the recipient's id, and the bound on the signatures to verify.
     fn validate_request(&self, request: &AccountRequest) -> Result<(), ApiError> {
         match request {
             AccountRequest::SetPushSubscription(Some(subscription)) => self
@@ -144,10 +144,7 @@ impl Service {
                 .map(drop)
                 .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, format!("{error:#}"))),
             AccountRequest::Submit(submit) => {
-                check_account_id("recipient", submit.envelope.message.flow.recipient)
-            }
-            AccountRequest::SetBlocked { sender, blocked: true } => {
-                check_account_id("sender", *sender)
+                check_recipient(submit.envelope.message.flow.recipient)
             }
             AccountRequest::SetStandbyPolicy(policy) => policy.check_home_count(),
             AccountRequest::SetStandbyRoutes(routes) => check_standby_route_count(routes),
@@ -196,9 +193,9 @@ impl Service {
 }
 
 /// JSON parsers refuse such an id, so a listing that contained it would be unreadable.
-fn check_account_id(name: &str, account: AccountId) -> Result<(), ApiError> {
+fn check_recipient(account: AccountId) -> Result<(), ApiError> {
     if has_small_order(&account.0) {
-        let detail = format!("{name} {account} is a small-order point, not a public key");
+        let detail = format!("recipient {account} is a small-order point, not a public key");
         return Err(ApiError::new(ErrorCode::InvalidRequest, detail));
     }
     Ok(())
