@@ -28,4 +28,6 @@ delivery window, takes one more round trip. A message that was saved below the w
 **Tests.** `recovered_senders` in the simulator. The model has the new action `SubmitLowerKey`, and the seeded devices send a lower
 key after a recovery; both catch the mutant `no-probe`. The outcome checker now also accepts `unknown` if the sender was recovered
 and a higher key of that flow has been appended.
-Two messages pass with two recoveries (20,122 states, in the test suite), and with one recovery and one fault (434,588 states, run once).
+
+The model first passed *with* the mutant. Its new home learned of the committed claim only at a tick, after which every lower key was
+overdue, so no recovered sender ever transmitted. The claimant now reads the register without a tick.

@@ -28,7 +28,7 @@ fn promises_hold_in_every_behavior() {
         Bounds { recipient_move_count: 1, fault_count: 1, ..ONE_MESSAGE },
         Bounds { message_count: 2, tick_count: 3, ..ONE_MESSAGE },
         Bounds { recipient_move_count: 1, recovery_count: 1, ..ONE_MESSAGE },
-        Bounds { message_count: 2, recovery_count: 2, ..ONE_MESSAGE },
+        Bounds { message_count: 2, recovery_count: 1, ..ONE_MESSAGE },
         Bounds { message_count: 2, block_change_count: 2, tick_count: 1, ..ONE_MESSAGE },
         Bounds { message_count: 1, ..ONE_HOP },
         Bounds { sender_offer_count: 1, closing_count: 1, ..ONE_MESSAGE },

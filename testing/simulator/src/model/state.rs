@@ -276,6 +276,16 @@ impl State {
                         Input::Claim(claim),
                     ));
                 }
+                // The claimant repeats its read after a second, which is much less than a tick.
+                if let (RegisterOperation::AcknowledgeClaim { account, .. }, Some((_, next))) =
+                    (operation, transition)
+                {
+                    let claimant = get_relay_index(next.route.home);
+                    self.add_packet(Packet::ToDirectory(
+                        claimant,
+                        RegisterOperation::Read(account),
+                    ));
+                }
                 if has_fault {
                     self.add_packet(Packet::ToRelay(relay, response));
                     return Ok(());
