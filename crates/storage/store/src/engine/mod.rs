@@ -5,6 +5,7 @@
 mod blobs;
 mod bounds;
 mod bulk_load;
+mod integrity;
 mod levels;
 mod quarantine;
 mod relocation;
@@ -54,8 +55,11 @@ impl Engine {
 
     /// Checks that each tree in `directory` exists and is safe to open.
     pub fn verify_table_lists(directory: &Path) -> Result<(), StoreError> {
-        let verify_tree = |keyspace| Tree::verify_table_list(&get_tree_path(directory, keyspace));
-        Keyspace::ALL.into_iter().try_for_each(verify_tree)
+        Keyspace::ALL.into_iter().try_for_each(|keyspace| {
+            let path = get_tree_path(directory, keyspace);
+            integrity::verify_table_list(&path)?;
+            integrity::check_file_names(&path)
+        })
     }
 
     /// Returns a number above the sequence number of every row.

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use arc_swap::ArcSwap;
@@ -14,8 +14,8 @@ use itertools::izip;
 use lsm_tree::{AbstractTree, AnyTree, BlobFile, Config, InternalValue, SeqNo, Table, ValueType};
 use parking_lot::{Mutex, RwLock};
 use vireo_state::{Keyspace, ScanLimit};
-use xxhash_rust::xxh3::xxh3_128;
 
+use super::integrity::{FILE_DIRECTORY_NAMES, read_list_pointer, verify_blob_references};
 use super::levels::{LAST_LEVEL, Levels};
 use super::quarantine;
 use super::relocation::BlobRelocator;
@@ -42,6 +42,8 @@ pub(crate) struct Tree {
     is_quarantined: AtomicBool,
     /// Set once a read has found damage.
     has_damaged_read: Arc<AtomicBool>,
+    /// Set once the table list on disk differs from that in memory, after which no update starts.
+    list_failure: OnceLock<StoreError>,
     /// Keeps an older `view` or `disk_bytes` from replacing a newer one.
     refresh_lock: Mutex<()>,
     /// Shared while new files are written; exclusive while incomplete ones are removed.
@@ -63,14 +65,26 @@ impl Tree {
         let config = config.with_compaction_filter_factory(Some(relocator.clone()));
         // Opening an existing tree writes no data.
         let exists = path.join("current").exists();
-        let inner = tune_tables(config, keyspace).open().map_err(|error| match exists {
-            true => convert_error(&path)(classify_read_error(error)),
-            false => convert_error(&path)(error),
+        let inner = tune_tables(config, keyspace).open().map_err(|error| match error {
+            _ if !exists => convert_error(&path)(error),
+            // The engine has sought to a trailer before the start of a file.
+            lsm_tree::Error::Io(error) if error.kind() == ErrorKind::InvalidInput => {
+                StoreError::from_damage(
+                    &path,
+                    format!("a table or blob file has no valid trailer: {error}"),
+                )
+            }
+            error => convert_error(&path)(classify_read_error(error)),
         })?;
+        let is_quarantined = quarantine::is_quarantined(&inner);
+        if !is_quarantined {
+            verify_blob_references(&inner)?;
+        }
         Ok(Self {
             view: ArcSwap::from_pointee(View::from_tree(&inner)),
             disk_bytes: inner.disk_space().into(),
-            is_quarantined: quarantine::is_quarantined(&inner).into(),
+            is_quarantined: is_quarantined.into(),
+            list_failure: OnceLock::new(),
             inner,
             has_damaged_read: Arc::default(),
             refresh_lock: Mutex::default(),
@@ -79,22 +93,6 @@ impl Tree {
             keyspace,
             budget,
         })
-    }
-
-    /// Checks that the tree at `path` exists and that its list of tables is intact.
-    ///
-    /// `lsm-tree` stores this checksum without verifying it, and deletes unlisted tables on open.
-    pub(super) fn verify_table_list(path: &Path) -> Result<(), StoreError> {
-        let read_file = |path: &Path| fs::read(path).map_err(|e| StoreError::from_damage(path, e));
-        let pointer = read_file(&path.join("current"))?;
-        let Some((version, checksum)) = pointer.split_first_chunk() else {
-            return Err(StoreError::from_damage(path, "file `current` is truncated"));
-        };
-        let table_list = read_file(&path.join(format!("v{}", u64::from_le_bytes(*version))))?;
-        if !checksum.starts_with(&xxh3_128(&table_list).to_le_bytes()) {
-            return Err(StoreError::from_damage(path, "checksum mismatch in the table list"));
-        }
-        Ok(())
     }
 
     pub fn get_view(&self) -> Arc<View> {
@@ -156,7 +154,10 @@ impl Tree {
         }
         self.update_tables(|tree| {
             let name = if matches!(tree, AnyTree::Blob(_)) { "blobs" } else { "tables" };
-            write_tables(tree, sequence, changes, Some(Writeback::new(self.path().join(name))))?
+            let writeback = Writeback::new(self.path().join(name));
+            let tables = write_tables(tree, sequence, changes, Some(writeback))?;
+            tables
+                .filter(|_| self.list_failure.get().is_none())
                 .map_or(Ok(()), |tables| list_tables(tree, tables))
         })?;
         Ok(Some(self.get_list_version()))
@@ -202,6 +203,7 @@ impl Tree {
     }
 
     fn classify_result(&self, result: Result<bool, StoreError>) -> Result<bool, StoreError> {
+        self.check_list_failure()?;
         result.or_else(|error| match error {
             _ if self.relocator.is_cancelled.load(Ordering::Relaxed) => Ok(false),
             // The engine does not say whether a read or a write has failed.
@@ -286,9 +288,15 @@ impl Tree {
     ) -> Result<T, StoreError> {
         let initial_file_ids = self.list_file_ids();
         let files_guard = self.files_lock.read();
+        self.check_list_failure()?;
         let result = update(&self.inner).map_err(convert_error(self.path()));
+        let space_error = result.as_ref().err().filter(|error| error.is_disk_full());
+        if let Some(error) = space_error {
+            self.detect_list_failure(error)?;
+        }
+        self.check_list_failure()?;
         drop(files_guard);
-        if result.as_ref().is_err_and(StoreError::is_disk_full) {
+        if space_error.is_some() {
             self.remove_incomplete_files(&initial_file_ids)?;
         }
         let refresh_guard = self.refresh_lock.lock();
@@ -300,13 +308,31 @@ impl Tree {
         result
     }
 
+    /// Stops all updates if `error` stems from an fsync after the rename of file `current`. The stored
+    /// list then names the update's output, and the next update would overwrite that list in place.
+    fn detect_list_failure(&self, error: &StoreError) -> Result<(), StoreError> {
+        // In this order, a concurrent update that succeeds cannot make the stored version higher.
+        let (stored_version, _) = read_list_pointer(self.path())?;
+        if stored_version > self.get_list_version() {
+            let convert = StoreError::from_io("fsync the table list of", self.path());
+            self.list_failure.get_or_init(|| convert(io::Error::other(error.to_string())));
+            self.cancel_compactions();
+        }
+        Ok(())
+    }
+
+    fn check_list_failure(&self) -> Result<(), StoreError> {
+        self.list_failure.get().cloned().map_or(Ok(()), Err)
+    }
+
     /// Removes the output of a failed update, which would keep the disk full until a restart.
     fn remove_incomplete_files(
         &self,
         initial_file_ids: &[BTreeSet<u64>; 2],
     ) -> Result<(), StoreError> {
         let _files_guard = self.files_lock.write();
-        let directories = ["tables", "blobs"].map(|name| self.path().join(name));
+        self.check_list_failure()?;
+        let directories = FILE_DIRECTORY_NAMES.map(|name| self.path().join(name));
         let groups = izip!(directories, initial_file_ids, self.list_file_ids());
         for (directory, initial_ids, current_ids) in groups.filter(|group| group.0.exists()) {
             for id in list_numbered_entries(&directory, "")? {
@@ -401,5 +427,34 @@ fn convert_error(path: &Path) -> impl FnOnce(lsm_tree::Error) -> StoreError {
             StoreError::from_io("read, write or fsync", path)(error)
         }
         error => StoreError::from_damage(path, format!("{error:?}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StoreConfig;
+    use crate::engine::Engine;
+
+    #[test]
+    fn full_disk_after_the_replacement_of_the_table_list_deletes_no_table_and_is_final() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_engine =
+            || Engine::open(directory.path(), StoreConfig::default().compute_budget()).unwrap();
+        let write_row = |engine: &Engine, key: &'static str| {
+            let changes = [(key.into(), Some("value".into()))].into_iter();
+            engine.get_tree(Keyspace::Records).write_changes(0, changes)
+        };
+        let engine = open_engine();
+        let result = engine.get_tree(Keyspace::Records).update_tables::<()>(|_| {
+            // Like a failed fsync after the rename, this changes the list only on the disk.
+            write_row(&open_engine(), "listed").unwrap();
+            Err(io::Error::from(ErrorKind::StorageFull).into())
+        });
+        assert!(!result.unwrap_err().is_disk_full());
+        write_row(&engine, "retried").unwrap_err();
+        drop(engine);
+        let value = open_engine().get_tree(Keyspace::Records).get(b"listed");
+        assert_eq!(value, Ok(Some("value".into())));
     }
 }

@@ -236,6 +236,52 @@ fn bad_sector_is_damage_when_the_store_is_opened() {
 }
 
 #[test]
+fn empty_file_or_invalid_blob_reference_is_damage_when_the_store_is_opened() {
+    fn damage_blob_list(tree: &Path, offset: usize) {
+        let (path, name) = (tree.join("tables/0"), b"linked_blob_files");
+        let content = std::fs::read(&path).unwrap();
+        // An entry of the table of contents has an offset, a length, a 2-byte length and the name.
+        let entry = content.windows(name.len()).rposition(|bytes| bytes == name).unwrap() - 18;
+        let section_offset = u64::from_le_bytes(*content[entry..].first_chunk().unwrap());
+        damage_file(&path, section_offset as usize + offset);
+    }
+    let edits: [fn(&Path); 5] = [
+        |tree| std::fs::write(tree.join("tables/0"), []).unwrap(),
+        |tree| std::fs::write(tree.join("blobs/0"), []).unwrap(),
+        |tree| std::fs::remove_dir_all(tree.join("blobs")).unwrap(),
+        |tree| damage_blob_list(tree, 3),
+        |tree| damage_blob_list(tree, 5),
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let error = open_edited_tree(edit);
+        assert!(matches!(error, Some(StoreError::Damaged { .. })), "edit {index}: {error:?}");
+    }
+}
+
+#[test]
+fn foreign_or_inaccessible_file_is_named_and_is_no_damage() {
+    for name in ["tables/.0.tmp", "blobs/.0.tmp", "current"] {
+        // A loop of symbolic links denies access to root too.
+        let error = open_edited_tree(|tree| {
+            let _ = std::fs::remove_file(tree.join(name));
+            std::os::unix::fs::symlink(tree.join(name), tree.join(name)).unwrap();
+        });
+        let is_expected =
+            matches!(&error, Some(StoreError::Io { path, .. }) if path.ends_with(name));
+        assert!(is_expected, "{name}: {error:?}");
+    }
+}
+
+/// Returns the error from opening a store after `edit` has changed a tree with one table and blob file.
+fn open_edited_tree(edit: impl FnOnce(&Path)) -> Option<StoreError> {
+    let (directory, store) = create_store();
+    put_row(&store, Keyspace::Timelines, b"key", &[1; 300]);
+    drop(store);
+    edit(&directory.path().join("tables-0/timelines"));
+    Store::open(directory.path(), &CONFIG).err()
+}
+
+#[test]
 fn mutated_snapshot_chunk_is_refused_without_a_panic() {
     let (_directory, store) = create_store();
     put_row(&store, Keyspace::Records, b"k", b"value");
