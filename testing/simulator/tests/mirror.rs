@@ -14,8 +14,12 @@ fn seeded_walks_lose_nothing_and_return_to_service() {
 #[test]
 fn removing_any_condition_gives_a_violation() {
     // These have scripted tests in the library.
-    let scripted =
-        [Condition::FenceBeforeRestore, Condition::BarrierRoundTrip, Condition::KeepCompletedParts];
+    let scripted = [
+        Condition::FenceBeforeRestore,
+        Condition::BarrierRoundTrip,
+        Condition::KeepCompletedParts,
+        Condition::AnswersBeforeMissing,
+    ];
     let conditions = Condition::value_variants().iter();
     for &condition in conditions.filter(|item| !scripted.contains(item)) {
         let has_violation = (0..2000).any(|seed| run_mirror_seed(seed, Some(condition)).is_err());

@@ -188,12 +188,16 @@ impl Startup {
         StartStep::Restore { adoption, prefix }
     }
 
-    /// If both the store and a mirror lack the segment, only the operator may accept the loss.
+    /// A mirror that has lost the segment proves nothing about the end of the log, so it counts only
+    /// once all others have answered. If the store is known to lack that end too, only the operator may
+    /// accept the loss.
     fn list_tails(&self, segment: &Segment, local: LocalState) -> SealedTails {
-        let is_in_segment = local.log.is_some_and(|log| log.is_in_segment(segment));
+        let counts_missing = self.answers.len() == segment.mirrors.len()
+            && !local.has_lost_tail
+            && local.log.is_some_and(|log| log.is_in_segment(segment));
         let convert_answer = |(&index, &answer): (&usize, &SealAnswer)| match answer {
             SealAnswer::Tail(tail) => Some((index, tail)),
-            SealAnswer::Missing => is_in_segment.then_some((index, None)),
+            SealAnswer::Missing => counts_missing.then_some((index, None)),
             SealAnswer::DeclaredLost => Some((index, None)),
         };
         self.answers.iter().filter_map(convert_answer).collect()
@@ -297,6 +301,25 @@ mod tests {
         assert_eq!(startup.list_awaited_mirrors(create_state(20)), [1]);
         startup.handle_declared_loss(1);
         assert!(matches!(startup.choose_step(create_state(20)), StartStep::Continue(_)));
+    }
+
+    #[test]
+    fn erased_mirror_counts_only_once_the_others_have_answered() {
+        let (mut startup, local) = (create_startup(2, &[]), create_state(15));
+        startup.handle_sealed(0, &[]);
+        assert_eq!(startup.choose_step(local), StartStep::Seal);
+        startup.handle_sealed(1, &[]);
+        assert!(matches!(startup.choose_step(local), StartStep::Continue(_)));
+    }
+
+    #[test]
+    fn damaged_log_continues_without_an_erased_mirror_only_after_a_declaration() {
+        let mut startup = create_startup(1, &[]);
+        let local = LocalState { has_lost_tail: true, ..create_state(15) };
+        startup.handle_sealed(0, &[]);
+        assert_eq!(startup.list_awaited_mirrors(local), [0]);
+        startup.handle_declared_loss(0);
+        assert!(matches!(startup.choose_step(local), StartStep::Continue(_)));
     }
 
     #[test]

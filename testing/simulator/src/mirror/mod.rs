@@ -81,6 +81,8 @@ pub enum Condition {
     Seal,
     /// A start seals a mirror of every quorum.
     SealQuorum,
+    /// A mirror that has lost the segment counts as sealed only once all others have answered.
+    AnswersBeforeMissing,
     /// A start adopts the local log if that is the longest.
     AdoptLocalLog,
     /// A local tail counts only if the last segment's writer wrote it.
@@ -148,7 +150,12 @@ pub fn check_mirror_model(bounds: MirrorBounds) -> Result<usize, String> {
     {
         return Err(format!("expected quorum <= segment_mirror_count <= mirror_count: {bounds:?}"));
     }
-    let checker = MirrorModel(bounds).checker().threads(rayon::current_num_threads());
+    check_behaviors(World::new(bounds))
+}
+
+fn check_behaviors(initial_state: World) -> Result<usize, String> {
+    let bounds = initial_state.bounds;
+    let checker = MirrorModel(initial_state).checker().threads(rayon::current_num_threads());
     let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     let Some(path) = checker.discovery(PROPERTY_NAME) else {
         return Ok(checker.unique_state_count());
@@ -157,14 +164,14 @@ pub fn check_mirror_model(bounds: MirrorBounds) -> Result<usize, String> {
     Err(format_trace(bounds, &path.into_actions(), violation))
 }
 
-struct MirrorModel(MirrorBounds);
+struct MirrorModel(World);
 
 impl Model for MirrorModel {
     type State = World;
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        vec![World::new(self.0)]
+        vec![self.0.clone()]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
@@ -283,6 +290,45 @@ mod tests {
             &[Crash { machine }, RollBack { disk: Disk::Relay, is_erased: true }],
         ];
         assert_condition_is_needed(Condition::KeepCompletedParts, &actions.concat());
+    }
+
+    /// The other checks allow one faulty disk at a time. This one searches from a state with two.
+    #[test]
+    fn quorum_of_two_survives_an_old_disk_together_with_an_erased_mirror() {
+        let check_start = |mirror_count, without| {
+            let mut world = World::new(MirrorBounds {
+                mirror_count,
+                segment_mirror_count: mirror_count,
+                quorum: 2,
+                entry_count: 1,
+                segment_count: 1,
+                mirror_restart_count: 1,
+                snapshot_count: 0,
+                fence_count: 1,
+                store_fault_count: 0,
+                catch_up: false,
+                without,
+                ..WALK_BOUNDS
+            });
+            let (machine, segment) = (0, 0);
+            world.apply_action(Write { machine, is_barrier: false });
+            world.apply_action(SyncLocal { machine });
+            for slot in 0..2 {
+                world.apply_action(DeliverAppend { segment, slot });
+                world.apply_action(DeliverAcknowledgement { segment, slot });
+            }
+            assert_eq!(world.confirmed.index, 1);
+            world.apply_action(Crash { machine });
+            for disk in [Disk::Mirror(0), Disk::Relay] {
+                world.faulty_disk = None;
+                world.apply_action(RollBack { disk, is_erased: true });
+            }
+            check_behaviors(world)
+        };
+        for mirror_count in [2, 3] {
+            check_start(mirror_count, None).unwrap_or_else(|trace| panic!("{trace}"));
+            check_start(mirror_count, Some(Condition::AnswersBeforeMissing)).unwrap_err();
+        }
     }
 
     /// For the orders of events that too few walks reach.

@@ -52,13 +52,18 @@ impl World {
 
     pub fn seal_mirror(&mut self, machine: usize, slot: usize) -> Option<()> {
         let is_sealing = !self.lacks(Condition::Seal);
+        let counts_missing = self.lacks(Condition::AnswersBeforeMissing);
         let Process::Starting(startup) = &mut self.machines[machine].process else { return None };
         let segment = startup.register().segments.last()?;
         let rules = &mut self.mirrors[get_node_index(segment.mirrors.get(slot)?)].rules;
         if is_sealing {
             rules.seal_segments(RELAY, segment.epoch);
         }
-        startup.handle_sealed(slot, &rules.catalog().list_segments(RELAY));
+        let summaries = rules.catalog().list_segments(RELAY);
+        match counts_missing && summaries.is_empty() {
+            true => startup.handle_declared_loss(slot),
+            false => startup.handle_sealed(slot, &summaries),
+        }
         Some(())
     }
 
