@@ -3,10 +3,12 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use toml::toml;
 use vireo_faults::Fault;
+use vireo_protocol::mirror::MirrorKind;
 
 use super::takeover::{kill_relay, run_relay_command, start_takeover, wait_for_takeover};
-use super::{MessageLog, find_mirror};
+use super::{MessageLog, find_mirror, is_protected_by, wait_for_status, wait_for_two_mirrors};
 use crate::support::{CliOutput, TIMEOUT, TestFederation, run_cli, stop_node, wait_until};
 
 #[tokio::test]
@@ -122,4 +124,60 @@ async fn each_loss_of_a_decommission_needs_its_own_option() {
         ["relay", "decommission", "--yes", "--config", config, "--discard-copy-of", &mirrored];
     run_cli(&command, "").await.expect_error("accounts_remaining");
     run_cli(&[&command[..], &["--discard-accounts"]].concat(), "").await.expect_success();
+}
+
+#[tokio::test]
+async fn drained_mirror_is_needed_until_the_copy_on_its_replacement_is_complete() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_bandwidth_mbit_s = 1 };
+    })
+    .await;
+    find_mirror(&federation).await;
+    // The copy of these to a directory node takes over two minutes.
+    let mut messages = MessageLog::create(&federation).await;
+    messages.save_messages(100, 200_000).await;
+    find_mirror(&federation).await;
+    let host = federation.get_node(1);
+    host.run_admin_command(&["drain"]).await.unwrap();
+    wait_for_status(federation.get_node(0), |status| {
+        status.mirrors.iter().any(|mirror| mirror.address.kind == MirrorKind::Directory)
+    })
+    .await;
+    let progress = host.run_admin_command(&["drain", "--wait"]).await.unwrap();
+    assert_eq!(progress[0]["mirrored_relays"], json!([federation.get_relay(0).id]));
+}
+
+#[tokio::test]
+async fn drained_mirror_is_released_although_the_remaining_one_shared_its_segment() {
+    let federation = TestFederation::start_with(4, |spec| {
+        spec.cluster.relays[0].config_overrides = toml! { mirror.count = 2 };
+    })
+    .await;
+    let mut messages = MessageLog::create(&federation).await;
+    wait_for_two_mirrors(&federation).await;
+    messages.assert_complete().await;
+    let host_index = find_mirror(&federation).await;
+    let host = federation.get_node(host_index);
+    wait_until(async || {
+        let progress = host.run_admin_command(&["drain", "--wait"]).await.unwrap();
+        progress[0]["mirrored_relays"] == json!([])
+    })
+    .await;
+    let _loss = kill_relay(&federation, host_index).await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn removal_of_a_node_names_the_relays_that_it_mirrors() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.relays[1].replica_count = 3).await;
+    let status = wait_for_status(federation.get_node(0), |status| {
+        is_protected_by(status, MirrorKind::Relay)
+    });
+    let address = status.await.mirrors.remove(0).address.address;
+    let (hosts, others): (Vec<_>, Vec<_>) = (federation.get_relay(1).nodes.iter())
+        .partition(|node| node.listeners.last().unwrap().advertised_address == address);
+    let command = ["replication", "remove", &hosts[0].replication_listener.advertised_address];
+    let result = others[0].run_admin_command(&command).await.unwrap();
+    assert_eq!(result[0]["mirrored_relays"], json!([federation.get_relay(0).id]));
 }

@@ -99,6 +99,14 @@ pub async fn find_mirror(federation: &TestFederation) -> usize {
     relays.position(|relay| relay.id == status.mirrors[0].address.key).unwrap()
 }
 
+/// Waits until two other relays hold complete copies of relay 0.
+async fn wait_for_two_mirrors(federation: &TestFederation) {
+    wait_for_status(federation.get_node(0), |status| {
+        status.mirrors.len() == 2 && is_protected_by(status, MirrorKind::Relay)
+    })
+    .await;
+}
+
 /// Returns the data files of the mirror on `node`.
 fn list_block_files(node: &Node) -> Vec<PathBuf> {
     let entries = fs::read_dir(node.data_directory.join("mirror")).unwrap().map(Result::unwrap);

@@ -138,6 +138,12 @@ pub enum MirrorOperation {
         /// The highest epoch that the relay has seen.
         epoch: u64,
     },
+    /// Removes from all segments the mirrors that the last one does not name, if the register's epoch is
+    /// `epoch`. Each mirror of the last segment must hold a complete copy.
+    ReleaseFormerMirrors {
+        /// The expected epoch.
+        epoch: u64,
+    },
 }
 
 /// The directory's answer to a [`MirrorOperation`].

@@ -36,6 +36,21 @@ pub fn apply_operation(
             *register = MirrorRegister { epoch: epoch + 1, segments: Vec::new() };
             Ok(true)
         }
+        MirrorOperation::ReleaseFormerMirrors { epoch } if epoch == register.epoch => {
+            let Some((last, earlier)) = register.segments.split_last_mut() else {
+                return Ok(false);
+            };
+            let mut has_changed = false;
+            for Segment { mirrors, quorum, .. } in earlier.iter_mut().filter(|_| last.quorum > 0) {
+                let mirror_count = mirrors.len();
+                mirrors.retain(|mirror| {
+                    last.mirrors.iter().any(|item| item.address == mirror.address)
+                });
+                *quorum = mirrors.len().min(*quorum);
+                has_changed |= mirrors.len() < mirror_count;
+            }
+            Ok(has_changed)
+        }
         _ => Ok(false),
     }
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use vireo_mirror_rules::{Coverage, Refresh, SegmentCopy, Trim, list_abandoned_parts};
+use vireo_mirror_rules::{
+    Coverage, Refresh, SegmentCopy, Trim, apply_operation, list_abandoned_parts,
+};
 use vireo_protocol::mirror::{
     MirrorOffer, MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest,
 };
@@ -61,7 +63,7 @@ impl MirrorSource {
         }
     }
 
-    /// Drops the segments that no mirror of the current one needs.
+    /// Drops the segments that no mirror of the current one needs, and then the former mirrors.
     pub(crate) async fn drop_old_segments(
         self: Arc<Self>,
         links: Vec<Arc<Link>>,
@@ -69,13 +71,17 @@ impl MirrorSource {
     ) {
         while register.lock().segments.len() > 1 {
             sleep(DROP_INTERVAL).await;
-            let MirrorRegister { epoch, segments } = register.lock().clone();
+            let mut expected = register.lock().clone();
+            let (epoch, segments) = (expected.epoch, &expected.segments);
             let needed_epochs = links.iter().map(|link| link.state.lock().first_needed_epoch);
             let needed_epoch = needed_epochs.fold(epoch, u64::min);
-            let index = segments.partition_point(|segment| segment.epoch < needed_epoch);
-            let operation =
-                MirrorOperation::DropBefore { epoch, first_retained: segments[index].id };
-            if index > 0
+            let operation = match segments.partition_point(|segment| segment.epoch < needed_epoch) {
+                0 => MirrorOperation::ReleaseFormerMirrors { epoch },
+                index => MirrorOperation::DropBefore { epoch, first_retained: segments[index].id },
+            };
+            if needed_epoch > 0
+                && links.iter().all(|link| !link.state.lock().is_damaged)
+                && apply_operation(&mut expected, operation.clone()) == Ok(true)
                 && let Ok(result) = self.options.directory.apply_mirror_operation(operation).await
                 && result.register.epoch == epoch
             {

@@ -12,7 +12,7 @@ use vireo_protocol::{FederationInfo, RelayId};
 use vireo_replication::NotReady;
 
 use crate::error::CodedError;
-use crate::operator::dependents::{join_relay_ids, list_dependent_relays};
+use crate::operator::dependents::{describe_needed_mirror, list_dependent_relays};
 use crate::output::Output;
 
 pub(super) struct Administrator {
@@ -111,16 +111,11 @@ impl Administrator {
         );
         let dependents =
             list_dependent_relays(&self.client, |mirror| mirror.address == address, &[], false);
-        let exception = match &dependents.await?[..] {
-            [] => String::new(),
-            relays => format!(
-                ", but keep mirror/ until each of these relays has another mirror: {}",
-                join_relay_ids(relays, ", ")
-            ),
-        };
+        let dependents = dependents.await?;
+        let exception = describe_needed_mirror(&dependents);
         self.client.remove_member(address.clone()).await?;
         self.output.print_result(
-            &json!({ "removed": address }),
+            &json!({ "removed": address, "mirrored_relays": dependents }),
             format_args!("Removed {address}. Stop its process and delete its files{exception}."),
         )
     }

@@ -6,13 +6,14 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vireo_directory_client::DirectoryClient;
 use vireo_protocol::RelayId;
-use vireo_protocol::directory::{Consistency, ReadClaimDelay};
+use vireo_protocol::directory::Consistency;
 use vireo_protocol::mirror::{MirrorAddress, Segment};
 use vireo_protocol::takeover::{ReadTakeover, TakeoverPhase};
 
-/// Returns the relays that commit to the mirror, or are down and have data there that no takeover has moved.
+/// Returns the relays whose register lists the mirror, unless a takeover has moved their data.
 ///
-/// A running relay leaves a mirror that has stopped or drains, which `should_wait` waits for.
+/// A running relay leaves a mirror that has stopped or drains, and drops its segments once the other
+/// copies are complete without them. `should_wait` waits up to `SWITCH_TIMEOUT` for that.
 pub(crate) async fn list_dependent_relays(
     client: &DirectoryClient,
     is_mirror: impl Fn(&MirrorAddress) -> bool,
@@ -40,6 +41,17 @@ pub(crate) fn join_relay_ids(relays: &[RelayId], separator: &str) -> String {
     Vec::from_iter(relays.iter().map(ToString::to_string)).join(separator)
 }
 
+/// Returns the clause that limits the advice to delete the files of a mirror of `relays`.
+pub(crate) fn describe_needed_mirror(relays: &[RelayId]) -> String {
+    match relays {
+        [] => String::new(),
+        _ => format!(
+            ", but keep mirror/ until each of these relays is `protected` by another mirror: {}",
+            join_relay_ids(relays, ", ")
+        ),
+    }
+}
+
 async fn is_dependent(
     client: &DirectoryClient,
     relay: RelayId,
@@ -49,17 +61,8 @@ async fn is_dependent(
     let segments = register.map(|(_, register)| register.segments).unwrap_or_default();
     let lists_mirror =
         |segment: &Segment| segment.mirrors.iter().any(|listed| is_mirror(&listed.address));
-    if !segments.iter().any(lists_mirror) {
-        return Ok(false);
-    }
-    let takeover = client.execute_request(ReadTakeover(relay)).await?;
-    // A running relay has its own disk, and can list a former mirror indefinitely. The directory
-    // counts silence only at intervals, but defers claims at once.
-    let has_left =
-        segments.last().is_some_and(|last| !last.mirrors.is_empty() && !lists_mirror(last))
-            && (takeover.phase, takeover.silence_ms) == (TakeoverPhase::Inactive, 0)
-            && client.execute_request(ReadClaimDelay(relay)).await? == 0;
-    Ok(!has_left && takeover.phase != TakeoverPhase::Complete)
+    Ok(segments.iter().any(lists_mirror)
+        && client.execute_request(ReadTakeover(relay)).await?.phase != TakeoverPhase::Complete)
 }
 
 const SWITCH_TIMEOUT: Duration = Duration::from_secs(10);

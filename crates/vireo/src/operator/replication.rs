@@ -7,6 +7,8 @@ use vireo_replication::{
     Bootstrap, Member, NotReady, ReplicationConfig, Role, Status, request_bootstrap,
 };
 
+use super::decommission::create_directory_client;
+use super::dependents::{describe_needed_mirror, list_dependent_relays};
 use super::node::Node;
 use super::table::print_table;
 use crate::error::CodedError;
@@ -44,13 +46,7 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
             let text = "Replication is enabled. Start the other nodes with empty data directories.";
             (json!({ "leader": config.address }), text.to_owned())
         }
-        Command::Remove { address } => {
-            node.post::<()>("/replication/remove", &address).await?;
-            let text = format!(
-                "Removed {address}. Stop its process and delete its files. Keep mirror/ while any relay of the federation is down."
-            );
-            (json!({ "removed": address }), text)
-        }
+        Command::Remove { address } => return remove_member(node, &address).await,
         Command::Transfer { address } => {
             node.post::<()>("/replication/transfer", &address).await?;
             (json!({ "leader": address }), format!("{address} is the leader."))
@@ -63,6 +59,26 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
         }
     };
     node.output.print_result(&result, text)
+}
+
+/// The removal needs no directory. Only the advice about the node's mirror does.
+async fn remove_member(node: &Node, address: &str) -> Result<()> {
+    let (client, _) = create_directory_client(&node.config)?;
+    let Status { members, .. } = node.get("/replication", &()).await?;
+    let removed = members.into_iter().filter(|member| member.address == address);
+    let services = Vec::from_iter(removed.flat_map(|member| member.service_addresses));
+    node.post::<()>("/replication/remove", &address).await?;
+    let dependents =
+        list_dependent_relays(&client, |mirror| services.contains(&mirror.address), &[], false)
+            .await;
+    let exception = match &dependents {
+        Ok(relays) => describe_needed_mirror(relays),
+        Err(error) => format!(", but keep mirror/, which other relays may need: {error:#}"),
+    };
+    node.output.print_result(
+        &json!({ "removed": address, "mirrored_relays": dependents.ok() }),
+        format_args!("Removed {address}. Stop its process and delete its files{exception}."),
+    )
 }
 
 #[derive(Serialize)]

@@ -86,6 +86,9 @@ impl World {
         }
         let first_retained = register.segments.iter().find(|item| item.epoch >= needed_epoch)?.id;
         let operation = MirrorOperation::DropBefore { epoch: register.epoch, first_retained };
+        apply_operation(&mut self.register, operation).ok()?;
+        (needed_epoch > 0 || self.lacks(Condition::BackfillBeforeRelease)).then_some(())?;
+        let operation = MirrorOperation::ReleaseFormerMirrors { epoch: register.epoch };
         apply_operation(&mut self.register, operation).ok().map(drop)
     }
 }

@@ -95,6 +95,8 @@ pub enum Condition {
     ProofBeforeClear,
     /// Older segments are dropped only after the backfill.
     BackfillBeforeDrop,
+    /// Former mirrors are released only after the backfill.
+    BackfillBeforeRelease,
     /// Parts before a gap in the log stay if they once completed a copy.
     KeepCompletedParts,
     /// A mirror deletes a segment only once the register has reached its epoch.
