@@ -8,7 +8,11 @@ use vireo_faults::Fault;
 use vireo_protocol::mirror::MirrorKind;
 
 use super::takeover::{kill_relay, run_relay_command, start_takeover, wait_for_takeover};
-use super::{MessageLog, find_mirror, is_protected_by, wait_for_status, wait_for_two_mirrors};
+use super::{
+    MessageLog, fetch_status, find_mirror, is_protected_by, list_block_files, wait_for_status,
+    wait_for_two_mirrors,
+};
+use crate::replication::configure_replication;
 use crate::support::{CliOutput, TIMEOUT, TestFederation, run_cli, stop_node, wait_until};
 
 #[tokio::test]
@@ -180,4 +184,48 @@ async fn removal_of_a_node_names_the_relays_that_it_mirrors() {
     let command = ["replication", "remove", &hosts[0].replication_listener.advertised_address];
     let result = others[0].run_admin_command(&command).await.unwrap();
     assert_eq!(result[0]["mirrored_relays"], json!([federation.get_relay(0).id]));
+}
+
+#[tokio::test]
+async fn new_group_keeps_its_mirror_and_confirms_nothing_until_it_has_a_second_voter() {
+    // Relay 2 only provides the addresses of the second voter.
+    let federation = TestFederation::start_with(3, |spec| {
+        spec.cluster.relays[2].config_overrides = toml! {
+            mirror.enabled = false
+            mirror_host.max_relay_count = 0
+        };
+    })
+    .await;
+    let nodes @ [node, second_node] = [0, 2].map(|index| federation.get_node(index));
+    let mut messages = MessageLog::create(&federation).await;
+    let single_node_config = fs::read(&node.config_path).unwrap();
+    let enable_replication = async || {
+        find_mirror(&federation).await;
+        configure_replication(node, &[node]);
+        node.run_admin_command(&["replication", "enable"]).await.unwrap();
+    };
+    let is_waiting = async || {
+        let reason = fetch_status(node).await.and_then(|status| status.unavailable_reason);
+        reason.is_some_and(|reason| reason.contains("second voter"))
+    };
+    enable_replication().await;
+    for is_erased in [false, true] {
+        wait_until(is_waiting).await;
+        node.run_admin_command(&["invite", "create"]).await.unwrap_err();
+        node.kill().await.unwrap();
+        if is_erased {
+            fs::remove_dir_all(&node.data_directory).unwrap();
+            fs::write(&node.config_path, &single_node_config).unwrap();
+        }
+        node.start().unwrap();
+    }
+    messages.assert_complete().await;
+
+    second_node.kill().await.unwrap();
+    fs::remove_dir_all(&second_node.data_directory).unwrap();
+    configure_replication(second_node, &nodes);
+    second_node.start().unwrap();
+    enable_replication().await;
+    messages.assert_complete().await;
+    wait_until(async || list_block_files(federation.get_node(1)).is_empty()).await;
 }

@@ -65,6 +65,8 @@ impl Mirroring {
         directory: &DirectoryClient,
         descriptors: &DescriptorCache,
     ) -> anyhow::Result<Self> {
+        // Until `release_mirrors`, the mirrors' copy must contain every confirmed commit.
+        replica.require_second_voter(config.mirror.enabled);
         let blocklist = config.peers.blocklist.clone();
         let source = config.replication.is_none().then(|| {
             MirrorSource::new(SourceOptions {
@@ -93,7 +95,7 @@ impl Mirroring {
 
 impl Relay {
     /// Commits through the mirrors until the replica stops `log`. A relay that serves without them,
-    /// from the start or once it has become a group, releases the mirrors that it had.
+    /// from the start or once it has two voters, releases the mirrors that it had.
     pub(crate) async fn run_mirrors(
         self: Arc<Self>,
         log: Option<ExternalLog>,
@@ -131,19 +133,39 @@ impl Relay {
     }
 
     async fn release_mirrors(&self) -> anyhow::Result<()> {
-        if self.replica.wait_for_term().await.is_ok() {
+        let check_register = async {
+            while self.config.mirror.enabled && has_mirror(&self.directory).await? {
+                tokio::time::sleep(REGISTER_POLL_INTERVAL).await;
+            }
+            self.replica.require_second_voter(false);
+            Ok(())
+        };
+        let term = tokio::select! {
+            term = self.replica.wait_for_term() => term,
+            Err(error) = check_register => return Err(self.convert_source_error(error)),
+        };
+        if term.is_ok() {
             // The lease proves that this store is not older than the mirrors' copy.
             self.lease.wait_until_valid().await;
             clear_register(&self.directory)
                 .await
                 .map_err(|error| self.convert_source_error(error))?;
+            self.replica.require_second_voter(false);
         }
         Ok(())
     }
 
-    /// Returns `None` unless commits wait for a mirror.
+    /// Returns `None` unless commits wait for a mirror, or for the voter that replaces it.
     pub(crate) fn get_mirror_status(&self) -> Option<SourceStatus> {
-        let is_replicated = self.replica.subscribe_status().borrow().is_replicated;
+        let (is_replicated, lacks_second_voter) = {
+            let statuses = self.replica.subscribe_status();
+            let status = statuses.borrow();
+            (status.is_replicated, status.is_leader && status.lacks_second_voter())
+        };
+        if lacks_second_voter {
+            let (state, wait_reason) = (SourceState::Stalled, Some(SECOND_VOTER_MISSING.into()));
+            return Some(SourceStatus { state, wait_reason, ..SourceStatus::default() });
+        }
         let status = self.mirroring.source.as_ref().filter(|_| !is_replicated)?.get_status();
         (self.config.mirror.enabled || status.state != SourceState::Stopped).then_some(status)
     }
@@ -225,3 +247,6 @@ async fn declare_mirrors_lost(
 
 /// Above the interval of renewals, and below the time after which the directory counts silence.
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(1500);
+const REGISTER_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const SECOND_VOTER_MISSING: &str = "the relay has left its mirror, and serves once a second voter has \
+                                    caught up; start the other nodes with empty data directories";

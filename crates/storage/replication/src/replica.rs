@@ -126,12 +126,28 @@ impl Replica {
     /// Returns the current term, or waits until this node holds one.
     pub async fn wait_for_term(&self) -> Result<Term, ReplicationError> {
         let mut terms = self.0.signals.term.subscribe();
-        let term = async { terms.wait_for(Option::is_some).await.ok()?.clone() };
+        let mut statuses = self.subscribe_status();
+        let term = async {
+            loop {
+                // A conversion sets `is_replicated` before the group's first term starts.
+                let term = terms.wait_for(Option::is_some).await.ok()?.clone();
+                if !statuses.borrow_and_update().lacks_second_voter() {
+                    return term;
+                }
+                statuses.changed().await.ok()?;
+            }
+        };
         tokio::select! {
             biased;
             error = self.wait_for_failure() => Err(error),
             Some(term) = term => Ok(term),
         }
+    }
+
+    /// While `is_required`, [`Self::wait_for_term`] returns no term of a group with one voter, whose
+    /// commits would be on one disk only.
+    pub fn require_second_voter(&self, is_required: bool) {
+        self.0.signals.update_status(|status| status.requires_second_voter = is_required);
     }
 
     /// Returns a receiver of the current status and its changes.

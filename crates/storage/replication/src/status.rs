@@ -28,9 +28,18 @@ pub struct Status {
     pub leader: Option<Member>,
     /// All members, ordered by address.
     pub members: Vec<Member>,
+    /// See [`Replica::require_second_voter`](crate::Replica::require_second_voter).
+    #[serde(skip)]
+    pub requires_second_voter: bool,
 }
 
 impl Status {
+    /// Returns whether the application gets no term until another voter has caught up.
+    pub fn lacks_second_voter(&self) -> bool {
+        let voters = self.members.iter().filter(|member| member.role == Role::Voter);
+        self.requires_second_voter && self.is_replicated && voters.count() < 2
+    }
+
     /// Returns why this node does not count as a working member of its group.
     pub fn check_readiness(&self) -> Result<(), NotReady> {
         if self.is_replicated && self.leader.is_none() {

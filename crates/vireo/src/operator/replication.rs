@@ -43,7 +43,8 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
         Command::Enable => {
             let config = get_config(node)?;
             node.post::<()>("/replication/enable", config).await?;
-            let text = "Replication is enabled. Start the other nodes with empty data directories.";
+            let text = "Replication is enabled. Start the other nodes with empty data directories. \
+                        A relay that had a mirror serves again once one of them has caught up.";
             (json!({ "leader": config.address }), text.to_owned())
         }
         Command::Remove { address } => return remove_member(node, &address).await,
