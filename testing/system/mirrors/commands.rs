@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use toml::toml;
 use vireo_faults::Fault;
 use vireo_protocol::mirror::MirrorKind;
+use vireo_storage::{Database, StoreConfig};
 
 use super::takeover::{kill_relay, run_relay_command, start_takeover, wait_for_takeover};
 use super::{
@@ -228,4 +229,22 @@ async fn new_group_keeps_its_mirror_and_confirms_nothing_until_it_has_a_second_v
     enable_replication().await;
     messages.assert_complete().await;
     wait_until(async || list_block_files(federation.get_node(1)).is_empty()).await;
+}
+
+#[tokio::test]
+async fn interrupted_backup_is_not_restored_and_does_not_block_the_next() {
+    let federation = TestFederation::start(1).await;
+    let node = federation.get_node(0);
+    let [backup, partial] =
+        ["backup", "backup.partial"].map(|name| federation.root_directory().join(name));
+    // This is the first step of a backup, and the only one that writes its manifest before the last.
+    drop(Database::open(&partial, &StoreConfig::default()).unwrap());
+    stop_node(node).await;
+    let [config, partial_name] = [&node.config_path, &partial].map(|path| path.to_str().unwrap());
+    let output = run_cli(&["relay", "restore", partial_name, "--config", config], "").await;
+    assert!(output.expect_error("usage").contains("interrupted"));
+    node.start().unwrap();
+    node.wait_until_ready(TIMEOUT).await.unwrap();
+    node.run_admin_command(&["backup", backup.to_str().unwrap()]).await.unwrap();
+    assert!(backup.exists() && !partial.exists());
 }

@@ -219,6 +219,45 @@ async fn relay_without_mirrors_releases_its_copy_and_gets_a_new_one_when_they_ar
 }
 
 #[tokio::test]
+async fn empty_or_damaged_store_is_restored_before_its_copies_are_discarded() {
+    for is_empty in [true, false] {
+        let federation = TestFederation::start(1).await;
+        let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+        stop_node(node).await;
+        node.update_config(toml! { mirror.enabled = false }).unwrap();
+        if is_empty {
+            fs::remove_dir_all(&node.data_directory).unwrap();
+            let arguments = ["relay", "run", "--config", node.config_path.to_str().unwrap()];
+            let detail = run_cli(&arguments, "").await.expect_error("failed");
+            assert!(detail.contains("mirror.discard_copies"), "{detail}");
+        } else {
+            fs::write(node.data_directory.join("manifest"), "damaged").unwrap();
+        }
+        node.update_config(toml! { mirror = { enabled = false, discard_copies = true } }).unwrap();
+        node.start().unwrap();
+        node.wait_until_ready(TIMEOUT).await.unwrap();
+        messages.assert_complete().await;
+    }
+}
+
+#[tokio::test]
+async fn backup_is_refused_until_the_store_is_restored() {
+    let federation = TestFederation::start(1).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    let outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    federation.remove_fault(erasure).await.unwrap();
+    wait_for_status(node, |_| true).await;
+    let backup = federation.root_directory().join("backup");
+    let command = ["backup", backup.to_str().unwrap()];
+    node.run_admin_command(&command).await.unwrap_err();
+    assert!(!backup.exists());
+    federation.remove_fault(outage).await.unwrap();
+    messages.assert_complete().await;
+    node.run_admin_command(&command).await.unwrap();
+}
+
+#[tokio::test]
 async fn checkpoints_replace_the_log_on_the_mirror_and_restore_any_older_disk() {
     let federation = TestFederation::start_with(2, |spec| {
         spec.cluster.relays[0].config_overrides = toml! { storage.memory_mib = 8 };

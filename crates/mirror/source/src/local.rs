@@ -91,10 +91,9 @@ impl LocalStore {
             .then_some(LocalLog { tail, writer_id })
     }
 
-    /// Returns false for an empty store.
-    pub fn is_last_commit_mirrored(&self) -> bool {
-        let index = self.database.applied_index();
-        index > 0 && self.read_head().is_none_or(|head| head.tail.index == index)
+    /// Returns whether commits with `mirror.enabled = false` follow the head.
+    pub fn has_unmirrored_commits(&self) -> bool {
+        self.read_head().is_some_and(|head| head.tail.index < self.database.applied_index())
     }
 
     /// Returns the records from after `start` to the end of the log, which is `tail`, if the log

@@ -14,7 +14,7 @@ use crate::local::{LocalStore, StoreHandle};
 use crate::restore::{RestoreError, Restorer};
 use crate::seal::{Seals, describe_options};
 use crate::survey::OpenMirror;
-use crate::{MirrorSource, RETRY_BACKOFF, SourceError, SourceNode, SourceState};
+use crate::{MirrorSource, RETRY_BACKOFF, SourceError, SourceNode, SourceState, has_mirror};
 
 /// A writer whose store holds every confirmed commit.
 pub(crate) struct Writer {
@@ -53,14 +53,20 @@ struct Start<'a, N> {
 impl MirrorSource {
     /// Returns the log of a relay with `mirror.enabled = false`.
     ///
-    /// Its first commit makes every other copy unusable. So if the last one was mirrored, the
+    /// Its first commit makes every other copy unusable. So unless it has made that already, the
     /// register must be empty first, and only `mirror.discard_copies` empties it.
     pub async fn open_unmirrored_log(
         &self,
         node: &impl SourceNode,
     ) -> Result<CommitLog, SourceError> {
         let mut start = Start::open(self, node).await?;
-        if start.store.is_last_commit_mirrored() {
+        let mut needs_start = !start.store.has_unmirrored_commits();
+        if !needs_start && self.options.config.discard_copies {
+            // The store may be a backup from before the relay was mirrored.
+            node.prepare_start()?;
+            needs_start = has_mirror(&self.options.directory).await?;
+        }
+        if needs_start {
             start.repeat_attempts().await?;
         }
         self.update_status(|status| status.state = SourceState::Stopped);
@@ -176,11 +182,9 @@ impl<'a, N: SourceNode> Start<'a, N> {
     }
 
     fn read_local_state(&self, has_receipt: bool) -> LocalState {
-        let (log, applied_index) = (self.store.read_head(), self.store.database.applied_index());
-        let has_unmirrored_commits = log.is_some_and(|log| log.tail.index < applied_index);
         LocalState {
-            log,
-            has_unmirrored_commits,
+            log: self.store.read_head(),
+            has_unmirrored_commits: self.store.has_unmirrored_commits(),
             has_receipt,
             needs_repair: self.needs_repair(),
             has_lost_tail: self.store.log.is_err(),
@@ -257,7 +261,7 @@ impl<'a, N: SourceNode> Start<'a, N> {
         let tail = self.store.run_blocking(LocalStore::continue_chain).await?;
         let rules = Source::without_segment(create_writer_id(epoch, rand::random()), epoch, tail);
         let register = MirrorRegister { epoch, segments: Vec::new() };
-        if rules.is_unmirrored() {
+        if rules.is_unmirrored() || !self.source.options.config.enabled {
             return Ok(Writer { rules, register, mirrors: Vec::new() });
         }
         self.first_segment.register_segment(rules, &register, Some(Vec::new())).await

@@ -46,7 +46,8 @@ pub(crate) async fn open_replica(
     }
     let (replica, log) = match Replica::open_with_external_log(options.clone(), migrations).await {
         Err(ReplicationError::Store(error @ StoreError::Damaged { .. }))
-            if config.mirror.enabled && has_mirror(directory).await? =>
+            if (config.mirror.enabled || config.mirror.discard_copies)
+                && has_mirror(directory).await? =>
         {
             tracing::error!(%error, "the store is kept in the subdirectory `damaged` until it is restored from its mirror");
             Database::move_damaged_files(&config.data_directory)?;

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use vireo_relay::RelayConfig;
+use vireo_storage::Database;
 
 use super::data_directory::{ReplacedFiles, copy_entries, lock_data_directory};
 use crate::error::CodedError;
@@ -26,6 +27,8 @@ pub(super) fn restore_backup(options: Options, output: Output) -> Result<()> {
     let is_backup = backup.join("manifest").is_file() && !backup.join(MIRROR_DIRECTORY).exists();
     let detail = format!("{} was not written by `vireo admin backup`", backup.display());
     ensure!(is_backup, CodedError::new("usage", detail));
+    let detail = format!("{} is an interrupted backup, which holds no data", backup.display());
+    ensure!(!Database::is_interrupted_backup(backup)?, CodedError::new("usage", detail));
 
     let mut replaced = ReplacedFiles::create(&config, &options.config)?;
     replaced.exclude_path(backup);

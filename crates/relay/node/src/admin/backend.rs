@@ -18,6 +18,9 @@ pub trait Backend: crate::api::Backend {
     /// Returns the node's storage.
     fn database(&self) -> &Database;
 
+    /// Returns whether the storage has caught up with the relay's mirrors or its group.
+    fn is_store_current(&self) -> bool;
+
     /// Returns the number of partitions.
     fn partition_count(&self) -> usize;
 

@@ -42,6 +42,10 @@ impl crate::admin::Backend for Relay {
         self.replica.database()
     }
 
+    fn is_store_current(&self) -> bool {
+        self.replica.subscribe_status().borrow().is_ready
+    }
+
     fn partition_count(&self) -> usize {
         self.partition_count
     }

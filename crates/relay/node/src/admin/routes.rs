@@ -179,6 +179,11 @@ async fn write_backup(
     backend: BackendState,
     JsonBody(request): JsonBody<BackupRequest>,
 ) -> JsonResult<()> {
+    if !backend.is_store_current() {
+        let detail = "no backup was written: the store may be empty or old until the node has \
+                      caught up with its mirrors or its replication group";
+        return Err(ApiError::new(ErrorCode::Unavailable, detail).into());
+    }
     let write = move || backend.database().write_backup(&request.output_directory);
     let result = tokio::task::spawn_blocking(write).await.expect("a backup does not panic");
     result.map(Json).map_err(|error| {

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::manifest::Manifest;
 use super::reader::Layers;
+use crate::commit_log::LOG_DIRECTORY_NAME;
 use crate::engine::{Engine, RowScan};
 use crate::files::rename_durably;
 use crate::{Database, FORMAT_VERSION, Position, StoreConfig, StoreError};
@@ -252,11 +253,14 @@ impl Database {
 
     /// Copies every applied commit to a new data directory, while writers continue. Blocks.
     ///
-    /// `output_directory` must not exist, and appears only once the copy is complete.
+    /// `output_directory` must not exist, and appears only once the copy is complete. What an
+    /// interrupted call has left is replaced.
     pub fn write_backup(&self, output_directory: &Path) -> Result<(), StoreError> {
         let partial_directory = output_directory.with_added_extension("partial");
-        if let Some(path) = [output_directory, &partial_directory].iter().find(|path| path.exists())
-        {
+        let is_interrupted = Self::is_interrupted_backup(&partial_directory)?;
+        let mut paths =
+            [output_directory].into_iter().chain((!is_interrupted).then_some(&*partial_directory));
+        if let Some(path) = paths.find(|path| path.exists()) {
             return Err(StoreError::from_io("create", path)(ErrorKind::AlreadyExists.into()));
         }
         self.write_checkpoint()?;
@@ -269,6 +273,14 @@ impl Database {
             return result;
         }
         rename_durably(&partial_directory, output_directory)
+    }
+
+    /// Returns whether `directory` has a store with neither a checkpoint nor a log, which is the state
+    /// of a backup until it is complete.
+    pub fn is_interrupted_backup(directory: &Path) -> Result<bool, StoreError> {
+        let Some((_, manifest)) = Manifest::read_from(directory)? else { return Ok(false) };
+        Ok((manifest.generation, manifest.max_written_index) == (0, 0)
+            && !directory.join(LOG_DIRECTORY_NAME).exists())
     }
 
     fn build_engine(
