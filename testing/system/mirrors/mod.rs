@@ -9,6 +9,7 @@ mod restore;
 mod switching;
 mod takeover;
 mod trickling;
+mod unconfirmed_commits;
 
 use std::fs;
 use std::path::{Path, PathBuf};

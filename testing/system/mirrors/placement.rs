@@ -11,6 +11,7 @@ use tokio::process::{Child, Command};
 use toml::toml;
 use vireo_cluster::PortReservation;
 use vireo_faults::Fault;
+use vireo_mirror_source::SourceState;
 use vireo_protocol::mirror::MirrorKind;
 use vireo_protocol::{AccountRequest, Cursor};
 
@@ -88,7 +89,11 @@ pub(super) async fn start_standalone_mirror(
 
     node.update_config(toml! { mirror.standalone = [{ id = id, address = address }] }).unwrap();
     federation.restart_relay(Fault::ProcessKill, 0).await;
-    wait_for_status(node, |status| is_protected_by(status, MirrorKind::Standalone)).await;
+    wait_for_status(node, |status| {
+        status.state == SourceState::Protected
+            && status.mirrors.iter().any(|mirror| mirror.address.kind == MirrorKind::Standalone)
+    })
+    .await;
     mirror
 }
 

@@ -18,6 +18,7 @@ use vireo_protocol::mirror::MirrorKind;
 
 use super::placement::start_standalone_mirror;
 use super::takeover::list_takeovers;
+use super::unconfirmed_commits::crash_with_unconfirmed_message;
 use super::{MessageLog, find_mirror, is_protected_by, wait_for_status};
 use crate::support::{TestFederation, wait_until};
 
@@ -48,6 +49,22 @@ async fn start_copies_its_last_commits_to_another_mirror_if_the_previous_one_tri
         node.start().unwrap();
     };
     tokio::join!(messages.save_messages(1, 60_000), restart_relay);
+    messages.assert_complete().await;
+}
+
+#[tokio::test]
+async fn start_continues_with_a_quorum_while_its_other_mirror_trickles() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.relays[0].config_overrides = toml! { mirror.count = 2 };
+    })
+    .await;
+    let mirror = TricklingMirror::start(&federation).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    wait_for_status(node, |status| status.mirrors.len() == 2).await;
+    mirror.is_trickling.store(true, Relaxed);
+    let outage = crash_with_unconfirmed_message(&federation, 60_000).await;
+    federation.remove_fault(outage).await.unwrap();
+    node.start().unwrap();
     messages.assert_complete().await;
 }
 

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout};
 use vireo_mirror_rules::{Cipher, Record, RegisterOutcome, Source};
 use vireo_protocol::mirror::{
     MAX_SEGMENT_COUNT, MirrorAddress, MirrorKind, MirrorRegister, SegmentId,
@@ -44,16 +46,10 @@ impl<'a> FirstSegment<'a> {
         let (_, id) = *self.empty_segment.get_or_insert((epoch, SegmentId(rand::random())));
         let records = records.filter(|_| register.segments.len() < MAX_SEGMENT_COUNT);
         let opening = source.open_mirrors(id, epoch, self.list_candidates(register), OPEN_DELAY);
-        let mut mirrors = opening.await.map_err(StartError::Wait)?;
+        let mirrors = opening.await.map_err(StartError::Wait)?;
         self.empty_segment = None;
-        let copies = mirrors.iter_mut().map(|mirror| async {
-            let result = self.copy_base(mirror, records.as_deref()).await;
-            result.map_err(|error| (mirror.address.clone(), error))
-        });
-        let copies = try_join_all(copies);
-        if let Err((mirror, error)) = copies.await {
-            return Err(self.record_copy_failure(mirror, error));
-        }
+        let copies = self.copy_base_to_quorum(mirrors, records.as_deref()).await;
+        let mirrors = copies.map_err(|(mirror, error)| self.record_copy_failure(mirror, error))?;
         rules.handle_base_copied();
         let segment_mirrors = mirrors.iter().map(OpenMirror::to_segment_mirror).collect();
         let segment = rules.propose_segment(id, segment_mirrors, source.options.config.quorum);
@@ -64,6 +60,38 @@ impl<'a> FirstSegment<'a> {
             RegisterOutcome::Activated => Ok(Writer { rules, register, mirrors }),
             _ => Err(StartError::Wait(REGISTER_CHANGED.into())),
         }
+    }
+
+    /// Returns those of `mirrors` that have taken the base, or the failure that prevents a quorum.
+    /// Once a quorum has it, the others get as long again. A later switch adds those that miss that.
+    async fn copy_base_to_quorum(
+        &self,
+        mirrors: Vec<OpenMirror>,
+        records: Option<&[Record]>,
+    ) -> Result<Vec<OpenMirror>, (MirrorAddress, MirrorError)> {
+        let (quorum, start_time) = (self.source.options.config.quorum, Instant::now());
+        let copy_base =
+            |mut mirror| async move { (self.copy_base(&mut mirror, records).await, mirror) };
+        let mut copies = FuturesUnordered::from_iter(mirrors.into_iter().map(copy_base));
+        let mut ready_mirrors = Vec::new();
+        while ready_mirrors.len() < quorum {
+            match copies.next().await.expect("enough copies remain for a quorum") {
+                (Ok(()), mirror) => ready_mirrors.push(mirror),
+                (Err(error), mirror) if ready_mirrors.len() + copies.len() < quorum => {
+                    return Err((mirror.address, error));
+                }
+                (Err(error), mirror) => {
+                    tracing::warn!("starting without {}: {error}", mirror.address)
+                }
+            }
+        }
+        let wait_for_others = async {
+            while let Some((result, mirror)) = copies.next().await {
+                ready_mirrors.extend(result.is_ok().then_some(mirror));
+            }
+        };
+        let _ = timeout(start_time.elapsed().max(OPEN_DELAY), wait_for_others).await;
+        Ok(ready_mirrors)
     }
 
     fn record_copy_failure(&mut self, mirror: MirrorAddress, error: MirrorError) -> StartError {

@@ -4,7 +4,6 @@
 //! hash chain. Checkpoints and backups therefore carry their position, and the log's format is that
 //! of an unmirrored store.
 
-use std::collections::VecDeque;
 use std::ops::Deref;
 
 use bytes::Bytes;
@@ -58,23 +57,18 @@ pub(crate) struct LocalStore {
     pub database: Database,
     /// After an error, such as damage, the database holds the commits before it.
     pub log: Result<CommitLog, StoreError>,
-    /// The last commits of the log as it was opened.
-    recent_payloads: VecDeque<Bytes>,
+    /// The last result of [`Self::list_records`], which outlives a replacement of the log.
+    listed_records: Vec<Record>,
 }
 
 impl LocalStore {
     /// Replays the log into `database`. Blocks.
     fn open(database: Database) -> Result<Self, StoreError> {
-        let (mut recent_payloads, mut byte_count) = (VecDeque::new(), 0);
-        let log = CommitLog::open(&database, |payload| {
-            byte_count += payload.len();
-            recent_payloads.push_back(payload);
-            while byte_count > MAX_RECENT_BYTES {
-                byte_count -= recent_payloads.pop_front().map_or(0, |payload| payload.len());
-            }
-        });
+        let log = CommitLog::open(&database);
         match log {
-            Ok(_) | Err(StoreError::Damaged { .. }) => Ok(Self { database, log, recent_payloads }),
+            Ok(_) | Err(StoreError::Damaged { .. }) => {
+                Ok(Self { database, log, listed_records: Vec::new() })
+            }
             Err(error) => Err(error),
         }
     }
@@ -97,25 +91,33 @@ impl LocalStore {
     }
 
     /// Returns the records from after `start` to the end of the log, which is `tail`, if the log
-    /// still has them.
+    /// still has them. Blocks.
     pub fn list_records(
-        &self,
+        &mut self,
         chain_key: &ChainKey,
         start: LogPosition,
         tail: LogPosition,
     ) -> Option<Vec<Record>> {
-        let record_count = usize::try_from(tail.index - start.index).ok()?;
-        let payloads =
-            self.recent_payloads.range(self.recent_payloads.len().checked_sub(record_count)?..);
-        let (head_length, mut position) = (add_head(&[], LocalLog::default()).len(), start);
-        let create_record = |payload: &Bytes| {
-            let payload = payload.slice(..payload.len().saturating_sub(head_length));
-            let record = chain_key.create_record(position, payload);
-            position = record.position();
-            record
+        if start == tail {
+            return Some(Vec::new());
+        }
+        let is_expected = |records: &[Record]| {
+            records.first().map(Record::previous_position) == Some(start)
+                && records.last().map(Record::position) == Some(tail)
         };
-        let records = payloads.map(create_record).collect();
-        (position == tail).then_some(records)
+        if !is_expected(&self.listed_records) {
+            let indexes = start.index + 1..tail.index + 1;
+            let payloads = CommitLog::find_payloads(&self.database, indexes, MAX_RECENT_BYTES)?;
+            let (head_length, mut position) = (add_head(&[], LocalLog::default()).len(), start);
+            let create_record = |payload: &Bytes| {
+                let payload = payload.slice(..payload.len().saturating_sub(head_length));
+                let record = chain_key.create_record(position, payload);
+                position = record.position();
+                record
+            };
+            self.listed_records = payloads.iter().map(create_record).collect();
+        }
+        is_expected(&self.listed_records).then(|| self.listed_records.clone())
     }
 
     /// Returns the end of the hash chain, after starting one if the last commit is in none. Blocks.
@@ -155,11 +157,10 @@ impl LocalStore {
         &mut self,
         install: impl FnOnce(&Database) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
-        self.recent_payloads.clear();
         self.log = Err(StoreError::InvalidSnapshot("a restore has removed the log".into()));
         CommitLog::remove(&self.database)?;
         let result = install(&self.database);
-        self.log = CommitLog::open(&self.database, drop);
+        self.log = CommitLog::open(&self.database);
         result.and(self.log.as_ref().map(drop).map_err(Clone::clone))
     }
 }

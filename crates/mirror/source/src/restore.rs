@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use vireo_mirror_rules::{Adoption, Coverage, LocalLog};
+use vireo_mirror_rules::{Adoption, Coverage, LocalLog, Record};
 use vireo_protocol::mirror::{LogPosition, MirrorAddress, MirrorRegister};
 use vireo_storage::{FORMAT_VERSION, StoreError};
 
@@ -45,14 +45,17 @@ impl<'a> Restorer<'a> {
 
     /// Makes `store` end at the base of `adoption`. If its log up to `prefix` is a prefix of that,
     /// the rest can be committed to it. Otherwise it is replaced, once all data is authenticated.
+    /// A replacement ends with `local_records`, which no mirror has.
     pub async fn restore_store(
         &mut self,
         store: &mut StoreHandle,
         register: &MirrorRegister,
         mut prefix: Option<LogPosition>,
         adoption: Adoption,
+        local_records: &[Record],
     ) -> Result<(), RestoreError> {
-        let (source, target, start_time) = (self.source, adoption.base, Instant::now());
+        let (source, start_time) = (self.source, Instant::now());
+        let target = local_records.first().map_or(adoption.base, Record::previous_position);
         let available_bytes = store.database.collect_statistics().available_bytes;
         let mut declaration = pin!(source.wait_for_declaration());
         loop {
@@ -71,13 +74,15 @@ impl<'a> Restorer<'a> {
                     () = &mut declaration => Err(RestoreError::Interrupted),
                 }
             };
+            let local_records = local_records.to_vec();
             let (download_result, install_result) = tokio::join!(
                 download,
                 store.run_blocking(move |store| install_records(
                     store,
                     continued_log,
                     adoption,
-                    records
+                    records,
+                    local_records
                 )),
             );
             source.update_status(|status| status.state = SourceState::Starting);
@@ -183,6 +188,7 @@ fn install_records(
     prefix: Option<LogPosition>,
     Adoption { base, writer_id, .. }: Adoption,
     mut frames: mpsc::Receiver<Frame>,
+    local_records: Vec<Record>,
 ) -> Result<(), StoreError> {
     let mut frame = Vec::new().into_iter();
     let mut records = std::iter::from_fn(move || {
@@ -199,6 +205,7 @@ fn install_records(
         frame.next().map(Ok)
     });
     if prefix.is_none() {
+        let records = records.chain(local_records.into_iter().map(Ok));
         let batches = records.map(|record| Ok(record?.payload().clone()));
         return store.replace_state(LocalLog { tail: base, writer_id }, batches);
     }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use vireo_mirror_rules::{Adoption, LocalState, Source, StartStep, Startup, create_writer_id};
+use vireo_mirror_rules::{
+    Adoption, LocalState, Record, Source, StartStep, Startup, create_writer_id,
+};
 use vireo_protocol::mirror::{LogPosition, MirrorOperation, MirrorOperationResult, MirrorRegister};
 use vireo_protocol::takeover::TakeoverPhase;
 use vireo_protocol::{Receipt, Signed};
@@ -201,7 +203,7 @@ impl<'a, N: SourceNode> Start<'a, N> {
     ) -> Result<(), StartError> {
         let (register, start_time) = (startup.register(), Instant::now());
         let declaration = self.source.wait_for_declaration();
-        match self.restorer.restore_store(&mut self.store, register, prefix, adoption).await {
+        match self.restorer.restore_store(&mut self.store, register, prefix, adoption, &[]).await {
             Ok(()) | Err(RestoreError::Interrupted) => Ok(()),
             Err(RestoreError::Fatal(error)) => Err(error.into()),
             // The earlier state may no longer exist, because newer parts have replaced it.
@@ -232,8 +234,14 @@ impl<'a, N: SourceNode> Start<'a, N> {
         adoption: Adoption,
     ) -> Result<(), StartError> {
         self.has_tried_repair = true;
-        let repair =
-            self.restorer.restore_store(&mut self.store, startup.register(), None, adoption);
+        let records = self.list_local_records(adoption).await.unwrap_or_default();
+        let repair = self.restorer.restore_store(
+            &mut self.store,
+            startup.register(),
+            None,
+            adoption,
+            &records,
+        );
         if let Err(error) = repair.await {
             self.store.database.check_failure()?;
             tracing::error!(%error, "cannot repair the damaged store from a mirror");
@@ -246,14 +254,20 @@ impl<'a, N: SourceNode> Start<'a, N> {
         startup: &Startup,
         adoption: Adoption,
     ) -> Result<Writer, StartError> {
+        let records = self.list_local_records(adoption).await;
         self.store.run_blocking(LocalStore::replace_damaged_log).await?;
         if !self.source.options.config.enabled {
             return self.clear_register(startup.register().epoch).await;
         }
-        let records =
-            self.store.list_records(&self.source.chain_key, adoption.mirrored, adoption.base);
         let rules = startup.create_source(adoption, rand::random());
         self.first_segment.register_segment(rules, startup.register(), records).await
+    }
+
+    /// Returns the records of `adoption` that are on the local disk only, if the log still has them.
+    async fn list_local_records(&mut self, adoption: Adoption) -> Option<Vec<Record>> {
+        let (chain_key, Adoption { mirrored, base, .. }) =
+            (self.source.chain_key.clone(), adoption);
+        self.store.run_blocking(move |store| store.list_records(&chain_key, mirrored, base)).await
     }
 
     /// Continues a log of which the register at `epoch` lists no copy.

@@ -1,5 +1,7 @@
 //! The write-ahead log of a single node's database.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 use crate::{Database, Log, StoreError, remove_durably};
@@ -13,9 +15,9 @@ pub struct CommitLog {
 }
 
 impl CommitLog {
-    /// Applies the logged commits that `database` lacks, and passes all since its last checkpoint
-    /// to `visit`. After an error, `database` holds the commits before the one that failed.
-    pub fn open(database: &Database, mut visit: impl FnMut(Bytes)) -> Result<Self, StoreError> {
+    /// Applies the logged commits that `database` lacks. After an error, `database` holds the commits
+    /// before the one that failed.
+    pub fn open(database: &Database) -> Result<Self, StoreError> {
         let applied_index = database.applied_index();
         let directory = database.shared.directory.join(LOG_DIRECTORY_NAME);
         let log = Log::open(
@@ -26,7 +28,6 @@ impl CommitLog {
                 if location.index > applied_index {
                     database.apply(location.index, &payload, Bytes::new())?;
                 }
-                visit(payload);
                 Ok(())
             },
         )?;
@@ -35,6 +36,16 @@ impl CommitLog {
             return Err(StoreError::from_damage(&directory, detail));
         }
         Ok(Self { log, database: database.clone() })
+    }
+
+    /// Returns the commits with `indexes`, if the log of `database` still has all of them and their total
+    /// length is at most `max_bytes`. Only an append removes those that a checkpoint covers. Blocks.
+    pub fn find_payloads(
+        database: &Database,
+        indexes: Range<u64>,
+        max_bytes: usize,
+    ) -> Option<Vec<Bytes>> {
+        Log::find_records(&database.shared.directory.join(LOG_DIRECTORY_NAME), indexes, max_bytes)
     }
 
     /// Makes `payload` durable, waiting while the disk is full, and returns its index.

@@ -18,7 +18,7 @@ impl Store {
     /// Opens or creates the store in `directory`, and replays its log.
     pub fn open(directory: &Path, config: &StoreConfig) -> Result<Self, StoreError> {
         let database = Database::open(directory, config)?;
-        let log = CommitLog::open(&database, drop)?;
+        let log = CommitLog::open(&database)?;
         Self::from_log(database, log)
     }
 

@@ -11,6 +11,7 @@ mod segment;
 
 use std::collections::VecDeque;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -108,6 +109,30 @@ impl Log {
         let reader = LogReader { directory: directory.to_owned() };
         let segments = list_numbered_entries(directory, SEGMENT_PREFIX)?.into_iter();
         Ok(segments.map(|segment| reader.get_segment_path(segment)).collect())
+    }
+
+    /// Returns the records with `indexes`, purged or not, if the files in `directory` still have all of
+    /// them and their total length is at most `max_bytes`.
+    pub(crate) fn find_records(
+        directory: &Path,
+        indexes: Range<u64>,
+        max_bytes: usize,
+    ) -> Option<Vec<Bytes>> {
+        let reader = LogReader { directory: directory.to_owned() };
+        let segments = list_numbered_entries(directory, SEGMENT_PREFIX).ok()?;
+        let first = segments.iter().rposition(|&segment| segment <= indexes.start)?;
+        let (mut payloads, mut byte_count) = (Vec::new(), 0);
+        for &segment in &segments[first..] {
+            // An error matters only if it hides one of the records.
+            let _ = reader.replay_segment(segment, |location, payload| {
+                if indexes.contains(&location.index) {
+                    byte_count += payload.len();
+                    payloads.extend((byte_count <= max_bytes).then_some(payload));
+                }
+                Ok(())
+            });
+        }
+        (indexes.start + payloads.len() as u64 == indexes.end).then_some(payloads)
     }
 
     /// Appends a record and makes it durable with one fdatasync.
