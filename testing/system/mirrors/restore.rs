@@ -6,7 +6,7 @@ use toml::toml;
 use vireo_cluster::Node;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::{Fault, Target, copy_directory};
-use vireo_mirror_source::SourceStatus;
+use vireo_mirror_source::{SourceState, SourceStatus};
 use vireo_protocol::MessageStatus;
 use vireo_protocol::mirror::{
     MAX_SEGMENT_COUNT, MirrorKind, MirrorOperation, MirrorRegister, Segment, SegmentId,
@@ -255,6 +255,24 @@ async fn backup_is_refused_until_the_store_is_restored() {
     federation.remove_fault(outage).await.unwrap();
     messages.assert_complete().await;
     node.run_admin_command(&command).await.unwrap();
+}
+
+#[tokio::test]
+async fn store_that_was_written_without_a_mirror_serves_only_once_it_has_a_copy() {
+    let federation = TestFederation::start_without_mirrors(1).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    node.update_config(toml! { mirror.enabled = true }).unwrap();
+    let partition = federation.inject_relay_fault(Fault::MirrorPartition, 0).await;
+    for _ in 0..2 {
+        node.kill().await.unwrap();
+        node.start().unwrap();
+        let status = wait_for_status(node, |status| status.state == SourceState::Unmirrored).await;
+        status.check_committing().unwrap_err();
+        node.run_admin_command(&["invite", "create"]).await.unwrap_err();
+    }
+    federation.remove_fault(partition).await.unwrap();
+    messages.save_messages(1, 20).await;
+    messages.assert_survives_erasure(&federation).await;
 }
 
 #[tokio::test]

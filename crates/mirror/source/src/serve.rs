@@ -72,9 +72,13 @@ impl MirrorSource {
         let wait_for_takeover =
             async { takeover_epochs.wait_for(|&epoch| epoch > start_epoch).await.is_ok() };
         supervisor.start_segment(register, mirrors);
+        let start_term = async {
+            self.wait_for_first_copy().await;
+            node.start_term(&queue).await
+        };
         let result = tokio::select! {
             () = stop.cancelled() => Ok(()),
-            Err(error) = node.start_term(&queue) => Err(error.into()),
+            Err(error) = start_term => Err(error.into()),
             Err(end) = supervisor.replace_mirrors() => match end {
                 WriterEnd::Restart => Ok(()),
                 WriterEnd::Fatal(error) => Err(error),
@@ -104,6 +108,20 @@ impl MirrorSource {
         };
         let close_result = run_blocking(close_store).await;
         result.and(close_result.map_err(SourceError::from))
+    }
+
+    /// A commit cannot be restored without the older data. A damaged store cannot be copied, so it serves
+    /// its intact accounts at once.
+    async fn wait_for_first_copy(&self) {
+        while let status = self.get_status()
+            && status.awaits_first_copy
+            && status.mirrors.iter().filter(|mirror| mirror.is_complete).count()
+                < self.options.config.quorum
+            && !self.options.database.has_found_damage()
+        {
+            sleep(BASE_POLL_INTERVAL).await;
+        }
+        self.update_status(|status| status.awaits_first_copy = false);
     }
 }
 

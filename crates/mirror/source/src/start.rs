@@ -82,6 +82,8 @@ impl MirrorSource {
         let mut start = Start::open(self, node).await?;
         let writer = start.repeat_attempts().await?;
         start.store.run_blocking(|store| store.database.remove_damaged_files()).await?;
+        let awaits_first_copy = start.store.is_at_chain_start();
+        self.update_status(|status| status.awaits_first_copy = awaits_first_copy);
         Ok((writer, start.store.into_log()?))
     }
 }

@@ -18,7 +18,7 @@ pub enum SourceState {
     Starting,
     /// It is reading its data from a mirror.
     Restoring,
-    /// It has data from before it was mirrored, and serves until it finds a mirror with room.
+    /// It has data of which its register lists no copy, and is looking for a mirror with room.
     Unmirrored,
     /// New commits are mirrored, and older data is being copied.
     Copying,
@@ -39,6 +39,9 @@ pub struct SourceStatus {
     pub state: SourceState,
     /// What the relay waits for, if anything.
     pub wait_reason: Option<String>,
+    /// Whether the store was written without a mirror, and does not serve until one has a complete copy.
+    #[serde(default)]
+    pub awaits_first_copy: bool,
     /// The mirrors of the current segment.
     pub mirrors: Vec<MirrorHealth>,
     /// `mirror.count`.
@@ -64,6 +67,10 @@ impl SourceStatus {
                 "the relay is asking the directory and its mirrors whether its data is current"
             }
             SourceState::Stalled => "the relay is replacing a mirror that has failed",
+            _ if self.awaits_first_copy => {
+                "the store was written without a mirror, and serves once one has a complete copy, or \
+                 with mirror.enabled = false"
+            }
             _ => return Ok(()),
         };
         Err(self.wait_reason.as_deref().unwrap_or(default_reason).to_owned())
