@@ -7,7 +7,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use vireo_mirror_rules::{Adoption, Coverage, LocalLog, Record};
 use vireo_protocol::mirror::{LogPosition, MirrorAddress, MirrorRegister};
-use vireo_storage::{FORMAT_VERSION, StoreError};
+use vireo_storage::{FORMAT_VERSION, StoreError, SweepThreshold};
 
 use crate::client::MirrorError;
 use crate::download::{CopyId, DownloadError, Frame, MAX_QUEUED_FRAME_COUNT, Plan};
@@ -88,7 +88,10 @@ impl<'a> Restorer<'a> {
             source.update_status(|status| status.state = SourceState::Starting);
             let is_complete = matches!(download_result, Ok(Ok(())));
             if is_complete || !matches!(install_result, Err(StoreError::InvalidSnapshot(_))) {
-                install_result.map_err(SourceError::from)?;
+                install_result.map_err(|error| match error.is_disk_full() {
+                    true => SourceError::Other(anyhow::Error::from(error).context(NO_SPACE)),
+                    false => error.into(),
+                })?;
             }
             match download_result? {
                 Ok(()) => {
@@ -209,14 +212,19 @@ fn install_records(
         let batches = records.map(|record| Ok(record?.payload().clone()));
         return store.replace_state(LocalLog { tail: base, writer_id }, batches);
     }
+    let mut threshold = SweepThreshold::default();
     records.try_for_each(|record| {
         let record = record?;
         let head = LocalLog { tail: record.position(), writer_id };
         store.replace_damaged_log()?;
+        store.database.reclaim_space(&mut threshold)?;
         store.commit_payload(&add_head(record.payload(), head))
     })
 }
 
+const NO_SPACE: &str = "the volume has no room for the mirror's copy beside the present store. Enlarge \
+                        it, or move the data directory's files except mirror/ to another volume, so \
+                        that the relay restores into an empty store";
 /// A replacement of even a small store takes about as long as this many syncs.
 const MIN_REPLACEMENT_SYNC_COUNT: u64 = 64;
 /// A replacement reads and writes about this much in the time of one sync.

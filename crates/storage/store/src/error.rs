@@ -77,7 +77,8 @@ impl StoreError {
         Self::Damaged { path: path.to_owned(), detail: detail.to_string() }
     }
 
-    pub(crate) fn is_disk_full(&self) -> bool {
+    /// Returns whether a write has failed for lack of space.
+    pub fn is_disk_full(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, Self::Io { kind: StorageFull | QuotaExceeded, .. })
     }

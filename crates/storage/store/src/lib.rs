@@ -15,6 +15,7 @@ mod engine;
 mod error;
 mod file_tree;
 mod files;
+mod free_space;
 mod log;
 mod memtable;
 mod overlay;
@@ -39,6 +40,7 @@ pub use files::{
     create_directory, get_available_bytes, list_numbered_entries, read_checked_file,
     remove_durably, write_checked_file,
 };
+pub use free_space::{SweepThreshold, compute_reserved_bytes};
 pub use log::{Log, LogReader, RecordLocation, SurplusSegments, enable_direct_io, sync_and_evict};
 pub use store::Store;
 pub use writer::Writer;

@@ -5,8 +5,25 @@ use std::time::{Duration, Instant};
 use vireo_state::Keyspace;
 
 use super::Shared;
-use crate::StoreError;
 use crate::engine::Tree;
+use crate::free_space::SweepThreshold;
+use crate::{Database, StoreError, compute_reserved_bytes, get_available_bytes};
+
+impl Database {
+    /// Frees the space of deleted rows if `threshold` is reached. A caller that applies commits faster
+    /// than the background sweeps follow calls it before each. Blocks.
+    pub fn reclaim_space(&self, threshold: &mut SweepThreshold) -> Result<(), StoreError> {
+        threshold.sweep_if_reached(&self.shared.directory, || {
+            self.write_checkpoint()?;
+            for keyspace in Keyspace::ALL {
+                let sweep =
+                    || run_compaction(&self.shared, keyspace, |tree| tree.reclaim_space(true));
+                while sweep().map_err(|error| self.shared.fail(error))? {}
+            }
+            Ok(())
+        })
+    }
+}
 
 pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(), StoreError> {
     let mut next_sweep_at = Instant::now();
@@ -16,7 +33,11 @@ pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(),
         let now = Instant::now();
         let sweep_delay = next_sweep_at.checked_duration_since(now);
         if !has_compacted && sweep_delay.is_none() {
-            has_compacted = run_compaction(shared, keyspace, Tree::reclaim_space)?;
+            let reserved_bytes = compute_reserved_bytes(shared.get_engine().sum_disk_bytes());
+            let is_space_low = get_available_bytes(&shared.directory)
+                .is_ok_and(|bytes| bytes < reserved_bytes / 2 * 3);
+            has_compacted =
+                run_compaction(shared, keyspace, |tree| tree.reclaim_space(is_space_low))?;
             next_sweep_at =
                 Instant::now() + (now.elapsed() * SWEEP_PAUSE_FACTOR).min(MAX_SWEEP_PAUSE);
         }

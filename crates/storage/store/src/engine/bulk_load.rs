@@ -10,6 +10,7 @@ use std::thread::{self, ScopedJoinHandle};
 
 use bytes::Bytes;
 use itertools::Itertools;
+use parking_lot::RwLock;
 use vireo_state::Keyspace;
 
 use super::levels::LAST_LEVEL;
@@ -18,6 +19,7 @@ use super::{Engine, compute_descriptor_cache_capacity};
 use crate::StoreError;
 use crate::batch::{Operation, OperationKind, append_expanded, take_operation};
 use crate::config::{MIB, MemoryBudget};
+use crate::free_space::SweepThreshold;
 use crate::rows::get_key_prefix;
 
 type RunResult = Result<Vec<(Keyspace, UnlistedTables)>, StoreError>;
@@ -35,13 +37,18 @@ impl Engine {
         let run_bytes = budget.write_buffer_bytes.min(MAX_RUN_BYTES) as usize;
         // Nothing reads yet, so only the open files of a merge limit the runs of level 0.
         let run_count = (compute_descriptor_cache_capacity() / 4).clamp(4, MAX_MERGED_RUN_COUNT);
+        // Shared by the compactions, and exclusive during a sweep.
+        let sweep_lock = &RwLock::new(());
+        let mut threshold = SweepThreshold::default();
         thread::scope(|scope| {
             let (notifiers, compactors): (Vec<_>, Vec<_>) = (Keyspace::ALL.into_iter())
                 .map(|keyspace| {
                     let (notifier, new_runs) = sync_channel(run_count);
                     (
                         notifier,
-                        scope.spawn(move || self.compact_runs(keyspace, run_count, new_runs)),
+                        scope.spawn(move || {
+                            self.compact_runs(keyspace, run_count, new_runs, sweep_lock)
+                        }),
                     )
                 })
                 .unzip();
@@ -60,6 +67,13 @@ impl Engine {
                     writers
                         .push_back(scope.spawn(move || Ok((self.write_run(sequence, &run)?, run))));
                     self.list_run(tables, &notifiers)?;
+                    threshold.sweep_if_reached(self.trees[0].path(), || {
+                        let _sweep_guard = sweep_lock.write();
+                        for tree in &self.trees {
+                            while tree.reclaim_space(true)? {}
+                        }
+                        Ok(())
+                    })?;
                 }
                 writers
                     .into_iter()
@@ -76,8 +90,10 @@ impl Engine {
         keyspace: Keyspace,
         run_count: usize,
         new_runs: Receiver<()>,
+        sweep_lock: &RwLock<()>,
     ) -> Result<(), StoreError> {
         for () in new_runs {
+            let _sweep_guard = sweep_lock.read();
             while self.get_tree(keyspace).compact_next_level(run_count, LAST_LEVEL)? {}
         }
         Ok(())

@@ -67,6 +67,10 @@ impl Engine {
         self.trees.iter().map(Tree::get_next_sequence).max().unwrap_or(0)
     }
 
+    pub fn sum_disk_bytes(&self) -> u64 {
+        self.trees.iter().map(Tree::get_disk_bytes).sum()
+    }
+
     /// Interrupts the running compactions and every later one.
     pub fn cancel_compactions(&self) {
         self.trees.iter().for_each(Tree::cancel_compactions);

@@ -20,14 +20,18 @@ use crate::config::MIB;
 use crate::files::get_available_bytes;
 
 impl Tree {
-    /// Returns whether the tree shrank.
-    pub(super) fn run_due_sweeps(&self) -> Result<bool, StoreError> {
+    /// Returns whether the tree shrank. If `is_space_low`, any deleted body is worth a sweep: a few
+    /// tombstones can hide most of the bodies, and a node that refuses messages compacts nothing.
+    pub(super) fn run_due_sweeps(&self, is_space_low: bool) -> Result<bool, StoreError> {
         let (tree, disk_bytes) = (self.inner(), self.get_disk_bytes());
         let has_many_tombstones = tree.tombstone_count() * 5 > tree.approximate_len() as u64;
-        if has_many_tombstones && self.sum_table_bytes() <= MAX_TOMBSTONE_SWEEP_BYTES {
+        if (has_many_tombstones && self.sum_table_bytes() <= MAX_TOMBSTONE_SWEEP_BYTES)
+            || (is_space_low && tree.blob_file_count() > 0 && tree.tombstone_count() > 0)
+        {
             self.sweep_levels(&[])?;
         }
-        let has_many_deleted_bodies = || tree.stale_blob_bytes() * 3 > tree.disk_space();
+        let has_many_deleted_bodies =
+            || tree.stale_blob_bytes() > if is_space_low { 0 } else { tree.disk_space() / 3 };
         if has_many_deleted_bodies() {
             self.remove_dead_files()?;
         }
@@ -157,7 +161,28 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+    use vireo_state::Keyspace;
+
     use super::*;
+    use crate::StoreConfig;
+    use crate::engine::Engine;
+
+    #[test]
+    fn low_space_frees_a_few_large_bodies_among_many_small_rows() {
+        let directory = tempfile::tempdir().unwrap();
+        let engine =
+            Engine::open(directory.path(), StoreConfig::default().compute_budget()).unwrap();
+        let tree = engine.get_tree(Keyspace::Timelines);
+        let create_key = |index: u32| Bytes::copy_from_slice(&index.to_be_bytes());
+        let create_value = |index| Bytes::from(vec![1; if index < 10 { MIB as usize } else { 1 }]);
+        let rows = (0..1000).map(|index| (create_key(index), Some(create_value(index))));
+        tree.write_changes(0, rows).unwrap();
+        tree.write_changes(1, (0..9).map(|index| (create_key(index), None))).unwrap();
+        assert!(!tree.reclaim_space(false).unwrap() && tree.get_disk_bytes() > 10 * MIB);
+        assert!(tree.reclaim_space(true).unwrap() && tree.get_disk_bytes() < 2 * MIB);
+        assert_eq!(tree.get(&create_key(9)), Ok(Some(create_value(9))));
+    }
 
     #[test]
     fn sweep_leaves_a_quarter_of_the_free_space() {

@@ -187,8 +187,8 @@ impl Tree {
     }
 
     /// Rewrites the tree if much of it is deleted, and returns whether it shrank.
-    pub fn reclaim_space(&self) -> Result<bool, StoreError> {
-        Ok(!self.is_quarantined() && self.classify_result(self.run_due_sweeps())?)
+    pub fn reclaim_space(&self, is_space_low: bool) -> Result<bool, StoreError> {
+        Ok(!self.is_quarantined() && self.classify_result(self.run_due_sweeps(is_space_low))?)
     }
 
     /// Removes every deleted row, except for the bodies in files newer than `cutoff`. Returns false
