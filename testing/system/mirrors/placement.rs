@@ -188,3 +188,36 @@ async fn relay_at_the_quota_of_every_mirror_serves_reads_and_saves_again_after_d
     };
     tokio::join!(send_all, read_all);
 }
+
+#[tokio::test]
+async fn store_above_half_of_the_only_quota_is_copied_again_after_damage_or_an_erasure() {
+    let federation = TestFederation::start_with(1, |spec| {
+        spec.cluster.directory_voter_count = 1;
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_disk_mib = 256 };
+        spec.cluster.relays[0].config_overrides = toml! {
+            storage.memory_mib = 16
+            mirror.check_interval = "3s"
+        };
+    })
+    .await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    for _ in 0..52 {
+        messages.save_messages(10, 240_000).await;
+    }
+    let host = &federation.cluster().directory_nodes()[0];
+    for path in list_block_files(host) {
+        let _ = fs::File::options().write(true).open(path).and_then(|file| file.set_len(1));
+    }
+    wait_for_status(node, |status| status.damage_count > 0).await;
+    wait_for_status(node, |status| {
+        status.switch_count > 0 && status.state == SourceState::Protected
+    })
+    .await;
+
+    host.kill().await.unwrap();
+    fs::remove_dir_all(host.data_directory.join("mirror")).unwrap();
+    host.start().unwrap();
+    messages.save_messages(1, 20).await;
+    wait_for_status(node, |status| status.state == SourceState::Protected).await;
+    messages.assert_survives_erasure(&federation).await;
+}

@@ -64,3 +64,11 @@ pub fn list_abandoned_parts(register: &MirrorRegister, copies: &[SegmentCopy]) -
     };
     copies.iter().filter_map(create_trim).collect()
 }
+
+/// Returns what newer parts replace in the damaged segments among one mirror's `copies`, so that the mirror
+/// needs no room for two whole copies. The rest stays, because a restore may not need the damaged bytes.
+pub fn list_replaced_damage(register: &MirrorRegister, copies: &[SegmentCopy]) -> Vec<Trim> {
+    let Some(segment) = register.segments.last() else { return Vec::new() };
+    let damaged_copies = Vec::from_iter(copies.iter().filter(|copy| copy.is_damaged).cloned());
+    Coverage::compute_for_mirror(copies, segment).list_trims(&damaged_copies)
+}

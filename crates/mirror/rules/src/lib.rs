@@ -19,7 +19,7 @@ pub use catalog::{BlockLayout, Catalog, Change, FileEffect, FileExtent, SegmentK
 pub use cipher::{ChainKey, Cipher, IntegrityError, Record, RecordDecoder};
 pub use coverage::{Coverage, LogRange, Part, PartLabel, SegmentCopy, Trim};
 pub use export_seal::ExportSeal;
-pub use former_copy::{FormerCopy, list_abandoned_parts};
+pub use former_copy::{FormerCopy, list_abandoned_parts, list_replaced_damage};
 pub use mirror::Mirror;
 pub use refresh::Refresh;
 pub use register::{InvalidSegment, apply_operation};

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vireo_mirror_rules::{
     Coverage, Refresh, SegmentCopy, Trim, apply_operation, list_abandoned_parts,
+    list_replaced_damage,
 };
 use vireo_protocol::mirror::{
     MirrorOffer, MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest,
@@ -111,6 +112,7 @@ impl Backfill<'_> {
         let summaries = connection.fetch_segments(MirrorRequest::ListSegments).await?;
         let register = self.register.lock().clone();
         let mut copies = source.convert_summaries(&register, 0, &summaries);
+        let damaged_trims = list_replaced_damage(&register, &copies);
         if self.remove_damaged_copies(&mut copies) {
             // Only a new segment can replace the log of the current one.
             return Ok(false);
@@ -122,7 +124,7 @@ impl Backfill<'_> {
         let target_index = self.update_usage(&offer, &coverage, &copies);
 
         let trims = match coverage.is_complete || self.damaged_count > 0 {
-            true => coverage.list_trims(&copies),
+            true => [coverage.list_trims(&copies), damaged_trims].concat(),
             false => list_abandoned_parts(&register, &copies),
         };
         if trims != self.sent_trims {

@@ -18,6 +18,8 @@ pub(crate) struct Placement {
     quorum: usize,
     /// The size of the relay's store.
     pub store_bytes: u64,
+    /// Whether commits wait and no mirror was found, so that one with little room will do.
+    pub is_last_resort: bool,
     candidates: HashMap<MirrorAddress, Candidate>,
 }
 
@@ -69,6 +71,7 @@ impl Placement {
             failure_domain: config.failure_domain.clone(),
             quorum: config.quorum,
             store_bytes: 0,
+            is_last_resort: false,
             candidates: HashMap::new(),
         }
     }
@@ -152,9 +155,11 @@ impl Placement {
         if self.failure_domain.is_some() && offer.failure_domain == self.failure_domain {
             return Err("it is in this relay's failure domain".to_owned());
         }
+        let copy_bytes =
+            self.store_bytes + self.store_bytes / if self.is_last_resort { 4 } else { 1 };
         // A mirror that has a copy is better than none, because reads and deletions need one too.
         let needed_bytes = MIN_AVAILABLE_BYTES
-            + if offer.stored_bytes > self.store_bytes / 8 { 0 } else { 2 * self.store_bytes };
+            + if offer.stored_bytes > self.store_bytes / 8 { 0 } else { copy_bytes };
         if offer.available_bytes < needed_bytes {
             return Err(format!("it has no room for {} MiB more", needed_bytes.div_ceil(1 << 20)));
         }

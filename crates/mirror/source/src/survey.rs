@@ -146,6 +146,9 @@ impl MirrorSource {
             }
         }
         errors.sort();
+        let is_last_resort =
+            select_group(&groups).is_none() && self.get_status().check_committing().is_err();
+        self.placement.lock().is_last_resort = is_last_resort;
         let index = select_group(&groups)
             .ok_or_else(|| format!("no mirror is available; {}", errors.join("; ")))?;
         Ok(std::mem::take(&mut groups[index]))
