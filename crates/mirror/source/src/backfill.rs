@@ -74,8 +74,7 @@ impl MirrorSource {
             sleep(DROP_INTERVAL).await;
             let mut expected = register.lock().clone();
             let (epoch, segments) = (expected.epoch, &expected.segments);
-            let needed_epochs = links.iter().map(|link| link.state.lock().first_needed_epoch);
-            let needed_epoch = needed_epochs.fold(epoch, u64::min);
+            let needed_epoch = compute_first_needed_epoch(&links);
             let operation = match segments.partition_point(|segment| segment.epoch < needed_epoch) {
                 0 => MirrorOperation::ReleaseFormerMirrors { epoch },
                 index => MirrorOperation::DropBefore { epoch, first_retained: segments[index].id },
@@ -90,6 +89,13 @@ impl MirrorSource {
             }
         }
     }
+}
+
+/// Returns the epoch of the first segment that the mirrors of `links` need: 0 unless all are complete.
+pub(crate) fn compute_first_needed_epoch(links: &[Arc<Link>]) -> u64 {
+    let epochs =
+        links.iter().map(|link| link.state.lock().first_needed_epoch.min(link.handle.epoch));
+    epochs.min().unwrap_or(0)
 }
 
 impl Backfill<'_> {

@@ -52,7 +52,10 @@ impl Supervisor<'_> {
     pub async fn find_returned_mirror(&self) -> Option<Vec<MirrorAddress>> {
         let (source, mut links) = (self.source, self.source.list_links());
         let index = links.iter().position(|link| link.state.lock().first_needed_epoch == 0)?;
-        let mut former_mirrors = list_mirrors(&self.register.lock());
+        let mut register = self.register.lock().clone();
+        // A mirror before the last complete one can lack more log than the store has rows.
+        register.segments.retain(|segment| segment.epoch >= self.first_needed_epoch);
+        let mut former_mirrors = list_mirrors(&register);
         former_mirrors.retain(|address| links.iter().all(|link| link.address != *address));
         let replaced = links.remove(index);
         let check_mirror = async |address: MirrorAddress| {

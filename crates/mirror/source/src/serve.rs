@@ -12,6 +12,7 @@ use vireo_mirror_rules::RegisterOutcome;
 use vireo_protocol::mirror::{MirrorOperation, MirrorRegister, SegmentId};
 use vireo_storage::{CommitError, CommitLog, Urgency};
 
+use crate::backfill::compute_first_needed_epoch;
 use crate::link::{Link, LinkState};
 use crate::pipeline::Pipeline;
 use crate::start::Writer;
@@ -28,6 +29,8 @@ pub(crate) struct Supervisor<'a> {
     pub next_segment: Mutex<SegmentId>,
     /// The times of the last switches.
     pub switch_times: VecDeque<Instant>,
+    /// Complete copies have replaced the segments before this epoch, even if the register still lists them.
+    pub first_needed_epoch: u64,
     /// When a damaged store may be repaired.
     repair_at: Instant,
 }
@@ -66,6 +69,7 @@ impl MirrorSource {
             tasks: JoinSet::new(),
             next_segment: Mutex::new(SegmentId(rand::random())),
             switch_times: VecDeque::new(),
+            first_needed_epoch: 0,
             repair_at,
         };
         let (start_epoch, mut takeover_epochs) = (register.epoch, self.takeover_epoch.subscribe());
@@ -191,6 +195,8 @@ impl Supervisor<'_> {
         let backfill_delay = self.compute_backfill_delay(&mirrors);
         let base_sequence = self.pipeline.update_rules(|rules| rules.confirmed_sequence());
         let previous_links = source.list_links();
+        self.first_needed_epoch =
+            self.first_needed_epoch.max(compute_first_needed_epoch(&previous_links));
         let synced_sequence = mirrors
             .first()
             .map_or(0, |first| self.pipeline.start_segment(first.handle.id, mirrors.len()));
