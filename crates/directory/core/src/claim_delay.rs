@@ -27,8 +27,9 @@ impl Transaction<'_> {
             (TakeoverPhase::Complete, _) => return Ok(Duration::ZERO),
             (TakeoverPhase::Inactive, _) if self.has_renewed(home) => return Ok(Duration::ZERO),
             (TakeoverPhase::Returning, _) if self.has_renewed(home) => Some(Duration::ZERO),
-            (_, Some(exporter)) => self.is_renewing(exporter).then_some(Duration::ZERO),
-            (_, None) => self.plan_takeover(&takeover, takeover_delay)?.map(|(_, time)| time),
+            // An exporter or mirror that is silent now may only be restarting.
+            (_, Some(_)) => Some(Duration::ZERO),
+            (_, None) => self.compute_takeover_delay(&takeover, takeover_delay)?,
         };
         let lease_time = self.get_remaining_lease_time(home);
         let time_to_export = time_to_export.filter(|&time| time <= lease_time + EXPORT_MARGIN);

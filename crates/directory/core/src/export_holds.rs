@@ -4,7 +4,7 @@
 //! the routes, so an export without their reports would replace an account with its older copy.
 
 use vireo_protocol::RelayId;
-use vireo_protocol::takeover::Takeover;
+use vireo_protocol::takeover::{Takeover, TakeoverPhase};
 use vireo_state::ReadError;
 
 use crate::Transaction;
@@ -39,7 +39,7 @@ impl Transaction<'_> {
     pub(crate) fn resume_export(&mut self, relay: RelayId) -> Result<(), ReadError> {
         if EXPORT_HOLDS.join(&relay.0).read(self.state)? == Some(ExportHold::Waiting)
             && let mut takeover = self.read_takeover(relay)?
-            && takeover.exporter.is_some()
+            && takeover.phase == TakeoverPhase::Sealing
         {
             self.admit_export(&mut takeover)?;
             self.write_takeover(&takeover);

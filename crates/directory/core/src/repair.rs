@@ -223,19 +223,26 @@ impl Transaction<'_> {
         let next_epoch = (takeover.epoch / REPAIR_EPOCH_STEP + 2).saturating_mul(REPAIR_EPOCH_STEP);
         takeover.epoch = next_epoch.max(generation_epoch.try_into().unwrap_or(u32::MAX));
         takeover.silence_ms = 0;
-        if takeover.exporter.is_some() {
+        if let Some(exporter) = takeover.exporter {
+            let has_exporter_left = self.get_admission(exporter)? != Some(Admission::Admitted)
+                || self.read_takeover(exporter)?.exporter.is_some();
+            if !(has_exporter_left && takeover.phase == TakeoverPhase::Complete) {
+                takeover.phase = TakeoverPhase::Sealing;
+            }
             // The relay may have continued in a history without this takeover. The register then
             // has another end, or lacks the relay's last epochs.
             let mut register = self.read_mirrors(relay)?;
             takeover.base = takeover.base.filter(|_| register.epoch == takeover.register_epoch);
             register.epoch += u64::from(REPAIR_EPOCH_STEP);
-            (takeover.phase, takeover.register_epoch) = (TakeoverPhase::Sealing, register.epoch);
+            takeover.register_epoch = register.epoch;
             MIRROR_REGISTERS.join(&relay.0).write(self.state, &register);
         } else if self.get_admission(relay)? != Some(Admission::Decommissioned) {
             takeover.phase = TakeoverPhase::Returning;
         }
-        EXPORT_HOLDS.join(&relay.0).write(self.state, &ExportHold::Unreported);
-        self.set_export_listed(&takeover, true)?;
+        let is_complete = takeover.phase == TakeoverPhase::Complete;
+        let hold = if is_complete { ExportHold::Waiting } else { ExportHold::Unreported };
+        EXPORT_HOLDS.join(&relay.0).write(self.state, &hold);
+        self.set_export_listed(&takeover, !is_complete)?;
         self.write_takeover(&takeover);
         self.append_change(Change::Relay(relay))
     }

@@ -156,7 +156,7 @@ pub(crate) struct SnapshotExtension {
 pub(crate) enum ExportHold {
     /// No exporter has reported the relay's routes.
     Unreported,
-    /// The exporter has, and waits for the reports of other relays.
+    /// Only the reports of other relays may be missing.
     Waiting,
     Released,
 }

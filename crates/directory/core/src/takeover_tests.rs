@@ -184,6 +184,38 @@ fn mirror_with_the_latest_renewal_exports_and_keeps_that_role_through_a_short_si
     }
 }
 
+#[test]
+fn recovery_waits_for_a_takeover_whose_mirror_or_exporter_is_silent() {
+    for (second_count, phase) in [(5, TakeoverPhase::Inactive), (15, TakeoverPhase::Sealing)] {
+        let mut directory = TestDirectory::with_mirror();
+        directory.run_for(second_count, &[DESTINATION]);
+        assert_eq!(directory.run_for(30, &[9]), phase);
+        let mut transaction = directory.begin_transaction();
+        let delay = transaction.compute_claim_delay(get_id(HOME), Duration::from_secs(10));
+        assert_eq!(delay, Ok(Duration::from_hours(1)), "{phase:?}");
+    }
+}
+
+#[test]
+fn repair_leaves_a_takeover_complete_only_if_its_exporter_has_left() {
+    for (admission, expected) in [
+        (Admission::Admitted, TakeoverPhase::Sealing),
+        (Admission::Decommissioned, TakeoverPhase::Complete),
+    ] {
+        let (mut directory, exporter) = (TestDirectory::with_mirror(), get_id(DESTINATION));
+        directory.run_for(15, &[DESTINATION]);
+        let mut transaction = directory.begin_transaction();
+        let id = transaction.read_takeover(get_id(HOME)).unwrap().to_id();
+        transaction.report_export(exporter, id, ExportProgress::Complete).unwrap();
+        transaction.set_admission(exporter, admission).unwrap();
+        transaction.start_repair(1).unwrap();
+        for stage in [RepairStage::Snapshots, RepairStage::Routes] {
+            transaction.end_repair_stage(ReportId { generation: 1, stage }).unwrap();
+        }
+        assert_eq!(directory.run_for(5, &[9]), expected);
+    }
+}
+
 impl TestDirectory {
     fn with_mirror() -> Self {
         let mut directory = Self::with_claim();

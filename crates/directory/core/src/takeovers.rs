@@ -51,8 +51,8 @@ impl Transaction<'_> {
             }
             takeover.silence_ms += elapsed.as_millis() as u64;
             self.write_takeover(&takeover);
-            if let Some((exporter, Duration::ZERO)) =
-                self.plan_takeover(&takeover, takeover_delay)?
+            if self.compute_takeover_delay(&takeover, takeover_delay)? == Some(Duration::ZERO)
+                && let Some(exporter) = self.choose_exporter(relay, &register)?
             {
                 started.push(self.assign_exporter(takeover, register, exporter)?);
             }
@@ -60,12 +60,12 @@ impl Transaction<'_> {
         Ok(started)
     }
 
-    /// Returns the exporter of a silent relay and the time until its takeover, if one will start.
-    pub(crate) fn plan_takeover(
+    /// Returns the time until the takeover of a silent relay is due, if an exporter can read its copy.
+    pub(crate) fn compute_takeover_delay(
         &mut self,
         takeover: &Takeover,
         mut takeover_delay: Duration,
-    ) -> Result<Option<(RelayId, Duration)>, ReadError> {
+    ) -> Result<Option<Duration>, ReadError> {
         let register = self.read_mirrors(takeover.relay)?;
         if !self.has_deposited_key(takeover.relay, &register)? {
             return Ok(None);
@@ -74,8 +74,7 @@ impl Transaction<'_> {
         if register.segments.last().is_some_and(|segment| segment.mirrors.is_empty()) {
             takeover_delay = takeover_delay.max(self.leader.config.lease_duration * 3 / 4);
         }
-        let delay = takeover_delay.saturating_sub(Duration::from_millis(takeover.silence_ms));
-        Ok(self.choose_exporter(takeover.relay, &register)?.map(|exporter| (exporter, delay)))
+        Ok(Some(takeover_delay.saturating_sub(Duration::from_millis(takeover.silence_ms))))
     }
 
     /// Takes a silent `relay` over at once, or gives its takeover to another `exporter`. The
