@@ -11,8 +11,9 @@ use vireo_protocol::directory::{Admission, ReceiptUpdate, Renewal};
 use vireo_protocol::{AccountId, RelayId, Route, Signed};
 use vireo_state::{ReadError, ScanLimit, State};
 
+use crate::history::read_head;
 use crate::rows::{
-    CLAIM_NOTICES, ClaimNotice, LONGEST_LEASE, RECEIPTS, RelayRow, WITHDRAWN_BOOTS,
+    CLAIM_NOTICES, ClaimNotice, LONGEST_LEASE, RECEIPTS, RelayRow, TERM_CLOCKS, WITHDRAWN_BOOTS,
     build_notice_key,
 };
 use crate::{Caller, RequestError, Transaction};
@@ -104,13 +105,31 @@ impl Transaction<'_> {
         home: RelayId,
         account: AccountId,
     ) -> Result<bool, ReadError> {
-        let lease_end_ms = match build_notice_key(home, account).read(self.state)? {
-            Some(notice) if notice.clock_id == self.leader.leases.clock_id => notice.lease_end_ms,
-            _ => self.leader.leases.inherited_end_ms,
-        };
+        let lease_end_ms = self.update_lease_end(home, account)?;
         Ok(self.read_term_clock_ms() > lease_end_ms
             || self.read_takeover(home)?.phase.is_sealed()
             || self.get_admission(home)? == Some(Admission::Decommissioned))
+    }
+
+    /// Returns the end of the lease in the claim notice on this term's clock, and stores the time
+    /// that has passed, so that an election does not restart the wait.
+    fn update_lease_end(&mut self, home: RelayId, account: AccountId) -> Result<u64, ReadError> {
+        let Leases { clock_id, inherited_end_ms, .. } = self.leader.leases;
+        let key = build_notice_key(home, account);
+        let Some(mut notice) = key.read(self.state)? else { return Ok(inherited_end_ms) };
+        // The lost history before a repair may have granted leases without the notice.
+        let clocks = TERM_CLOCKS.join(&read_head(self.state)?.get_generation().to_be_bytes());
+        if notice.clock_id != clock_id {
+            // That clock had reached its stored time before this term started.
+            let time_ms = clocks.join(&notice.clock_id.to_be_bytes()).read(self.state)?;
+            let remaining_ms = time_ms.map(|time_ms| notice.lease_end_ms.saturating_sub(time_ms));
+            (notice.clock_id, notice.lease_end_ms) =
+                (clock_id, remaining_ms.unwrap_or(inherited_end_ms));
+            key.write(self.state, &notice);
+        }
+        let time_ms = self.read_term_clock_ms();
+        clocks.join(&clock_id.to_be_bytes()).write(self.state, &time_ms);
+        Ok(notice.lease_end_ms)
     }
 
     pub(crate) fn get_remaining_lease_time(&self, relay: RelayId) -> Duration {

@@ -28,6 +28,7 @@ pub(crate) const EXPORT_CONSENTS: Key<BTreeMap<RelayId, bool>> =
     Key::new(prefixes::EXPORT_CONSENTS);
 pub(crate) const POLICY_EXPORTS: Key<PolicyExport> = Key::new(prefixes::POLICY_EXPORTS);
 pub(crate) const CLAIM_NOTICES: Key<ClaimNotice> = Key::new(prefixes::CLAIM_NOTICES);
+pub(crate) const TERM_CLOCKS: Key<u64> = Key::new(prefixes::TERM_CLOCKS);
 pub(crate) const LONGEST_LEASE: Key<u64> = Key::new(prefixes::LONGEST_LEASE);
 pub(crate) const CHANGES: Key<Change> = Key::new(prefixes::CHANGES);
 pub(crate) const CHANGE_SEQUENCE: Key<u64> = Key::new(prefixes::CHANGE_SEQUENCE);

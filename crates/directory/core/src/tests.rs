@@ -33,6 +33,19 @@ fn new_leader_with_a_shorter_lease_waits_for_the_longer_one() {
 }
 
 #[test]
+fn elections_neither_restart_nor_shorten_the_wait_of_a_claim() {
+    let mut directory = TestDirectory::with_claim();
+    for (clock_id, time_ms, expected_version) in
+        [(8, 4000, 1), (9, 4000, 1), (10, 2000, 1), (11, 1, 2)]
+    {
+        directory.leader =
+            Leader::new(directory.leader.config, clock_id, &mut directory.state).unwrap();
+        directory.host.term_clock = Duration::from_millis(time_ms);
+        assert_eq!(directory.claim_account().route.version, expected_version, "term {clock_id}");
+    }
+}
+
+#[test]
 fn new_boot_needs_the_stored_receipt_and_a_silent_predecessor() {
     let mut directory = TestDirectory::with_claim();
     let (stored, receipt) = (sign_receipt(5, 6), sign_receipt(9, 7));

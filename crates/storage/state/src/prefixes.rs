@@ -81,6 +81,8 @@ pub mod directory {
         LONGEST_LEASE = Queues, *b"l";
         /// By relay id.
         MIRROR_REGISTERS = Queues, *b"m";
+        /// By big-endian generation and clock id: a time that the clock of that term has reached.
+        TERM_CLOCKS = Queues, *b"K";
         /// By the id of the claimed home, then account id.
         CLAIM_NOTICES = Queues, *b"n";
         /// By relay id.

@@ -1,0 +1,22 @@
+# Elections restarted a recovery's wait
+
+## Symptom
+
+A reader of the records (a model) listed it. With an election within each lease, a claim against a vanished home never committed. It was reproduced on the production rules with a manual clock, not on processes.
+
+## Cause
+
+A claim's notice holds the end of the lease on one term's monotonic clock. The next leader knew nothing of that clock, and waited for a whole lease.
+
+## Fix
+
+Each repeated claim stores the term's time. The next leader subtracts it, and moves the notice to its own clock. The time between the terms is not
+counted, so the wait is never too short. A repair discards the stored times.
+
+Cost: one small write for each repeated claim, and one row for each term with a claim.
+
+Still open from the same row: the limit of 64 archives at one relay, and a claim that a restore loses after its relay has vanished.
+
+## Tests
+
+`elections_neither_restart_nor_shorten_the_wait_of_a_claim`. The simulator's campaigns run this rule with elections and check that one home serves; they have no mutant for it.
