@@ -186,6 +186,17 @@ async fn revoked_relay_that_keeps_running_is_exported_from_its_standalone_mirror
     messages.assert_complete().await;
 }
 
+#[tokio::test]
+async fn account_without_a_policy_gives_the_takeover_a_wait_reason() {
+    let federation = start_federation(set_short_delay).await;
+    federation.create_account(0).await;
+    let _fault = kill_relay(&federation, 0).await;
+    wait_for_takeover(&federation, |takeover| {
+        takeover["wait_reason"].to_string().contains("standby policy")
+    })
+    .await;
+}
+
 async fn start_federation(configure: impl FnOnce(&mut TestbedSpec)) -> TestFederation {
     let federation = TestFederation::start_with(3, configure).await;
     find_mirror(&federation).await;

@@ -39,7 +39,10 @@ pub enum RequestError {
          of the relay with its key serves them again, from its disk or a directory node's mirror"
     )]
     NotExportable(RelayId),
-    #[error("no running relay is a mirror of {0}; name a relay with `--exporter`")]
+    #[error(
+        "no running relay is a mirror of {0}; start one, or name a relay with `vireo \
+         directory take-over --exporter`"
+    )]
     NoExporter(RelayId),
     #[error("the exporter {0} is not an admitted relay that renews its lease")]
     ExporterNotRunning(RelayId),

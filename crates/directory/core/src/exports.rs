@@ -45,9 +45,6 @@ impl Transaction<'_> {
             ExportProgress::Exporting(count) => {
                 (takeover.phase, takeover.remaining_count) =
                     (TakeoverPhase::Exporting, Some(count));
-                if count > 0 && self.is_takeover_repeated(id.relay)? {
-                    takeover.wait_reason = Some(REPEATED_TAKEOVER_REASON.to_owned());
-                }
             }
             ExportProgress::Complete => {
                 (takeover.phase, takeover.remaining_count) = (TakeoverPhase::Complete, Some(0));
@@ -96,6 +93,4 @@ impl Transaction<'_> {
     }
 }
 
-const REPEATED_TAKEOVER_REASON: &str = "invite-only relays refuse the accounts, because an earlier \
-    takeover of this relay has moved others; to approve this one, run `vireo directory take-over`";
 const MAX_REASON_LENGTH: usize = 1024;

@@ -30,6 +30,7 @@ mod takeover_tests;
 mod takeovers;
 #[cfg(test)]
 mod tests;
+mod wait_reasons;
 
 pub use closures::read_closure;
 pub use error::RequestError;

@@ -216,6 +216,20 @@ fn repair_leaves_a_takeover_complete_only_if_its_exporter_has_left() {
     }
 }
 
+#[test]
+fn takeover_without_a_running_exporter_has_a_wait_reason() {
+    let mut directory = TestDirectory::with_mirror();
+    for (seed, expected) in [
+        (9, Some(RequestError::NoExporter(get_id(HOME)))),
+        (DESTINATION, None),
+        (9, Some(RequestError::ExporterNotRunning(get_id(DESTINATION)))),
+    ] {
+        directory.run_for(20, &[seed]);
+        let takeover = directory.begin_transaction().describe_takeover(get_id(HOME)).unwrap();
+        assert_eq!(takeover.wait_reason, expected.map(|error| error.to_string()));
+    }
+}
+
 impl TestDirectory {
     fn with_mirror() -> Self {
         let mut directory = Self::with_claim();

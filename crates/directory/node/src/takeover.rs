@@ -71,7 +71,7 @@ impl Service {
         _: Caller,
         ReadTakeover(relay): ReadTakeover,
     ) -> Result<Takeover, ApiError> {
-        self.run_on_leader(Immediate, move |transaction| Ok(transaction.read_takeover(relay)?))
+        self.run_on_leader(Immediate, move |transaction| Ok(transaction.describe_takeover(relay)?))
             .await
     }
 

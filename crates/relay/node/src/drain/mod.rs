@@ -160,10 +160,10 @@ impl Drain {
     }
 }
 
-/// Drains the partitions of `host` until they are empty, and reports how many accounts remain.
+/// Drains the partitions of `host` until they are empty, and reports the progress.
 pub(crate) async fn drain_all_accounts(
     host: &impl DrainHost,
-    report_count: impl Fn(u64),
+    report_progress: impl Fn(DrainProgress),
 ) -> Result<(), ApiError> {
     let settings = Settings { accounts_per_second: pacing::MIN_EXPORT_RATE, initial_count: 0 };
     let mut driver = Driver::new(settings, host.partition_count());
@@ -180,7 +180,7 @@ pub(crate) async fn drain_all_accounts(
         if progress.state == DrainState::Complete {
             return Ok(());
         }
-        report_count(progress.remaining_count);
+        report_progress(progress);
     }
 }
 

@@ -2,10 +2,10 @@
 
 use anyhow::ensure;
 use futures_util::future::try_join_all;
-use vireo_core::{AdminQuery, Input, MAX_ADMIN_ROWS};
+use vireo_core::{AccountState, AdminQuery, Input, MAX_ADMIN_ROWS};
 use vireo_directory_client::DirectoryClient;
 use vireo_protocol::directory::Consistency;
-use vireo_protocol::{CommittedRoute, Register, RelayId};
+use vireo_protocol::{AccountId, CommittedRoute, Register, RelayId};
 
 use crate::drain::{DrainHost, LeaderDrainHost};
 use crate::partition::{Completion, SharedQueue, wait_for_barriers};
@@ -16,6 +16,9 @@ pub(super) trait DepartureHost: DrainHost {
     const IS_EXPORT: bool = true;
 
     fn get_input_queue(&self, index: usize) -> &SharedQueue;
+
+    /// Continues the arrival of `account`, which a relay with a lease does by a timer.
+    fn resume_arrival(&self, _account: AccountId) {}
 }
 
 impl DepartureHost for LeaderDrainHost<'_> {
@@ -60,6 +63,9 @@ async fn scan_partition<H: DepartureHost>(
         let Some(last_account) = page.last().map(|summary| summary.account) else {
             return Ok(departed_count);
         };
+        for summary in page.iter().filter(|summary| summary.state == AccountState::Arriving) {
+            host.resume_arrival(summary.account);
+        }
         page.retain(|summary| summary.may_be_hosted());
         let accounts: Vec<_> = page.iter().map(|summary| summary.account).collect();
         let routes = directory.read_routes(&accounts, Consistency::Linearizable).await?;

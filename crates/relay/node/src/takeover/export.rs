@@ -21,7 +21,7 @@ use super::departures::commit_departures;
 use super::partition::ExportPartitions;
 use crate::Leader;
 use crate::directory_repair::report_routes;
-use crate::drain::{DrainHost, drain_all_accounts};
+use crate::drain::{DrainHost, DrainProgress, DrainState, drain_all_accounts};
 
 /// The exports of one term.
 #[derive(Default)]
@@ -152,12 +152,20 @@ impl Leader {
         self.report_progress(id, ExportProgress::Exporting(account_count)).await?;
         self.exports.running.write().retain(|weak| weak.strong_count() > 0);
         self.exports.running.write().push(Arc::downgrade(partitions));
-        let (sender, mut counts) = watch::channel(account_count);
+        let (sender, mut counts) = watch::channel((account_count, DrainState::Running));
         let report_counts = async {
             while counts.changed().await.is_ok() {
-                let progress = ExportProgress::Exporting(*counts.borrow_and_update());
-                // The count only informs the federation's operator.
-                let _ = self.report_progress(id, progress).await;
+                let (count, state) = *counts.borrow_and_update();
+                let mut result = self.report_progress(id, ExportProgress::Exporting(count)).await;
+                if result.is_ok() && state == DrainState::Stalled {
+                    result = self
+                        .report_progress(id, ExportProgress::Waiting(STALL_REASON.into()))
+                        .await;
+                }
+                if result.is_err() {
+                    sleep(MIN_RETRY_DELAY).await;
+                    counts.mark_changed();
+                }
             }
         };
         // A recovery does not involve the exporter, which finds it only by comparing routes.
@@ -167,8 +175,9 @@ impl Leader {
                 let _ = commit_departures(host, id.relay, directory, Input::Departure).await;
             }
         };
-        let set_count = |count| {
-            sender.send_if_modified(|last| std::mem::replace(last, count) != count);
+        let set_count = |progress: DrainProgress| {
+            let update = (progress.remaining_count, progress.state);
+            sender.send_if_modified(|last| std::mem::replace(last, update) != update);
         };
         tokio::select! {
             result = drain_all_accounts(host, set_count) => result?,
@@ -188,6 +197,9 @@ impl Leader {
     }
 }
 
+const STALL_REASON: &str = "no remaining account has a standby policy that allows an open relay \
+    which admits it. Their users can run `vireo account move`, and the operators of other relays \
+    can set admission.drains = true";
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_mins(5);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);

@@ -90,6 +90,12 @@ impl DepartureHost for ExportPartitions {
     fn get_input_queue(&self, index: usize) -> &SharedQueue {
         &self.inputs[index]
     }
+
+    /// The register's value makes the partition complete or drop the pending route.
+    fn resume_arrival(&self, account: AccountId) {
+        // The next scan repeats an operation that a full queue drops.
+        let _ = self.operations.try_send(RegisterOperation::Read(account));
+    }
 }
 
 impl DrainHost for ExportPartitions {

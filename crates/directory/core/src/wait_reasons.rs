@@ -1,0 +1,42 @@
+//! The reasons for which a takeover waits that no exporter can report.
+
+use std::time::Duration;
+
+use vireo_protocol::RelayId;
+use vireo_protocol::takeover::{Takeover, TakeoverPhase};
+use vireo_state::ReadError;
+
+use crate::{RequestError, Transaction};
+
+impl Transaction<'_> {
+    /// Returns the takeover of `relay`, with the reason for which it cannot start or continue.
+    pub fn describe_takeover(&mut self, relay: RelayId) -> Result<Takeover, ReadError> {
+        let (mut takeover, register) = (self.read_takeover(relay)?, self.read_mirrors(relay)?);
+        let cause = match takeover.exporter {
+            _ if takeover.phase == TakeoverPhase::Complete => None,
+            Some(exporter) => {
+                (!self.can_export(exporter)?).then_some(RequestError::ExporterNotRunning(exporter))
+            }
+            None if takeover.silence_ms == 0 => None,
+            None if self.compute_takeover_delay(&takeover, Duration::ZERO)?.is_none() => {
+                Some(RequestError::NotExportable(relay))
+            }
+            None => self
+                .choose_exporter(relay, &register)?
+                .is_none()
+                .then_some(RequestError::NoExporter(relay)),
+        };
+        let is_refused = takeover.remaining_count > Some(0) && self.is_takeover_repeated(relay)?;
+        let reasons = [
+            cause.map(|cause| cause.to_string()),
+            is_refused.then(|| REPEATED_TAKEOVER_REASON.to_owned()),
+            takeover.wait_reason,
+        ];
+        takeover.wait_reason =
+            reasons.into_iter().flatten().reduce(|text, next| text + "; " + &next);
+        Ok(takeover)
+    }
+}
+
+const REPEATED_TAKEOVER_REASON: &str = "invite-only relays refuse the accounts, because an earlier \
+    takeover of this relay has moved others; to approve this one, run `vireo directory take-over`";
