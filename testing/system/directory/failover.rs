@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use vireo_client::{Draft, MessageStatus};
+use vireo_cluster::find_leader;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::{Fault, Target};
+use vireo_protocol::SecretKey;
 use vireo_protocol::directory::Consistency;
 
 use super::MockRelay;
 use crate::replication::verify_old_disk_waits;
-use crate::support::{TIMEOUT, TestFederation};
+use crate::support::{TIMEOUT, TestFederation, apply_timeout, wait_until};
 
 #[tokio::test]
 async fn writes_and_lookups_continue_during_each_fault_on_the_leader() {
@@ -53,4 +56,34 @@ async fn old_disk_and_lagging_node_answer_no_lookup_until_the_current_node_retur
     let is_served = async || reader.read_routes(&[route.account], Consistency::Stale).await.is_ok();
     verify_old_disk_waits(cluster.directory_nodes(), renew, is_served).await;
     assert_eq!(relay.client.look_up_route(route.account).await.unwrap().unwrap().version, 2);
+}
+
+#[tokio::test]
+async fn first_messages_need_no_quorum_also_beside_unregistered_recipients() {
+    let federation = TestFederation::start(2).await;
+    federation.wait_for_descriptors().await;
+    let (alice, bob) =
+        (federation.create_client("alice", 0).await, federation.create_client("bob", 1).await);
+    let (sender, recipient) =
+        (federation.create_account(0).await, federation.create_account(1).await);
+    let nodes = federation.cluster().directory_nodes();
+    let mut survivor = None;
+    wait_until(async || {
+        survivor = find_leader(nodes).await.ok();
+        survivor.is_some()
+    })
+    .await;
+    for node in nodes.iter().filter(|node| node.name != survivor.unwrap().name) {
+        node.kill().await.unwrap();
+    }
+    for _ in 0..16 {
+        sender.send_text(SecretKey::generate().to_id(), "unregistered").await;
+    }
+    sender.deliver_text(recipient.id, "first").await;
+    let saved =
+        apply_timeout(alice.send(Draft::new(bob.account(), "first".to_owned()))).await.unwrap();
+    assert_eq!(
+        apply_timeout(alice.wait_for_outcome(saved.key)).await.unwrap(),
+        MessageStatus::Delivered
+    );
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
-use tokio::sync::mpsc::Receiver;
+use tokio::sync::mpsc::{Receiver, Sender, channel};
 use vireo_core::{Input, LookupResult, REFRESH_LOOKUP_ID, get_partition_index};
-use vireo_protocol::directory::MAX_OPERATION_COUNT;
+use vireo_protocol::directory::{Consistency, MAX_OPERATION_COUNT};
 use vireo_protocol::limits::MAX_LOOKUP_ACCOUNTS;
 use vireo_protocol::{AccountId, RegisterOperation};
 
@@ -13,8 +13,15 @@ use crate::Leader;
 use crate::partition::Completion;
 
 impl Leader {
+    /// Lookups that need the directory's leader have their own queue, so that they delay no others.
     pub(crate) async fn send_lookups(self: Arc<Self>, receiver: Receiver<(u64, AccountId)>) {
-        process_batches(receiver, MAX_LOOKUP_ACCOUNTS, |lookups| self.look_up_batch(lookups)).await;
+        let (sender, confirmations) = channel(receiver.max_capacity());
+        let read_at_any_node = |lookups| self.look_up_batch(lookups, Some(&sender));
+        let read_at_leader = |lookups| self.look_up_batch(lookups, None);
+        tokio::join!(
+            process_batches(receiver, MAX_LOOKUP_ACCOUNTS, read_at_any_node),
+            process_batches(confirmations, MAX_LOOKUP_ACCOUNTS, read_at_leader),
+        );
     }
 
     pub(crate) async fn send_operations(self: Arc<Self>, receiver: Receiver<RegisterOperation>) {
@@ -22,15 +29,23 @@ impl Leader {
             .await;
     }
 
-    async fn look_up_batch(&self, mut lookups: Vec<(u64, AccountId)>) {
+    /// With `confirmations`, it reads at any node, and queues absent and superseded routes there.
+    async fn look_up_batch(
+        &self,
+        mut lookups: Vec<(u64, AccountId)>,
+        confirmations: Option<&Sender<(u64, AccountId)>>,
+    ) {
         lookups.sort_unstable_by_key(|(lookup_id, account)| (*account, *lookup_id));
         lookups.dedup();
         let groups: Vec<&[(u64, AccountId)]> =
             lookups.chunk_by(|first, second| first.1 == second.1).collect();
         let accounts: Vec<AccountId> = groups.iter().map(|group| group[0].1).collect();
-        self.relay.metrics.route_lookups.inc_by(accounts.len() as u64);
-        let is_superseded = |route: &_| self.relay.routes.is_superseded(route);
-        let results = match self.relay.directory.look_up_routes(&accounts, is_superseded).await {
+        let mut consistency = Consistency::Linearizable;
+        if confirmations.is_some() {
+            consistency = Consistency::Stale;
+            self.relay.metrics.route_lookups.inc_by(accounts.len() as u64);
+        }
+        let results = match self.relay.directory.read_routes(&accounts, consistency).await {
             Ok(routes) => routes
                 .into_iter()
                 .map(|route| route.map_or(LookupResult::NotFound, LookupResult::Found))
@@ -38,7 +53,17 @@ impl Leader {
             Err(_) => vec![LookupResult::Failed; accounts.len()],
         };
         for (group, result) in groups.into_iter().zip(results) {
+            let needs_leader = match result {
+                LookupResult::Found(route) => self.relay.routes.is_superseded(&route),
+                LookupResult::NotFound => true,
+                LookupResult::Failed => false,
+            };
             for &(lookup_id, account) in group {
+                if let Some(confirmations) = confirmations.filter(|_| needs_leader) {
+                    // The partition repeats a lookup that a full queue drops.
+                    let _ = confirmations.try_send((lookup_id, account));
+                    continue;
+                }
                 let input = Input::LookedUp { lookup_id, account, result };
                 if lookup_id == REFRESH_LOOKUP_ID {
                     // No partition waits for a refresh, so their verification is spread over all.

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use vireo_core::Input;
+use vireo_directory_client::DirectoryError;
 use vireo_protocol::{
     ApiError, ErrorCode, KeyBundle, KeyQuery, LinkFrame, RelayId, Response, Verify,
 };
@@ -25,12 +26,10 @@ impl Leader {
         let mut route = match relay.routes.get_route(account) {
             Some(route) => route,
             None => {
-                relay
-                    .directory
-                    .look_up_route(account)
-                    .await?
-                    .ok_or_else(|| ApiError::new_not_registered(account))?
-                    .route
+                let is_superseded = |route: &_| relay.routes.is_superseded(route);
+                let route = relay.directory.look_up_routes(&[account], is_superseded).await?[0];
+                let route = route.ok_or_else(|| ApiError::new_not_registered(account))?;
+                route.verify(relay.federation).map_err(DirectoryError::from)?.route
             }
         };
         loop {
