@@ -68,8 +68,41 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), ConfigError> {
     write_private_file(path, &format!("{}\n", hex::encode(key.to_seed())))
 }
 
-/// Reads a federation's public file.
+/// Reads a federation's public file, preceded by the addresses of [`record_directory_addresses`].
 pub fn read_federation_file(path: &Path) -> Result<FederationInfo, ConfigError> {
+    let (mut federation, record_path) = (parse_federation_file(path)?, build_record_path(path));
+    if record_path.exists()
+        && let recorded = parse_federation_file(&record_path)?
+        && recorded.id == federation.id
+    {
+        let addresses = &mut federation.directory_addresses;
+        addresses.retain(|address| !recorded.directory_addresses.contains(address));
+        addresses.splice(..0, recorded.directory_addresses);
+    }
+    Ok(federation)
+}
+
+/// Writes `current` beside the federation file at `path`, if it has a directory address that
+/// [`read_federation_file`] lacks. Returns whether it has.
+pub fn record_directory_addresses(
+    path: &Path,
+    current: &FederationInfo,
+) -> Result<bool, ConfigError> {
+    let known = read_federation_file(path)?.directory_addresses;
+    let is_new = current.directory_addresses.iter().any(|address| !known.contains(address));
+    if is_new {
+        create_file(&build_record_path(path), &format_federation_file(current), 0o644, true)?;
+    }
+    Ok(is_new)
+}
+
+fn build_record_path(federation_file: &Path) -> PathBuf {
+    let mut path = federation_file.as_os_str().to_owned();
+    path.push(".current");
+    path.into()
+}
+
+fn parse_federation_file(path: &Path) -> Result<FederationInfo, ConfigError> {
     let FederationFile { id, delivery_window, directory_addresses } = load_toml(path)?;
     if directory_addresses.is_empty() {
         return Err(ConfigError::new_invalid(path, "key `directory_addresses` is empty"));
@@ -80,23 +113,27 @@ pub fn read_federation_file(path: &Path) -> Result<FederationInfo, ConfigError> 
 
 /// Creates a federation's public file. Fails if `path` exists.
 pub fn write_federation_file(path: &Path, federation: &FederationInfo) -> Result<(), ConfigError> {
+    write_config_file(path, &format_federation_file(federation))
+}
+
+fn format_federation_file(federation: &FederationInfo) -> String {
     let file = FederationFile {
         id: federation.id,
         delivery_window: federation.delivery_window(),
         directory_addresses: federation.directory_addresses.clone(),
     };
     let body = toml::to_string(&file).expect("the fields are strings and a list of strings");
-    write_config_file(path, &format!("# The public description of a Vireo federation.\n{body}"))
+    format!("# The public description of a Vireo federation.\n{body}")
 }
 
 /// Creates a file that holds no secret. Fails if `path` exists.
 pub fn write_config_file(path: &Path, text: &str) -> Result<(), ConfigError> {
-    create_file(path, text, 0o644)
+    create_file(path, text, 0o644, false)
 }
 
 /// Creates a file that only its owner can read. Fails if `path` exists.
 pub fn write_private_file(path: &Path, text: &str) -> Result<(), ConfigError> {
-    create_file(path, text, 0o600)
+    create_file(path, text, 0o600, false)
 }
 
 /// A file cannot be read or written, or has an invalid value.
@@ -128,7 +165,7 @@ struct FederationFile {
 }
 
 /// The file appears complete or not at all, and is durable on return.
-fn create_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
+fn create_file(path: &Path, text: &str, mode: u32, may_replace: bool) -> Result<(), ConfigError> {
     let directory = get_parent_directory(path);
     let write_file = || {
         fs::create_dir_all(directory)?;
@@ -137,7 +174,7 @@ fn create_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
             .tempfile_in(directory)?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
+        if may_replace { file.persist(path) } else { file.persist_noclobber(path) }?;
         File::open(directory)?.sync_all()
     };
     write_file().map_err(|cause| ConfigError::Create { path: path.to_owned(), cause })
@@ -165,6 +202,26 @@ mod tests {
     fn federation_file_loads_with_byte_order_mark_and_crlf() {
         let result = edit_federation_file(|text| format!("\u{feff}{}", text.replace('\n', "\r\n")));
         assert_eq!(result.unwrap(), create_federation());
+    }
+
+    #[test]
+    fn recorded_addresses_extend_only_the_file_of_their_federation() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, original) = (directory.path().join("federation.toml"), create_federation());
+        write_federation_file(&path, &original).unwrap();
+        assert!(!record_directory_addresses(&path, &original).unwrap());
+        let mut current = original.clone();
+        for address in ["new:1", "newer:1"] {
+            current.directory_addresses = vec![address.to_owned()];
+            assert!(record_directory_addresses(&path, &current).unwrap());
+            let expected =
+                [&current.directory_addresses[..], &original.directory_addresses].concat();
+            assert_eq!(read_federation_file(&path).unwrap().directory_addresses, expected);
+        }
+        let other = FederationInfo { id: SecretKey::from_seed([9; 32]).to_id(), ..original };
+        fs::remove_file(&path).unwrap();
+        write_federation_file(&path, &other).unwrap();
+        assert_eq!(read_federation_file(&path).unwrap(), other);
     }
 
     #[test]

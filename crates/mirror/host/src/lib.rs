@@ -11,6 +11,7 @@ mod config;
 mod connection;
 mod data_files;
 mod direct;
+mod directory_addresses;
 mod disk;
 mod maintenance;
 mod quota;
@@ -34,6 +35,7 @@ use vireo_protocol::{RelayId, SecretKey};
 use vireo_transport::Accepted;
 
 pub use crate::config::HostConfig;
+pub use directory_addresses::track_directory_addresses;
 
 /// A running mirror. Dropping it closes its connections and files.
 pub struct MirrorHost {

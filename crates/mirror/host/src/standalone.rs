@@ -15,6 +15,7 @@ use vireo_protocol::mirror::{MIRROR_PROTOCOL, MirrorKind};
 use vireo_storage::{DirectoryLock, create_directory};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
+use crate::directory_addresses::{poll_directory_leader, track_directory_addresses};
 use crate::{HostConfig, HostOptions, MirrorHost};
 
 /// The configuration file of a standalone mirror.
@@ -77,13 +78,14 @@ pub async fn run(config: StandaloneConfig, shutdown: CancellationToken) -> anyho
         source_address: config.source_address,
         ..ClientOptions::default()
     };
+    let directory = DirectoryClient::new(federation, options);
     let host = Arc::new(MirrorHost::start(HostOptions {
         data_directory: config.data_directory,
         key,
         kind: MirrorKind::Standalone,
         config: config.mirror_host,
         failure_domain: None,
-        directory: DirectoryClient::new(federation, options),
+        directory: directory.clone(),
         is_allowed: Box::new(move |relay| config.relays.contains(&relay)),
     })?);
     let serve_metrics = async {
@@ -100,6 +102,8 @@ pub async fn run(config: StandaloneConfig, shutdown: CancellationToken) -> anyho
     tokio::select! {
         () = shutdown.cancelled() => Ok(()),
         () = accept_connections => Ok(()),
+        never = poll_directory_leader(&directory) => match never {},
+        never = track_directory_addresses(&directory, &config.federation_file) => match never {},
         result = serve_metrics => Ok(result?),
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use vireo_directory_client::ChangeFeed;
+use vireo_mirror_host::track_directory_addresses;
 use vireo_protocol::RelayId;
 use vireo_protocol::directory::Change;
 
@@ -31,7 +32,8 @@ impl Relay {
         let changed_relays = ChangedRelays::default();
         match tokio::join!(
             self.read_changes(feed, &changed_relays),
-            self.refresh_descriptors(&changed_relays)
+            self.refresh_descriptors(&changed_relays),
+            track_directory_addresses(&self.directory, &self.config.federation_file)
         ) {}
     }
 
