@@ -8,8 +8,8 @@ exited.
 **Cause.** The peer port allowed 1,024 handshakes at any limit, and the metrics port had no bound.
 
 **Fix.** A node's listener runs at most a sixteenth of the limit as handshakes. The metrics port keeps 64 connections and closes the oldest,
-so idle ones cannot block a health check either. A directory node's bound on connections that have completed a handshake still ignores the
-limit.
+so idle ones cannot block a health check either. A directory node gives devices
+a quarter of the limit.
 
 **Cost.** Below 16,384 files, fewer peers can connect at once.
 

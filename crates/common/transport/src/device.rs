@@ -1,7 +1,7 @@
 //! TLS between a device and a relay's client API.
 
 use std::net::IpAddr;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -58,22 +58,40 @@ pub(crate) fn verify_web_pki(
 ) -> Result<(), rustls::Error> {
     let parsed = ParsedCertificate::try_from(certificate)?;
     let algorithms = PROVIDER.signature_verification_algorithms.all;
-    verify_server_cert_signed_by_trust_anchor(&parsed, &ROOTS, intermediates, now, algorithms)?;
+    verify_server_cert_signed_by_trust_anchor(
+        &parsed,
+        &get_roots(),
+        intermediates,
+        now,
+        algorithms,
+    )?;
     verify_server_name(&parsed, server_name)
+}
+
+/// Caches only a complete load, because an error may be transient, as at the limit on open files.
+fn get_roots() -> Arc<RootCertStore> {
+    static ROOTS: OnceLock<Arc<RootCertStore>> = OnceLock::new();
+    ROOTS.get().cloned().unwrap_or_else(|| match load_roots() {
+        (roots, true) => ROOTS.get_or_init(|| roots.into()).clone(),
+        (roots, false) => roots.into(),
+    })
 }
 
 /// These systems do not let a library list their roots, so Mozilla's are compiled in.
 #[cfg(any(target_os = "android", target_os = "ios"))]
-static ROOTS: LazyLock<RootCertStore> =
-    LazyLock::new(|| RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() });
+fn load_roots() -> (RootCertStore, bool) {
+    (RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() }, true)
+}
 
+/// Returns the system's roots, and whether all of them were readable.
 #[cfg(not(any(target_os = "android", target_os = "ios")))]
-static ROOTS: LazyLock<RootCertStore> = LazyLock::new(|| {
+fn load_roots() -> (RootCertStore, bool) {
     let loaded = rustls_native_certs::load_native_certs();
-    for error in loaded.errors {
+    for error in &loaded.errors {
         tracing::warn!(%error, "cannot load a root certificate");
     }
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(loaded.certs);
-    roots
-});
+    let is_complete = loaded.errors.is_empty() && !roots.is_empty();
+    (roots, is_complete)
+}

@@ -23,7 +23,7 @@ pub use device::{accepts_any_key, build_device_client_config, build_device_serve
 pub use dialer::{ClientStream, DialError, DialPolicy, Dialer, is_private_address};
 pub use frame::{FrameCodec, FrameError};
 pub use identity::{Identity, PublicKey, get_peer_key};
-pub use listener::{Accepted, Listener, ServerStream};
+pub use listener::{Accepted, Listener, ServerStream, get_prefix};
 #[cfg(unix)]
 pub use open_files::{get_open_file_limit, raise_open_file_limit};
 pub use proxy::{ProxyRules, Tunnel};

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::mem::MaybeUninit;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -160,6 +160,14 @@ impl Listener {
         let task = self.tasks.spawn(async { timeout(HANDSHAKE_TIMEOUT, future).await? });
         self.handshakes
             .insert(task.id(), Handshake { task, accepted_at: Instant::now(), answered_at });
+    }
+}
+
+/// Returns the part of `address` that identifies one subscriber.
+pub fn get_prefix(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
     }
 }
 

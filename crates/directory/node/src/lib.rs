@@ -6,6 +6,7 @@
 
 mod config;
 mod connections;
+mod device_connections;
 mod leader;
 mod metrics;
 mod node;

@@ -22,8 +22,9 @@ use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::mirror::MIRROR_PROTOCOL;
 use vireo_protocol::{ApiError, RelayId};
 use vireo_reliability::ProgressReporter;
-use vireo_transport::{Accepted, Arrival, FrameCodec, Listener};
+use vireo_transport::{Accepted, Arrival, FrameCodec, Listener, get_open_file_limit};
 
+use crate::device_connections::DeviceConnections;
 use crate::service::Service;
 
 /// The limits of a class of clients. Devices cannot exhaust those of the relays.
@@ -62,33 +63,47 @@ pub(crate) async fn serve_clients(
     service: Arc<Service>,
     mirror: &MirrorHost,
 ) -> Infallible {
-    let (relays, devices) = (ClientClass::new(RELAY_LIMITS), ClientClass::new(DEVICE_LIMITS));
+    // Devices must not take the file descriptors that the store needs.
+    let connection_count = DEVICE_LIMITS.connection_count.min(get_open_file_limit() / 4);
+    let relays = ClientClass::new(RELAY_LIMITS);
+    let devices = ClientClass::new(Limits { connection_count, ..DEVICE_LIMITS });
+    let mut device_connections = DeviceConnections::default();
     let mut connections = JoinSet::new();
     loop {
         service.metrics.connections.set(connections.len() as i64);
         let accepted = tokio::select! {
             accepted = listener.accept() => accepted,
-            Some(_) = connections.join_next() => continue,
+            Some(result) = connections.join_next_with_id() => {
+                device_connections.remove_task(result.map_or_else(|error| error.id(), |(id, ())| id));
+                continue;
+            }
         };
         if accepted.has_protocol(MIRROR_PROTOCOL) {
             mirror.accept_connection(accepted);
             continue;
         }
-        let class =
-            if service.is_federation_member(accepted.peer_key) { &relays } else { &devices };
-        let Ok(permit) = class.connection_permits.clone().try_acquire_owned() else {
+        let is_device = !service.is_federation_member(accepted.peer_key);
+        let (class, peer_address) =
+            (if is_device { &devices } else { &relays }, accepted.peer_address);
+        let mut permit = class.connection_permits.clone().try_acquire_owned().ok();
+        if permit.is_none() && is_device && device_connections.evict_task_for(peer_address.ip()) {
+            permit = class.connection_permits.clone().acquire_owned().await.ok();
+        }
+        if permit.is_none() {
             service.metrics.refused_connections.inc();
             continue;
-        };
-        let peer_address = accepted.peer_address;
+        }
         let connection = serve_connection(accepted, service.clone(), class.clone());
         let connection = timeout(class.limits.connection_lifetime, connection);
-        connections.spawn(async move {
+        let task = connections.spawn(async move {
             if let Ok(Err(error)) = connection.await {
                 tracing::debug!(%peer_address, %error, "closed a client connection");
             }
             drop(permit);
         });
+        if is_device {
+            device_connections.add_task(peer_address.ip(), task);
+        }
     }
 }
 

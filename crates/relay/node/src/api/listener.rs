@@ -34,7 +34,6 @@ use vireo_transport::{ArrivalMonitor, MonitoredStream};
 use crate::api::config::ApiConfig;
 use crate::api::handshakes::HandshakeQueue;
 use crate::api::metrics::ApiMetrics;
-use crate::api::rate_limit::get_prefix;
 
 /// A connection, with or without TLS.
 pub(crate) type Stream = Pin<Box<dyn Transport>>;
@@ -85,7 +84,7 @@ pub(crate) async fn accept_connections(
         let Ok(permit) = unconstrained(permits.clone().acquire_owned()).await else { return };
         let (stream, address) = unconstrained(Listener::accept(&mut listener)).await;
         metrics.connections.inc();
-        let prefix = get_prefix(address.ip());
+        let prefix = vireo_transport::get_prefix(address.ip());
         let count = *address_counts.entry(prefix).and_modify(|count| *count += 1).or_insert(1);
         let (address_counts, metrics) = (address_counts.clone(), metrics.clone());
         let permit = ConnectionPermit { _permit: permit, prefix, address_counts, metrics };

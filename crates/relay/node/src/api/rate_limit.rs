@@ -1,12 +1,13 @@
 //! Request rate limits per device, account and address.
 
 use std::hash::Hash;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 
 use governor::clock::Clock;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use vireo_protocol::{AccountId, ApiError, DeviceId, ErrorCode};
+use vireo_transport::get_prefix;
 
 use crate::api::config::RateLimitConfig;
 use crate::api::login::Caller;
@@ -50,14 +51,6 @@ impl RateLimits {
         self.accounts.remove_idle_keys();
         self.key_queries.remove_idle_keys();
         self.addresses.remove_idle_keys();
-    }
-}
-
-/// Returns the part of `address` that identifies one subscriber.
-pub(crate) fn get_prefix(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
     }
 }
 

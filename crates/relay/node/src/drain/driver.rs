@@ -56,7 +56,10 @@ impl Driver {
             }
             for (account, state) in states {
                 departure_count += u32::from(state == AccountState::Departed);
-                if scheduler.handle_state(account, state, &mut self.destinations, now) {
+                // An idle export ends by itself, but a fence lasts for as long as the directory is down.
+                if scheduler.handle_state(account, state, &mut self.destinations, now)
+                    && state != AccountState::Fenced
+                {
                     self.activity_time = now;
                 }
             }

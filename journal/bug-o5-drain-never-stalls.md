@@ -1,0 +1,14 @@
+# O5: `drain --wait` reported no stall while an account was fenced
+
+**Found by.** The operator tester (a model).
+
+**Symptom.** After the directory had lost its quorum, the drain was still `running` 90 s after the last departure.
+
+**Cause.** A fenced account counted as activity at every step.
+
+**Fix.** Only exports and departures count. The opposite error of the same report remains: directly after `discard-entries`, the previous
+scan can still give `stalled` for 2 s.
+
+**Cost.** None.
+
+**Test.** The script `operator-drain-wait-never-stalls`.
