@@ -18,9 +18,13 @@ SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
 SCRIPT_TIMEOUT_S = 600
 # The shell is process 1: it reaps orphans, and its exit kills what the script has left running.
+# /dev/shm is private, because libfaketime names its files there after process ids.
+INIT_PROGRAM = (
+    'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit; "$@"; exit $((100 + $?))'
+)
 ISOLATION_COMMAND = [
     *("unshare", "--net", "--pid", "--mount-proc", "--kill-child"),
-    *("bash", "-c", 'ip link set lo up || exit 2; "$@"; exit $((100 + $?))', "bash"),
+    *("bash", "-c", INIT_PROGRAM, "bash"),
 ]
 # Distinguishes the script's exit code from that of `unshare`, which also fails with 1.
 EXIT_CODE_OFFSET = 100
@@ -88,7 +92,7 @@ def check_script(name: str, expected_codes: set[int], log_directory: Path) -> st
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the scripts to run; by default all")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4))
     parser.add_argument("--log-directory", type=Path, default=Path("target/reproductions/logs"))
     arguments = parser.parse_args()
     exit_codes = load_expected_exit_codes()
