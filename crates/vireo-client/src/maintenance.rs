@@ -13,6 +13,7 @@ use crate::client::Context;
 use crate::crypto::fallback::{
     HomeState, is_fallback_upload_due, record_publication, rotate_fallback_key,
 };
+use crate::crypto::prekey_retention::collect_one_time_keys;
 use crate::crypto::prekeys::{create_prekey_upload, raise_upload_sequence};
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::delete_finished_rows;
@@ -129,7 +130,7 @@ impl Context {
     }
 
     async fn refill_prekeys(&self, info: &AccountInfo) -> Result<()> {
-        let missing_count = TARGET_PREKEY_COUNT.saturating_sub(info.prekey_count as usize);
+        let mut missing_count = TARGET_PREKEY_COUNT.saturating_sub(info.prekey_count as usize);
         let home = HomeState {
             now: self.session.wait_for_relay_time().await?,
             timeline_end: Cursor {
@@ -138,8 +139,13 @@ impl Context {
             },
             delivery_window: self.federation.info().delivery_window(),
         };
+        if missing_count >= MIN_REFILL_COUNT {
+            let device = self.device_key.to_id();
+            let collect = move |database: &_| collect_one_time_keys(database, device, home);
+            missing_count = missing_count.min(self.profile.write(collect).await?);
+        }
         if info.has_fallback_prekey
-            && missing_count < TARGET_PREKEY_COUNT / 4
+            && missing_count < MIN_REFILL_COUNT
             && !self.profile.read(move |database| is_fallback_upload_due(database, home)).await?
         {
             return Ok(());
@@ -165,5 +171,6 @@ impl Property for HiddenIncarnation {
 }
 
 const TARGET_PREKEY_COUNT: usize = 100;
+const MIN_REFILL_COUNT: usize = TARGET_PREKEY_COUNT / 4;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(120);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(3600);

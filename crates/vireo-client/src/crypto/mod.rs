@@ -5,6 +5,7 @@ pub(crate) mod inheritance;
 mod lookahead;
 pub(crate) mod opener;
 pub(crate) mod payload;
+pub(crate) mod prekey_retention;
 pub(crate) mod prekeys;
 pub(crate) mod ratchets;
 pub(crate) mod sealer;

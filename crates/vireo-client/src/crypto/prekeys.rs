@@ -8,6 +8,7 @@ use vireo_protocol::{
 };
 use vodozemac::olm::Account;
 
+use super::prekey_retention::MAX_STORED_KEYS;
 use crate::profile::properties::{Identity, Property, PublishedPrekeys};
 use crate::profile::sql::Statements;
 use crate::{Error, Result};
@@ -49,13 +50,14 @@ pub(super) fn generate_fallback_key(
     })
 }
 
-/// Generates and stores `count` one-time keys.
+/// Generates and stores `count` one-time keys, or as many as evict no other.
 pub(crate) fn generate_one_time_keys(
     database: &Connection,
     device: DeviceId,
     count: usize,
 ) -> Result<Vec<EncryptionKey>> {
     let mut olm_account = load_olm_account(database, device)?;
+    let count = count.min(MAX_STORED_KEYS.saturating_sub(olm_account.stored_one_time_key_count()));
     let keys = olm_account.generate_one_time_keys(count).created;
     olm_account.mark_keys_as_published();
     store_olm_account(database, device, &olm_account)?;
