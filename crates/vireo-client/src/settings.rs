@@ -47,7 +47,14 @@ impl Client {
 
     /// Closes the account permanently, which needs the account key. Messages to it expire with the
     /// reason `account_closed`.
+    ///
+    /// It first reads the timeline, because a closed account can neither request nor report a message
+    /// that this device cannot decrypt.
     pub async fn close_account(&self) -> Result<()> {
+        self.context.get_account_key()?;
+        if let Err(error) = self.finish_repairs().await {
+            tracing::warn!(%error, "cannot read the timeline before the closure");
+        }
         self.context
             .change_settings(AccountRequest::CloseAccount, |stored| stored.settings.closed = true)
             .await?;

@@ -1,6 +1,7 @@
 //! The encrypted client library and the user commands.
 
 mod account_state;
+mod closure;
 mod commands;
 mod conversation;
 mod device_changes;

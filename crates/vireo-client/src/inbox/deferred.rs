@@ -3,22 +3,26 @@
 //! Only the home assigns positions, so each entry takes that of a notice to the own account.
 
 use rusqlite::Connection;
-use vireo_protocol::AccountId;
+use vireo_protocol::{AccountId, Cursor, Timestamp};
 
-use crate::crypto::payload::{MessageId, Notice};
+use crate::crypto::payload::{MessageId, Notice, Original};
+use crate::profile::history::replace_entry;
 use crate::profile::outbox::{Job, RowId, queue_notice};
 use crate::profile::sql::{Encoded, Statements};
-use crate::{EntryKind, Result};
+use crate::repair::Repairs;
+use crate::{Entry, EntryKind, Result};
 
 pub(super) fn defer_entry(
     database: &Connection,
     account: AccountId,
     message_id: Option<MessageId>,
     kind: &EntryKind,
+    origin: (Cursor, Timestamp),
 ) -> Result<()> {
     let id = rand::random();
-    let sql = "INSERT INTO deferred_entries VALUES (NULL, ?, ?, ?)";
-    database.execute_cached(sql, (id, message_id.map(|id| id.0), Encoded(kind)))?;
+    let sql = "INSERT INTO deferred_entries VALUES (NULL, ?, ?, ?, ?)";
+    database
+        .execute_cached(sql, (id, message_id.map(|id| id.0), Encoded(kind), Encoded(origin)))?;
     queue_notice(database, account, Notice::Placeholder { id })
 }
 
@@ -30,6 +34,23 @@ pub(super) fn take_deferred_entry(
     let sql = "DELETE FROM deferred_entries WHERE notice_id = ? RETURNING message_id, kind";
     let row = database.query_rows::<(Option<_>, _)>(sql, [notice_id])?.pop();
     Ok(row.map(|(message_id, Encoded(kind))| (message_id.map(MessageId), kind)))
+}
+
+/// Stores an entry at its cursor in the archive, because the home has refused its placeholder for good.
+pub(crate) fn restore_deferred_entry(repairs: Repairs<'_>, notice_id: [u8; 16]) -> Result<()> {
+    let database = repairs.database;
+    let sql = "SELECT origin FROM deferred_entries WHERE notice_id = ? AND origin IS NOT NULL";
+    let Some((cursor, appended_at)) = database.query_value(sql, [notice_id])? else {
+        return Ok(());
+    };
+    let Some((id, mut kind)) = take_deferred_entry(database, notice_id)? else { return Ok(()) };
+    if let (Some(id), EntryKind::Message { sender, key, .. }) = (id, &mut kind) {
+        match repairs.accept_content(*sender, Original { id, key: *key })? {
+            Some(shown_key) => *key = shown_key,
+            None => return Ok(()),
+        }
+    }
+    replace_entry(database, &Entry { cursor, appended_at, kind })
 }
 
 /// Queues again the placeholders that a gap in the timeline may have lost.

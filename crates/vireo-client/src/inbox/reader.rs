@@ -38,8 +38,9 @@ pub(crate) struct EntryReader<'a> {
     scanned: Cursor,
     /// Whether that scan has passed the current entry.
     is_scanned: bool,
-    /// Whether the history continues after the current entry, so that readers may have passed it.
-    is_deferring: bool,
+    /// The cursor and the time of the current entry if the history continues after it, so that readers
+    /// may have passed it.
+    deferred_origin: Option<(Cursor, Timestamp)>,
     may_defer: bool,
     /// `None` unless the profile has been restored.
     replay: Option<&'a Replay>,
@@ -64,7 +65,7 @@ impl<'a> EntryReader<'a> {
             cursor: load_cursor(database)?,
             scanned: load_scanned_cursor(database)?,
             is_scanned: false,
-            is_deferring: false,
+            deferred_origin: None,
             may_defer: false,
             replay: None,
             unshown_cursors: Vec::new(),
@@ -86,7 +87,7 @@ impl<'a> EntryReader<'a> {
 
     /// Advances to the entry at `cursor`, which is handled at `now` on the home's clock.
     pub fn advance_to(&mut self, cursor: Cursor, now: Timestamp) {
-        self.is_deferring = self.may_defer && cursor < self.cursor;
+        self.deferred_origin = (self.may_defer && cursor < self.cursor).then_some((cursor, now));
         self.cursor = self.cursor.max(cursor);
         self.is_scanned = has_reached(self.scanned, cursor);
         self.now = self.now.max(now);
@@ -111,10 +112,9 @@ impl<'a> EntryReader<'a> {
                 | EntryKind::DeviceLinked { .. }
                 | EntryKind::DevicesChanged { .. }
         );
-        if !(self.is_deferring && is_for_readers) {
-            return Ok(kind);
-        }
-        defer_entry(self.database, self.recipient.account, None, &kind).map(|()| EntryKind::Control)
+        let Some(origin) = self.deferred_origin.filter(|_| is_for_readers) else { return Ok(kind) };
+        defer_entry(self.database, self.recipient.account, None, &kind, origin)
+            .map(|()| EntryKind::Control)
     }
 
     fn convert_event(
@@ -360,9 +360,9 @@ impl<'a> EntryReader<'a> {
             return Ok(kind);
         };
         let repairs = self.to_repairs();
-        if self.is_deferring {
+        if let Some(origin) = self.deferred_origin {
             if !repairs.is_shown(*sender, id)? {
-                defer_entry(self.database, self.recipient.account, Some(id), &kind)?;
+                defer_entry(self.database, self.recipient.account, Some(id), &kind, origin)?;
             }
         } else if let Some(shown_key) =
             repairs.accept_content(*sender, Original { id, key: *key })?

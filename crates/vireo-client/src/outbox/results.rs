@@ -11,6 +11,7 @@ use crate::copies::{copy_to_other_devices, queue_copies};
 use crate::crypto::opener::Recipient;
 use crate::crypto::payload::Notice;
 use crate::crypto::ratchets::Peer;
+use crate::inbox::deferred::restore_deferred_entry;
 use crate::profile::outbox::{self as table, Job, RowId, SubmitResult};
 use crate::profile::sent::{
     MAX_RESEND_AGE, SentRecord, erase_deleted_records, is_unsaved, load_record, qualify_failure,
@@ -94,6 +95,8 @@ impl<'a> Results<'a> {
         if let Some(job) = table::find_job(database, key)? {
             if needs_new_key || error.code == ErrorCode::KeyTooOld {
                 self.repeat_job(recipient, job)?;
+            } else if let Job::Notice(Notice::Placeholder { id }) = job {
+                restore_deferred_entry(Repairs { database, own: self.own, now: self.now }, id)?;
             }
             return table::store_result(database, id, &Err(error), self.now);
         }

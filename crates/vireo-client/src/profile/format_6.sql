@@ -30,3 +30,6 @@ DELETE FROM repairs WHERE (sender, message_id) IN (SELECT substr(peer, 1, 32), m
 
 -- Format 5 had one total for all accounts, which any of them could exhaust.
 DELETE FROM resend_quotas WHERE length(account) = 0;
+
+-- The cursor and the time of the entry in its archive; NULL if format 5 has deferred it.
+ALTER TABLE deferred_entries ADD COLUMN origin BLOB;

@@ -37,6 +37,17 @@ pub(crate) fn insert_entry(database: &Connection, entry: &Entry) -> Result<()> {
     record_entry(database, entry)
 }
 
+/// Replaces the `Control` entry at the cursor of `entry`.
+pub(crate) fn replace_entry(database: &Connection, entry: &Entry) -> Result<()> {
+    for sql in [
+        "DELETE FROM history WHERE incarnation = ?1 AND position = ?2",
+        "UPDATE cursors SET indexed_position = min(indexed_position, ?2 - 1) WHERE incarnation = ?1",
+    ] {
+        database.execute_cached(sql, convert_to_parameters(entry.cursor))?;
+    }
+    insert_entry(database, entry)
+}
+
 /// Loads one page of the entries after `after`.
 pub(crate) fn load_entries(database: &Connection, after: Cursor) -> Result<Vec<Entry>> {
     let mut statement = database.prepare_cached(

@@ -225,6 +225,13 @@ impl Repairs<'_> {
         Ok(())
     }
 
+    pub(super) fn end_repairs(self, sender: AccountId, reason: RepairFailure) -> Result<()> {
+        let repairs = self.list_repairs(sender)?.into_iter();
+        repairs
+            .filter(|repair| !repair.is_ending)
+            .try_for_each(|repair| self.end_repair(repair, reason))
+    }
+
     /// Repeats the requests to `sender` after a gap of the timeline. Each gets at least one more
     /// attempt, because the answer to its last one may be lost or still in transit.
     pub(super) fn repeat_requests(self, sender: AccountId) -> Result<()> {

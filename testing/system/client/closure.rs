@@ -1,0 +1,47 @@
+//! A closed account can send no notice, and still loses no message without a report.
+
+use vireo_client::RepairFailure;
+use vireo_client::session::{DeviceConfig, DeviceSession};
+use vireo_protocol::AccountRequest;
+
+use super::conversation::list_texts;
+use super::devices::import_device;
+use super::receipts::list_failures;
+use super::repair::{start_conversation, wait_for_repair_failure};
+use super::{read_texts, send_text};
+use crate::support::{TestFederation, apply_timeout};
+
+#[tokio::test]
+async fn archive_is_shown_on_a_device_that_does_not_know_of_the_closure() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let (sender, account) = (alice.account(), bob.account());
+    drop(bob);
+    send_text(&alice, account, "unread").await;
+    drop(alice);
+    let (bob, home) = (federation.open_client("bob").await, federation.get_relay(0));
+    apply_timeout(bob.recover_at(&home.url, None, &drop)).await.unwrap();
+    assert_eq!(read_texts(&bob).await, ["before"]);
+
+    let config = DeviceConfig::new(account, federation.load_account_key("bob"), home.id, 0);
+    let session = DeviceSession::start(&federation.client, config);
+    apply_timeout(session.update_account(AccountRequest::CloseAccount)).await.unwrap();
+    apply_timeout(bob.fetch_archive(&federation.get_relay(1).url)).await.unwrap();
+    assert_eq!(read_texts(&bob).await, ["before", "unread"]);
+    assert_eq!(list_texts(&bob, sender).await, ["before", "before", "unread"]);
+}
+
+#[tokio::test]
+async fn closure_reports_an_unreadable_message_to_both_accounts() {
+    let federation = TestFederation::start(2).await;
+    let (alice, phone) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("phone", 1));
+    send_text(&alice, phone.account(), "unread").await;
+    alice.close().await.unwrap();
+    let laptop = import_device(&federation, &phone, "laptop").await;
+    apply_timeout(laptop.close_account()).await.unwrap();
+
+    assert_eq!(list_failures(&laptop).await, [RepairFailure::Undeliverable]);
+    let alice = federation.open_client("alice").await;
+    assert_eq!(wait_for_repair_failure(&alice).await.1, RepairFailure::Undeliverable);
+}
