@@ -42,6 +42,7 @@ mod omitted_copies;
 mod options;
 mod outbox;
 mod outcomes;
+mod pending_approvals;
 mod profile;
 mod recovery;
 mod repair;

@@ -8,6 +8,7 @@ use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Hrp};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 use vireo_protocol::{
     AccountId, Device, EncryptionKey, Event, Message, Prekey, RouteRank, Timestamp, decode, encode,
 };
@@ -22,6 +23,7 @@ use crate::crypto::sealer::{Sealer, Sender};
 use crate::devices::add_device;
 use crate::entry::START_CURSOR;
 use crate::omitted_copies::{AddedAt, add_copy_target};
+use crate::pending_approvals::{APPROVAL_TIMEOUT, PendingApprovals};
 use crate::profile::device_lists::{load_own_device_list, store_device_list};
 use crate::profile::outbox::{RowId, insert_draft};
 use crate::profile::properties::{Identity, Location, Property};
@@ -39,9 +41,9 @@ use crate::{
 pub struct LinkCode {
     /// Detects a code that was made for another account.
     account_prefix: [u8; 4],
-    device: Device,
+    pub(crate) device: Device,
     prekey: EncryptionKey,
-    expires_at: Timestamp,
+    pub(crate) expires_at: Timestamp,
 }
 
 /// A new device that waits for [`Client::approve_link`].
@@ -50,6 +52,8 @@ pub struct LinkRequest {
     profile: IncompleteProfile,
     federation: Federation,
     session: DeviceSession,
+    /// `APPROVAL_TIMEOUT` after the expiry of `code`.
+    deadline: Instant,
 }
 
 impl Client {
@@ -79,13 +83,15 @@ impl Client {
             profile,
             session: DeviceSession::start(&federation, config),
             federation,
+            deadline: Instant::now() + CODE_LIFETIME + APPROVAL_TIMEOUT,
         })
     }
 
     /// Adds the device that shows `code` to the account, and sends it the keys that it needs.
     ///
     /// With `share_account_key` it can also move the account and link or revoke devices, and
-    /// revoking it does not take that power away.
+    /// revoking it does not take that power away. If the call is interrupted after the home has listed
+    /// the device, any process that uses the profile finishes the link.
     pub async fn approve_link(&self, code: &LinkCode, share_account_key: bool) -> Result<DeviceId> {
         let approve = async {
             // A recovery discards the envelopes that were sealed before it.
@@ -107,6 +113,11 @@ impl Client {
         code.validate(context.account, context.session.wait_for_relay_time().await?)?;
         // The approval advances this flow's key, which the outbox's check for a restore must read first.
         self.wait_until_sealed(context.account).await?;
+        let pending = code.clone();
+        let store = move |database: &_| {
+            PendingApprovals::add_approval(database, pending, share_account_key)
+        };
+        context.profile.write(store).await?;
         let devices =
             add_device(&context.federation, &context.session, account_key, code.device).await?;
         let sender = loop {
@@ -131,7 +142,8 @@ impl LinkRequest {
         &self.code
     }
 
-    /// Waits until the code has been approved, and returns the new device's client.
+    /// Waits until the code has been approved, and returns the new device's client. Fails 5 minutes after
+    /// the code has expired.
     pub async fn wait_for_approval(mut self) -> Result<Client> {
         let parts = self.receive_parts().await?;
         let now = self.session.wait_for_relay_time().await?;
@@ -163,9 +175,21 @@ impl LinkRequest {
     /// Searches the timeline for a complete set of parts from this account to this device.
     async fn receive_parts(&self) -> Result<Vec<Message>> {
         let mut pushes = self.session.subscribe(START_CURSOR, MAX_QUEUED_ENTRIES);
-        let mut parts = Vec::new();
+        let (mut parts, mut deadline) = (Vec::new(), self.deadline);
+        // A download that began in time may end after the deadline.
+        let mut is_progressing = true;
         loop {
-            if let Push::Entry(entry) = pushes.recv().await.ok_or(Error::Closed)?
+            if is_progressing || !parts.is_empty() {
+                deadline = deadline.max(Instant::now() + APPROVAL_TIMEOUT);
+            }
+            let push = timeout_at(deadline, pushes.recv()).await.map_err(|_| {
+                let detail =
+                    "the link code has expired without a complete approval; request a new one";
+                Error::InvalidArgument(detail.to_owned())
+            })?;
+            let push = push.ok_or(Error::Closed)?;
+            is_progressing = matches!(&push, Push::Entry(entry) if entry.appended_at <= self.code.expires_at + APPROVAL_TIMEOUT);
+            if let Push::Entry(entry) = push
                 && let Event::Message(envelope) = entry.event
                 && envelope.message.flow.sender == self.profile.identity.account
                 && let Ok(Payload { purpose, .. }) = decode(&envelope.message.ciphertext)
@@ -195,6 +219,7 @@ pub(crate) fn seal_inherited_state(
     ));
     let device = code.device.id;
     add_copy_target(database, device)?;
+    PendingApprovals::remove_approval(database, device)?;
     let mut sealer = Sealer::new(database, sender)?;
     // A repeated approval goes on in the first one's session, because the prekey is used once.
     for missing in sealer.select_sessions(sender.account, &[code.device])? {
@@ -298,3 +323,32 @@ impl FromStr for LinkCode {
 const CODE_PREFIX: Hrp = Hrp::parse_unchecked("link");
 const CODE_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_QUEUED_ENTRIES: usize = 64;
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::{FederationId, FederationInfo, RelayId};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn wait_for_an_approval_ends_after_the_deadline() {
+        let (directory, account) = (tempfile::tempdir().unwrap(), AccountId([1; 32]));
+        let profile =
+            IncompleteProfile::create(directory.path().into(), Some(account), None).await.unwrap();
+        let identity = profile.identity.clone();
+        let info = FederationInfo {
+            id: FederationId([2; 32]),
+            delivery_window_ms: 1,
+            directory_addresses: Vec::new(),
+        };
+        let federation = Federation::new(info, profile.options.clone());
+        let config = DeviceConfig::new(account, identity.to_device_key(), RelayId([3; 32]), 0);
+        let session = DeviceSession::start(&federation, config);
+        let create_code = move |database: &_| LinkCode::create(database, &identity, Timestamp(0));
+        let code = profile.profile.write(create_code).await.unwrap();
+        let deadline = Instant::now() + CODE_LIFETIME;
+        let request = LinkRequest { code, profile, federation, session, deadline };
+        let result = timeout_at(deadline + CODE_LIFETIME, request.receive_parts()).await.unwrap();
+        assert!(result.unwrap_err().to_string().contains("expired") && Instant::now() >= deadline);
+    }
+}

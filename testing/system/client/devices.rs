@@ -125,3 +125,21 @@ async fn linked_device_does_not_show_an_earlier_message_that_is_resent_to_its_ap
     send_text(&alice, phone.account(), "later").await;
     assert_eq!(read_texts(&tablet).await, ["later"]);
 }
+
+#[tokio::test]
+async fn next_process_finishes_an_approval_that_has_listed_its_device() {
+    let federation = TestFederation::start(1).await;
+    let phone = federation.create_client("phone", 0).await;
+    let (path, url) = (federation.get_profile_path("laptop"), &federation.get_relay(0).url);
+    let request = Client::request_link(path, url, phone.account(), &drop).await.unwrap();
+    let sql = "CREATE TRIGGER fail BEFORE INSERT ON outbox_sealed BEGIN SELECT raise(ABORT, 'killed'); END";
+    federation.edit_profile("phone", sql);
+    apply_timeout(phone.approve_link(request.code(), false)).await.unwrap_err();
+    assert_eq!(phone.list_devices().await.unwrap().len(), 2);
+    drop(phone);
+    federation.edit_profile("phone", "DROP TRIGGER fail");
+
+    let _phone = federation.open_client("phone").await;
+    apply_timeout(request.wait_for_approval()).await.unwrap();
+    assert!(federation.load_keys("laptop").1.is_none());
+}
