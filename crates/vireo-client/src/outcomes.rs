@@ -48,6 +48,14 @@ impl Client {
             loop {
                 let status = match self.get_status(key).await {
                     Err(error) if error.is_refusal(ErrorCode::KeyTooOld) => {
+                        self.context.poll_outcomes().await?;
+                        self.load_outcome(key).await?.ok_or(error)?
+                    }
+                    // The home of a recovered account lacks the outcomes that the profile has stored.
+                    Ok(status @ MessageStatus::Unknown) => {
+                        self.load_outcome(key).await?.unwrap_or(status)
+                    }
+                    Err(error) if error.is_refusal(ErrorCode::NotFound) => {
                         self.load_outcome(key).await?.ok_or(error)?
                     }
                     result => result?,
@@ -82,7 +90,7 @@ impl Client {
 
     /// Returns the definite outcome that the profile has for `key`.
     async fn load_outcome(&self, key: MessageKey) -> Result<Option<MessageStatus>> {
-        self.context.poll_outcomes().await?;
+        // An empty request stores the outcomes that the outbox holds.
         self.enqueue(Vec::new()).await?;
         Ok(match self.context.profile.read(move |database| load_status(database, key)).await? {
             Some(SentStatus::Delivered | SentStatus::Unreadable(_)) => {

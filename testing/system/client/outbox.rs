@@ -4,7 +4,7 @@ use futures_util::{StreamExt, stream};
 use serde_json::json;
 use vireo_client::{AccountId, Client, Draft, EntryKind, Error, MAX_CONTENT_BYTES};
 use vireo_faults::{ActiveFault, Fault};
-use vireo_protocol::{Cursor, Event, ReadTimeline};
+use vireo_protocol::{Cursor, Event, MessageStatus, ReadTimeline};
 
 use super::devices::link_device;
 use super::repair::{start_conversation, wait_for_texts};
@@ -167,4 +167,15 @@ async fn failed_write_does_not_discard_a_fetched_revocation() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(has_keys), [true, false]);
+}
+
+#[tokio::test]
+async fn outcome_that_the_profile_has_stored_survives_a_recovery() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let key = apply_timeout(alice.send(Draft::new(bob.account(), "text"))).await.unwrap().key;
+    apply_timeout(alice.wait_for_outcome(key)).await.unwrap();
+    apply_timeout(alice.recover_at(&federation.get_relay(1).url, None, &drop)).await.unwrap();
+    assert_eq!(apply_timeout(alice.get_status(key)).await, Ok(MessageStatus::Unknown));
+    assert_eq!(apply_timeout(alice.wait_for_outcome(key)).await, Ok(MessageStatus::Delivered));
 }
