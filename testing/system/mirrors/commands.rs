@@ -4,10 +4,13 @@ use std::fs;
 
 use serde_json::{Value, json};
 use toml::toml;
+use vireo_cluster::Node;
 use vireo_faults::Fault;
+use vireo_protocol::directory::Consistency;
 use vireo_protocol::mirror::MirrorKind;
 use vireo_storage::{Database, StoreConfig};
 
+use super::restore::create_directory_client;
 use super::takeover::{kill_relay, run_relay_command, start_takeover, wait_for_takeover};
 use super::{
     MessageLog, fetch_status, find_mirror, is_protected_by, list_block_files, wait_for_status,
@@ -176,14 +179,9 @@ async fn drained_mirror_is_released_although_the_remaining_one_shared_its_segmen
 async fn removal_of_a_node_names_the_relays_that_it_mirrors() {
     let federation =
         TestFederation::start_with(2, |spec| spec.cluster.relays[1].replica_count = 3).await;
-    let status = wait_for_status(federation.get_node(0), |status| {
-        is_protected_by(status, MirrorKind::Relay)
-    });
-    let address = status.await.mirrors.remove(0).address.address;
-    let (hosts, others): (Vec<_>, Vec<_>) = (federation.get_relay(1).nodes.iter())
-        .partition(|node| node.listeners.last().unwrap().advertised_address == address);
-    let command = ["replication", "remove", &hosts[0].replication_listener.advertised_address];
-    let result = others[0].run_admin_command(&command).await.unwrap();
+    let (host, other) = find_mirror_node(&federation).await;
+    let command = ["replication", "remove", &host.replication_listener.advertised_address];
+    let result = other.run_admin_command(&command).await.unwrap();
     assert_eq!(result[0]["mirrored_relays"], json!([federation.get_relay(0).id]));
 }
 
@@ -247,4 +245,44 @@ async fn interrupted_backup_is_not_restored_and_does_not_block_the_next() {
     node.wait_until_ready(TIMEOUT).await.unwrap();
     node.run_admin_command(&["backup", backup.to_str().unwrap()]).await.unwrap();
     assert!(backup.exists() && !partial.exists());
+}
+
+#[tokio::test]
+async fn start_takes_no_other_node_of_a_group_for_its_removed_mirror() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.relays[1].replica_count = 2).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let (host, other) = find_mirror_node(&federation).await;
+    messages.assert_complete().await;
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    let command = ["replication", "remove", &host.replication_listener.advertised_address];
+    other.run_admin_command(&command).await.unwrap();
+    host.kill().await.unwrap();
+    let directory = create_directory_client(&federation);
+    wait_until(async || {
+        let record =
+            directory.read_relay(federation.get_relay(1).id, Consistency::Linearizable).await;
+        record.unwrap().unwrap().descriptor.unwrap().peer_addresses.len() == 1
+    })
+    .await;
+    federation.remove_fault(erasure).await.unwrap();
+    wait_for_status(node, |status| {
+        status
+            .check_committing()
+            .is_err_and(|reason| reason.contains("no reachable node with its key"))
+    })
+    .await;
+    host.start().unwrap();
+    messages.assert_complete().await;
+}
+
+/// Returns the node of relay 1 that protects relay 0, and another node of relay 1.
+async fn find_mirror_node(federation: &TestFederation) -> (&Node, &Node) {
+    let status = wait_for_status(federation.get_node(0), |status| {
+        is_protected_by(status, MirrorKind::Relay)
+    });
+    let address = status.await.mirrors.remove(0).address.address;
+    let (hosts, others): (Vec<_>, Vec<_>) = (federation.get_relay(1).nodes.iter())
+        .partition(|node| node.listeners.last().unwrap().advertised_address == address);
+    (hosts[0], others[0])
 }

@@ -359,7 +359,7 @@ async fn start_replaces_a_full_register_with_a_checkpoint() {
 }
 
 /// Returns a client with the key of relay 0.
-fn create_directory_client(federation: &TestFederation) -> DirectoryClient {
+pub(super) fn create_directory_client(federation: &TestFederation) -> DirectoryClient {
     let key = federation.get_relay(0).key.clone();
     let options = ClientOptions { key, timeout: TIMEOUT, ..ClientOptions::default() };
     DirectoryClient::new(federation.cluster().federation().clone(), options)

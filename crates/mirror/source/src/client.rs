@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use futures_util::future::select_ok;
 use futures_util::{SinkExt, StreamExt};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::time::timeout;
@@ -46,7 +45,7 @@ impl MirrorError {
         matches!(self, Self::Integrity(_) | Self::Refused(MirrorRefusal::Damaged(_)))
     }
 
-    fn from_transport(error: impl ToString) -> Self {
+    pub fn from_transport(error: impl ToString) -> Self {
         Self::Unreachable(error.to_string())
     }
 }
@@ -65,18 +64,14 @@ pub(crate) struct ResponseReader {
 }
 
 impl MirrorSource {
-    /// Dials `mirror` at its registered address, and at its current one if that has changed.
+    /// Dials exactly the address of `mirror`, so that a segment names the node that stores it.
     pub(crate) async fn connect(&self, mirror: &MirrorAddress) -> Result<Connection, MirrorError> {
         let mut policy = self.options.dial_policy;
         // Only the addresses of relays, and all those of an export, are chosen by strangers.
         policy.allow_private_addresses |= mirror.kind != MirrorKind::Relay && self.export.is_none();
         let dialer = Dialer::new(self.identity.clone(), policy);
-        let new_address = self.find_current_address(mirror).filter(|new| *new != mirror.address);
-        let addresses = new_address.iter().chain([&mirror.address]);
-        let attempts =
-            addresses.map(|address| Box::pin(dialer.dial(address, &mirror.key.0, MIRROR_PROTOCOL)));
-        let attempts = select_ok(attempts);
-        let (stream, _) = attempts.await.map_err(MirrorError::from_transport)?;
+        let result = dialer.dial(&mirror.address, &mirror.key.0, MIRROR_PROTOCOL).await;
+        let stream = result.map_err(MirrorError::from_transport)?;
         let monitor = stream.get_ref().0.monitor().clone();
         let (reader, writer) = tokio::io::split(stream);
         let frames = FramedRead::new(reader, FrameCodec::new(MAX_MIRROR_FRAME_BYTES));
@@ -91,18 +86,6 @@ impl MirrorSource {
             connection.call(MirrorRequest::Export(export.relay)).await?;
         }
         Ok(connection)
-    }
-
-    /// The nodes of a group share their key but not their disks, so only a single node is followed.
-    fn find_current_address(&self, mirror: &MirrorAddress) -> Option<String> {
-        let mut standalone = self.options.config.standalone.iter();
-        if let Some(configured) = standalone.find(|configured| configured.id == mirror.key) {
-            return Some(configured.address.clone());
-        }
-        match &self.options.descriptors.get_cached(mirror.key)?.peer_addresses[..] {
-            [address] => Some(address.clone()),
-            _ => None,
-        }
     }
 }
 

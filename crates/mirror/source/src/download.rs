@@ -64,7 +64,7 @@ impl MirrorSource {
         for mirror in list_mirrors(register) {
             answers.push(async move {
                 let list_segments = async {
-                    let mut connection = self.connect(&mirror).await?;
+                    let mut connection = self.connect_to_copy(register, &mirror).await?;
                     Ok((connection.fetch_segments(MirrorRequest::ListSegments).await?, connection))
                 };
                 (list_segments.await, mirror)

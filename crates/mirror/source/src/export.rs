@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use vireo_mirror_rules::{Adoption, Cipher, ExportSeal};
 use vireo_protocol::mirror::{
-    LogPosition, MirrorAddress, MirrorRequest, MirrorResponse, Segment, SegmentId,
+    LogPosition, MirrorAddress, MirrorRegister, MirrorRequest, MirrorResponse, Segment, SegmentId,
 };
 use vireo_protocol::takeover::{ExportAssignment, ExportProgress, ReportExport};
 use vireo_protocol::{Blob, RelayId};
@@ -76,7 +76,9 @@ impl MirrorSource {
                 seal.handle_sealed(index, None, None);
                 continue;
             }
-            answers.push(async move { (index, self.seal_mirror(segment, &mirror.address).await) });
+            answers.push(async move {
+                (index, self.seal_mirror(&assignment.register, segment, &mirror.address).await)
+            });
         }
         let mut silent_mirrors = Vec::new();
         loop {
@@ -105,10 +107,11 @@ impl MirrorSource {
     /// Returns the mirror's boot id and tail. A connection does not outlast a boot.
     async fn seal_mirror(
         &self,
+        register: &MirrorRegister,
         segment: &Segment,
         mirror: &MirrorAddress,
     ) -> Result<(u64, Option<LogPosition>), MirrorError> {
-        let mut connection = self.connect(mirror).await?;
+        let mut connection = self.connect_to_copy(register, mirror).await?;
         let MirrorResponse::Offer(offer) = connection.call(MirrorRequest::GetOffer).await? else {
             return Err(MirrorError::UnexpectedResponse);
         };

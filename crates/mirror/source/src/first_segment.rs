@@ -7,7 +7,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 use vireo_mirror_rules::{Cipher, Record, RegisterOutcome, Source};
 use vireo_protocol::mirror::{
-    MAX_SEGMENT_COUNT, MirrorAddress, MirrorKind, MirrorRegister, SegmentId,
+    MAX_SEGMENT_COUNT, MirrorAddress, MirrorKind, MirrorRegister, SegmentId, SegmentMirror,
 };
 use vireo_reliability::Backoff;
 
@@ -110,7 +110,11 @@ impl<'a> FirstSegment<'a> {
         let options = &self.source.options;
         let segment = register.segments.iter().rfind(|segment| !segment.mirrors.is_empty());
         let previous = segment.into_iter().flat_map(|segment| &segment.mirrors);
-        let mut candidates: Vec<_> = previous.map(|mirror| mirror.address.clone()).collect();
+        let mut candidates = Vec::new();
+        for SegmentMirror { address, .. } in previous {
+            candidates.extend(self.source.list_successors(address));
+            candidates.push(address.clone());
+        }
         candidates.retain(|mirror| match mirror.kind {
             MirrorKind::Standalone => {
                 options.config.standalone.iter().any(|item| item.address == mirror.address)

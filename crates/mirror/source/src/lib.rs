@@ -13,6 +13,7 @@ mod export;
 mod first_segment;
 mod link;
 mod local;
+mod moved_mirror;
 mod pipeline;
 mod placement;
 mod quota;

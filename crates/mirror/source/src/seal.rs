@@ -90,8 +90,13 @@ impl<'a> Seals<'a> {
         if let Some(segment) = register.segments.last() {
             for (index, mirror) in segment.mirrors.iter().cloned().enumerate() {
                 let request = MirrorRequest::Seal { epoch: segment.epoch };
+                let register = register.clone();
                 let seal = async move {
-                    source.connect(&mirror.address).await?.fetch_segments(request).await
+                    source
+                        .connect_to_copy(&register, &mirror.address)
+                        .await?
+                        .fetch_segments(request)
+                        .await
                 };
                 answers.push(seal.map(move |result| (index, result)).boxed());
             }

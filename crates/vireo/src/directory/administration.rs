@@ -8,6 +8,7 @@ use vireo_config::{read_key_file, write_federation_file};
 use vireo_directory::DirectoryConfig;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::directory::{Admission, ReadRepair};
+use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 use vireo_protocol::{FederationInfo, RelayId};
 use vireo_replication::NotReady;
 
@@ -109,9 +110,14 @@ impl Administrator {
                 format!("{address:?} is not a node of the directory; see `vireo directory status`")
             )
         );
-        let dependents =
-            list_dependent_relays(&self.client, |mirror| mirror.address == address, &[], false);
-        let dependents = dependents.await?;
+        // A register can name the node by an earlier address.
+        let others = Vec::from_iter(
+            members.iter().map(|member| &member.address).filter(|other| **other != address),
+        );
+        let is_mirror = |mirror: &MirrorAddress| {
+            mirror.kind == MirrorKind::Directory && !others.contains(&&mirror.address)
+        };
+        let dependents = list_dependent_relays(&self.client, is_mirror, &[], false).await?;
         let exception = describe_needed_mirror(&dependents);
         self.client.remove_member(address.clone()).await?;
         self.output.print_result(

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
+use vireo_protocol::mirror::MirrorAddress;
 use vireo_replication::{
     Bootstrap, Member, NotReady, ReplicationConfig, Role, Status, request_bootstrap,
 };
@@ -64,14 +65,15 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
 
 /// The removal needs no directory. Only the advice about the node's mirror does.
 async fn remove_member(node: &Node, address: &str) -> Result<()> {
-    let (client, _) = create_directory_client(&node.config)?;
+    let (client, relay) = create_directory_client(&node.config)?;
     let Status { members, .. } = node.get("/replication", &()).await?;
-    let removed = members.into_iter().filter(|member| member.address == address);
-    let services = Vec::from_iter(removed.flat_map(|member| member.service_addresses));
+    let others = members.into_iter().filter(|member| member.address != address);
+    let services = Vec::from_iter(others.flat_map(|member| member.service_addresses));
+    // A register can name the node by an earlier address.
+    let is_mirror =
+        |mirror: &MirrorAddress| mirror.key == relay && !services.contains(&mirror.address);
     node.post::<()>("/replication/remove", &address).await?;
-    let dependents =
-        list_dependent_relays(&client, |mirror| services.contains(&mirror.address), &[], false)
-            .await;
+    let dependents = list_dependent_relays(&client, is_mirror, &[], false).await;
     let exception = match &dependents {
         Ok(relays) => describe_needed_mirror(relays),
         Err(error) => format!(", but keep mirror/, which other relays may need: {error:#}"),
