@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use toml::toml;
 use vireo_cluster::Node;
-use vireo_faults::Fault;
+use vireo_faults::{Fault, Target};
 use vireo_protocol::directory::Consistency;
 use vireo_protocol::mirror::MirrorKind;
 use vireo_storage::{Database, StoreConfig};
@@ -200,7 +200,7 @@ async fn new_group_keeps_its_mirror_and_confirms_nothing_until_it_has_a_second_v
     let single_node_config = fs::read(&node.config_path).unwrap();
     let enable_replication = async || {
         find_mirror(&federation).await;
-        configure_replication(node, &[node]);
+        configure_replication(node, &nodes);
         node.run_admin_command(&["replication", "enable"]).await.unwrap();
     };
     let is_waiting = async || {
@@ -208,6 +208,8 @@ async fn new_group_keeps_its_mirror_and_confirms_nothing_until_it_has_a_second_v
         reason.is_some_and(|reason| reason.contains("second voter"))
     };
     enable_replication().await;
+    // A restart would otherwise wait for the other peer before it elects itself.
+    configure_replication(node, &[node]);
     for is_erased in [false, true] {
         wait_until(is_waiting).await;
         node.run_admin_command(&["invite", "create"]).await.unwrap_err();
@@ -285,4 +287,19 @@ async fn find_mirror_node(federation: &TestFederation) -> (&Node, &Node) {
     let (hosts, others): (Vec<_>, Vec<_>) = (federation.get_relay(1).nodes.iter())
         .partition(|node| node.listeners.last().unwrap().advertised_address == address);
     (hosts[0], others[0])
+}
+
+#[tokio::test]
+async fn replication_is_not_enabled_without_another_voter_or_the_directory() {
+    let federation = TestFederation::start(2).await;
+    let nodes @ [node, _] = [0, 1].map(|index| federation.get_node(index));
+    let mut messages = MessageLog::create(&federation).await;
+    find_mirror(&federation).await;
+    let _outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    for (voters, expected) in [(&nodes[..1], "another voter"), (&nodes, "needs a lease")] {
+        configure_replication(node, voters);
+        let error = node.run_admin_command(&["replication", "enable"]).await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+        messages.assert_complete().await;
+    }
 }

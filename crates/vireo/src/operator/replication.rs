@@ -1,8 +1,9 @@
 //! Commands that manage a relay's replication group.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::json;
+use vireo_protocol::directory::Consistency;
 use vireo_protocol::mirror::MirrorAddress;
 use vireo_replication::{
     Bootstrap, Member, NotReady, ReplicationConfig, Role, Status, request_bootstrap,
@@ -43,6 +44,9 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
         Command::Status => return print_members(node).await,
         Command::Enable => {
             let config = get_config(node)?;
+            if node.config.mirror.enabled {
+                check_mirrored_conversion(node, config).await?;
+            }
             node.post::<()>("/replication/enable", config).await?;
             let text = "Replication is enabled. Start the other nodes with empty data directories. \
                         A relay that had a mirror serves again once one of them has caught up.";
@@ -61,6 +65,18 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
         }
     };
     node.output.print_result(&result, text)
+}
+
+/// A mirrored relay serves again only with a second voter and a new lease, and no command undoes `enable`.
+async fn check_mirrored_conversion(node: &Node, config: &ReplicationConfig) -> Result<()> {
+    let detail = "replication.peers must name another voter, because a group has no mirror; nothing was changed";
+    ensure!(
+        config.peers.iter().any(|peer| *peer != config.address),
+        CodedError::new("usage", detail)
+    );
+    let (client, relay) = create_directory_client(&node.config)?;
+    let result = client.read_relay(relay, Consistency::Linearizable).await;
+    result.map(drop).context("the new group needs a lease from the directory; nothing was changed")
 }
 
 /// The removal needs no directory. Only the advice about the node's mirror does.
