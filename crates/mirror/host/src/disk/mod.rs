@@ -97,7 +97,7 @@ impl Disk {
         let listed_files: HashSet<_> = catalog.iterate_files().map(|file| file.1.file).collect();
         for file in list_numbered_entries(directory, FILE_PREFIX)? {
             if !listed_files.contains(&file) {
-                remove_durably(&get_file_path(directory, file))?;
+                ignore_full_disk(remove_durably(&get_file_path(directory, file)))?;
             }
         }
         let mut disk = Self {
@@ -294,12 +294,13 @@ pub(crate) fn sync_path(path: &Path) -> Result<(), StoreError> {
     }
 }
 
-/// Returns `None` if a write has failed only for lack of space. Unlike a sync, it may be repeated.
+/// Returns `None` if a write has failed only because the volume is full or read-only. Unlike a sync, it
+/// may be repeated.
 pub(crate) fn ignore_full_disk<T>(result: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
     match result {
         Err(StoreError::Io {
             operation,
-            kind: ErrorKind::StorageFull | ErrorKind::QuotaExceeded,
+            kind: ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::ReadOnlyFilesystem,
             ..
         }) if operation != "fsync" => Ok(None),
         result => result.map(Some),
