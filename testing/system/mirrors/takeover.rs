@@ -197,6 +197,15 @@ async fn account_without_a_policy_gives_the_takeover_a_wait_reason() {
     .await;
 }
 
+#[tokio::test]
+async fn relay_leaves_a_revoked_mirror() {
+    let federation = start_federation(|_| {}).await;
+    let mirror_index = find_mirror(&federation).await;
+    let mirror = federation.get_relay(mirror_index).id.to_string();
+    run_directory_command(&federation, &["revoke", &mirror]).await.expect_success();
+    wait_until(async || find_mirror(&federation).await != mirror_index).await;
+}
+
 async fn start_federation(configure: impl FnOnce(&mut TestbedSpec)) -> TestFederation {
     let federation = TestFederation::start_with(3, configure).await;
     find_mirror(&federation).await;

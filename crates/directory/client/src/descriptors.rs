@@ -118,6 +118,11 @@ impl DescriptorCache {
             .collect()
     }
 
+    /// Returns whether `relay` is revoked or decommissioned, or has not started since it was.
+    pub fn is_removed(&self, relay: RelayId) -> bool {
+        !self.contains_relay(relay) && self.removal_times.lock().contains_key(&relay)
+    }
+
     /// Returns the relays that any record has shown as revoked or decommissioned.
     pub fn list_removed_relays(&self) -> Vec<RelayId> {
         self.removal_times.lock().keys().copied().collect()

@@ -76,6 +76,7 @@ impl MirrorSource {
             |kind, key, address: &String| MirrorAddress { kind, key, address: address.clone() };
         let federation = directory.get_federation();
         let mut fixed: Vec<_> = self.list_links().iter().map(|link| link.address.clone()).collect();
+        fixed.retain(|mirror| !descriptors.is_removed(mirror.key));
         for mirror in &config.standalone {
             fixed.push(create_address(MirrorKind::Standalone, mirror.id, &mirror.address));
         }

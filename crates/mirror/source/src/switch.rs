@@ -265,7 +265,10 @@ impl Supervisor<'_> {
         let mut working_mirrors = Vec::new();
         for link in self.source.list_links() {
             let LinkState { problem, is_damaged, .. } = &*link.state.lock();
-            if problem.is_none() && !is_damaged {
+            if self.source.options.descriptors.is_removed(link.address.key) {
+                // It cannot be an exporter. It confirms commits until another has replaced it.
+                self.source.update_candidates();
+            } else if problem.is_none() && !is_damaged {
                 working_mirrors.push(link.address.clone());
             } else if *is_damaged
                 || !matches!(
