@@ -42,6 +42,9 @@ pub struct DirectoryConfig {
     /// network. See `journal/directory.md`.
     #[serde(default)]
     pub open_admission: bool,
+    /// Whether the node probes private addresses that relays publish. By default it does only if
+    /// `address` is `localhost` or a private IP address.
+    pub allow_private_addresses: Option<bool>,
     /// The `[metrics]` section.
     #[serde(default)]
     pub metrics: MetricsConfig,

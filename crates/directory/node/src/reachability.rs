@@ -1,5 +1,6 @@
 //! Connects to a relay's published addresses, to test them from outside.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -7,14 +8,21 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use vireo_protocol::directory::ProbeResult;
 use vireo_protocol::{PEER_PROTOCOL, RelayDescriptor, RelayId};
-use vireo_transport::{DialError, DialPolicy, Dialer, Identity};
+use vireo_transport::{DialError, DialPolicy, Dialer, Identity, is_private_address};
 
-/// A relay chooses its addresses, so private ones are dialed only by a directory whose own
-/// `directory_address` is private.
-pub async fn build_dial_policy(directory_address: &str) -> DialPolicy {
-    let own_addresses = DialPolicy::default().resolve_address(directory_address).await;
-    let allow_private_addresses = matches!(own_addresses, Err(DialError::PrivateAddress { .. }));
+use crate::DirectoryConfig;
+
+/// Returns the policy for the addresses that relays choose.
+pub fn build_dial_policy(config: &DirectoryConfig) -> DialPolicy {
+    let allow_private_addresses =
+        config.allow_private_addresses.unwrap_or_else(|| is_private_literal(&config.address));
     DialPolicy { allow_private_addresses, ..DialPolicy::default() }
+}
+
+/// Resolves no name, because a public one may have a private address on its own machine.
+fn is_private_literal(address: &str) -> bool {
+    address.starts_with("localhost:")
+        || address.parse().is_ok_and(|socket: SocketAddr| is_private_address(socket.ip()))
 }
 
 /// Tries a TLS handshake with `relay`, which a port that another host answers for does not pass.
@@ -69,3 +77,12 @@ fn get_host_and_port(address: &str) -> String {
 
 const MAX_ADDRESS_COUNT: usize = 16;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_private_ip_address_or_localhost_is_private() {
+        let addresses = ["10.0.0.1:1", "[::1]:1", "localhost:1", "8.8.8.8:1", "ip6-localhost:1"];
+        assert_eq!(addresses.map(super::is_private_literal), [true, true, true, false, false]);
+    }
+}

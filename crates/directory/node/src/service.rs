@@ -376,7 +376,7 @@ impl Service {
     ) -> Result<Vec<ProbeResult>, ApiError> {
         let descriptor = self.get_admitted_descriptor(caller.relay).await?;
         let _permit = self.probe_permits.acquire().await;
-        Ok(probe_descriptor(build_dial_policy(&self.config.address).await, &descriptor).await)
+        Ok(probe_descriptor(build_dial_policy(&self.config), &descriptor).await)
     }
 
     async fn probe_peer_port(
@@ -389,7 +389,7 @@ impl Service {
             return Err(ApiError::new(ErrorCode::NotFound, detail));
         }
         let _permit = self.peer_probe_permits.acquire().await;
-        let policy = build_dial_policy(&self.config.address).await;
+        let policy = build_dial_policy(&self.config);
         let policy = DialPolicy { source_address: self.config.source_address, ..policy };
         Ok(probe_peer_port(policy, Identity::from_seed(&self.key.to_seed()), relay, &address).await)
     }

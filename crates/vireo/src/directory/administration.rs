@@ -5,12 +5,13 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use vireo_config::{read_key_file, write_federation_file};
-use vireo_directory::DirectoryConfig;
+use vireo_directory::{DirectoryConfig, build_dial_policy};
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::directory::{Admission, ReadRepair};
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 use vireo_protocol::{FederationInfo, RelayId};
 use vireo_replication::NotReady;
+use vireo_transport::DialPolicy;
 
 use crate::error::CodedError;
 use crate::operator::dependents::{describe_needed_mirror, list_dependent_relays};
@@ -21,6 +22,7 @@ pub(super) struct Administrator {
     pub output: Output,
     /// The address of the configured node.
     pub address: String,
+    pub dial_policy: DialPolicy,
 }
 
 impl Administrator {
@@ -33,7 +35,12 @@ impl Administrator {
             directory_addresses: vec![config.address.clone()],
         };
         let client = DirectoryClient::new(federation, ClientOptions { key, ..Default::default() });
-        Ok(Self { client, output, address: config.address })
+        Ok(Self {
+            client,
+            output,
+            dial_policy: build_dial_policy(&config),
+            address: config.address,
+        })
     }
 
     pub async fn print_status(&self) -> Result<()> {

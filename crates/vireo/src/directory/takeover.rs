@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail};
 use futures_util::future::{join_all, try_join_all};
 use serde_json::json;
-use vireo_directory::build_dial_policy;
 use vireo_protocol::directory::{Admission, Consistency};
 use vireo_protocol::mirror::{MIRROR_PROTOCOL, MirrorAddress, MirrorKind};
 use vireo_protocol::takeover::{
@@ -128,7 +127,7 @@ impl Administrator {
         let published = descriptor.iter().map(|descriptor| &descriptor.peer_addresses);
         let addresses = published.filter(|addresses| addresses.len() == 1).flatten();
         let identity = Identity::from_seed(&SecretKey::generate().to_seed());
-        let dialer = Dialer::new(identity, build_dial_policy(&self.address).await);
+        let dialer = Dialer::new(identity, self.dial_policy);
         let attempts = BTreeSet::from_iter(addresses.chain([&mirror.address]))
             .into_iter()
             .map(|address| dialer.dial(address, &mirror.key.0, MIRROR_PROTOCOL));
