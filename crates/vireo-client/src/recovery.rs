@@ -157,13 +157,17 @@ impl Claim<'_> {
         let recovery = self.federation.sign_initial_placement(self.account_key, route, devices);
         // After a hop that this device has not seen, the user means to leave an earlier home.
         let has_unseen_hop = current.hop.is_some() && known_home != Some(current.home);
+        // An earlier call has started a move, which a claim would abort.
+        let earlier_move = self.profile.read(RecoveryMove::load).await?;
+        let has_pending_move =
+            earlier_move.is_some_and(|earlier| earlier.route.is_move_from(&current));
         let delay = match self.sole_device {
             // A move would keep the devices that the user replaces, and only they can read its messages.
             Some(_) => Duration::ZERO,
-            None => {
-                self.choose_delay(current.home, has_home_answered && !has_unseen_hop, on_progress)
-                    .await?
+            None if has_home_answered && (has_unseen_hop || has_pending_move) => {
+                self.choose_delay(current.home, false, on_progress).await?.max(WORKING_HOME_DELAY)
             }
+            None => self.choose_delay(current.home, has_home_answered, on_progress).await?,
         };
         if !delay.is_zero() {
             let request = MoveOrRecover {
@@ -314,6 +318,8 @@ impl Property for RecoveryMove {
 
 /// Lets a home that renews its lease start a move.
 const MIN_CLAIM_DELAY: Duration = Duration::from_secs(5);
+/// Lets a move from a home that answers outlast a busy link, a restart or a failover.
+const WORKING_HOME_DELAY: Duration = Duration::from_hours(1);
 /// Three renewal intervals.
 const LATE_RENEWAL_DELAY: Duration = Duration::from_secs(3);
 /// How long a recovery waits for the old home's device list and settings, except on a slow network.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vireo_core::{AccountState, Input, Reachability};
+use vireo_core::{AccountState, Input, LinkState, Reachability};
 use vireo_protocol::{AccountId, InitialSettings, MoveOrRecover, PeerMessage, Pull, Route};
 
 use crate::fixtures::*;
@@ -41,6 +41,38 @@ fn time_to_read_a_chunk_does_not_count_as_the_silence_of_its_destination() {
     }
 }
 
+#[test]
+fn destination_that_was_down_beyond_the_delay_tries_the_move_first() {
+    let mut pair = RelayPair::new();
+    pair.nodes[0].runtime.has_lease = false;
+    let route = request_move_or_recovery(&mut pair);
+    for node in &mut pair.nodes {
+        node.disk.sync();
+        node.restart_process(1);
+        (node.runtime.now, node.runtime.has_lease) = (START_TIME + Duration::from_hours(26), true);
+    }
+    pair.run_for(Duration::from_secs(5));
+    assert_eq!(pair.nodes[1].get_served_route(ACCOUNT), Some(route));
+}
+
+#[test]
+fn connected_source_has_a_minute_for_its_first_chunk() {
+    for (link_state, silent_seconds, expects_move) in [
+        (LinkState::Up, 45, true),
+        (LinkState::Up, 100, false),
+        (LinkState::Unreachable, 10, false),
+    ] {
+        let mut pair = RelayPair::new();
+        pair.nodes[0].runtime.has_lease = false;
+        pair.nodes[1].shared.link_states.insert(create_relay_id(0), link_state);
+        let route = request_move_or_recovery(&mut pair);
+        pair.run_for(Duration::from_secs(silent_seconds));
+        pair.nodes[0].runtime.has_lease = true;
+        pair.run_for(Duration::from_secs(40));
+        assert_eq!(pair.get_route(ACCOUNT) == route, expects_move, "after {silent_seconds} s");
+    }
+}
+
 /// Applies a fault to the destination for longer than the delay of the move's deferred recovery.
 fn assert_move_outlasts(set_fault: impl Fn(&mut Node, bool)) {
     let mut pair = RelayPair::new();
@@ -64,7 +96,7 @@ fn request_move_or_recovery(pair: &mut RelayPair) -> Route {
         move_route: sign_record(current.move_to(home)),
         recovery: create_initial_placement(current.recover_at(home)),
         settings: sign_record(settings),
-        delay_ms: 60_000,
+        delay_ms: 5000,
     });
     pair.deliver_input(1, Some(Input::MoveOrRecover { request_id: 0, request }), |_| {});
     current.move_to(home)

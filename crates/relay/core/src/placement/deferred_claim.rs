@@ -49,9 +49,12 @@ impl PlacementHandler<'_> {
     /// Returns whether the move from `home` can no longer be expected to complete.
     pub(super) fn is_deferred_claim_due(&mut self, home: RelayId) -> bool {
         let Some(DeferredClaim { due_at, .. }) = self.deferred_claim else { return false };
-        let due_at = if self.is_import_idle() { due_at } else { due_at + MAX_COPY_EXTENSION };
         let runtime = self.transaction.runtime;
-        (runtime.is_clock_trusted && runtime.now >= due_at)
+        // The time in which this relay was down says nothing about the source.
+        let extension = runtime.now.duration_since(due_at).min(self.transaction.service_duration);
+        (runtime.is_clock_trusted
+            && runtime.now >= due_at
+            && (extension >= MAX_COPY_EXTENSION || self.is_import_idle()))
             || self.transaction.host.is_decommissioned(home)
     }
 

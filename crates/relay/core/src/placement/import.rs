@@ -8,11 +8,12 @@ use vireo_protocol::{
 };
 use vireo_reliability::Backoff;
 
-use super::PlacementHandler;
 use super::consistency::RowSummary;
 use super::rows::parse_rows;
+use super::{PlacementHandler, Transfers};
 use crate::account::create_disk_full_error;
 use crate::store::{AccountEntry, INITIAL_DIGEST, PendingRoute, Stage, StorageId, extend_digest};
+use crate::transaction::Transaction;
 use crate::{Host, LinkState, Result, Rule};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -108,25 +109,21 @@ impl PlacementHandler<'_> {
 
     /// Returns whether the import has been repeated for about a minute without a reply.
     pub(super) fn is_import_stalled(&self) -> bool {
-        self.check_import(|import| import.repeat_count >= STALLED_PULL_COUNT)
-    }
-
-    /// Returns whether the import's next chunk is overdue.
-    pub(super) fn is_import_idle(&self) -> bool {
-        self.check_import(|import| {
-            let timeout =
-                if import.copied_bytes == 0 { FIRST_CHUNK_TIMEOUT } else { CHUNK_TIMEOUT };
-            self.transaction.runtime.uptime >= import.pulled_at + timeout
+        check_import(self.import.as_ref(), self.transfers, |import| {
+            import.repeat_count >= STALLED_PULL_COUNT
         })
     }
 
-    /// Returns whether `condition` holds for the account's import, or for all that it waits behind.
-    fn check_import(&self, condition: impl Fn(&Import) -> bool) -> bool {
-        let imports = &self.transfers.imports;
-        match &self.import {
-            Some(import) => condition(import),
-            None => imports.len() >= MAX_IMPORTS && imports.values().all(condition),
-        }
+    /// Returns whether the import's next chunk is overdue, and this relay has served meanwhile.
+    pub(super) fn is_import_idle(&mut self) -> bool {
+        let Transaction { host, runtime, service_duration, .. } = &mut self.transaction;
+        check_import(self.import.as_ref(), self.transfers, |import| {
+            let is_source_down = import.copied_bytes == 0
+                && host.get_link_state(import.source) == LinkState::Unreachable;
+            let timeout = if is_source_down { UNREACHABLE_SOURCE_TIMEOUT } else { CHUNK_TIMEOUT };
+            runtime.uptime.saturating_sub(import.pulled_at).min(*service_duration)
+                >= timeout + host.get_transit_time(import.source)
+        })
     }
 
     pub(super) fn discard_import(&mut self, storage: Option<StorageId>) {
@@ -288,6 +285,18 @@ impl PlacementHandler<'_> {
     }
 }
 
+/// Returns whether `condition` holds for an account's `import`, or for all that it waits behind.
+fn check_import(
+    import: Option<&Import>,
+    transfers: &Transfers,
+    mut condition: impl FnMut(&Import) -> bool,
+) -> bool {
+    match import {
+        Some(import) => condition(import),
+        None => transfers.imports.len() >= MAX_IMPORTS && transfers.imports.values().all(condition),
+    }
+}
+
 /// Bounds the chunks in transit to one partition, which is the moves' share of memory and links.
 const MAX_IMPORTS: usize = 32;
 const MAX_IMPORT_BYTES: u64 = 64 << 30;
@@ -295,7 +304,8 @@ const MAX_IMPORT_BYTES: u64 = 64 << 30;
 const PAUSED_BYTES_PER_SECOND: u64 = 1 << 20;
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PULL_INTERVAL: Duration = Duration::from_secs(8);
-const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+const UNREACHABLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Outlasts the 30 s for which a source answers no pull after a fence has timed out.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 /// About a minute of unanswered pulls, which outlasts the fence at a running source.
 const STALLED_PULL_COUNT: u32 = 12;

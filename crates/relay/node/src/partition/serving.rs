@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc::UnboundedSender;
 use vireo_core::{AdminResponse, Output, RuntimeStatus};
 use vireo_link::get_min_window_bytes;
-use vireo_protocol::{FederationId, PeerMessage, Route, Timestamp, Verdict};
+use vireo_protocol::{FederationId, PeerMessage, PullResult, Route, Timestamp, Verdict};
 use vireo_storage::{Urgency, Writer};
 
 use super::held_outputs::HeldOutputs;
@@ -21,6 +21,8 @@ pub(crate) struct ServingRole {
     next_closing_check_at: Duration,
     /// As of the current batch.
     has_lease: bool,
+    /// When an export first read damaged data in this term.
+    export_damaged_at: Option<Instant>,
     held_outputs: HeldOutputs,
     durable_batches: UnboundedSender<CommittedBatch>,
 }
@@ -31,9 +33,18 @@ impl ServingRole {
             leader,
             next_closing_check_at: Duration::ZERO,
             has_lease: false,
+            export_damaged_at: None,
             held_outputs: HeldOutputs::default(),
             durable_batches,
         }
+    }
+
+    /// Returns whether another copy may still replace the damaged rows. A repair ends the term.
+    fn expects_repair(&mut self) -> bool {
+        let relay = &self.leader.relay;
+        let damaged_at = self.export_damaged_at.get_or_insert_with(Instant::now);
+        relay.replica.subscribe_status().borrow().members.len() > 1
+            || (relay.mirroring.source.is_some() && damaged_at.elapsed() < REPAIR_TIMEOUT)
     }
 
     /// Returns how soon anyone needs the outputs, and marks the verdicts of offline recipients.
@@ -98,6 +109,8 @@ impl Role for ServingRole {
     /// A batch that nobody waits for shares the sync of a later one.
     fn commit_batch(&mut self, writer: &mut Writer, mut batch: Batch) {
         answer_queue_listings(&mut batch);
+        // `Damaged` cancels the move or starts a recovery. Without it, the destination pulls again.
+        batch.outputs.retain(|output| !(is_damage_report(output) && self.expects_repair()));
         // These reveal no state, so they need not wait for the commit.
         let is_early =
             |output: &mut Output| matches!(output, Output::Connect(_) | Output::LookUp { .. });
@@ -127,6 +140,11 @@ impl Role for ServingRole {
     }
 }
 
+fn is_damage_report(output: &Output) -> bool {
+    let Output::Send { message: PeerMessage::PullReply(reply), .. } = output else { return false };
+    matches!(reply.result, PullResult::Damaged)
+}
+
 /// A listing of the queue confirms nothing, and must work while a full disk blocks commits.
 fn answer_queue_listings(batch: &mut Batch) {
     if batch.admin_replies.is_empty() {
@@ -150,3 +168,5 @@ fn answer_queue_listings(batch: &mut Batch) {
 
 /// The record is behind a lock that all partitions share, and the change feed lags by more.
 const CLOSING_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A repair from the mirror starts sooner, unless there is no mirror or several have failed.
+const REPAIR_TIMEOUT: Duration = Duration::from_mins(5);
