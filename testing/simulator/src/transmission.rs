@@ -1,11 +1,13 @@
 //! Scripted runs of flows that wait for credit or are refused.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use vireo_core::Input;
+use vireo_core::{Input, LookupResult, Output};
 use vireo_protocol::*;
 
 use crate::fixtures::*;
+use crate::node::Batch;
 use crate::relay_pair::{ACCOUNTS, RelayPair};
 
 const SENDER: AccountId = ACCOUNTS[0];
@@ -69,4 +71,63 @@ fn queue_of_a_blocked_sender_is_transmitted_once() {
     assert_eq!(request_count, keys.len());
     let expected = MessageStatus::Expired(ExpiryReason::SenderBlocked);
     assert!(keys.iter().all(|key| pair.get_status(SENDER, *key) == expected));
+}
+
+/// The test plays relay 1, which answers `Moving` to more flows than fit the memory window.
+#[test]
+fn flows_to_moving_accounts_do_not_block_the_scan_of_their_peer() {
+    const FLOW_COUNT: u16 = 3000;
+    let (mut pair, peer) = (RelayPair::new(), create_relay_id(1));
+    pair.nodes[0].shared.paused_peer = Some(peer);
+    let look_up_route =
+        |account| LookupResult::Found(commit_route(sign_record(Route::new(account, peer))));
+    for index in 0..FLOW_COUNT {
+        let recipient =
+            AccountId([index.to_be_bytes(), [0xff; 2]].concat().repeat(8).try_into().unwrap());
+        let flow = FlowId { sender: SENDER, device: create_device_id(0), recipient };
+        let key = MessageKey::new(START_TIME + Duration::from_millis(index.into()), [0; 10]);
+        let submit =
+            Submit { envelope: create_envelope(flow, key, 0), after: None, incarnation: 1 };
+        let input = Input::Request {
+            request_id: 0,
+            account: SENDER,
+            device: flow.device,
+            request: AccountRequest::Submit(submit),
+            checks: Default::default(),
+        };
+        pair.deliver_input(0, Some(input), |input| {
+            if let Input::LookedUp { account, result, .. } = input {
+                *result = look_up_route(*account);
+            }
+        });
+    }
+    let node = &mut pair.nodes[0];
+    node.disk.sync();
+    node.restart_process(1);
+    node.shared.paused_peer = None;
+    let (mut recipients, mut inputs) = (BTreeSet::new(), Vec::new());
+    while node.runtime.uptime < Duration::from_secs(5) {
+        let mut batch = Batch::default();
+        inputs.drain(..).for_each(|input| node.handle_input(&input, &mut batch));
+        while node.poll_partitions(&mut batch).is_zero() {}
+        node.runtime.uptime += Duration::from_millis(50);
+        for effect in batch.effects {
+            match effect.output {
+                Output::LookUp { lookup_id, account } => inputs.push(Input::LookedUp {
+                    lookup_id,
+                    account,
+                    result: look_up_route(account),
+                }),
+                Output::Send { message: PeerMessage::FlowRequest(request), .. } => {
+                    let (flow, key, attempt) = (request.flow(), request.key(), request.attempt);
+                    recipients.insert(flow.recipient);
+                    let reply =
+                        FlowReply { flow, key, incarnation: 1, attempt, verdict: Verdict::Moving };
+                    inputs.push(Input::Peer { peer, message: PeerMessage::FlowReply(reply) });
+                }
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(recipients.len(), usize::from(FLOW_COUNT));
 }

@@ -110,6 +110,12 @@ impl Scheduler {
         true
     }
 
+    /// Returns whether a scan of the peer's queue waits for loaded flows to leave.
+    pub(super) fn is_scan_blocked(&mut self, peer: RelayId) -> bool {
+        !self.get_backlog(peer).is_idle()
+            && self.count_free_entries(peer, TrafficClass::Backlog) < MIN_PAGE_FLOWS
+    }
+
     pub(super) fn get_backlog(&mut self, peer: RelayId) -> &mut Backlog {
         &mut self.peers.entry(peer).or_default().backlog
     }

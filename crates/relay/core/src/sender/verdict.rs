@@ -129,11 +129,12 @@ impl Scheduler {
         let id = outbox.id;
         let uptime = outbox.account.transaction.runtime.uptime;
         let loaded = self.get_loaded_flow(id);
-        let (class, failure_count) = (loaded.class, loaded.failure_count);
+        let (peer, class, failure_count) = (loaded.peer, loaded.class, loaded.failure_count);
         loaded.failure_count += 1;
-        // A refused backlog flow leaves at once, so that it cannot block the scan of its peer.
+        // A refused backlog flow leaves early, so that it cannot block the scan of its peer.
         let is_evicted = failure_count >= policy.max_failure_count
-            || (class == TrafficClass::Backlog && !policy.is_transient);
+            || (class == TrafficClass::Backlog
+                && (!policy.is_transient || (failure_count >= 2 && self.is_scan_blocked(peer))));
         if is_evicted || failure_count >= 2 {
             // A home that is cut off from the directory cannot tell that the account has left.
             outbox.account.transaction.refresh_route(id.flow.recipient);
