@@ -1,11 +1,12 @@
 # A recovery claimed the account although a lossless move was possible
 
-**Found by** the core tester (a model), as four cases. In each, the account ended with a new incarnation and without its unread mail.
+**Found by** the core tester (a model), as five cases. In each, the account ended with a new incarnation and without its unread mail.
 
 | Case | Cause | Fix |
 |---|---|---|
 | After a drain that the device had not seen, the first chunk took 5 s on a busy link. | The library gave a renewing home 5 s, and the relay then called the copy idle, without the link's transit time. | A source that is not unreachable gets 60 s and the transit time. The library asks for an hour if that home answers. |
 | The user repeated a command that had timed out, while its move was copying. | The home now answered, so the library sent a claim, which aborted the move. | If the profile's last recovery has tried a move for this version, the call repeats that move. |
+| After a takeover, the user first ran another command. | That command's session stored the new home, so the hop no longer counted as unseen. | Every route that a drain or a takeover has committed is left by a move first. |
 | The new home was down until after the claim was due. | Its own outage counted against the source. | Both the idle time and the extra hour count only while it serves. |
 | The old home returned with one flipped bit, which it then repaired from its mirror. | It answered `Damaged` at the first failed read. That also cancelled a plain move. | It leaves the pull unanswered while it expects a repair. |
 
@@ -17,5 +18,5 @@ waits for its operator, and a deferred recovery for its delay.
 
 **Tests.** `moves::connected_source_has_a_minute_for_its_first_chunk` and `moves::destination_that_was_down_beyond_the_delay_tries_the_move_first`
 in the simulator. The scripts `core-recover-after-hop-discards-unread-mail`, `core-repeated-recover-aborts-lossless-move`,
-`core-late-destination-discards-unread-mail` and `core-repairable-damage-discards-unread-mail` cover the four cases. No safety rule
+`core-timed-out-recover-forgets-unseen-hop`, `core-late-destination-discards-unread-mail` and `core-repairable-damage-discards-unread-mail` cover the cases. No safety rule
 changed: each fix only delays a claim or loses a message, which the model already allows.

@@ -114,8 +114,6 @@ impl Claim<'_> {
         invite: Option<String>,
         on_progress: ProgressCallback<'_>,
     ) -> Result<CommittedRoute> {
-        // Read first, because the session follows the account to its current home.
-        let known_home = self.profile.read(Location::load).await?.map(|location| location.home);
         let known_route = self.profile.read(CommittedRoute::load).await?;
         let destination = discover_destination(self.federation, relay_url, on_progress).await?;
         let (current, is_recovered) = self
@@ -155,8 +153,8 @@ impl Claim<'_> {
         let settings = InitialSettings { account, incarnation: route.incarnation, settings };
         let settings = self.account_key.sign(self.federation.id(), settings);
         let recovery = self.federation.sign_initial_placement(self.account_key, route, devices);
-        // After a hop that this device has not seen, the user means to leave an earlier home.
-        let has_unseen_hop = current.hop.is_some() && known_home != Some(current.home);
+        // After a drain or a takeover, the user may mean to leave the earlier home.
+        let is_standby_home = current.standby;
         // An earlier call has started a move, which a claim would abort.
         let earlier_move = self.profile.read(RecoveryMove::load).await?;
         let has_pending_move =
@@ -164,7 +162,7 @@ impl Claim<'_> {
         let delay = match self.sole_device {
             // A move would keep the devices that the user replaces, and only they can read its messages.
             Some(_) => Duration::ZERO,
-            None if has_home_answered && (has_unseen_hop || has_pending_move) => {
+            None if has_home_answered && (is_standby_home || has_pending_move) => {
                 self.choose_delay(current.home, false, on_progress).await?.max(WORKING_HOME_DELAY)
             }
             None => self.choose_delay(current.home, has_home_answered, on_progress).await?,
