@@ -8,7 +8,7 @@ use vireo_core::{
     Input, InputQueue, LinkState, Mutant, Output, ParkedInputs, Partition, Reachability, Rule,
     RuntimeStatus, TrafficClass,
 };
-use vireo_link::Link;
+use vireo_link::{CreditUser, Link};
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, DeviceId, Envelope, FlowOperation,
     InvalidSignature, PeerMessage, RelayId, Release, Route, RouteRank, Signed, Verified,
@@ -295,6 +295,7 @@ impl Node {
         let mut outputs = Vec::new();
         let mut host = NodeHost {
             shared: &mut self.shared,
+            partition_index: index,
             rule_counts: &mut batch.rule_counts,
             consumed_credit_bytes: &mut batch.consumed_credit_bytes,
             uptime: self.runtime.uptime,
@@ -325,6 +326,7 @@ impl Node {
 
 struct NodeHost<'a> {
     shared: &'a mut SharedState,
+    partition_index: usize,
     rule_counts: &'a mut RuleCounts,
     consumed_credit_bytes: &'a mut usize,
     uptime: Duration,
@@ -369,15 +371,21 @@ impl Host for NodeHost<'_> {
     }
 
     fn has_credit(&mut self, peer: RelayId, class: TrafficClass) -> bool {
+        let user = CreditUser { partition_index: self.partition_index, class };
         self.shared.paused_peer != Some(peer)
-            && self.shared.links.get_mut(&peer).is_none_or(|link| link.has_credit(class))
+            && self
+                .shared
+                .links
+                .get_mut(&peer)
+                .is_none_or(|link| link.has_credit(self.uptime, user))
     }
 
-    fn consume_credit(&mut self, peer: RelayId, byte_count: usize) {
+    fn consume_credit(&mut self, peer: RelayId, class: TrafficClass, byte_count: usize) {
+        let user = CreditUser { partition_index: self.partition_index, class };
         *self.consumed_credit_bytes += byte_count;
         if let Some(link) = self.shared.links.get_mut(&peer) {
-            assert!(link.has_credit(TrafficClass::Live), "a delivery needs credit");
-            link.reserve_credit(byte_count as u64);
+            assert!(link.has_credit(self.uptime, user), "a delivery needs credit");
+            link.reserve_credit(user, byte_count as u64);
         }
     }
 

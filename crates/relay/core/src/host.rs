@@ -48,7 +48,7 @@ pub trait Host {
     fn has_credit(&mut self, peer: RelayId, class: TrafficClass) -> bool;
 
     /// Accounts for a `Deliver` to `peer` that has been added to the outputs.
-    fn consume_credit(&mut self, peer: RelayId, byte_count: usize);
+    fn consume_credit(&mut self, peer: RelayId, class: TrafficClass, byte_count: usize);
 
     /// Returns whether other relays can connect to this one, which `account` needs to move here.
     ///

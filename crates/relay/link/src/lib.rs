@@ -11,6 +11,7 @@ mod handshake;
 mod link;
 mod liveness;
 mod send_queue;
+mod shares;
 
 pub use budget::{compute_windows, get_min_window_bytes};
 pub use connection::ConnectionId;
@@ -18,3 +19,4 @@ pub use error::PeerViolation;
 pub use handshake::{DialPurpose, create_hello, parse_hello};
 pub use link::{Incoming, Link, LinkEvent, Origin};
 pub use send_queue::get_chunk_bytes;
+pub use shares::CreditUser;

@@ -264,10 +264,12 @@ fn receipt_is_presented_on_each_connection_until_the_peer_has_checked_it() {
 #[test]
 fn backlog_leaves_a_quarter_of_the_window_to_live_deliveries() {
     let link = &mut Pair::connect(1_000_000, 2 * STEP).sides[0].link;
-    link.reserve_credit(5 * WINDOW_BYTES);
-    assert!(!link.has_credit(TrafficClass::Backlog) && link.has_credit(TrafficClass::Live));
-    link.reserve_credit(WINDOW_BYTES / 4);
-    assert!(!link.has_credit(TrafficClass::Live));
+    let [live, backlog] = [TrafficClass::Live, TrafficClass::Backlog]
+        .map(|class| CreditUser { partition_index: 0, class });
+    link.reserve_credit(backlog, 5 * WINDOW_BYTES);
+    assert!(!link.has_credit(SECOND, backlog) && link.has_credit(SECOND, live));
+    link.reserve_credit(live, WINDOW_BYTES / 4);
+    assert!(!link.has_credit(SECOND, live));
     link.cancel_reservation(1);
     assert_eq!(link.poll_event(), Some(LinkEvent::CreditAvailable));
 }

@@ -71,7 +71,7 @@ impl Leader {
             let partition =
                 Partition::new(leader.relay.core_config.clone(), index, leader.partition_count());
             let (role, writer) =
-                (ServingRole::new(leader.clone(), sender), commit_queue.create_writer());
+                (ServingRole::new(leader.clone(), index, sender), commit_queue.create_writer());
             let owner = leader.clone();
             tasks.spawn(leader.bind_task(async move {
                 // A task of its own would wait behind every runnable socket of an overloaded relay.

@@ -207,7 +207,11 @@ impl Scheduler {
                 break;
             }
             let key = envelope.message.key;
-            outbox.account.transaction.host.consume_credit(destination.home, envelope.byte_count());
+            outbox.account.transaction.host.consume_credit(
+                destination.home,
+                class,
+                envelope.byte_count(),
+            );
             outbox.account.transaction.record_rule(Rule::Transmitted);
             if key <= transmitted_through {
                 outbox.account.transaction.record_rule(Rule::Retransmitted);

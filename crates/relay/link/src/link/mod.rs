@@ -16,7 +16,8 @@ use self::dial::DialState;
 pub use self::dial::Origin;
 use crate::connection::Connection;
 use crate::send_queue::{SendQueue, estimate_frame_bytes, is_pull};
-use crate::{ConnectionId, DialPurpose, PeerViolation};
+use crate::shares::CreditShares;
+use crate::{ConnectionId, CreditUser, DialPurpose, PeerViolation};
 
 /// One relay's side of the link to a peer, which may be the relay itself.
 ///
@@ -33,6 +34,7 @@ pub struct Link {
     queue: SendQueue,
     /// The size of the deliveries that wait for their commit.
     reserved_bytes: u64,
+    shares: CreditShares,
     /// Whether a partition waits for [`LinkEvent::CreditAvailable`].
     is_credit_awaited: bool,
     is_paused: bool,
@@ -93,6 +95,7 @@ impl Link {
             dial: DialState::default(),
             queue: SendQueue::default(),
             reserved_bytes: 0,
+            shares: CreditShares::default(),
             is_credit_awaited: false,
             is_paused: false,
             is_replicated: false,
@@ -119,14 +122,15 @@ impl Link {
     }
 
     /// Returns whether one more delivery of any size may be reserved. Causes no event or output.
-    pub fn has_credit(&mut self, class: TrafficClass) -> bool {
-        let has_credit = self.is_credit_available(class);
+    pub fn has_credit(&mut self, now: Duration, user: CreditUser) -> bool {
+        let has_credit = self.shares.request_turn(now, user, self.is_credit_available(user.class));
         self.is_credit_awaited |= !has_credit;
         has_credit
     }
 
     /// Accounts for a delivery that waits for its commit. Causes no event or output.
-    pub fn reserve_credit(&mut self, byte_count: u64) {
+    pub fn reserve_credit(&mut self, user: CreditUser, byte_count: u64) {
+        self.shares.record_reservation(user, byte_count);
         let fits_backlog_share = self.is_credit_available(TrafficClass::Backlog);
         self.reserved_bytes += byte_count;
         if let Some(connection) = self.connection.as_mut().filter(|_| fits_backlog_share) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use vireo_core::{Input, LinkState, TrafficClass};
-use vireo_link::{ConnectionId, Link, LinkEvent, Origin, PeerViolation};
+use vireo_core::{Input, LinkState};
+use vireo_link::{ConnectionId, CreditUser, Link, LinkEvent, Origin, PeerViolation};
 use vireo_protocol::{OfferRefusal, RelayId};
 
 use super::channel::Channel;
@@ -59,12 +59,12 @@ impl Peer {
         self.read_link(Link::get_transit_time)
     }
 
-    pub fn has_credit(&self, class: TrafficClass) -> bool {
-        self.driver.lock().link.has_credit(class)
+    pub fn has_credit(&self, user: CreditUser) -> bool {
+        self.driver.lock().link.has_credit(self.created_at.elapsed(), user)
     }
 
-    pub fn reserve_credit(&self, byte_count: u64) {
-        self.driver.lock().link.reserve_credit(byte_count);
+    pub fn reserve_credit(&self, user: CreditUser, byte_count: u64) {
+        self.driver.lock().link.reserve_credit(user, byte_count);
     }
 
     pub(super) fn complete_delivery(&self, id: ConnectionId, byte_count: u64) {

@@ -81,7 +81,9 @@ mod tests {
         let get_link_state = |id| links.get_peer(id).get_link_state();
         let create_id = |index: usize| RelayId(Digest::compute(&[&index.to_be_bytes()]).0);
         for index in 0..MAX_UNKNOWN_PEERS {
-            links.get_peer(create_id(index)).reserve_credit(u64::from(index == 0));
+            let class = vireo_core::TrafficClass::Live;
+            let user = vireo_link::CreditUser { partition_index: 0, class };
+            links.get_peer(create_id(index)).reserve_credit(user, u64::from(index == 0));
         }
         assert_eq!(get_link_state(create_id(MAX_UNKNOWN_PEERS)), LinkState::Unreachable);
         assert_eq!(get_link_state(known_id), LinkState::Connecting);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vireo_core::{Host, LinkState, Reachability, Rule, TrafficClass};
+use vireo_link::CreditUser;
 use vireo_protocol::{
     AccountId, Envelope, FlowId, MessageKey, RelayId, Release, Route, RouteRank, Signed, Verify,
 };
@@ -43,11 +44,13 @@ impl Host for ServingRole {
     }
 
     fn has_credit(&mut self, peer: RelayId, class: TrafficClass) -> bool {
-        self.leader.links.get_peer(peer).has_credit(class)
+        let user = CreditUser { partition_index: self.partition_index, class };
+        self.leader.links.get_peer(peer).has_credit(user)
     }
 
-    fn consume_credit(&mut self, peer: RelayId, byte_count: usize) {
-        self.leader.links.get_peer(peer).reserve_credit(byte_count as u64);
+    fn consume_credit(&mut self, peer: RelayId, class: TrafficClass, byte_count: usize) {
+        let user = CreditUser { partition_index: self.partition_index, class };
+        self.leader.links.get_peer(peer).reserve_credit(user, byte_count as u64);
     }
 
     fn check_reachability(&mut self, account: AccountId) -> Reachability {

@@ -17,6 +17,7 @@ use crate::Leader;
 
 pub(crate) struct ServingRole {
     pub(super) leader: Arc<Leader>,
+    pub(super) partition_index: usize,
     /// The uptime until which an open relay does not read its directory record again.
     next_closing_check_at: Duration,
     /// As of the current batch.
@@ -28,9 +29,14 @@ pub(crate) struct ServingRole {
 }
 
 impl ServingRole {
-    pub fn new(leader: Arc<Leader>, durable_batches: UnboundedSender<CommittedBatch>) -> Self {
+    pub fn new(
+        leader: Arc<Leader>,
+        partition_index: usize,
+        durable_batches: UnboundedSender<CommittedBatch>,
+    ) -> Self {
         Self {
             leader,
+            partition_index,
             next_closing_check_at: Duration::ZERO,
             has_lease: false,
             export_damaged_at: None,

@@ -206,7 +206,7 @@ impl Host for ExportRole<'_> {
         false
     }
 
-    fn consume_credit(&mut self, _: RelayId, _: usize) {}
+    fn consume_credit(&mut self, _: RelayId, _: TrafficClass, _: usize) {}
 
     fn check_reachability(&mut self, _: AccountId) -> Reachability {
         Reachability::Unknown
