@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use vireo_protocol::{
-    AccountRequest, Cursor, ErrorCode, ExpiryReason, InitialState, KeyQuery, MessageKey,
-    MessageStatus, Placement, Request, SecretKey, Timestamp,
+    AccountRequest, Cursor, ErrorCode, InitialState, KeyQuery, MessageKey, MessageStatus,
+    Placement, Request, SecretKey, Timestamp,
     limits::{MAX_ACTIVE_DEVICES, MAX_CIPHERTEXT_BYTES, MAX_FRAME_BYTES, MAX_STANDBY_ROUTES},
 };
 
@@ -126,25 +126,19 @@ async fn invalid_submits_name_their_cause_and_do_not_affect_the_pipeline() {
 }
 
 #[tokio::test]
-async fn envelope_with_an_invalid_signature_expires_and_later_ones_are_refused() {
+async fn envelope_with_an_invalid_signature_is_refused_and_leaves_its_key_unused() {
     let federation = TestFederation::start(2).await;
     for recipient_relay_index in [0, 1] {
         let alice = federation.create_account(0).await;
         let bob = federation.create_account(recipient_relay_index).await;
-        let create_invalid_envelope = || {
-            let mut envelope = alice.sign_envelope(bob.id, generate_key(), "signed");
-            envelope.message.ciphertext = "modified".into();
-            envelope
-        };
         let mut socket = RawSocket::log_in(federation.get_relay(0), &alice).await.unwrap();
-        let envelope = create_invalid_envelope();
-        socket.submit_envelope(&envelope).await.unwrap();
-        let status = alice.wait_for_resolution(envelope.message.key).await;
-        assert_eq!(status, MessageStatus::Expired(ExpiryReason::InvalidSignature));
-        let error = socket.submit_envelope(&create_invalid_envelope()).await.unwrap_err();
+        let envelope = alice.sign_envelope(bob.id, generate_key(), "valid");
+        let mut invalid_envelope = envelope.clone();
+        invalid_envelope.message.ciphertext = "modified".into();
+        let error = socket.submit_envelope(&invalid_envelope).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::InvalidSignature);
-        assert_eq!(socket.submit_envelope(&envelope).await.unwrap().into_saved(), Ok(status));
-        alice.deliver_text(bob.id, "valid").await;
+        socket.submit_envelope(&envelope).await.unwrap();
+        assert_eq!(alice.wait_for_resolution(envelope.message.key).await, MessageStatus::Delivered);
         assert_eq!(bob.read_texts().await, ["valid"]);
     }
 }

@@ -199,13 +199,7 @@ fn lookup_that_always_outlasts_its_timeout_still_routes_the_message() {
     let flow = FlowId { sender, device: create_device_id(0), recipient };
     let envelope = create_envelope(flow, MessageKey::new(START_TIME, [0; 10]), 0);
     let request = AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1 });
-    let submit = Input::Request {
-        request_id: 0,
-        account: sender,
-        device: flow.device,
-        request,
-        checks: Default::default(),
-    };
+    let submit = Input::Request { request_id: 0, account: sender, device: flow.device, request };
     let result = LookupResult::Found(relay.get_remote_route(recipient));
     let (node, mut batch) = (&mut relay.node, Batch::default());
     let mut inputs = VecDeque::from([(0, submit)]);
@@ -303,7 +297,6 @@ impl ScriptedRelay {
             account: sender,
             device: flow.device,
             request,
-            checks: Default::default(),
         }]);
     }
 

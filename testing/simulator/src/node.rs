@@ -269,7 +269,6 @@ impl Node {
                 account,
                 device: create_device_id(0),
                 request,
-                checks: Default::default(),
             })
             .pop()
         {

@@ -119,7 +119,6 @@ impl RelayPair {
             account,
             device: create_device_id(device_index),
             request,
-            checks: Default::default(),
         };
         self.deliver_input(get_relay_index(home), Some(input), |_| {});
     }

@@ -93,7 +93,6 @@ fn flows_to_moving_accounts_do_not_block_the_scan_of_their_peer() {
             account: SENDER,
             device: flow.device,
             request: AccountRequest::Submit(submit),
-            checks: Default::default(),
         };
         pair.deliver_input(0, Some(input), |input| {
             if let Input::LookedUp { account, result, .. } = input {

@@ -28,8 +28,6 @@ pub enum Input {
         device: DeviceId,
         /// The request.
         request: AccountRequest,
-        /// The signatures of `request` that are verified before it is handled.
-        checks: RequestChecks,
     },
     /// A registration, move or recovery that this relay's policy admits. The reply comes when it
     /// has completed or failed, or after about a second with its progress.
@@ -103,17 +101,6 @@ pub enum Input {
     },
 }
 
-/// Which signatures of a device's request the partition verifies.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum RequestChecks {
-    /// Every signature.
-    #[default]
-    All,
-    /// All but an envelope's, because no party but the device can have written the request. The
-    /// recipient's home verifies the envelope in any case.
-    ExceptEnvelope,
-}
-
 /// The result of a route lookup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum LookupResult {
@@ -183,11 +170,6 @@ impl Input {
 impl Verify for Input {
     fn add_checks(&self, checks: &mut SignatureChecks<'_>) {
         match self {
-            Self::Request {
-                request: AccountRequest::Submit(_),
-                checks: RequestChecks::ExceptEnvelope,
-                ..
-            } => {}
             Self::Request { request, .. } => request.add_checks(checks),
             Self::MoveOrRecover { request, .. } => request.add_checks(checks),
             Self::Place { placement, settings, .. } => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::api::{Backend, Invites, Reply, Sessions};
 use futures_util::future::BoxFuture;
 use tokio::time::{Instant, timeout_at};
-use vireo_core::{Input, RequestChecks, RequestId};
+use vireo_core::{Input, RequestId};
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, InitialSettings, KeyBundle, KeyQuery,
     MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
@@ -67,7 +67,6 @@ impl Backend for Relay {
         account: AccountId,
         device: DeviceId,
         request: AccountRequest,
-        checks: RequestChecks,
         reply: Reply,
     ) {
         self.forward_request(reply, |request_id| Input::Request {
@@ -75,7 +74,6 @@ impl Backend for Relay {
             account,
             device,
             request,
-            checks,
         });
     }
 

@@ -112,7 +112,6 @@ impl State {
                     account: route.account,
                     device,
                     request: create_policy_request(route),
-                    checks: Default::default(),
                 };
                 state.run_node(index, Some(input)).expect("a policy violates nothing");
             }
@@ -187,7 +186,6 @@ impl State {
                     account: flow.recipient,
                     device: flow.device,
                     request: AccountRequest::SetBlocked { sender: flow.sender, blocked },
-                    checks: Default::default(),
                 };
                 self.run_node(get_relay_index(home), Some(input))
             }
@@ -304,13 +302,8 @@ impl State {
             after: None,
             incarnation: route.incarnation,
         });
-        let input = Input::Request {
-            request_id: 0,
-            account: flow.sender,
-            device: flow.device,
-            request,
-            checks: Default::default(),
-        };
+        let input =
+            Input::Request { request_id: 0, account: flow.sender, device: flow.device, request };
         self.run_node(get_relay_index(route.home), Some(input))?;
         if self.checkers.submits.list_saved_messages(route).contains(&(flow, key)) {
             self.submitted_count += 1;

@@ -326,13 +326,7 @@ impl Simulation {
         request: AccountRequest,
     ) -> RequestId {
         let request_id = self.clients.requests.len() as RequestId;
-        self.clients.requests.push(Input::Request {
-            request_id,
-            account,
-            device,
-            request,
-            checks: Default::default(),
-        });
+        self.clients.requests.push(Input::Request { request_id, account, device, request });
         self.transmit_request(request_id);
         request_id
     }

@@ -95,13 +95,7 @@ impl World {
                 let (device, request) = (create_device_id(0), create_policy_request(route));
                 self.run_node(
                     get_relay_index(route.home),
-                    Some(Input::Request {
-                        request_id: 0,
-                        account,
-                        device,
-                        request,
-                        checks: Default::default(),
-                    }),
+                    Some(Input::Request { request_id: 0, account, device, request }),
                 );
             }
             Action::StopRenewals => self.is_silent = true,
@@ -339,7 +333,6 @@ impl World {
                 account: sender,
                 device,
                 request,
-                checks: Default::default(),
             }),
         );
     }

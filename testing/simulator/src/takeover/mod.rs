@@ -103,16 +103,7 @@ mod tests {
             (World::new(Xoshiro256PlusPlus::seed_from_u64(0), None), create_account_id(0));
         let route = world.read_register(account).route.route;
         let (device, request) = (create_device_id(0), create_policy_request(route));
-        world.run_node(
-            0,
-            Some(Input::Request {
-                request_id: 0,
-                account,
-                device,
-                request,
-                checks: Default::default(),
-            }),
-        );
+        world.run_node(0, Some(Input::Request { request_id: 0, account, device, request }));
         let renewal = route.move_to(route.home);
         world.run_node(
             0,

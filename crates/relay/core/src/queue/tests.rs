@@ -95,22 +95,10 @@ fn create_submit(account: AccountId) -> Input {
     let message = Message { flow, key: MessageKey::MIN, ciphertext: vec![0; 600].into() };
     let envelope = Envelope { message, proof: Vec::new(), signature: Signature([0; 64]) };
     let request = AccountRequest::Submit(Submit { envelope, after: None, incarnation: 1 });
-    Input::Request {
-        request_id: 0,
-        account,
-        device: flow.device,
-        request,
-        checks: Default::default(),
-    }
+    Input::Request { request_id: 0, account, device: flow.device, request }
 }
 
 fn create_request(account: AccountId) -> Input {
     let request = AccountRequest::GetAccount;
-    Input::Request {
-        request_id: 0,
-        account,
-        device: DeviceId([0; 32]),
-        request,
-        checks: Default::default(),
-    }
+    Input::Request { request_id: 0, account, device: DeviceId([0; 32]), request }
 }

@@ -1,14 +1,13 @@
-//! Envelopes that were saved without a signature check, and that the recipient's home refuses.
+//! Envelopes that the recipient's home refuses. An earlier release may have saved them without a
+//! signature check, here or at a former home.
 //!
 //! One invalid signature makes that home verify its whole batch one by one. So after the first
-//! refusal, this relay verifies the account's envelopes before it saves or transmits them.
+//! refusal, this relay verifies the account's envelopes before it transmits them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use vireo_protocol::{
-    AccountId, ApiError, Envelope, ErrorCode, ExpiryReason, MessageKey, MessageStatus,
-};
+use vireo_protocol::{AccountId, Envelope, ExpiryReason, MessageKey, MessageStatus};
 
 use super::outbox::Outbox;
 use super::scheduler::Scheduler;
@@ -31,21 +30,6 @@ impl FaultySenders {
 
     pub fn contains(&self, account: AccountId, runtime: &RuntimeStatus) -> bool {
         self.0.get(&account).is_some_and(|&end| runtime.uptime < end)
-    }
-
-    pub fn check_submit(
-        &self,
-        transaction: &mut Transaction<'_>,
-        envelope: &Envelope,
-    ) -> Result<(), ApiError> {
-        let message = &envelope.message;
-        if !self.contains(message.flow.sender, transaction.runtime)
-            || transaction.host.verify_envelope(envelope)
-        {
-            return Ok(());
-        }
-        let detail = format!("the signature of message {} is invalid", message.key);
-        Err(ApiError::new(ErrorCode::InvalidSignature, detail))
     }
 }
 

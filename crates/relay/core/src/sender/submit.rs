@@ -66,7 +66,6 @@ impl Scheduler {
         if let Some(refusal) = account.check_capacity()? {
             return account.refuse_submit(key, refusal);
         }
-        self.faulty_senders.check_submit(&mut account.transaction, envelope)?;
         // 8.
         outbox.save_message(envelope, digest)?;
         outbox.account.transaction.record_rule(Rule::SubmitSaved);

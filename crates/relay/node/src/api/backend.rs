@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use vireo_core::RequestChecks;
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, InitialSettings, KeyBundle, KeyQuery,
     MoveOrRecover, Placement, Receipt, RelayInfo, Signed, Timestamp,
@@ -37,7 +36,6 @@ pub trait Backend: Send + Sync + 'static {
         account: AccountId,
         device: DeviceId,
         request: AccountRequest,
-        checks: RequestChecks,
         reply: Reply,
     );
 

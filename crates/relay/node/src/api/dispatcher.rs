@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use vireo_core::RequestChecks;
 use vireo_protocol::limits::{MAX_FRAME_BYTES, MAX_PAGE_ENTRIES};
 use vireo_protocol::{
     AccountRequest, AccountResponse, ApiError, ClientFrame, ErrorCode, Login, Nonce, ReadTimeline,
@@ -81,7 +80,7 @@ impl Dispatcher {
         match self.get_caller() {
             Ok(caller) => {
                 let request = AccountRequest::ReadTimeline(read);
-                self.service.send_request(caller, request, RequestChecks::All, reply)
+                self.service.send_request(caller, request, reply)
             }
             Err(error) => reply.send(Err(error)),
         }
@@ -139,12 +138,7 @@ impl Dispatcher {
                     self.session.expect_notification();
                 }
                 let reply = Reply::to_request(&self.session, request_id, reserved_bytes);
-                // A proxy that terminates TLS can add frames to a logged-in session.
-                let checks = match self.client.is_proxied {
-                    true => RequestChecks::All,
-                    false => RequestChecks::ExceptEnvelope,
-                };
-                self.service.send_request(caller, request, checks, reply);
+                self.service.send_request(caller, request, reply);
                 return Ok(());
             }
             Request::Subscribe(after) => {

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use vireo_core::RequestChecks;
 use vireo_directory_client::{DescriptorCache, DirectoryClient};
 use vireo_protocol::call::AccountCall;
 use vireo_protocol::{
@@ -52,20 +51,14 @@ impl Service {
         &self.backend.sessions().metrics
     }
 
-    pub(crate) fn send_request(
-        &self,
-        caller: Caller,
-        request: AccountRequest,
-        checks: RequestChecks,
-        reply: Reply,
-    ) {
+    pub(crate) fn send_request(&self, caller: Caller, request: AccountRequest, reply: Reply) {
         if let Err(error) = self.validate_request(&request) {
             return reply.send(Err(error));
         }
         if let AccountRequest::SetPushSubscription(Some(_)) = request {
             self.expired_endpoints.remove(caller);
         }
-        self.backend.send_request(caller.account, caller.device, request, checks, reply);
+        self.backend.send_request(caller.account, caller.device, request, reply);
     }
 
     pub(crate) async fn call_partition<Output>(
@@ -74,7 +67,7 @@ impl Service {
         call: AccountCall<Output>,
     ) -> Result<Output, ApiError> {
         let (reply, response) = Reply::channel();
-        self.send_request(caller, call.request, RequestChecks::All, reply);
+        self.send_request(caller, call.request, reply);
         Ok((call.parse_response)(Response::Account(response.await?))?)
     }
 
