@@ -9,10 +9,11 @@ use toml::toml;
 use vireo_client::session::{Federation, SessionOptions};
 use vireo_cluster::{Node, find_leader};
 use vireo_faults::{Fault, Target, copy_directory};
+use vireo_protocol::Request;
 
 use crate::support::{
-    HttpClient, TIMEOUT, TestAccount, TestFederation, apply_timeout, generate_texts, run_cli,
-    stop_node, wait_until,
+    HttpClient, RawSocket, TIMEOUT, TestAccount, TestFederation, apply_timeout, generate_texts,
+    run_cli, stop_node, wait_until,
 };
 
 #[tokio::test]
@@ -323,6 +324,20 @@ async fn placement_leaves_a_running_node_that_has_lost_leadership() {
     };
     let (route, ()) = apply_timeout(async { tokio::join!(placement, transfer_leadership) }).await;
     assert_eq!(route.unwrap().home, relay.id);
+}
+
+#[tokio::test]
+async fn former_leader_closes_a_socket_without_a_login() {
+    let (federation, _) = start_replicated_relay().await;
+    let relay = federation.get_relay(0);
+    let leader = find_leader(&relay.nodes).await.unwrap();
+    let url = &relay.urls[relay.nodes.iter().position(|node| Arc::ptr_eq(node, leader)).unwrap()];
+    let mut socket = RawSocket::open_url(relay, url).await.unwrap();
+    let follower = relay.nodes.iter().find(|node| !Arc::ptr_eq(node, leader)).unwrap();
+    let address = &follower.replication_listener.advertised_address;
+    run_command(leader, &["transfer", address]).await.expect_success();
+    // Any node can answer this request, so only a `Closing` frame makes it fail.
+    wait_until(async || socket.send_request(Request::SampleRelays).await.is_err()).await;
 }
 
 /// Starts relay 0 with three nodes and relay 1 with one, and creates an account on each.

@@ -53,6 +53,10 @@ impl Backend for Relay {
         })
     }
 
+    fn check_leadership(&self) -> Result<(), ApiError> {
+        self.get_leader().map(drop)
+    }
+
     fn get_leader_url(&self) -> Option<String> {
         let leader = self.replica.subscribe_status().borrow().leader.clone()?;
         leader.service_addresses.into_iter().next().filter(|url| *url != self.config.api.url)

@@ -24,6 +24,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Like [`Self::get_info`], but a node of a group first waits a few seconds to become leader.
     fn wait_for_info(&self) -> BoxFuture<'_, Result<RelayInfo, ApiError>>;
 
+    /// Fails unless this node is the relay's leader.
+    fn check_leadership(&self) -> Result<(), ApiError>;
+
     /// Returns the client URL of the leader, if that is another node.
     fn get_leader_url(&self) -> Option<String>;
 

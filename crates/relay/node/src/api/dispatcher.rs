@@ -54,6 +54,13 @@ impl Dispatcher {
     /// Starts the request in `frame`. For a login it returns a future, which must complete before
     /// the next frame; it is boxed so that it does not enlarge the task of an idle connection.
     pub(crate) fn handle_frame(&mut self, frame: &[u8]) -> Option<BoxFuture<'_, ()>> {
+        // The end of a term closes only the sessions that have a login.
+        if !matches!(self.login, LoginState::Accepted(_))
+            && let Err(error) = self.service.backend.check_leadership()
+        {
+            self.session.close(Some(error));
+            return None;
+        }
         match decode(frame) {
             Ok(ClientFrame { request_id, request: Request::Login(login) }) => {
                 return Some(Box::pin(async move {
