@@ -4,7 +4,7 @@
 
 | Case | Cause | Fix |
 |---|---|---|
-| After a drain that the device had not seen, the first chunk took 5 s on a busy link. | The library gave a renewing home 5 s, and the relay then called the copy idle, without the link's transit time. | A source that is not unreachable gets 60 s and the transit time. The library asks for an hour if that home answers. |
+| After a drain that the device had not seen, the first chunk took 5 s on a busy link. | The library gave a renewing home 5 s, and the relay then called the copy idle, without the link's transit time. | A source that is not unreachable gets 30 s and the transit time. The library asks for an hour if that home answers. |
 | The user repeated a command that had timed out, while its move was copying. | The home now answered, so the library sent a claim, which aborted the move. | If the profile's last recovery has tried a move for this version, the call repeats that move. |
 | After a takeover, the user first ran another command. | That command's session stored the new home, so the hop no longer counted as unseen. | Every route that a drain or a takeover has committed is left by a move first. |
 | The new home was down until after the claim was due. | Its own outage counted against the source. | Both the idle time and the extra hour count only while it serves. |
@@ -12,11 +12,11 @@
 
 The last fix is at the source, because only the source knows of its other copies, and because it then also protects destinations of earlier releases.
 
-**Cost.** A connected home that answers no pull delays a recovery by a minute. One that was down for the first command, and then answers
+**Cost.** A connected home that answers no pull delays a recovery by 30 s; a first version with 60 s exceeded the limit of an existing test. One that was down for the first command, and then answers
 devices but withholds the account, delays it by up to an hour from the second. A replicated relay never reports damage to a destination, so the move
 waits for its operator, and a deferred recovery for its delay.
 
-**Tests.** `moves::connected_source_has_a_minute_for_its_first_chunk` and `moves::destination_that_was_down_beyond_the_delay_tries_the_move_first`
+**Tests.** `moves::connected_source_has_30_seconds_for_its_first_chunk` and `moves::destination_that_was_down_beyond_the_delay_tries_the_move_first`
 in the simulator. The scripts `core-recover-after-hop-discards-unread-mail`, `core-repeated-recover-aborts-lossless-move`,
 `core-timed-out-recover-forgets-unseen-hop`, `core-late-destination-discards-unread-mail` and `core-repairable-damage-discards-unread-mail` cover the cases. No safety rule
 changed: each fix only delays a claim or loses a message, which the model already allows.

@@ -56,12 +56,10 @@ fn destination_that_was_down_beyond_the_delay_tries_the_move_first() {
 }
 
 #[test]
-fn connected_source_has_a_minute_for_its_first_chunk() {
-    for (link_state, silent_seconds, expects_move) in [
-        (LinkState::Up, 45, true),
-        (LinkState::Up, 100, false),
-        (LinkState::Unreachable, 10, false),
-    ] {
+fn connected_source_has_30_seconds_for_its_first_chunk() {
+    for (link_state, silent_seconds, expects_move) in
+        [(LinkState::Up, 20, true), (LinkState::Up, 45, false), (LinkState::Unreachable, 10, false)]
+    {
         let mut pair = RelayPair::new();
         pair.nodes[0].runtime.has_lease = false;
         pair.nodes[1].shared.link_states.insert(create_relay_id(0), link_state);

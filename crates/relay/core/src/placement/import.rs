@@ -23,8 +23,8 @@ pub(super) struct Import {
     pub source_rank: RouteRank,
     /// The outstanding request.
     pull: Pull,
-    /// When `pull` was first sent.
-    pulled_at: Duration,
+    /// When `pull` was first sent, or the end of the source's cooldown if that is later.
+    pub pulled_at: Duration,
     repeat_at: Duration,
     repeat_count: u32,
     digest: Digest,
@@ -118,9 +118,11 @@ impl PlacementHandler<'_> {
     pub(super) fn is_import_idle(&mut self) -> bool {
         let Transaction { host, runtime, service_duration, .. } = &mut self.transaction;
         check_import(self.import.as_ref(), self.transfers, |import| {
-            let is_source_down = import.copied_bytes == 0
-                && host.get_link_state(import.source) == LinkState::Unreachable;
-            let timeout = if is_source_down { UNREACHABLE_SOURCE_TIMEOUT } else { CHUNK_TIMEOUT };
+            let timeout = match (import.copied_bytes, host.get_link_state(import.source)) {
+                (0, LinkState::Unreachable) => UNREACHABLE_SOURCE_TIMEOUT,
+                (0, _) => FIRST_CHUNK_TIMEOUT,
+                _ => CHUNK_TIMEOUT,
+            };
             runtime.uptime.saturating_sub(import.pulled_at).min(*service_duration)
                 >= timeout + host.get_transit_time(import.source)
         })
@@ -305,7 +307,7 @@ const PAUSED_BYTES_PER_SECOND: u64 = 1 << 20;
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PULL_INTERVAL: Duration = Duration::from_secs(8);
 const UNREACHABLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Outlasts the 30 s for which a source answers no pull after a fence has timed out.
+const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 /// About a minute of unanswered pulls, which outlasts the fence at a running source.
 const STALLED_PULL_COUNT: u32 = 12;

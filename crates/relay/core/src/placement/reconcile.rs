@@ -362,6 +362,7 @@ impl PlacementHandler<'_> {
 
     fn advance_pending_route(&mut self, pending: &mut PendingRoute, register: &Register) -> Result {
         let (home, rank) = (register.route.home, register.route.rank());
+        let was_fenced = matches!(pending.stage, Stage::Imported(_));
         // A takeover of the home has started or ended.
         if self.import.as_ref().is_some_and(|import| {
             import.source_rank == rank && import.source != register.get_source()
@@ -390,6 +391,9 @@ impl PlacementHandler<'_> {
         }
         if pending.stage == Stage::Copy {
             self.start_import(pending, register.get_source(), rank)?;
+            if let Some(import) = self.import.as_mut().filter(|_| was_fenced) {
+                import.pulled_at += FENCE_COOLDOWN;
+            }
         }
         Ok(())
     }
