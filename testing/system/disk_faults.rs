@@ -146,6 +146,20 @@ async fn flipped_bit_in_a_stored_message_is_reported_and_does_not_affect_the_oth
 }
 
 #[tokio::test]
+async fn move_waits_for_the_repair_of_a_flipped_bit_from_the_mirror() {
+    let federation = TestFederation::start(2).await;
+    let (alice, texts) = (federation.create_account(0).await, generate_large_texts(1));
+    alice.deliver_text(alice.id, &texts[0]).await;
+    federation.wait_for_descriptors().await;
+    let (node, pattern) = (federation.get_node(0), &texts[0].as_bytes()[50_000..51_000]);
+    stop_node(node).await;
+    assert!(flip_bit_in_pattern(&node.data_directory, pattern).unwrap() > 0);
+    node.start().unwrap();
+    alice.move_to(federation.get_relay(1).id).await.unwrap();
+    assert!(alice.read_texts().await == texts);
+}
+
+#[tokio::test]
 async fn flipped_bit_in_the_log_stops_the_relay_instead_of_truncating_it() {
     let federation = TestFederation::start_without_mirrors(1).await;
     let alice = federation.create_account(0).await;

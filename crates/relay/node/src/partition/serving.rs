@@ -48,9 +48,11 @@ impl ServingRole {
     /// Returns whether another copy may still replace the damaged rows. A repair ends the term.
     fn expects_repair(&mut self) -> bool {
         let relay = &self.leader.relay;
+        let source = relay.mirroring.source.as_ref();
+        let has_mirror = source.is_some_and(|source| !source.get_status().mirrors.is_empty());
         let damaged_at = self.export_damaged_at.get_or_insert_with(Instant::now);
         relay.replica.subscribe_status().borrow().members.len() > 1
-            || (relay.mirroring.source.is_some() && damaged_at.elapsed() < REPAIR_TIMEOUT)
+            || (has_mirror && damaged_at.elapsed() < REPAIR_TIMEOUT)
     }
 
     /// Returns how soon anyone needs the outputs, and marks the verdicts of offline recipients.
@@ -174,5 +176,5 @@ fn answer_queue_listings(batch: &mut Batch) {
 
 /// The record is behind a lock that all partitions share, and the change feed lags by more.
 const CLOSING_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A repair from the mirror starts sooner, unless there is no mirror or several have failed.
+/// A repair from the mirror starts sooner, unless several have failed.
 const REPAIR_TIMEOUT: Duration = Duration::from_mins(5);
