@@ -11,3 +11,6 @@
 **Cost.** One service gets at most 64 concurrent requests: 1,280 wake-ups a second at 50 ms each, down from 5,120.
 
 **Test.** The scripts `core-silent-push-service-delays-others` and `guards-silent-push-service-delays-all-wake-ups`.
+
+**Regression.** The first version took the service's permit first. The tester of the core's fixes (a model) showed that requests which waited for
+their account then held all permits of a working service: `core-waiting-wake-ups-hold-service-permits`. The account's permit now comes first.

@@ -70,8 +70,9 @@ impl PushClient {
         let origin = Url::parse(&subscription.endpoint)
             .map_err(|error| PushError::Permanent(error.into()))?
             .origin();
-        let _service_permit = self.service_permits.acquire_permit(origin).await;
+        // In this order, a request that waits for its account delays no other account.
         let _account_permit = self.account_permits.acquire_permit(account).await;
+        let _service_permit = self.service_permits.acquire_permit(origin).await;
         let _permit = self.request_permits.acquire().await;
         let request = self.build_request(subscription).map_err(PushError::Permanent)?;
         let response = request.send().await;
