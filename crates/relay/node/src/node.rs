@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::api::ServerOptions;
+use crate::api::{Backend, ServerOptions};
 use anyhow::Context;
 use tokio::task::{JoinError, JoinSet};
 use tokio_util::sync::CancellationToken;
@@ -207,7 +207,14 @@ false => "the relay is looking for accounts that have left, after a takeover or 
         self.check_mirrors()?;
         self.get_leader().map_err(|error| error.detail)?;
         self.get_serving_leader().map_err(|_| self.describe_missing_lease())?;
-        if !self.is_descriptor_published.load(Relaxed) {
+        self.lease.check_committing()?;
+        self.get_info().map_err(|error| error.detail)?;
+        // A leader that is elected during a directory outage uses the descriptor of its predecessor.
+        let is_listed = self.descriptors.get_cached(self.id).is_some_and(|descriptor| {
+            descriptor.client_urls.contains(&self.config.api.url)
+                && descriptor.peer_addresses.contains(&self.config.peers.address)
+        });
+        if !is_listed && !self.is_descriptor_published.load(Relaxed) {
             return Err("the relay's descriptor is not yet in the directory".into());
         }
         Ok(())

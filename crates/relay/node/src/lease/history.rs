@@ -1,10 +1,11 @@
 //! Commits the history of receipts, and the directory's addresses, during one term.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval};
-use vireo_lease::{History, LeaseError, record_evidence};
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use vireo_lease::{History, Host, LeaseError, record_evidence};
 use vireo_protocol::{Receipt, Signed};
 use vireo_replication::Term;
 use vireo_state::{Key, ReadError, prefixes};
@@ -31,7 +32,17 @@ impl Lease {
         self.is_valid().then(|| *signed.get_or_init(|| self.0.host.sign_receipt(*for_term)))
     }
 
-    /// Starts a boot, and then gives each renewal the newest receipt.
+    /// Fails if the current term has completed no commit for `MAX_COMMIT_DELAY_S`.
+    pub fn check_committing(&self) -> Result<(), String> {
+        let committed_at_ms = self.0.committed_at_ms.load(Relaxed);
+        match (self.0.host.read_uptime_ms() - committed_at_ms) / 1000 {
+            ..MAX_COMMIT_DELAY_S => Ok(()),
+            delay_s => Err(format!("no commit has completed for {delay_s} s; check the disk")),
+        }
+    }
+
+    /// Starts a boot, and then gives each renewal the newest receipt. Each one follows a commit,
+    /// because the directory takes a renewal with a receipt as proof that the relay serves.
     pub(super) async fn issue_receipts(
         &self,
         term: &Term,
@@ -39,25 +50,20 @@ impl Lease {
     ) -> Result<(), LeaseTaskError> {
         self.load_stored_state()?;
         self.start_history(term.commit_queue().create_writer())?;
+        self.record_commit_time();
         self.0.term.send_replace(Some(term.clone()));
         let mut writer = term.commit_queue().create_writer();
-        writer.commit(Urgency::Immediate).await?;
-        let mut ticks = interval(RENEWAL_INTERVAL);
+        let mut ticks = interval_at(Instant::now() + RENEWAL_INTERVAL, RENEWAL_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut pending_evidence = self.0.pending_evidence.subscribe();
+        let (mut urgency, mut request) = (Urgency::Immediate, None::<ReceiptRequest>);
         loop {
-            let request = tokio::select! {
-                _ = ticks.tick() => None,
-                _ = pending_evidence.changed() => None,
-                Some(request) = requests.recv() => Some(request),
-            };
             let evidence = *pending_evidence.borrow_and_update();
             if let Some(evidence) = evidence {
                 self.confirm_rollback(&mut writer, evidence).await?;
             }
-            if request.is_some() {
-                writer.commit(Urgency::Immediate).await?;
-            }
+            writer.commit(urgency).await?;
+            self.record_commit_time();
             let receipt = self.0.durable_receipts.read().as_ref().map(|last| last.for_directory);
             let receipt = self.0.host.sign_receipt(receipt.expect("the boot is durable"));
             if let Some(reply) = request {
@@ -68,7 +74,16 @@ impl Lease {
             if self.is_valid() {
                 self.save_directory_addresses(&mut writer)?;
             }
+            (urgency, request) = tokio::select! {
+                _ = ticks.tick() => (Urgency::Deferred, None),
+                _ = pending_evidence.changed() => (Urgency::Immediate, None),
+                Some(request) = requests.recv() => (Urgency::Immediate, Some(request)),
+            };
         }
+    }
+
+    fn record_commit_time(&self) {
+        self.0.committed_at_ms.store(self.0.host.read_uptime_ms(), Relaxed);
     }
 
     /// Commits the pending `evidence` and fails, unless the history contains it by now.
@@ -136,3 +151,5 @@ impl Lease {
 
 /// Lets a later start find the directory after every node in the federation file has left it.
 const DIRECTORY_ADDRESSES: Key<Vec<String>> = Key::new(prefixes::relay::DIRECTORY_ADDRESSES);
+/// Far above the time of a commit on an overloaded relay.
+const MAX_COMMIT_DELAY_S: u64 = 10;

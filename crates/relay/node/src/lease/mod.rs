@@ -36,10 +36,12 @@ struct Shared {
     clock: Arc<LeaseClock>,
     durable_receipts: Arc<RwLock<Option<DurableReceipts>>>,
     extended: Notify,
-    /// The newest receipt, sent once in each renewal interval while this node leads.
+    /// The newest receipt, sent once in each renewal interval while this node commits.
     receipt: watch::Sender<Option<Signed<Receipt>>>,
     /// The last term whose commits all raise the receipts' index.
     term: watch::Sender<Option<Term>>,
+    /// The uptime at which the current term started, or last completed a renewal's commit.
+    committed_at_ms: AtomicU64,
     /// The queue of the current or last term.
     receipt_requests: Mutex<Option<mpsc::Sender<ReceiptRequest>>>,
     /// A receipt that the store lacks. It makes the lease invalid until a term has committed it, or
@@ -68,6 +70,7 @@ impl Lease {
             extended: Notify::new(),
             receipt: watch::Sender::new(None),
             term: watch::Sender::new(None),
+            committed_at_ms: AtomicU64::new(0),
             receipt_requests: Mutex::new(None),
             pending_evidence: watch::Sender::new(None),
             descriptor_version: watch::Sender::new(None),
