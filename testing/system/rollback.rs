@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use vireo_client::session::{DeviceConfig, DeviceSession};
 use vireo_cluster::{Node, PortReservation, Signal, find_leader};
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::Fault;
@@ -64,12 +65,7 @@ async fn newest_data_starts_after_a_stale_copy_that_the_directory_accepted_is_re
     drop(alice);
     node.kill().await.unwrap();
     directory_nodes.iter().for_each(|node| node.start().unwrap());
-    let swap_copies = || {
-        let temporary = node.root_directory.join("temporary");
-        fs::rename(&node.data_directory, &temporary).unwrap();
-        fs::rename(&other_copy, &node.data_directory).unwrap();
-        fs::rename(&temporary, &other_copy).unwrap();
-    };
+    let swap_copies = || swap_data_directory(node, &other_copy);
     let start_node = async || {
         node.start().unwrap();
         node.wait_until_ready(TIMEOUT).await.unwrap();
@@ -263,6 +259,102 @@ async fn second_copy_stops_and_the_first_keeps_serving() {
 #[tokio::test]
 async fn second_copy_of_a_mirrored_relay_stops_and_the_first_keeps_serving() {
     assert_second_copy_stops(TestFederation::start(2).await).await;
+}
+
+#[tokio::test]
+async fn forced_bootstrap_of_a_copy_stops_and_the_group_keeps_serving() {
+    let federation = start_group().await;
+    let alice = federation.create_account(0).await;
+    let leader = find_leader(&federation.get_relay(0).nodes).await.unwrap();
+    let backup = leader.root_directory.join("backup");
+    leader.run_admin_command(&["backup", backup.to_str().unwrap()]).await.unwrap();
+    let (config_path, _ports) = configure_copy(leader, &leader.root_directory.join("copy"));
+    let port = PortReservation::bind(0).unwrap();
+    let address = port.address().to_string();
+    let mut config: toml::Table = fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    config["replication"] = toml::toml! {
+        listen = (address.clone())
+        address = (address.clone())
+        peers = [address]
+    }
+    .into();
+    fs::write(&config_path, config.to_string()).unwrap();
+    let (config_path, backup) = (config_path.to_str().unwrap(), backup.to_str().unwrap());
+    run_cli(&["relay", "restore", "--config", config_path, backup], "").await.expect_success();
+    let bootstrap = ["admin", "--config", config_path, "replication", "force-bootstrap", "--yes"];
+    run_cli(&bootstrap, "").await.expect_success();
+
+    let detail =
+        run_cli(&["relay", "run", "--config", config_path], "").await.expect_error("failed");
+    // After an election in the group, the backup lacks the directory's receipt.
+    assert!(detail.contains("second copy") || detail.contains("rollback detected"), "{detail}");
+    alice.deliver_text(alice.id, "to the group").await;
+    federation.check_health().await.unwrap();
+}
+
+#[tokio::test]
+async fn newest_disks_of_a_group_start_after_its_old_disks_have_committed() {
+    let federation = start_group().await;
+    let (nodes, alice) = (&federation.get_relay(0).nodes, federation.create_account(0).await);
+    let directory_nodes = federation.cluster().directory_nodes();
+    for node in directory_nodes {
+        node.kill().await.unwrap();
+    }
+    let snapshots: Vec<_> = nodes.iter().map(|node| take_snapshot(node)).collect();
+    let key = alice.send_text(alice.id, "after the snapshots").await;
+    let evidence = alice.session.state().borrow().receipt;
+    let (account_key, device_key, route) =
+        (alice.account_key.clone(), alice.device_key.clone(), alice.route());
+    drop(alice);
+    let start_other_disks = async || {
+        for (node, snapshot) in nodes.iter().zip(&snapshots) {
+            node.kill().await.unwrap();
+            swap_data_directory(node, snapshot);
+        }
+        for node in nodes.iter().chain(directory_nodes).filter(|node| node.pid().is_none()) {
+            node.start().unwrap();
+        }
+    };
+
+    start_other_disks().await;
+    let bob = federation.create_account(0).await;
+    let directory = create_directory_client(&federation, 0);
+    wait_until(async || {
+        bob.send_text(bob.id, "on the old disks").await;
+        let stored = directory.renew_lease(None).await.unwrap().receipt.unwrap();
+        stored.durable_index > evidence.unwrap().durable_index
+    })
+    .await;
+    let config = DeviceConfig::new(route.account, device_key.clone(), route.home, route.rank());
+    let witness =
+        DeviceSession::start(&federation.client, DeviceConfig { receipt: evidence, ..config });
+    wait_until(async || nodes.iter().any(|node| node.exit_status().is_some())).await;
+    drop(witness);
+
+    start_other_disks().await;
+    let alice = TestAccount::log_in(&federation.client, account_key, device_key, route).await;
+    alice.wait_for_resolution(key).await;
+    assert_eq!(alice.read_texts().await, ["after the snapshots"]);
+}
+
+/// Starts one relay of three nodes, each with a lease that outlasts the test.
+pub(crate) async fn start_group() -> TestFederation {
+    let federation = TestFederation::start_with(1, |spec| {
+        spec.cluster.relays[0].replica_count = 3;
+        spec.cluster.lease_period = Duration::from_hours(24);
+    })
+    .await;
+    for node in &federation.get_relay(0).nodes {
+        node.wait_until_ready(TIMEOUT).await.unwrap();
+    }
+    federation
+}
+
+fn swap_data_directory(node: &Node, other_copy: &Path) {
+    let temporary = node.root_directory.join("temporary");
+    fs::rename(&node.data_directory, &temporary).unwrap();
+    fs::rename(other_copy, &node.data_directory).unwrap();
+    fs::rename(&temporary, other_copy).unwrap();
 }
 
 async fn assert_second_copy_stops(federation: TestFederation) {

@@ -13,50 +13,36 @@ use crate::{Host, LeaseClock, LeaseError};
 /// The writer of the history during one leadership term.
 pub struct History {
     head: Head,
-    /// The boot id in the receipts of peers and devices. A group's differs in each term, so that a
-    /// group that was rolled back never grows to contain such a receipt.
-    term_id: u64,
     /// The uptime at which the index next advances to a multiple of [`INDEXES_PER_SECOND`].
     next_second_ms: u64,
 }
 
 impl History {
-    /// Starts a boot whose id is derived from `random_value`. A replication group keeps one boot
-    /// through all of its terms, so that a failover does not need the directory.
+    /// Starts a boot whose id is derived from `random_value`, and from the `raft_term` of a group.
+    /// Each term is a boot, so two copies of a store never continue under one id.
     ///
     /// Call it only after [`crate::LeaseHolder::check_recorded_evidence`] has succeeded.
     pub fn start_boot(
         state: &mut impl State,
         relay: RelayId,
-        is_replicated: bool,
+        raft_term: Option<u64>,
         random_value: u64,
     ) -> Result<Self, LeaseError> {
         check_owner(state, relay)?;
-        let term_id = random_value % MAX_JSON_INTEGER;
-        let head = match HEAD.read(state)? {
-            Some(head) if head.is_replicated && is_replicated => head,
-            previous => {
-                let last_index = previous.map(|head| head.receipt.durable_index);
-                let durable_index = last_index.map_or(1, start_next_second);
-                let boot_id = term_id + u64::from(is_replicated);
-                Head { receipt: Receipt { relay, boot_id, durable_index }, is_replicated }
-            }
-        };
+        let random_id = random_value % MAX_JSON_INTEGER;
+        let boot_id = raft_term.map_or(random_id, |term| insert_raft_term(random_id, term));
+        let last_index = HEAD.read(state)?.map(|head| head.receipt.durable_index);
+        let durable_index = last_index.map_or(1, start_next_second);
+        let head = Head { receipt: Receipt { relay, boot_id, durable_index }, spans_terms: false };
         EVIDENCE.delete(state);
-        let history = Self { head, term_id, next_second_ms: 0 };
+        let history = Self { head, next_second_ms: 0 };
         history.write_head(state);
         Ok(history)
     }
 
-    /// Returns the newest receipt for the directory. The caller signs a receipt only once this
-    /// history's writes are durable.
+    /// Returns the newest receipt. The caller signs it only once this history's writes are durable.
     pub fn get_receipt(&self) -> Receipt {
         self.head.receipt
-    }
-
-    /// Returns the newest receipt for peers and devices.
-    pub fn get_term_receipt(&self) -> Receipt {
-        Receipt { boot_id: self.term_id, ..self.head.receipt }
     }
 
     /// Raises the index for a group of commits. Returns false, unchanged, without a lease: an
@@ -83,10 +69,21 @@ impl History {
     fn write_head(&self, state: &mut impl State) {
         HEAD.write(state, &self.head);
         build_boot_key(self.head.receipt.boot_id).write(state, &self.head.receipt.durable_index);
-        if self.term_id != self.head.receipt.boot_id {
-            build_boot_key(self.term_id).write(state, &self.head.receipt.durable_index);
-        }
     }
+}
+
+/// Returns whether the leader of `raft_term` has started `boot_id`, as this store's last boot.
+pub(crate) fn is_current_boot(
+    source: &mut impl RowSource,
+    boot_id: u64,
+    raft_term: u64,
+) -> Result<bool, ReadError> {
+    let head = HEAD.read(source)?.filter(|head| head.receipt.boot_id == boot_id);
+    Ok(head.is_some_and(|head| head.spans_terms || insert_raft_term(boot_id, raft_term) == boot_id))
+}
+
+fn insert_raft_term(boot_id: u64, raft_term: u64) -> u64 {
+    (boot_id & !RAFT_TERM_MASK) | (raft_term & RAFT_TERM_MASK)
 }
 
 fn start_next_second(index: u64) -> u64 {
@@ -124,9 +121,6 @@ pub fn list_forked_boots(
     let Some(fork_index) = build_boot_key(evidence.boot_id).read(source)? else {
         return Ok(Vec::new());
     };
-    // Both copies of a group use its boot id.
-    let head = HEAD.read(source)?.filter(|head| head.is_replicated);
-    let group_boot_id = head.map(|head| head.receipt.boot_id);
     let boots = BOOTS.scan(source, &[], ScanLimit::from_row_count(usize::MAX))?;
     let mut boot_ids = Vec::new();
     // The index increases across boots.
@@ -135,7 +129,7 @@ pub fn list_forked_boots(
             return Err(LeaseError::Diverged(evidence));
         }
         let boot_id = u64::from_be_bytes(*key.last_chunk().expect("the key ends with the id"));
-        if last_index > fork_index && Some(boot_id) != group_boot_id {
+        if last_index > fork_index {
             boot_ids.push(boot_id);
         }
     }
@@ -151,7 +145,8 @@ pub fn contains_receipt(source: &mut impl RowSource, receipt: &Receipt) -> Resul
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Head {
     receipt: Receipt,
-    is_replicated: bool,
+    /// Set by releases in which a group kept one boot through all of its terms.
+    spans_terms: bool,
 }
 
 /// The row holds the boot's last index. It is never deleted, because a device keeps a receipt for
@@ -165,6 +160,8 @@ const BOOTS: Key<u64> = Key::new(prefixes::BOOTS);
 const HEAD: Key<Head> = Key::new(prefixes::RECEIPT_HEAD);
 /// Devices keep receipts as JSON.
 const MAX_JSON_INTEGER: u64 = (1 << 53) - 1;
+/// The bits of a group's boot id that hold its Raft term.
+const RAFT_TERM_MASK: u64 = 0xffff;
 /// Each boot, and each second with commits, takes at least this range of indexes.
 const INDEXES_PER_SECOND: u64 = 4096;
 /// A copy that is further ahead of the store that it was copied from is not withdrawn, because
@@ -182,7 +179,7 @@ mod tests {
     #[test]
     fn stored_bytes_are_unchanged() {
         let mut state = MemoryState::default();
-        let history = History::start_boot(&mut state, RELAY, false, 9).unwrap();
+        let history = History::start_boot(&mut state, RELAY, None, 9).unwrap();
         let evidence = Receipt { durable_index: 2, ..history.get_receipt() };
         assert_eq!(record_evidence(&mut state, evidence), Ok(true));
         let rows = state.rows(Keyspace::Records);
@@ -196,7 +193,7 @@ mod tests {
         let mut state = MemoryState::default();
         let evidence = Receipt { relay: RELAY, boot_id: 2, durable_index: 2 * INDEXES_PER_SECOND };
         let mut start_boot = |boot_id| {
-            History::start_boot(&mut state, RELAY, false, boot_id).unwrap();
+            History::start_boot(&mut state, RELAY, None, boot_id).unwrap();
             list_forked_boots(&mut state, evidence)
         };
         for boot_id in 1..=3 + MAX_FORK_LEAD / INDEXES_PER_SECOND {

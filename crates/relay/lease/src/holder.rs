@@ -4,7 +4,7 @@ use vireo_protocol::directory::{ReceiptUpdate, Renewal};
 use vireo_protocol::{Receipt, Route, Signed};
 use vireo_state::{ReadError, RowSource};
 
-use crate::history::{EVIDENCE, contains_receipt};
+use crate::history::{EVIDENCE, contains_receipt, is_current_boot};
 use crate::{Host, LeaseClock, LeaseError};
 
 /// The renewal state of one process. It reads the history from durable state only.
@@ -24,6 +24,8 @@ pub struct RenewalRequest {
     /// The argument of `RenewLease`.
     pub update: Option<ReceiptUpdate>,
     uptime_ms: u64,
+    /// The term of a follower's leader.
+    raft_term: u64,
 }
 
 /// What the caller does after a renewal.
@@ -66,15 +68,15 @@ impl LeaseHolder {
         (self.expected_receipt, self.conflict_start_ms) = (None, None);
     }
 
-    /// A leader passes its newest durable `receipt`, and a follower none.
-    pub fn create_request(
-        &self,
-        receipt: Option<Signed<Receipt>>,
-        host: &impl Host,
-    ) -> RenewalRequest {
-        let update =
-            receipt.map(|receipt| ReceiptUpdate { receipt, expected: self.expected_receipt });
-        RenewalRequest { update, uptime_ms: host.read_uptime_ms() }
+    /// Creates the request of a leader, whose commit has just made `receipt` durable.
+    pub fn create_request(&self, receipt: Signed<Receipt>, host: &impl Host) -> RenewalRequest {
+        let update = Some(ReceiptUpdate { receipt, expected: self.expected_receipt });
+        RenewalRequest { update, uptime_ms: host.read_uptime_ms(), raft_term: 0 }
+    }
+
+    /// Creates the request of a node that follows the leader of `raft_term`.
+    pub fn create_follower_request(&self, raft_term: u64, host: &impl Host) -> RenewalRequest {
+        RenewalRequest { update: None, uptime_ms: host.read_uptime_ms(), raft_term }
     }
 
     /// Handles the directory's answer to a `request` of this process.
@@ -99,6 +101,12 @@ impl LeaseHolder {
             // A follower keeps a lease for a failover during a directory outage. It cannot record
             // claims, so it uses only renewals without any: the group has recorded all earlier ones.
             None if is_evidence || !renewal.claims.is_empty() => Ok(RenewalAction::Wait),
+            // Its group may be a second copy until the directory has accepted its leader's boot.
+            None if !clock.has_held_lease()
+                && !is_current_boot(source, stored.boot_id, request.raft_term)? =>
+            {
+                Ok(RenewalAction::Wait)
+            }
             Some(_) if is_evidence => Ok(RenewalAction::ConfirmRollback(stored.record)),
             Some(_) if renewal.has_running_copy => self.handle_running_copy(host.read_uptime_ms()),
             Some(update) if update.receipt.boot_id != stored.boot_id => {

@@ -33,31 +33,31 @@ fn history_does_not_grow_before_the_first_lease() {
 
 #[test]
 fn restored_store_never_grows_to_contain_the_receipt_of_a_lost_commit() {
-    for is_replicated in [false, true] {
+    for raft_term in [None, Some(0)] {
         let TestRelay { mut state, clock, host, .. } = TestRelay::start();
         clock.extend_lease(LeaseGrant { end_uptime_ms: 1000 });
         let start_term = |state: &mut MemoryState, random_value| {
-            History::start_boot(state, RECEIPT.relay, is_replicated, random_value).unwrap()
+            History::start_boot(state, RECEIPT.relay, raft_term, random_value).unwrap()
         };
-        let mut history = start_term(&mut state, 10);
+        let mut history = start_term(&mut state, 1 << 16);
         history.advance_index(&mut state, &clock, &host);
-        let (mut backup, kept_receipt) = (state.clone(), history.get_term_receipt());
+        let (mut backup, kept_receipt) = (state.clone(), history.get_receipt());
         history.advance_index(&mut state, &clock, &host);
-        let lost_receipt = history.get_term_receipt();
+        let lost_receipt = history.get_receipt();
 
-        let mut history = start_term(&mut backup, 20);
+        let mut history = start_term(&mut backup, 2 << 16);
         history.advance_index(&mut backup, &clock, &host);
         assert!(history.get_receipt().durable_index > lost_receipt.durable_index);
         assert_eq!(contains_receipt(&mut backup, &kept_receipt), Ok(true));
         assert_eq!(contains_receipt(&mut backup, &lost_receipt), Ok(false));
-        assert_eq!(list_forked_boots(&mut backup, lost_receipt), Ok(vec![20]));
+        assert_eq!(list_forked_boots(&mut backup, lost_receipt), Ok(vec![2 << 16]));
     }
 }
 
 #[test]
 fn follower_uses_no_renewal_with_a_claim_or_an_unknown_receipt() {
     let mut relay = TestRelay::start();
-    let request = relay.holder.create_request(None, &relay.host);
+    let request = relay.holder.create_follower_request(RECEIPT.boot_id, &relay.host);
     let claims = vec![sign_record(Route::new(AccountId([2; 32]), RECEIPT.relay))];
     let receipt = Some(sign_record(Receipt { durable_index: 2, ..RECEIPT }));
     for renewal in [Renewal { claims, ..RENEWAL }, Renewal { receipt, ..RENEWAL }] {
@@ -109,12 +109,12 @@ impl TestRelay {
     fn start() -> Self {
         let (mut state, host) = (MemoryState::default(), TestHost { uptime_ms: 1 });
         let history =
-            History::start_boot(&mut state, RECEIPT.relay, false, RECEIPT.boot_id).unwrap();
+            History::start_boot(&mut state, RECEIPT.relay, None, RECEIPT.boot_id).unwrap();
         Self { state, history, holder: LeaseHolder::new(0), clock: LeaseClock::new(&host), host }
     }
 
     fn create_leader_request(&self) -> RenewalRequest {
-        self.holder.create_request(Some(sign_record(self.history.get_receipt())), &self.host)
+        self.holder.create_request(sign_record(self.history.get_receipt()), &self.host)
     }
 
     fn renew_as_leader(&mut self, renewal: Renewal) -> Result<RenewalAction, LeaseError> {

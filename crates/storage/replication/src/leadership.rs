@@ -21,17 +21,23 @@ use crate::types::{Metrics, Vote};
 #[derive(Clone)]
 pub struct Term {
     commit_queue: CommitQueue,
+    raft_term: Option<u64>,
     end: CancellationToken,
 }
 
 impl Term {
     pub(crate) fn new(commit_queue: CommitQueue) -> Self {
-        Self { commit_queue, end: CancellationToken::new() }
+        Self { commit_queue, raft_term: None, end: CancellationToken::new() }
     }
 
     /// Returns the queue that creates this term's writers.
     pub fn commit_queue(&self) -> &CommitQueue {
         &self.commit_queue
+    }
+
+    /// Returns the Raft term, which rises when a whole group restarts; `None` on a single node.
+    pub fn raft_term(&self) -> Option<u64> {
+        self.raft_term
     }
 
     /// Resolves when the term has ended.
@@ -87,7 +93,8 @@ async fn serve_term(
     tracing::info!(term = vote.leader_id.term, "this node is the leader");
     let start_term = async {
         if run_migrations(&queue.0, node.migrations).await?.is_ok() {
-            node.signals.start_term(Term::new(queue.0.clone()));
+            let raft_term = Some(vote.leader_id.term);
+            node.signals.start_term(Term { raft_term, ..Term::new(queue.0.clone()) });
         }
         Ok(())
     };

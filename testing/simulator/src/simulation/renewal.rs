@@ -37,7 +37,7 @@ impl ProcessLease {
             clock: LeaseClock::new(host),
             connection: ConnectionId(process_id),
             holder: LeaseHolder::new(node.config.delivery_window.as_millis() as u64),
-            history: History::start_boot(&mut node.disk, node.config.relay, false, process_id)
+            history: History::start_boot(&mut node.disk, node.config.relay, None, process_id)
                 .expect("the disk is the relay's own"),
             durable_receipt: None,
             pending_grants: BTreeMap::new(),
@@ -136,9 +136,10 @@ impl Simulation {
 
     fn request_renewal(&mut self, index: usize) {
         let lease = &self.relays[index].lease;
-        if self.is_running(index) && lease.durable_receipt.is_some() {
-            let request =
-                lease.holder.create_request(lease.durable_receipt, &self.create_lease_host(index));
+        if self.is_running(index)
+            && let Some(receipt) = lease.durable_receipt
+        {
+            let request = lease.holder.create_request(receipt, &self.create_lease_host(index));
             let payload = Payload::LeaseRequest { connection: lease.connection, request };
             self.send_packet(index, Endpoint::Directory, payload);
         }

@@ -13,11 +13,10 @@ use vireo_storage::{Urgency, Writer};
 
 use super::{Lease, LeaseTaskError, RENEWAL_INTERVAL};
 
-/// The receipts of the newest durable group.
-pub(super) struct DurableReceipts {
-    for_directory: Receipt,
-    for_term: Receipt,
-    /// `for_term`, once a peer or device has needed it.
+/// The receipt of the newest durable group.
+pub(super) struct DurableReceipt {
+    record: Receipt,
+    /// `record`, once a peer or device has needed it.
     signed: OnceLock<Signed<Receipt>>,
 }
 
@@ -27,9 +26,9 @@ pub(super) type ReceiptRequest = oneshot::Sender<Signed<Receipt>>;
 impl Lease {
     /// Returns a receipt for peers and devices to keep. It covers every output released so far.
     pub fn get_receipt(&self) -> Option<Signed<Receipt>> {
-        let receipts = self.0.durable_receipts.read();
-        let DurableReceipts { for_term, signed, .. } = receipts.as_ref()?;
-        self.is_valid().then(|| *signed.get_or_init(|| self.0.host.sign_receipt(*for_term)))
+        let receipt = self.0.durable_receipt.read();
+        let DurableReceipt { record, signed } = receipt.as_ref()?;
+        self.is_valid().then(|| *signed.get_or_init(|| self.0.host.sign_receipt(*record)))
     }
 
     /// Fails if the current term has completed no commit for `MAX_COMMIT_DELAY_S`.
@@ -49,7 +48,7 @@ impl Lease {
         mut requests: mpsc::Receiver<ReceiptRequest>,
     ) -> Result<(), LeaseTaskError> {
         self.load_stored_state()?;
-        self.start_history(term.commit_queue().create_writer())?;
+        self.start_history(term)?;
         self.record_commit_time();
         self.0.term.send_replace(Some(term.clone()));
         let mut writer = term.commit_queue().create_writer();
@@ -64,7 +63,7 @@ impl Lease {
             }
             writer.commit(urgency).await?;
             self.record_commit_time();
-            let receipt = self.0.durable_receipts.read().as_ref().map(|last| last.for_directory);
+            let receipt = self.0.durable_receipt.read().as_ref().map(|last| last.record);
             let receipt = self.0.host.sign_receipt(receipt.expect("the boot is durable"));
             if let Some(reply) = request {
                 // The caller may have timed out.
@@ -107,23 +106,20 @@ impl Lease {
     }
 
     /// Makes the next group start a boot, and each group with writes raise its index.
-    fn start_history(&self, mut writer: Writer) -> Result<(), LeaseError> {
-        let is_replicated = self.0.replica.subscribe_status().borrow().is_replicated;
+    fn start_history(&self, term: &Term) -> Result<(), LeaseError> {
+        let mut writer = term.commit_queue().create_writer();
         let relay = self.0.host.key.to_id();
-        let mut history = History::start_boot(&mut writer, relay, is_replicated, rand::random())?;
+        let mut history =
+            History::start_boot(&mut writer, relay, term.raft_term(), rand::random())?;
         let (host, clock) = (self.0.host.clone(), self.0.clock.clone());
-        let durable_receipts = self.0.durable_receipts.clone();
+        let durable_receipt = self.0.durable_receipt.clone();
         writer.prefix_groups(move |writer, has_other_writes| {
             if has_other_writes {
                 history.advance_index(writer, &clock, &host);
             }
-            let receipts = DurableReceipts {
-                for_directory: history.get_receipt(),
-                for_term: history.get_term_receipt(),
-                signed: OnceLock::new(),
-            };
-            let durable_receipts = Arc::clone(&durable_receipts);
-            move || *durable_receipts.write() = Some(receipts)
+            let receipt = DurableReceipt { record: history.get_receipt(), signed: OnceLock::new() };
+            let durable_receipt = Arc::clone(&durable_receipt);
+            move || *durable_receipt.write() = Some(receipt)
         });
         Ok(())
     }

@@ -21,7 +21,7 @@ use vireo_protocol::{Receipt, Route, SecretKey, Signed};
 use vireo_replication::{Replica, Term};
 
 use self::error::LeaseTaskError;
-use self::history::{DurableReceipts, ReceiptRequest};
+use self::history::{DurableReceipt, ReceiptRequest};
 use self::host::LeaseHost;
 
 /// The lease of this process. Clones share it.
@@ -34,7 +34,7 @@ struct Shared {
     replica: Replica,
     holder: RwLock<LeaseHolder>,
     clock: Arc<LeaseClock>,
-    durable_receipts: Arc<RwLock<Option<DurableReceipts>>>,
+    durable_receipt: Arc<RwLock<Option<DurableReceipt>>>,
     extended: Notify,
     /// The newest receipt, sent once in each renewal interval while this node commits.
     receipt: watch::Sender<Option<Signed<Receipt>>>,
@@ -63,7 +63,7 @@ impl Lease {
         Self(Arc::new(Shared {
             holder: RwLock::new(LeaseHolder::new(federation.delivery_window_ms)),
             clock: Arc::new(LeaseClock::new(&host)),
-            durable_receipts: Arc::default(),
+            durable_receipt: Arc::default(),
             host,
             directory,
             replica,

@@ -2,7 +2,7 @@
 
 use tokio::time::sleep;
 use vireo_directory_client::DirectoryError;
-use vireo_lease::{LeaseError, LeaseGrant, RenewalAction, list_forked_boots};
+use vireo_lease::{LeaseError, LeaseGrant, RenewalAction, RenewalRequest, list_forked_boots};
 use vireo_protocol::directory::ReportRollback;
 use vireo_protocol::{ErrorCode, Receipt, Route, Signed};
 
@@ -19,7 +19,8 @@ impl Lease {
         self.0.holder.write().start_term();
         while receipts.changed().await.is_ok() {
             let Some(receipt) = *receipts.borrow_and_update() else { continue };
-            match self.request_renewal(Some(receipt)).await? {
+            let request = self.0.holder.read().create_request(receipt, &self.0.host);
+            match self.request_renewal(request).await? {
                 RenewalAction::Wait => {}
                 RenewalAction::RenewNow => receipts.mark_changed(),
                 RenewalAction::ConfirmRollback(evidence) => self.add_evidence(evidence),
@@ -35,10 +36,14 @@ impl Lease {
 
     pub(super) async fn renew_as_follower(&self) -> Result<(), LeaseError> {
         loop {
-            if self.0.replica.subscribe_status().borrow().is_ready {
+            let status = self.0.replica.subscribe_status().borrow().clone();
+            // The first lease depends on `status.term`, which is current once it names a leader.
+            if status.is_ready && (status.leader.is_some() || self.0.clock.has_held_lease()) {
                 self.load_stored_state()?;
                 self.clear_refuted_evidence()?;
-                if let RenewalAction::Accept { grant, .. } = self.request_renewal(None).await? {
+                let request =
+                    self.0.holder.read().create_follower_request(status.term, &self.0.host);
+                if let RenewalAction::Accept { grant, .. } = self.request_renewal(request).await? {
                     self.extend_lease(grant);
                 }
             }
@@ -72,12 +77,8 @@ impl Lease {
         holder.read().check_evidence(evidence)
     }
 
-    async fn request_renewal(
-        &self,
-        receipt: Option<Signed<Receipt>>,
-    ) -> Result<RenewalAction, LeaseError> {
+    async fn request_renewal(&self, request: RenewalRequest) -> Result<RenewalAction, LeaseError> {
         let Shared { host, directory, replica, holder, clock, .. } = &*self.0;
-        let request = holder.read().create_request(receipt, host);
         let result = directory.renew_lease(request.update).await;
         self.record_renewal_error(result.as_ref().err());
         match result {
