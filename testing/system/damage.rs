@@ -1,14 +1,17 @@
 //! Drains and recoveries from a relay with unreadable data.
 
+use std::fs;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use vireo_cluster::find_leader;
 use vireo_faults::{Fault, Target, flip_bit_in_pattern};
 use vireo_protocol::{AccountRequest, Cursor, Event};
 
 use crate::disk_faults::generate_large_texts;
 use crate::drain::run_drain;
 use crate::replication::configure_replication;
+use crate::rollback::start_group;
 use crate::support::{
     RawSocket, TIMEOUT, TestAccount, TestFederation, apply_timeout, stop_node, wait_until,
 };
@@ -90,4 +93,28 @@ async fn claim_of_an_unreadable_account_holds_in_a_later_term() {
     node.run_admin_command(&["replication", "enable"]).await.unwrap();
     wait_until(async || node.run_admin_command(&["accounts"]).await.is_ok()).await;
     assert!(RawSocket::log_in(federation.get_relay(0), &bob).await.is_err());
+}
+
+#[tokio::test]
+async fn erased_node_joins_although_the_leader_has_a_damaged_block() {
+    let federation = start_group().await;
+    let (nodes, alice) = (&federation.get_relay(0).nodes, federation.create_account(0).await);
+    let texts = generate_large_texts(1);
+    alice.deliver_text(alice.id, &texts[0]).await;
+    let leader = find_leader(nodes).await.unwrap();
+    // A backup writes a checkpoint, which moves the message into the tables.
+    let backup = leader.root_directory.join("backup");
+    leader.run_admin_command(&["backup", backup.to_str().unwrap()]).await.unwrap();
+    let mut entries = fs::read_dir(&leader.data_directory).unwrap().map(Result::unwrap);
+    let tables = entries.find(|entry| entry.file_name().to_string_lossy().starts_with("tables-"));
+    assert!(
+        flip_bit_in_pattern(&tables.unwrap().path(), &texts[0].as_bytes()[..1000]).unwrap() > 0
+    );
+
+    let erased = nodes.iter().find(|node| node.name != leader.name).unwrap();
+    erased.kill().await.unwrap();
+    fs::remove_dir_all(&erased.data_directory).unwrap();
+    erased.start().unwrap();
+    erased.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(alice.read_texts().await, texts);
 }

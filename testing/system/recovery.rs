@@ -1,5 +1,7 @@
 //! Leases, and the recovery of an account from a home that is unreachable or keeps running.
 
+mod stalled_nodes;
+
 use std::time::{Duration, Instant};
 
 use serde_json::Value;

@@ -1,5 +1,10 @@
-//! The admin API's routes for the replication group.
+//! The relay's replication group: the admin API's routes, and this node's fitness to lead.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crate::Relay;
 use crate::api::Problem;
 use crate::api::extract::JsonBody;
 use axum::extract::State;
@@ -7,6 +12,25 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use vireo_protocol::{ApiError, ErrorCode};
 use vireo_replication::{Replica, ReplicationConfig, ReplicationError, Status};
+
+/// Tells the group which requests this node would refuse as the leader. Never returns.
+pub(crate) async fn report_impairment(relay: Arc<Relay>) -> anyhow::Result<()> {
+    loop {
+        let lacks_lease = relay.lease.get_remaining_duration().is_zero();
+        // The most severe is first.
+        let faults = [
+            lacks_lease,
+            lacks_lease && relay.lease.get_last_error().is_some(),
+            !relay.lease.is_clock_synchronized(),
+            !relay.has_disk_space.load(Relaxed),
+        ];
+        let level = faults.into_iter().fold(0, |level, has_fault| 2 * level + u8::from(has_fault));
+        relay.replica.set_impairment(level);
+        tokio::time::sleep(IMPAIRMENT_INTERVAL).await;
+    }
+}
+
+const IMPAIRMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) fn build_routes(replica: Replica) -> Router {
     Router::new()

@@ -3,11 +3,14 @@
 //! openraft waits for a further election timeout, although a leader without a lease has already
 //! stopped sending. A pre-vote changes no state, and is refused while the lease holds elsewhere.
 
+mod impairment;
+
 use std::convert::Infallible;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub(crate) use self::impairment::{Impairment, resign_while_impaired};
 use crate::ReplicationError;
 use crate::running::RunningNode;
 

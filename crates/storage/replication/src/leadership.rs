@@ -9,6 +9,7 @@ use vireo_storage::{CommitError, CommitQueue};
 
 use crate::ReplicationError;
 use crate::commit::{RETRY_DELAY, commit_groups};
+use crate::election::resign_while_impaired;
 use crate::membership::{commit_barrier, leave_joint_consensus};
 use crate::migration::run_migrations;
 use crate::node::Node;
@@ -68,6 +69,7 @@ pub(crate) async fn run_terms(
             result = serve_term(node, running, vote) => result?,
             result = running.wait_for_leadership_loss(vote) => result?,
             () = watch_quorum => {}
+            never = resign_while_impaired(node, running) => match never {},
             never = complete_membership_changes(running) => match never {},
         }
         node.signals.end_term();

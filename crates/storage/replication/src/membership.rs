@@ -109,7 +109,7 @@ pub(crate) async fn resign_leadership(running: &RunningNode) -> Result<(), Repli
     }
 }
 
-async fn transfer_leadership(
+pub(crate) async fn transfer_leadership(
     running: &RunningNode,
     node_id: NodeId,
 ) -> Result<(), ReplicationError> {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::sync::{Mutex, watch};
 use tokio_util::sync::CancellationToken;
@@ -164,6 +165,12 @@ impl Replica {
     /// Makes the voter at `address` the leader.
     pub async fn transfer_leadership(&self, address: &str) -> Result<(), ReplicationError> {
         self.send_to_leader(LeaderRequest::TransferLeadership { address: address.to_owned() }).await
+    }
+
+    /// States how badly this node would serve as the leader, from 0 for a healthy node. An impaired
+    /// leader transfers leadership to a voter with a lower `level` within a few seconds.
+    pub fn set_impairment(&self, level: u8) {
+        self.0.signals.impairment.store(level, Relaxed);
     }
 
     /// Makes a running single node the only voter of a new group, which other nodes can then join.

@@ -1,4 +1,6 @@
-//! The values that a replica publishes to its user.
+//! The values that a replica and its user exchange.
+
+use std::sync::atomic::AtomicU8;
 
 use tokio::sync::watch;
 
@@ -8,6 +10,8 @@ use crate::{ReplicationError, Status, Term};
 pub(crate) struct Signals {
     pub status: watch::Sender<Status>,
     pub term: watch::Sender<Option<Term>>,
+    /// See [`crate::Replica::set_impairment`].
+    pub impairment: AtomicU8,
     /// Why the replica has stopped.
     pub stop_reason: tokio::sync::SetOnce<ReplicationError>,
 }

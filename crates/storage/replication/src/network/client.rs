@@ -18,6 +18,7 @@ use vireo_transport::{Arrival, ClientStream, DialPolicy, Dialer, FrameCodec, Ide
 
 use super::message::{LeaderRequest, Report, Request, Response};
 use super::{MAX_FRAME_BYTES, PROTOCOL};
+use crate::election::Impairment;
 use crate::startup::Progress;
 use crate::types::GroupId;
 use crate::{ReplicaOptions, ReplicationConfig};
@@ -65,6 +66,14 @@ impl Connector {
     pub async fn fetch_report(&self, address: &str) -> io::Result<Option<Report>> {
         match self.create_client(address).send_request((Request::GetReport, self.timeout)).await? {
             Response::Report(report) => Ok(report),
+            response => Err(response.into_error()),
+        }
+    }
+
+    pub async fn fetch_impairment(&self, address: &str) -> io::Result<Impairment> {
+        let request = (Request::GetImpairment, self.timeout);
+        match self.create_client(address).send_request(request).await? {
+            Response::Impairment(impairment) => Ok(impairment),
             response => Err(response.into_error()),
         }
     }

@@ -8,6 +8,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::Member;
+use crate::election::Impairment;
 use crate::startup::Progress;
 use crate::types::{GroupId, Membership, NodeKey, SnapshotMeta, Types, Vote};
 
@@ -19,6 +20,8 @@ pub(crate) enum Request {
     Raft(NodeKey, RaftRequest),
     /// The first frame of a connection, with the sender's `replication.address`. It has no response.
     Hello(String),
+    /// Refused until the node has caught up.
+    GetImpairment,
 }
 
 /// The leader answers each of these with [`Response::Committed`] once it is complete.
@@ -68,6 +71,7 @@ pub(crate) enum Response {
     Snapshot(SnapshotResponse<Types>),
     /// Answers no request: bytes of a slowly arriving one have been received.
     Receiving,
+    Impairment(Impairment),
 }
 
 /// A node's state, including what it has not made durable yet.

@@ -16,6 +16,7 @@ use vireo_transport::{Arrival, FrameCodec, Listener, PublicKey, ServerStream};
 
 use super::message::{RaftRequest, Request, Response};
 use super::{MAX_FRAME_BYTES, ReceivedSnapshot};
+use crate::election::Impairment;
 use crate::membership::handle_leader_request;
 use crate::node::Node;
 use crate::running::RunningNode;
@@ -88,6 +89,10 @@ impl Handler {
                 Ok(None)
             }
             Request::GetReport => Ok(Some(Response::Report(node.create_report()))),
+            Request::GetImpairment if !node.signals.status.borrow().is_ready => {
+                Err("the node has not caught up".into())
+            }
+            Request::GetImpairment => Ok(Some(Response::Impairment(Impairment::from_node(&node)))),
             Request::Leader(group_id, request) => {
                 let running = node.get_running()?;
                 if group_id != running.key.group_id {

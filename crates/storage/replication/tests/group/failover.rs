@@ -22,6 +22,19 @@ async fn acknowledged_rows_survive_successive_leader_stops() {
 }
 
 #[tokio::test]
+async fn leadership_moves_to_the_least_impaired_voter() {
+    let mut group = Group::start_voters(3).await;
+    let leader = group.find_leader().await;
+    let expected = (leader + 2) % 3;
+    for (index, level) in [(leader, 3), ((leader + 1) % 3, 2), (expected, 1)] {
+        group.replicas[&index].set_impairment(level);
+    }
+    group.wait_until("the transfer", || group.get_status(expected).is_leader.then_some(())).await;
+    group.write_rows(1).await;
+    group.verify_rows().await;
+}
+
+#[tokio::test]
 async fn leader_without_a_quorum_confirms_neither_writes_nor_barriers() {
     for is_barrier in [false, true] {
         let mut group = Group::start_voters(3).await;
