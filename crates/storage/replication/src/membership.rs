@@ -57,7 +57,7 @@ pub(crate) async fn handle_leader_request(
                 commit_barrier(running).await
             }
             LeaderRequest::Remove { address } => {
-                remove_member(running, &address).await?;
+                remove_member(running, &address, barrier.last_log_id).await?;
                 Ok(barrier)
             }
             LeaderRequest::TransferLeadership { address } => {
@@ -168,16 +168,20 @@ async fn add_member(
         Role::Voter => voter_ids.insert(node_id),
         Role::ReadReplica => voter_ids.remove(&node_id),
     };
-    replace_voters(running, voter_ids, predecessors.is_empty()).await
+    replace_voters(running, voter_ids, predecessors.is_empty(), log_id).await
 }
 
-async fn remove_member(running: &RunningNode, address: &str) -> Result<(), ReplicationError> {
+async fn remove_member(
+    running: &RunningNode,
+    address: &str,
+    barrier: Option<LogId>,
+) -> Result<(), ReplicationError> {
     let _guard = running.membership_lock.lock().await;
     for Member { node_id, role, .. } in find_members(running, address)? {
         if role == Role::Voter {
             let voter_ids =
                 running.get_membership().voter_ids().filter(|&id| id != node_id).collect();
-            replace_voters(running, voter_ids, false).await?;
+            replace_voters(running, voter_ids, false, barrier).await?;
         } else {
             change_membership(running, ChangeMembers::RemoveNodes([node_id].into()), false).await?;
         }
@@ -186,14 +190,20 @@ async fn remove_member(running: &RunningNode, address: &str) -> Result<(), Repli
 }
 
 /// Refuses a set of voters that could not commit, because such a change cannot be undone.
+/// Only a voter that holds the request's `barrier` is known to have run since the request.
 async fn replace_voters(
     running: &RunningNode,
     voter_ids: BTreeSet<NodeId>,
     retain_as_learners: bool,
+    barrier: Option<LogId>,
 ) -> Result<(), ReplicationError> {
-    let metrics = running.get_metrics();
-    let responsive_count =
-        voter_ids.iter().filter(|&&node_id| running.is_responsive(&metrics, node_id)).count();
+    let count_responsive = |metrics: &Metrics| {
+        voter_ids.iter().filter(|&&node_id| get_matched_log_id(metrics, node_id) >= barrier).count()
+    };
+    let majority = running.wait_until(|metrics| count_responsive(metrics) > voter_ids.len() / 2);
+    // The count below decides, also after a timeout.
+    let _ = tokio::time::timeout(running.request_timeout / 2, majority).await;
+    let responsive_count = count_responsive(&running.get_metrics());
     if responsive_count <= voter_ids.len() / 2 {
         return Err(ReplicationError::NoQuorum(responsive_count, voter_ids.len()));
     }

@@ -70,6 +70,16 @@ async fn removal_that_would_leave_no_quorum_is_refused() {
 }
 
 #[tokio::test]
+async fn removal_is_refused_immediately_after_another_voter_has_stopped() {
+    let mut group = Group::start_voters(3).await;
+    let leader = group.find_leader().await;
+    group.stop_nodes([(leader + 1) % 3]).await;
+    let result = group.replicas[&leader].remove_member(group.get_address((leader + 2) % 3)).await;
+    assert_error(result, "would leave no quorum");
+    group.write_rows(1).await;
+}
+
+#[tokio::test]
 async fn node_with_another_key_cannot_join() {
     let mut group = Group::start_voters(5).await;
     group.stop_nodes([3, 4]).await;
