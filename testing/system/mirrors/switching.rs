@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use toml::toml;
+use vireo_cluster::PortReservation;
 use vireo_faults::{Fault, Target};
 use vireo_mirror_source::SourceState;
 use vireo_protocol::mirror::MirrorKind;
@@ -142,4 +143,24 @@ async fn paused_process_confirms_nothing_after_a_new_machine_has_restored_the_re
     drop(ports);
     node.start().unwrap();
     messages.assert_complete().await;
+}
+
+#[tokio::test]
+async fn mutual_mirrors_start_after_a_crash_although_both_have_a_new_address() {
+    let federation = TestFederation::start(2).await;
+    federation.wait_for_descriptors().await;
+    let mut messages = MessageLog::create(&federation).await;
+    let nodes = [0, 1].map(|index| (federation.get_node(index), PortReservation::bind(0).unwrap()));
+    // Otherwise the second relay could replace its mirror before it is killed.
+    let outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    for (node, port) in &nodes {
+        node.kill().await.unwrap();
+        let address = port.address().to_string();
+        node.update_config(toml! { peers = { listen = (address.clone()), address = address } })
+            .unwrap();
+    }
+    federation.remove_fault(outage).await.unwrap();
+    nodes.iter().for_each(|(node, _)| node.start().unwrap());
+    messages.assert_complete().await;
+    nodes[1].0.wait_until_ready(TIMEOUT).await.unwrap();
 }

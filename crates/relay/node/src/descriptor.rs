@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use vireo_directory_client::DirectoryError;
 use vireo_protocol::directory::Consistency;
+use vireo_protocol::mirror::MirrorOperation;
 use vireo_protocol::{PROTOCOL_VERSION, RelayDescriptor, Timestamp};
 use vireo_replication::Status;
 
@@ -42,6 +43,34 @@ impl Relay {
                 () = wait_for_other_version => {}
             }
         }
+    }
+
+    /// Publishes the addresses of a single node whose start waits for its mirror, and never returns.
+    /// That mirror may be waiting for this node at a former address.
+    pub(crate) async fn publish_descriptor_during_start(self: Arc<Self>) -> anyhow::Result<()> {
+        let publish = async {
+            loop {
+                tokio::time::sleep(PUBLISH_RETRY_DELAY).await;
+                if let Ok(result) =
+                    self.directory.apply_mirror_operation(MirrorOperation::Read).await
+                    && !result.has_running_copy
+                    && !result.register.segments.is_empty()
+                    && self
+                        .publish_descriptor(self.build_descriptor(&Status::default()))
+                        .await
+                        .is_ok()
+                {
+                    return;
+                }
+            }
+        };
+        if self.config.replication.is_none() {
+            tokio::select! {
+                _ = self.replica.wait_for_term() => {}
+                () = publish => {}
+            }
+        }
+        std::future::pending().await
     }
 
     fn build_descriptor(&self, status: &Status) -> RelayDescriptor {

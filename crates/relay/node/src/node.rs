@@ -84,6 +84,7 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
     }
     services.spawn(renew_lease(relay.clone()));
     services.spawn(monitor_disk(relay.clone()));
+    services.spawn(relay.clone().publish_descriptor_during_start());
     services.spawn(crate::replication::report_impairment(relay.clone()));
     let witness = relay.clone();
     services.spawn(async move { witness.witness_directory().await });
