@@ -25,8 +25,8 @@ impl Transaction<'_> {
                 return Ok(Duration::ZERO);
             }
             (TakeoverPhase::Complete, _) => return Ok(Duration::ZERO),
-            (TakeoverPhase::Inactive, _) if self.has_renewed(home) => return Ok(Duration::ZERO),
-            (TakeoverPhase::Returning, _) if self.has_renewed(home) => Some(Duration::ZERO),
+            (TakeoverPhase::Inactive, _) if self.is_committing(home) => return Ok(Duration::ZERO),
+            (TakeoverPhase::Returning, _) if self.is_committing(home) => Some(Duration::ZERO),
             // An exporter or mirror that is silent now may only be restarting.
             (_, Some(_)) => Some(Duration::ZERO),
             (_, None) => self.compute_takeover_delay(&takeover, takeover_delay)?,
@@ -34,11 +34,6 @@ impl Transaction<'_> {
         let lease_time = self.get_remaining_lease_time(home);
         let time_to_export = time_to_export.filter(|&time| time <= lease_time + EXPORT_MARGIN);
         Ok(time_to_export.map_or(lease_time, |time| lease_time.max(time + EXPORT_MARGIN)))
-    }
-
-    /// Unlike `is_renewing`, this is false at the start of a term.
-    fn has_renewed(&self, relay: RelayId) -> bool {
-        self.leader.renewal_times.contains_key(&relay) && self.is_renewing(relay)
     }
 }
 

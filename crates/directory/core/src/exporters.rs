@@ -46,8 +46,8 @@ impl Transaction<'_> {
         }
         for segment in register.segments.iter().rev() {
             let mut mirrors: Vec<_> = iterate_relay_mirrors(segment).collect();
-            // A mirror that has failed together with the relay may still count as renewing.
-            mirrors.sort_by_key(|mirror| Reverse(self.leader.renewal_times.get(mirror)));
+            // A mirror that has failed together with the relay may still count as committing.
+            mirrors.sort_by_key(|mirror| Reverse(self.leader.commit_times.get(mirror)));
             for mirror in mirrors {
                 if consents.get(&mirror) == Some(&true) && self.can_export(mirror)? {
                     return Ok(Some(mirror));
@@ -58,8 +58,7 @@ impl Transaction<'_> {
     }
 
     pub(crate) fn can_export(&mut self, relay: RelayId) -> Result<bool, ReadError> {
-        Ok(self.leader.renewal_times.contains_key(&relay)
-            && self.is_renewing(relay)
+        Ok(self.is_committing(relay)
             && self.get_admission(relay)? == Some(Admission::Admitted)
             && self.read_takeover(relay)?.exporter.is_none())
     }

@@ -19,6 +19,8 @@ pub struct Leader {
     pub(crate) processes: HashMap<RelayId, RelayProcess>,
     /// The last renewal of each admitted relay, on the term's clock.
     pub(crate) renewal_times: HashMap<RelayId, Duration>,
+    /// Likewise, its last renewal with a current receipt, which only a leader that commits sends.
+    pub(crate) commit_times: HashMap<RelayId, Duration>,
     /// Likewise, its last report of liveness.
     pub(crate) liveness_times: HashMap<RelayId, Duration>,
 }
@@ -32,6 +34,7 @@ impl Leader {
             leases: Leases::new(clock_id, state)?,
             processes: HashMap::new(),
             renewal_times: HashMap::new(),
+            commit_times: HashMap::new(),
             liveness_times: HashMap::new(),
         })
     }

@@ -16,6 +16,7 @@ use crate::rows::{
     CLAIM_NOTICES, ClaimNotice, LONGEST_LEASE, RECEIPTS, RelayRow, TERM_CLOCKS, WITHDRAWN_BOOTS,
     build_notice_key,
 };
+use crate::takeovers::RENEWAL_TIMEOUT;
 use crate::{Caller, RequestError, Transaction};
 
 /// The leases of one term. Times are milliseconds on the term's clock.
@@ -51,13 +52,17 @@ impl Transaction<'_> {
             Some(update) => !self.update_receipt(caller, update)?,
             None => false,
         };
+        let receipt = RECEIPTS.join(&relay.0).read(self.state)?;
+        if update.is_some_and(|update| Some(update.receipt) == receipt) {
+            self.leader.commit_times.insert(relay, self.host.read_term_clock());
+        }
         let limit = ScanLimit::from_row_count(MAX_CLAIM_COUNT);
         let notices = CLAIM_NOTICES.join(&relay.0).scan(self.state, &[], limit)?;
         let is_granted = !has_running_copy && notices.cursor.is_none() && takeovers.own.is_none();
         Ok(Renewal {
             lease_ms: is_granted.then(|| self.grant_lease(relay)).transpose()?,
             claims: notices.decode_rows()?.into_iter().map(|(_, notice)| notice.claim).collect(),
-            receipt: RECEIPTS.join(&relay.0).read(self.state)?,
+            receipt,
             withdrawn_boot_ids: WITHDRAWN_BOOTS
                 .join(&relay.0)
                 .read(self.state)?
@@ -68,6 +73,21 @@ impl Transaction<'_> {
             delivery_window_ms: self.leader.config.delivery_window.as_millis() as u64,
             time: self.host.read_wall_clock(),
         })
+    }
+
+    /// Returns whether `relay` serves. A follower renews without a quorum too, which proves nothing.
+    pub(crate) fn is_committing(&self, relay: RelayId) -> bool {
+        self.leader.commit_times.contains_key(&relay) && self.may_be_committing(relay)
+    }
+
+    /// Unlike [`Self::is_committing`], this is true of every relay at the start of a term.
+    pub(crate) fn may_be_committing(&self, relay: RelayId) -> bool {
+        self.has_committed_within(relay, RENEWAL_TIMEOUT)
+    }
+
+    pub(crate) fn has_committed_within(&self, relay: RelayId, timeout: Duration) -> bool {
+        let commit_time = self.leader.commit_times.get(&relay).copied().unwrap_or_default();
+        self.host.read_term_clock() < commit_time + timeout
     }
 
     pub(crate) fn add_claim_notice(

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use vireo_protocol::RelayId;
-use vireo_protocol::directory::{Admission, RepairStage, ReportId};
+use vireo_protocol::directory::{Admission, ReceiptUpdate, RepairStage, ReportId};
 use vireo_protocol::mirror::{
     LogPosition, MirrorAddress, MirrorKind, MirrorOperation, Segment, SegmentId, SegmentMirror,
 };
 use vireo_protocol::takeover::{ExportProgress, RecordTail, SetExportConsent, TakeoverPhase};
+use vireo_protocol::{Receipt, RelayId, Signature, Signed};
 
 use crate::tests::{DESTINATION, HOME, TestDirectory, create_key};
 use crate::{Caller, ConnectionId, Leader, RequestError};
@@ -126,6 +126,20 @@ fn silent_exporter_is_replaced_by_a_running_mirror() {
             (Some(get_id(expected_seed)), expected_epoch)
         );
     }
+}
+
+#[test]
+fn exporter_of_which_only_a_follower_renews_is_replaced() {
+    let (mut directory, home) = (TestDirectory::with_mirror(), get_id(HOME));
+    directory.run_for(5, &[DESTINATION, 9]);
+    directory.begin_transaction().start_takeover(home, Some(get_id(9))).unwrap();
+    for _ in 0..5 {
+        directory.run_for(1, &[DESTINATION]);
+        directory.begin_transaction().renew_lease(create_caller(9), None).unwrap();
+    }
+    assert_eq!(directory.get_exporter(), Some(get_id(DESTINATION)));
+    let result = directory.begin_transaction().start_takeover(home, Some(get_id(9)));
+    assert_eq!(result, Err(RequestError::ExporterNotRunning(get_id(9))));
 }
 
 #[test]
@@ -283,7 +297,10 @@ impl TestDirectory {
         for _ in 0..seconds {
             self.host.term_clock += second;
             for &seed in seeds {
-                self.begin_transaction().renew_lease(create_caller(seed), None).unwrap();
+                let receipt = Receipt { relay: get_id(seed), boot_id: 5, durable_index: 7 };
+                let receipt = Signed { record: receipt, signature: Signature([0; 64]) };
+                let update = Some(ReceiptUpdate { receipt, expected: None });
+                self.begin_transaction().renew_lease(create_caller(seed), update).unwrap();
             }
             self.begin_transaction().check_silence(10 * second, second).unwrap();
         }

@@ -36,7 +36,9 @@ impl Transaction<'_> {
             self.resume_export(relay)?;
             let (mut takeover, register) = (self.read_takeover(relay)?, self.read_mirrors(relay)?);
             let timeout = if takeover.base.is_some() { EXPORTER_TIMEOUT } else { RENEWAL_TIMEOUT };
-            if takeover.exporter.is_some_and(|exporter| !self.has_renewed_within(exporter, timeout))
+            if takeover
+                .exporter
+                .is_some_and(|exporter| !self.has_committed_within(exporter, timeout))
                 && takeover.phase != TakeoverPhase::Complete
                 && let Some(replacement) = self.choose_exporter(relay, &register)?
             {
@@ -86,7 +88,8 @@ impl Transaction<'_> {
     ) -> Result<Takeover, RequestError> {
         let (takeover, register) = (self.read_takeover(relay)?, self.read_mirrors(relay)?);
         POLICY_EXPORTS.join(&relay.0).delete(self.state);
-        let exporter = exporter.or(takeover.exporter.filter(|&current| self.is_renewing(current)));
+        let exporter =
+            exporter.or(takeover.exporter.filter(|&current| self.may_be_committing(current)));
         if exporter.is_some() && exporter == takeover.exporter {
             return Ok(takeover);
         }
@@ -286,22 +289,18 @@ impl Transaction<'_> {
 
     /// At the start of a term, every relay counts as renewing.
     pub(crate) fn is_renewing(&self, relay: RelayId) -> bool {
-        self.has_renewed_within(relay, RENEWAL_TIMEOUT)
+        let renewal_time = self.leader.renewal_times.get(&relay).copied().unwrap_or_default();
+        self.host.read_term_clock() < renewal_time + RENEWAL_TIMEOUT
     }
 
     fn is_reporting_liveness(&self, relay: RelayId) -> bool {
         let report_time = self.leader.liveness_times.get(&relay);
         report_time.is_some_and(|&time| self.host.read_term_clock() < time + RENEWAL_TIMEOUT)
     }
-
-    fn has_renewed_within(&self, relay: RelayId, timeout: Duration) -> bool {
-        let renewal_time = self.leader.renewal_times.get(&relay).copied().unwrap_or_default();
-        self.host.read_term_clock() < renewal_time + timeout
-    }
 }
 
 /// A relay is silent once it has missed two renewals.
-const RENEWAL_TIMEOUT: Duration = Duration::from_millis(2500);
+pub(crate) const RENEWAL_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A replacement repeats the restore, so an export that has begun outlasts a short interruption.
 const EXPORTER_TIMEOUT: Duration = Duration::from_secs(15);
 const RELAY_LIMIT: ScanLimit = ScanLimit::from_row_count(MAX_RELAY_COUNT);

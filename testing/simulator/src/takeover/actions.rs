@@ -6,13 +6,13 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use vireo_core::{AdminQuery, Config, Input, LinkState, RuntimeStatus};
 use vireo_directory_core::queries;
-use vireo_protocol::directory::RenewLease;
+use vireo_protocol::directory::{ReceiptUpdate, RenewLease};
 use vireo_protocol::mirror::{
     LogPosition, MirrorAddress, MirrorKind, MirrorOperation, Segment, SegmentId, SegmentMirror,
 };
 use vireo_protocol::takeover::{ExportProgress, SetExportConsent, TakeoverPhase};
 use vireo_protocol::{
-    AccountId, AccountRequest, FlowId, InitialSettings, MessageKey, MoveOrRecover, Submit,
+    AccountId, AccountRequest, FlowId, InitialSettings, MessageKey, MoveOrRecover, Receipt, Submit,
 };
 
 use super::TakeoverCondition;
@@ -132,8 +132,11 @@ impl World {
             {
                 continue;
             }
-            let renewal = self
-                .run_transaction(|transaction| transaction.renew_lease(create_caller(index), None));
+            let receipt = Receipt { relay: create_relay_id(index), boot_id: 1, durable_index: 1 };
+            let update = Some(ReceiptUpdate { receipt: sign_record(receipt), expected: None });
+            let renewal = self.run_transaction(|transaction| {
+                transaction.renew_lease(create_caller(index), update)
+            });
             let renewal = renewal.expect("the relay is admitted");
             self.receive_evidence(index);
             renewal

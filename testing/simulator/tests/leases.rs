@@ -1,0 +1,334 @@
+//! Seeded walks of a replicated relay and a copy of its disks, over the production rules of leases,
+//! receipts and the directory. Raft is reduced to one committed store and a rising term.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use vireo_directory_core::{Caller, Config, ConnectionId, Leader, Transaction};
+use vireo_lease::{History, LeaseClock, LeaseError, LeaseHolder, RenewalAction, list_forked_boots};
+use vireo_protocol::directory::{ReceiptUpdate, ReportRollback};
+use vireo_protocol::{
+    CommittedRoute, FederationId, Receipt, RelayId, Route, Signature, Signed, Timestamp,
+};
+use vireo_state::MemoryState;
+
+#[test]
+fn copy_of_a_running_group_never_serves_and_never_stops_it() {
+    assert_holds_except_for(&[Mutant::SharedBoot, Mutant::FollowerIgnoresTerm], |world| {
+        world.run_walk(ORIGINAL, None)?;
+        world.start_serving(ORIGINAL)?;
+        world.copy_disks();
+        let has_served = world.run_walk(COPY, Some(ORIGINAL))?;
+        ensure(!has_served, "the copy has served")
+    });
+}
+
+#[test]
+fn newest_disks_serve_after_their_old_copy_is_exposed() {
+    assert_holds_except_for(&[Mutant::SharedBoot], |world| {
+        world.run_walk(ORIGINAL, None)?;
+        world.start_serving(ORIGINAL)?;
+        world.copy_disks();
+        world.commit_write(ORIGINAL);
+        let evidence = world.groups[ORIGINAL].last_receipt.unwrap();
+        world.restart_group(ORIGINAL);
+        world.run_walk(COPY, None)?;
+        world.start_serving(COPY)?;
+
+        let forked_boot_ids = list_forked_boots(&mut world.groups[COPY].store, evidence).unwrap();
+        let report = ReportRollback { evidence: sign_receipt(evidence), forked_boot_ids };
+        world.begin_transaction().report_rollback(create_caller(COPY, 0), report).unwrap();
+        world.run_walk(ORIGINAL, None)?;
+        world.start_serving(ORIGINAL)
+    });
+}
+
+#[test]
+fn every_node_can_fail_over_without_the_directory() {
+    assert_holds_except_for(&[], |world| {
+        world.run_walk(ORIGINAL, None)?;
+        world.start_serving(ORIGINAL)?;
+        (0..NODE_COUNT).rev().try_for_each(|node| {
+            world.elect_leader(ORIGINAL, node);
+            world.start_boot(ORIGINAL);
+            ensure(world.commit_write(ORIGINAL), "the new leader has no lease")
+        })
+    });
+}
+
+#[test]
+fn recovery_waits_for_a_group_without_a_leader() {
+    assert_holds_except_for(&[Mutant::ReceiptWithoutCommit], |world| {
+        world.run_walk(ORIGINAL, None)?;
+        world.start_serving(ORIGINAL)?;
+        ensure(world.compute_claim_delay().is_zero(), "a recovery waits for a serving home")?;
+        (world.groups[ORIGINAL].leader, world.groups[ORIGINAL].history) = (None, None);
+        (0..3).try_for_each(|_| world.advance_time(Some(ORIGINAL)))?;
+        ensure(!world.compute_claim_delay().is_zero(), "a recovery does not wait")
+    });
+}
+
+/// A rule that the walk removes, by falsifying the input that it depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mutant {
+    /// A group keeps its boot id through all terms.
+    SharedBoot,
+    /// A follower takes its first lease under the boot of an earlier term.
+    FollowerIgnoresTerm,
+    /// A node that cannot commit renews with its last receipt.
+    ReceiptWithoutCommit,
+}
+
+fn assert_holds_except_for(mutants: &[Mutant], check: impl Fn(&mut World) -> CheckResult) {
+    let find_violation = |mutant| {
+        (0..500).find_map(|seed| Some((seed, check(&mut World::new(seed, mutant)).err()?)))
+    };
+    assert_eq!(find_violation(None), None);
+    for &mutant in mutants {
+        assert!(find_violation(Some(mutant)).is_some(), "no seed fails with {mutant:?}");
+    }
+}
+
+type CheckResult<T = ()> = Result<T, String>;
+
+fn ensure(condition: bool, violation: &str) -> CheckResult {
+    condition.then_some(()).ok_or_else(|| violation.to_owned())
+}
+
+struct World {
+    random: Xoshiro256PlusPlus,
+    mutant: Option<Mutant>,
+    clock: Clock,
+    directory: Leader,
+    directory_state: MemoryState,
+    groups: [Group; 2],
+}
+
+#[derive(Default)]
+struct Group {
+    store: MemoryState,
+    last_receipt: Option<Receipt>,
+    raft_term: u64,
+    leader: Option<usize>,
+    /// Absent between an election and the commit of the leader's boot.
+    history: Option<History>,
+    nodes: Vec<Process>,
+}
+
+struct Process {
+    /// A follower's store, which may lag.
+    applied: MemoryState,
+    holder: LeaseHolder,
+    lease: LeaseClock,
+}
+
+impl World {
+    fn new(seed: u64, mutant: Option<Mutant>) -> Self {
+        let config = Config {
+            federation: FederationId([2; 32]),
+            delivery_window: Duration::ZERO,
+            lease_duration: Duration::from_hours(24),
+            open_admission: true,
+        };
+        let mut directory_state = MemoryState::default();
+        let mut world = Self {
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            mutant,
+            clock: Clock(Duration::from_secs(1)),
+            directory: Leader::new(config, 1, &mut directory_state).unwrap(),
+            directory_state,
+            groups: Default::default(),
+        };
+        world.restart_group(ORIGINAL);
+        world
+    }
+
+    /// Applies random steps to `group`, while `healthy_group` renews in each second. Returns whether
+    /// `group` has served a write.
+    fn run_walk(&mut self, group: usize, healthy_group: Option<usize>) -> CheckResult<bool> {
+        let mut has_served = false;
+        for _ in 0..WALK_STEP_COUNT {
+            let node = self.random.random_range(0..NODE_COUNT);
+            match self.random.random_range(0..12) {
+                0 => self.elect_leader(group, node),
+                1 => self.restart_node(group, node),
+                2 => self.advance_time(healthy_group)?,
+                3 | 4 => self.start_boot(group),
+                5 | 6 => has_served |= self.commit_write(group),
+                7 | 8 => self.catch_up(group, node),
+                _ => self.renew_lease(group, node)?,
+            }
+        }
+        Ok(has_served)
+    }
+
+    /// Elects a leader and ends the faults. Fails unless `group` then serves.
+    fn start_serving(&mut self, group: usize) -> CheckResult {
+        self.elect_leader(group, 0);
+        self.start_boot(group);
+        (0..5).try_for_each(|_| self.advance_time(Some(group)))?;
+        ensure(self.commit_write(group), "the group does not serve")?;
+        self.renew_lease(group, 0)
+    }
+
+    fn advance_time(&mut self, healthy_group: Option<usize>) -> CheckResult {
+        self.clock.0 += Duration::from_secs(1);
+        let Some(group) = healthy_group else { return Ok(()) };
+        (0..NODE_COUNT).try_for_each(|node| {
+            self.catch_up(group, node);
+            self.renew_lease(group, node)
+        })
+    }
+
+    fn copy_disks(&mut self) {
+        let Group { ref store, last_receipt, raft_term, .. } = self.groups[ORIGINAL];
+        self.groups[COPY] =
+            Group { store: store.clone(), last_receipt, raft_term, ..Group::default() };
+        self.restart_group(COPY);
+    }
+
+    fn restart_group(&mut self, group: usize) {
+        let nodes = (0..NODE_COUNT).map(|_| self.create_process(group)).collect();
+        let group = &mut self.groups[group];
+        (group.nodes, group.leader, group.history) = (nodes, None, None);
+    }
+
+    fn restart_node(&mut self, group: usize, node: usize) {
+        self.groups[group].nodes[node] = self.create_process(group);
+        if self.groups[group].leader.take_if(|leader| *leader == node).is_some() {
+            self.groups[group].history = None;
+        }
+    }
+
+    fn create_process(&self, group: usize) -> Process {
+        let applied = self.groups[group].store.clone();
+        Process { applied, holder: LeaseHolder::new(0), lease: LeaseClock::new(&self.clock) }
+    }
+
+    fn catch_up(&mut self, group: usize, node: usize) {
+        self.groups[group].nodes[node].applied = self.groups[group].store.clone();
+    }
+
+    fn elect_leader(&mut self, group: usize, node: usize) {
+        let group = &mut self.groups[group];
+        (group.raft_term, group.leader, group.history) = (group.raft_term + 1, Some(node), None);
+        group.nodes[node].holder.start_term();
+    }
+
+    fn start_boot(&mut self, group: usize) {
+        let raft_term = Some(self.get_raft_term(group));
+        let group = &mut self.groups[group];
+        if group.leader.is_some() && group.history.is_none() {
+            let random_value =
+                if self.mutant == Some(Mutant::SharedBoot) { 0 } else { self.random.random() };
+            let history = History::start_boot(&mut group.store, RELAY, raft_term, random_value);
+            group.last_receipt = Some(group.history.insert(history.unwrap()).get_receipt());
+        }
+    }
+
+    fn get_raft_term(&self, group: usize) -> u64 {
+        match self.mutant {
+            Some(Mutant::SharedBoot | Mutant::FollowerIgnoresTerm) => 0,
+            _ => self.groups[group].raft_term,
+        }
+    }
+
+    /// Returns whether the leader serves.
+    fn commit_write(&mut self, group: usize) -> bool {
+        let Group { store, last_receipt, leader, history, nodes, .. } = &mut self.groups[group];
+        let Some((leader, history)) = leader.zip(history.as_mut()) else { return false };
+        let is_served = history.advance_index(store, &nodes[leader].lease, &self.clock);
+        *last_receipt = Some(history.get_receipt());
+        is_served
+    }
+
+    /// Fails if the directory's receipt shows a rollback.
+    fn renew_lease(&mut self, group: usize, node: usize) -> CheckResult {
+        let Group { last_receipt, leader, ref history, ref nodes, .. } = self.groups[group];
+        let (is_leader, Process { holder, lease, .. }) = (leader == Some(node), &nodes[node]);
+        let request = match history {
+            Some(history) if is_leader => {
+                holder.create_request(sign_receipt(history.get_receipt()), &self.clock)
+            }
+            _ if is_leader || (leader.is_none() && !lease.has_held_lease()) => return Ok(()),
+            _ => holder.create_follower_request(self.get_raft_term(group), &self.clock),
+        };
+        let stale_update = last_receipt
+            .filter(|_| self.mutant == Some(Mutant::ReceiptWithoutCommit) && leader.is_none())
+            .map(|receipt| ReceiptUpdate { receipt: sign_receipt(receipt), expected: None });
+        let (caller, update) = (create_caller(group, node), request.update.or(stale_update));
+        let renewal = self.begin_transaction().renew_lease(caller, update).unwrap();
+        if is_leader {
+            self.catch_up(group, node);
+        }
+        let Process { applied, holder, lease } = &mut self.groups[group].nodes[node];
+        match holder.handle_renewal(request, renewal, applied, lease, &self.clock) {
+            Ok(RenewalAction::Wait) => {}
+            Ok(RenewalAction::RenewNow) => return self.renew_lease(group, node),
+            Ok(RenewalAction::Accept { grant, .. }) => lease.extend_lease(grant.unwrap()),
+            Err(LeaseError::RunningCopy) if group == COPY => self.restart_node(group, node),
+            result => return Err(format!("node {node} of group {group} got {result:?}")),
+        }
+        Ok(())
+    }
+
+    fn compute_claim_delay(&mut self) -> Duration {
+        self.begin_transaction().compute_claim_delay(RELAY, Duration::from_hours(6)).unwrap()
+    }
+
+    fn begin_transaction(&mut self) -> Transaction<'_> {
+        self.directory.begin_transaction(&mut self.directory_state, &self.clock)
+    }
+}
+
+/// The one clock of all machines.
+struct Clock(Duration);
+
+impl vireo_lease::Host for Clock {
+    fn read_uptime_ms(&self) -> u64 {
+        self.0.as_millis() as u64
+    }
+
+    fn read_wall_clock(&self) -> Timestamp {
+        Timestamp(0) + self.0
+    }
+
+    fn is_own_receipt(&self, _: &Signed<Receipt>) -> bool {
+        true
+    }
+}
+
+impl vireo_directory_core::Host for Clock {
+    fn read_term_clock(&self) -> Duration {
+        self.0
+    }
+
+    fn read_wall_clock(&self) -> Timestamp {
+        Timestamp(0) + self.0
+    }
+
+    /// As after a power loss, which closes no connection.
+    fn is_connection_open(&self, _: ConnectionId) -> bool {
+        true
+    }
+
+    fn sign_route(&self, _: Signed<Route>) -> CommittedRoute {
+        unreachable!("the walks register no account")
+    }
+}
+
+fn create_caller(group: usize, node: usize) -> Caller {
+    Caller { relay: RELAY, connection: ConnectionId((group * NODE_COUNT + node) as u64) }
+}
+
+fn sign_receipt(record: Receipt) -> Signed<Receipt> {
+    Signed { record, signature: Signature([0; 64]) }
+}
+
+const RELAY: RelayId = RelayId([7; 32]);
+const ORIGINAL: usize = 0;
+const COPY: usize = 1;
+const NODE_COUNT: usize = 3;
+/// Few enough that a copy stays within the lead up to which it can be withdrawn.
+const WALK_STEP_COUNT: usize = 120;
