@@ -310,7 +310,7 @@ async fn checkpoints_replace_the_log_on_the_mirror_and_restore_any_older_disk() 
     copy_directory(&backup, &node.data_directory).unwrap();
     node.start().unwrap();
     messages.assert_complete().await;
-    wait_until(async || fetch_status(node).await.unwrap().pending_message_count == 0).await;
+    wait_until(async || fetch_status(node).await.unwrap().pending_message_count == Some(0)).await;
 }
 
 #[tokio::test]

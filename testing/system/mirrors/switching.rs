@@ -131,8 +131,9 @@ async fn paused_process_confirms_nothing_after_a_new_machine_has_restored_the_re
     let mut copy = command.kill_on_drop(true).spawn().unwrap();
     wait_until(async || {
         let status = fetch_status_in(&data_directory).await;
-        status
-            .is_some_and(|status| status.unavailable_reason.is_none() && status.account_count == 1)
+        status.is_some_and(|status| {
+            status.unavailable_reason.is_none() && status.account_count == Some(1)
+        })
     })
     .await;
 

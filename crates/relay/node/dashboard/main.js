@@ -64,10 +64,11 @@ function findMirrorProblem(source) {
 function renderStatus(status, metrics) {
   const uptime = formatDuration(1000 * status.uptime_seconds);
   getElement("identity").textContent = `${status.url} · ${status.relay} · version ${status.version} · up ${uptime}`;
+  const formatSample = (count) => (count === null ? "unknown" : formatCount(count));
   const totals = {
-    Accounts: formatCount(status.account_count),
+    Accounts: formatSample(status.account_count),
     Connections: formatCount(status.connection_count),
-    "Queued messages": formatCount(status.pending_message_count),
+    "Queued messages": formatSample(status.pending_message_count),
     Memory: formatBytes(metrics.get("vireo_process_resident_memory_bytes")),
     Storage: formatBytes(status.storage_bytes),
     "Free disk space": formatBytes(status.available_bytes),

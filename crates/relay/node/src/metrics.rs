@@ -1,6 +1,7 @@
 //! The relay's metrics. `docs/metrics.md` describes each.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
@@ -25,6 +26,7 @@ pub(crate) struct Metrics {
     pub damaged_reads: Counter,
     pub accounts: Gauge,
     pub outbox_messages: Gauge,
+    has_statistics: AtomicBool,
     pub redirects: RedirectCounts,
     pub commit_duration: Histogram,
     pub delivery_duration: Histogram,
@@ -34,6 +36,7 @@ impl Default for Metrics {
     fn default() -> Self {
         let rule_family = Family::default();
         Self {
+            has_statistics: AtomicBool::new(false),
             rules: Rule::ALL
                 .iter()
                 .map(|rule| rule_family.get_or_create_owned(&[("rule", rule.name())]))
@@ -54,9 +57,17 @@ impl Default for Metrics {
 }
 
 impl Metrics {
-    pub fn set_statistics(&self, statistics: &Statistics) {
+    pub fn set_statistics(&self, statistics: Option<Statistics>) {
+        let has_statistics = statistics.is_some();
+        let statistics = statistics.unwrap_or_default();
         self.accounts.set(statistics.account_count as i64);
         self.outbox_messages.set(statistics.pending_message_count as i64);
+        self.has_statistics.store(has_statistics, Ordering::Release);
+    }
+
+    /// Returns `accounts` or `outbox_messages`, once the current term has sampled it.
+    pub fn read_sample(&self, gauge: &Gauge) -> Option<u64> {
+        self.has_statistics.load(Ordering::Acquire).then(|| gauge.get() as u64)
     }
 
     fn register(&self, registry: &mut Registry) {
@@ -149,7 +160,7 @@ impl Leader {
     pub(crate) async fn sample_statistics(self: Arc<Self>) {
         loop {
             if let Ok(statistics) = self.collect_statistics().await {
-                self.relay.metrics.set_statistics(&statistics);
+                self.relay.metrics.set_statistics(Some(statistics));
             }
             tokio::time::sleep(SAMPLE_INTERVAL).await;
         }

@@ -1,6 +1,8 @@
 //! The relay as the source of its own mirrors, and as a mirror of other relays.
 
 use std::convert::Infallible;
+use std::io::{self, Write};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -123,10 +125,14 @@ impl Relay {
 
     /// Tells the directory that this relay is running whenever a renewal is overdue. A renewal waits
     /// for a commit, so a mirror could otherwise cause the relay's takeover by delaying that.
+    /// A relay whose own disk hangs reports nothing, so that it is taken over.
     async fn report_liveness(&self) -> Infallible {
         let mut renewals = self.lease.subscribe_takeovers();
         loop {
             if timeout(LIVENESS_INTERVAL, renewals.changed()).await.is_err() {
+                let directory = self.config.data_directory.clone();
+                // A disk that returns an error, such as a full one, does not hang.
+                let _ = spawn_blocking(move || probe_disk(&directory)).await;
                 // The next interval repeats a report that has failed.
                 let _ = self.directory.execute_request(ReportLiveness).await;
             }
@@ -183,6 +189,13 @@ impl Relay {
             self.config.data_directory.display()
         ))
     }
+}
+
+/// Blocks until the file system of `directory` has synced a write.
+fn probe_disk(directory: &Path) -> io::Result<()> {
+    let mut file = tempfile::tempfile_in(directory)?;
+    file.write_all(&[0])?;
+    file.sync_all()
 }
 
 struct MirroredRelay<'a> {

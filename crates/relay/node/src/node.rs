@@ -135,7 +135,7 @@ async fn stop_leader(relay: &Relay, reason: &ApiError) {
     if let Some(leader) = leader {
         leader.stop_tasks().await;
     }
-    relay.metrics.set_statistics(&vireo_core::Statistics::default());
+    relay.metrics.set_statistics(None);
 }
 
 async fn renew_lease(relay: Arc<Relay>) -> anyhow::Result<()> {

@@ -49,15 +49,21 @@ impl Node {
     pub(super) async fn print_status(&self) -> Result<()> {
         let status = self.get_status().await?;
         let (used, free) = (HumanBytes(status.storage_bytes), HumanBytes(status.available_bytes));
+        let state = status.unavailable_reason.as_deref().unwrap_or(match status.has_disk_space {
+            true => "serving",
+            false => "refusing new messages, because the disk is nearly full",
+        });
+        let format_count =
+            |count: Option<u64>| count.map_or("unknown".into(), |count| count.to_string());
         let rows = [
             ("Relay", status.relay.to_string()),
             ("URL", status.url.clone()),
-            ("State", status.unavailable_reason.clone().unwrap_or_else(|| "serving".into())),
+            ("State", state.to_owned()),
             ("Version", status.version.clone()),
             ("Uptime", format_milliseconds(Some(status.uptime_seconds * 1000))),
             ("Lease", format_milliseconds(Some(status.lease_remaining_seconds * 1000))),
-            ("Accounts", status.account_count.to_string()),
-            ("Queued messages", status.pending_message_count.to_string()),
+            ("Accounts", format_count(status.account_count)),
+            ("Queued messages", format_count(status.pending_message_count)),
             ("Connections", format!("{} of {}", status.connection_count, status.connection_limit)),
             ("Storage", format!("{used} used, {free} free")),
             ("Mirror", status.mirror.as_ref().map_or("none".into(), describe_mirrors)),

@@ -59,10 +59,10 @@ pub struct NodeStatus {
     pub is_leader: bool,
     /// Why the node does not serve devices.
     pub unavailable_reason: Option<String>,
-    /// The number of hosted accounts.
-    pub account_count: u64,
-    /// The number of unresolved outgoing messages.
-    pub pending_message_count: u64,
+    /// The number of hosted accounts; `None` on a node that is starting or does not lead.
+    pub account_count: Option<u64>,
+    /// The number of unresolved outgoing messages, likewise.
+    pub pending_message_count: Option<u64>,
     /// The number of open connections to the client API.
     pub connection_count: u64,
     /// The number of connections at which the node stops accepting.
