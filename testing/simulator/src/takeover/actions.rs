@@ -132,7 +132,7 @@ impl World {
             {
                 continue;
             }
-            let receipt = Receipt { relay: create_relay_id(index), boot_id: 1, durable_index: 1 };
+            let receipt = Receipt { relay: create_relay_id(index), boot_id: 1, durable_index: 0 };
             let update = Some(ReceiptUpdate { receipt: sign_record(receipt), expected: None });
             let renewal = self.run_transaction(|transaction| {
                 transaction.renew_lease(create_caller(index), update)
