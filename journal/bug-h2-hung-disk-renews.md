@@ -13,3 +13,4 @@ An idle relay writes nothing, so it notices a hung disk only at its first write.
 **Cost.** One fsync every 1.5 s while renewals are overdue.
 
 **Test.** `recovery::stalled_nodes::relay_whose_disk_hangs_is_silent_and_not_ready`.
+`core-hung-disk-renews-lease` now ends with a takeover, and `core-take-over-refuses-relay-without-mirror` passes.
