@@ -10,7 +10,7 @@ use vireo_protocol::RelayId;
 
 use super::repair::{run_command, wait_for_repair};
 use crate::mirrors::find_mirror;
-use crate::support::{TestFederation, apply_timeout, stop_node, wait_until};
+use crate::support::{TestFederation, apply_timeout, run_cli, stop_node, wait_until};
 
 #[tokio::test]
 async fn repeated_export_waits_for_the_skipped_destination() {
@@ -46,6 +46,9 @@ async fn repeated_export_waits_for_the_skipped_destination() {
         takeover["wait_reason"].to_string().contains(&destination.id.to_string())
     })
     .await;
+    let config = destination.nodes[0].config_path.to_str().unwrap();
+    let output = run_cli(&["relay", "decommission", "--yes", "--config", config], "").await;
+    assert!(output.expect_error("failed").contains("may have accounts"));
     destination.nodes[0].start().unwrap();
     wait_until(async || read_takeover().await["phase"] == "complete").await;
     assert_eq!(recipient.read_texts().await, ["before", "after"]);

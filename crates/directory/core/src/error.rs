@@ -55,6 +55,12 @@ pub enum RequestError {
          repaired it; its operator can run `vireo directory repair`"
     )]
     Repairing,
+    #[error(
+        "{0} may have accounts, because it has not reported them since the directory was restored. \
+         Start it with a current release, or take it over. Only if its data is permanently lost or \
+         not needed, repeat this command with --discard-accounts"
+    )]
+    Unreported(RelayId),
     #[error(transparent)]
     LimitExceeded(ApiError),
     #[error(transparent)]
@@ -80,6 +86,7 @@ impl From<RequestError> for ApiError {
             RequestError::InvalidSegment(_)
             | RequestError::RelayRunning(_)
             | RequestError::TakenOver(_)
+            | RequestError::Unreported(_)
             | RequestError::NotTakenOver(_)
             | RequestError::NotExporter(_)
             | RequestError::NotSilent(_)

@@ -7,8 +7,8 @@ use vireo_protocol::RelayId;
 use vireo_protocol::takeover::{Takeover, TakeoverPhase};
 use vireo_state::ReadError;
 
-use crate::Transaction;
-use crate::rows::{EXPORT_HOLDS, ExportHold};
+use crate::rows::{EXPORT_HOLDS, ExportHold, RELAYS, RelayRow};
+use crate::{RequestError, Transaction};
 
 impl Transaction<'_> {
     /// Records that the exporter has reported the routes of the relay, and returns whether it may
@@ -49,15 +49,27 @@ impl Transaction<'_> {
 
     fn find_unreported_relay(&mut self, excluded: RelayId) -> Result<Option<RelayId>, ReadError> {
         for row in self.list_relay_rows()? {
-            if row.relay != excluded
-                && self.is_report_missing(row.relay)?
-                && self.may_host_accounts(&row)?
-                && let None | Some(ExportHold::Unreported) =
-                    EXPORT_HOLDS.join(&row.relay.0).read(self.state)?
-            {
+            if row.relay != excluded && self.may_have_unreported_routes(&row)? {
                 return Ok(Some(row.relay));
             }
         }
         Ok(None)
+    }
+
+    /// Fails if the registers may lack accounts of `relay`, so that their count proves nothing.
+    pub fn check_routes_reported(&mut self, relay: RelayId) -> Result<(), RequestError> {
+        match RELAYS.join(&relay.0).read(self.state)? {
+            Some(row) if self.may_have_unreported_routes(&row)? => {
+                Err(RequestError::Unreported(relay))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn may_have_unreported_routes(&mut self, row: &RelayRow) -> Result<bool, ReadError> {
+        let hold = EXPORT_HOLDS.join(&row.relay.0).read(self.state)?;
+        Ok(matches!(hold, None | Some(ExportHold::Unreported))
+            && self.is_report_missing(row.relay)?
+            && self.may_host_accounts(row)?)
     }
 }

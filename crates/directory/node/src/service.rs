@@ -278,6 +278,10 @@ impl Service {
         relay: RelayId,
         request: CountAccounts,
     ) -> Result<AccountCountPage, ApiError> {
+        self.run_on_leader(Urgency::Immediate, move |transaction| {
+            transaction.check_routes_reported(relay)
+        })
+        .await?;
         let mut reader = self.open_reader(Consistency::Linearizable).await?;
         let count_accounts = move || queries::count_accounts(&mut reader, relay, request.after);
         run_work(usize::MAX, &self.scan_permits, count_accounts)
