@@ -69,8 +69,16 @@ impl MirrorSource {
         let mut policy = self.options.dial_policy;
         // Only the addresses of relays, and all those of an export, are chosen by strangers.
         policy.allow_private_addresses |= mirror.kind != MirrorKind::Relay && self.export.is_none();
+        let mut address = mirror.address.clone();
+        if let Some(export) = &self.export
+            && (mirror.key, &address) == (self.options.key.to_id(), &self.options.own_address)
+        {
+            // The kernel connects an unspecified address to the loopback interface.
+            address = export.own_socket.to_string();
+            (policy.allow_private_addresses, policy.source_address) = (true, None);
+        }
         let dialer = Dialer::new(self.identity.clone(), policy);
-        let result = dialer.dial(&mirror.address, &mirror.key.0, MIRROR_PROTOCOL).await;
+        let result = dialer.dial(&address, &mirror.key.0, MIRROR_PROTOCOL).await;
         let stream = result.map_err(MirrorError::from_transport)?;
         let monitor = stream.get_ref().0.monitor().clone();
         let (reader, writer) = tokio::io::split(stream);

@@ -1,6 +1,7 @@
 //! An exporter's restore of another relay's store.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{anyhow, bail};
@@ -21,6 +22,8 @@ use crate::{MirrorSource, SourceOptions};
 /// What a [`MirrorSource`] needs to read the data of another relay.
 pub(crate) struct ExportAccess {
     pub relay: RelayId,
+    /// The socket of the exporter's own mirror, which may be unable to reach its public address.
+    pub own_socket: SocketAddr,
     keys: HashMap<SegmentId, Blob>,
 }
 
@@ -28,12 +31,13 @@ pub(crate) struct ExportAccess {
 /// database of `options`, whose other fields are the exporter's own. The caller checks the receipt.
 pub async fn restore_export(
     options: SourceOptions,
+    own_socket: SocketAddr,
     assignment: &ExportAssignment,
 ) -> anyhow::Result<()> {
     let ExportAssignment { takeover, register, deposit, .. } = assignment;
     let mut source = Arc::into_inner(MirrorSource::new(options)).expect("the source is not shared");
     let keys = deposit.keys.iter().cloned().collect();
-    source.export = Some(ExportAccess { relay: takeover.relay, keys });
+    source.export = Some(ExportAccess { relay: takeover.relay, own_socket, keys });
     let base = match takeover.base {
         Some(base) => base,
         None => {

@@ -116,7 +116,7 @@ impl Leader {
             own_address: config.peers.address.clone(),
             blocklist: Vec::new(),
         };
-        restore_export(options, &assignment).await?;
+        restore_export(options, config.peers.listen, &assignment).await?;
         let options = ReplicaOptions {
             data_directory: directory,
             store: config.storage.clone(),
