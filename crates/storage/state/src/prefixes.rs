@@ -35,6 +35,10 @@ pub mod relay {
         INVITES = Records, [0xf0];
         /// By relay id.
         PAUSED_PEERS = Records, [0xf1];
+        /// By account id: the route version with which a takeover has moved the account away.
+        RETURN_INVITES = Records, [0xf8, b'r'];
+        /// One row: `peers.blocklist`, for an exporter.
+        BLOCKLIST = Records, [0xf8, b'k'];
         /// By big-endian boot id: the last receipt index of that boot.
         BOOTS = Records, [0xf8, b'b'];
         /// One row: the last known addresses of the directory.

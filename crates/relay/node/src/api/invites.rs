@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountId, ApiError, Digest, ErrorCode, Timestamp};
+use vireo_protocol::{AccountId, ApiError, CommittedRoute, Digest, ErrorCode, Route, Timestamp};
 use vireo_state::{Key, ScanLimit, decode_row, prefixes};
 use vireo_storage::{Urgency, Writer};
 
@@ -125,6 +125,23 @@ impl Invites {
         .await
     }
 
+    /// Admits each account that has left by one of `routes` without a request of its user.
+    pub(crate) async fn allow_returns(&self, routes: &[CommittedRoute]) -> Result<(), ApiError> {
+        self.run_transaction(|writer| {
+            for route in routes.iter().filter(|route| route.standby) {
+                RETURN_INVITES.join(&route.account.0).write(writer, &route.version);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Returns whether [`Self::allow_returns`] covers `current`, which the user's next move ends.
+    pub(crate) fn may_return(&self, current: &Route) -> bool {
+        RETURN_INVITES.join(&current.account.0).read(&mut *self.writer.lock())
+            == Ok(Some(current.version))
+    }
+
     /// Returns the result of `transaction` once everything that it read or wrote is durable.
     async fn run_transaction<T>(
         &self,
@@ -188,6 +205,7 @@ fn create_damage_error(error: impl std::error::Error) -> ApiError {
 }
 
 const INVITES: Key<Invite> = Key::new(prefixes::relay::INVITES);
+const RETURN_INVITES: Key<u64> = Key::new(prefixes::relay::RETURN_INVITES);
 const ID_BYTES: usize = 12;
 const MAX_INVITE_COUNT: usize = 10_000;
 const MAX_USE_COUNT: usize = 1000;

@@ -168,7 +168,10 @@ impl Service {
         // Verified here too, so that a forged request consumes no invite.
         placement.verify(self.federation)?;
         if let Some(current) = self.directory.look_up_route(route.account).await?
-            && (current.home == self.relay || self.admission.moves_from.contains(&current.home))
+            && (current.home == self.relay
+                || self.admission.moves_from.contains(&current.home)
+                || (policy == AdmissionPolicy::Invite
+                    && self.backend.get_invites()?.may_return(&current)))
         {
             return Ok(());
         }

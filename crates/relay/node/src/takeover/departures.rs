@@ -5,7 +5,7 @@ use futures_util::future::try_join_all;
 use vireo_core::{AccountState, AdminQuery, Input, MAX_ADMIN_ROWS};
 use vireo_directory_client::DirectoryClient;
 use vireo_protocol::directory::Consistency;
-use vireo_protocol::{AccountId, CommittedRoute, Register, RelayId};
+use vireo_protocol::{AccountId, ApiError, CommittedRoute, Register, RelayId};
 
 use crate::drain::{DrainHost, LeaderDrainHost};
 use crate::partition::{Completion, SharedQueue, wait_for_barriers};
@@ -19,6 +19,14 @@ pub(super) trait DepartureHost: DrainHost {
 
     /// Continues the arrival of `account`, which a relay with a lease does by a timer.
     fn resume_arrival(&self, _account: AccountId) {}
+
+    /// Runs before the accounts of `routes` are removed.
+    fn prepare_departures(
+        &self,
+        _routes: &[CommittedRoute],
+    ) -> impl Future<Output = Result<(), ApiError>> + Send {
+        async { Ok(()) }
+    }
 }
 
 impl DepartureHost for LeaderDrainHost<'_> {
@@ -26,6 +34,10 @@ impl DepartureHost for LeaderDrainHost<'_> {
 
     fn get_input_queue(&self, index: usize) -> &SharedQueue {
         &self.0.input_queues[index]
+    }
+
+    async fn prepare_departures(&self, routes: &[CommittedRoute]) -> Result<(), ApiError> {
+        self.0.invites.allow_returns(routes).await
     }
 }
 
@@ -80,6 +92,7 @@ async fn scan_partition<H: DepartureHost>(
             after = Some(last_account);
         } else {
             ensure!(departures != sent_routes, "the rows of {} are damaged", departures[0].account);
+            host.prepare_departures(&departures).await?;
             let queue = host.get_input_queue(index);
             for &route in &departures {
                 queue.push_input(create_input(route), Completion::None);

@@ -17,6 +17,7 @@ use vireo_protocol::takeover::{ExportProgress, ReadExport, ReportExport, Takeove
 use vireo_replication::{Replica, ReplicaOptions};
 use vireo_storage::Database;
 
+use super::BLOCKLIST;
 use super::departures::commit_departures;
 use super::partition::ExportPartitions;
 use crate::Leader;
@@ -85,9 +86,11 @@ impl Leader {
             replica = self.restore_replica(id, directory.path().to_owned()) => replica?,
             () = wait_for_full_disk => bail!("the exporter's disk has no room for the store"),
         };
+        let blocklist = BLOCKLIST.read(&mut replica.database().reader())?.unwrap_or_default();
         let (partitions, mut tasks) = ExportPartitions::start(
             self.clone(),
             id,
+            blocklist,
             replica.wait_for_term().await?.commit_queue(),
         );
         let result = tokio::select! {
@@ -197,9 +200,9 @@ impl Leader {
     }
 }
 
-const STALL_REASON: &str = "no remaining account has a standby policy that allows an open relay \
-    which admits it. Their users can run `vireo account move`, and the operators of other relays \
-    can set admission.drains = true";
+const STALL_REASON: &str = "no remaining account has a standby policy that allows an open, unblocked \
+    relay which admits it. Their users can run `vireo account move`, and the operators of other \
+    relays can set admission.drains = true";
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_mins(5);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);

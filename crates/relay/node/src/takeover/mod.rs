@@ -10,7 +10,10 @@ use std::sync::Arc;
 
 use tokio_util::task::AbortOnDropHandle;
 use vireo_core::Input;
+use vireo_protocol::RelayId;
 use vireo_protocol::takeover::{FinishReturn, Takeover, TakeoverPhase};
+use vireo_state::{Key, prefixes};
+use vireo_storage::Urgency;
 
 use self::departures::{commit_departures, create_register_input};
 pub(crate) use self::export::Exports;
@@ -20,6 +23,7 @@ use crate::drain::LeaderDrainHost;
 impl Leader {
     /// Runs the exports that the lease renewals list.
     pub(crate) async fn supervise_exports(self: Arc<Self>) {
+        self.store_blocklist();
         let mut notices = self.relay.lease.subscribe_takeovers();
         // Exports start from the mirrors again, because this disk may have been rolled back.
         let _ = tokio::fs::remove_dir_all(self.get_export_directory()).await;
@@ -32,6 +36,16 @@ impl Leader {
                     AbortOnDropHandle::new(tokio::spawn(self.clone().run_export(id)))
                 });
             }
+        }
+    }
+
+    /// An exporter has this relay's store, but not its configuration.
+    fn store_blocklist(&self) {
+        let (blocklist, mut writer) =
+            (&self.relay.config.peers.blocklist, self.commit_queue.create_writer());
+        if BLOCKLIST.read(&mut writer).map(Option::unwrap_or_default).as_ref() != Ok(blocklist) {
+            BLOCKLIST.write(&mut writer, blocklist);
+            writer.commit_with(Urgency::Immediate, drop);
         }
     }
 
@@ -84,3 +98,5 @@ impl Leader {
         Ok(())
     }
 }
+
+const BLOCKLIST: Key<Vec<RelayId>> = Key::new(prefixes::relay::BLOCKLIST);

@@ -3,6 +3,7 @@
 //! Their outputs wait for no commit, because a restart discards the store. The sealed log and the
 //! registers are all the state that an export has.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ use crate::partition::{Batch, Completion, Role, SharedQueue, run_partition};
 pub(super) struct ExportPartitions {
     leader: Arc<Leader>,
     id: TakeoverId,
+    /// The `peers.blocklist` of the relay that is taken over.
+    blocklist: HashSet<RelayId>,
     inputs: Vec<SharedQueue>,
     operations: mpsc::Sender<RegisterOperation>,
 }
@@ -41,6 +44,7 @@ impl ExportPartitions {
     pub fn start(
         leader: Arc<Leader>,
         id: TakeoverId,
+        blocklist: Vec<RelayId>,
         commit_queue: &CommitQueue,
     ) -> (Arc<Self>, JoinSet<()>) {
         let (relay, partition_count) = (&leader.relay, leader.partition_count());
@@ -48,7 +52,13 @@ impl ExportPartitions {
             Config { relay: id.relay, exporter: Some(relay.id), ..relay.core_config.clone() };
         let inputs = (0..partition_count).map(|_| SharedQueue::default()).collect();
         let (operations, operation_receiver) = mpsc::channel(MAX_QUEUED_OPERATION_COUNT);
-        let partitions = Arc::new(Self { leader, id, inputs, operations });
+        let partitions = Arc::new(Self {
+            leader,
+            id,
+            blocklist: HashSet::from_iter(blocklist),
+            inputs,
+            operations,
+        });
         let mut tasks = JoinSet::new();
         for index in 0..partition_count {
             let partition = Partition::new(config.clone(), index, partition_count);
@@ -126,7 +136,7 @@ impl DrainHost for ExportPartitions {
 
     fn list_destinations(&self) -> Option<Vec<RelayId>> {
         let mut relays = self.leader.relay.descriptors.list_open_relays();
-        relays.retain(|&relay| relay != self.id.relay);
+        relays.retain(|&relay| relay != self.id.relay && !self.blocklist.contains(&relay));
         Some(relays)
     }
 
