@@ -282,14 +282,17 @@ impl<'a> Ratchets<'a> {
                 ),
             )?;
             if loaded.is_new {
+                let has_sent = loaded.run_id.is_some();
                 let limit = match loaded.kind {
+                    SessionKind::Permanent if has_sent => MAX_SENDING_SESSIONS,
                     SessionKind::Permanent => MAX_SESSIONS_PER_PEER,
                     _ => MAX_TRANSIENT_SESSIONS,
                 };
                 self.database.execute_cached(
                     "DELETE FROM olm_sessions WHERE id IN (SELECT id FROM olm_sessions
-                     WHERE owner = ? AND peer = ? AND kind = ? ORDER BY id DESC LIMIT -1 OFFSET ?)",
-                    (owner.0, Encoded(peer), Encoded(loaded.kind), limit),
+                     WHERE owner = ? AND peer = ? AND kind = ? AND (run_id IS NOT NULL) = ?
+                     ORDER BY id DESC LIMIT -1 OFFSET ?)",
+                    (owner.0, Encoded(peer), Encoded(loaded.kind), has_sent, limit),
                 )?;
             }
         }
@@ -413,6 +416,9 @@ const MAX_SENDING_IDLE_TIME: Duration = Duration::from_secs(90 * 24 * 3600);
 const SESSION_RETENTION: Duration = Duration::from_secs(365 * 24 * 3600);
 /// Each run of a peer can start a session. A message on a deleted one is repaired.
 const MAX_SESSIONS_PER_PEER: usize = 128;
+/// The sessions on which this device has sent count separately, because a reply can use any of them.
+/// They hold 32 million unanswered messages.
+const MAX_SENDING_SESSIONS: usize = 16 * 1024;
 /// For each peer and direction.
 const MAX_TRANSIENT_SESSIONS: usize = 2;
 const MAX_RUN_PEERS: usize = 16 * 1024;

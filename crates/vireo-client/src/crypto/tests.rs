@@ -432,3 +432,16 @@ fn starting_a_session_neither_loads_nor_loses_the_one_time_keys() {
         [load_outbound_account, load_olm_account].map(|load| load(&alice.database, device));
     assert_eq!(accounts.map(|account| account.unwrap().stored_one_time_key_count()), [0, 3]);
 }
+
+#[test]
+fn new_sessions_do_not_evict_the_session_of_an_unread_reply() {
+    let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
+    bob.open_message(&alice.seal_message(&bob, "first")).unwrap();
+    let reply = bob.seal_message(&alice, "reply");
+    for _ in 0..130 {
+        // As at the end of a chain.
+        alice.database.execute_batch("UPDATE olm_sessions SET can_send = 0").unwrap();
+        alice.seal_with_prekeys(&[&bob], Vec::new(), "later", 1);
+    }
+    assert_eq!(alice.open_message(&reply).unwrap(), "reply");
+}
