@@ -107,22 +107,21 @@ impl Context {
     }
 
     pub async fn store_location(&self) -> Result<()> {
+        self.update_location(self.get_location()).await
+    }
+
+    pub fn get_location(&self) -> Location {
         let state = self.session.state().borrow().clone();
         let mut location = Location::new(&self.federation, state.home, state.route_rank);
         location.receipt = state.receipt;
         if !state.directory_addresses.is_empty() {
             location.federation.directory_addresses = state.directory_addresses;
         }
-        self.update_location(location).await
+        location
     }
 
-    /// Stores `location` unless the stored one has a higher route rank.
     pub async fn update_location(&self, location: Location) -> Result<()> {
-        let store = self.profile.write(move |database| match Location::load(database)? {
-            Some(stored) if stored == location || stored.route_rank > location.route_rank => Ok(()),
-            _ => location.store(database),
-        });
-        store.await
+        self.profile.write(move |database| location.store_unless_outdated(database)).await
     }
 
     async fn collect_outbox(&self) -> Result<()> {

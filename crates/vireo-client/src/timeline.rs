@@ -59,8 +59,15 @@ impl Client {
     pub async fn synchronize(&self) -> Result<Cursor> {
         let mut progress = self.start_inbox();
         let session = &self.context.session;
+        let stored = self.get_history_cursor().await?;
         let info = self.context.fetch_account().await?;
         let end = Cursor { incarnation: info.route.incarnation, position: info.last_position };
+        if end.incarnation == stored.incarnation && end < stored {
+            return Err(Error::RelayMisbehaved(format!(
+                "the timeline ends at position {}, and this device has read position {}",
+                end.position, stored.position
+            )));
+        }
         let is_finished = |progress: &Option<Result<Cursor>>| {
             progress
                 .as_ref()

@@ -92,3 +92,42 @@ async fn short_command_sends_the_message_that_an_earlier_process_left_in_the_out
     })
     .await;
 }
+
+fn query_profile<T: rusqlite::types::FromSql>(
+    federation: &TestFederation,
+    name: &str,
+    sql: &str,
+) -> T {
+    let path = federation.get_profile_path(name).join("profile.sqlite");
+    rusqlite::Connection::open(path).unwrap().query_row(sql, [], |row| row.get(0)).unwrap()
+}
+
+#[tokio::test]
+async fn timeline_that_ends_before_the_history_is_an_error() {
+    let federation = TestFederation::start(1).await;
+    federation.create_client("bob", 0).await.close().await.unwrap();
+    federation.edit_profile("bob", "REPLACE INTO cursors VALUES (1, 3, 3)");
+    let bob = federation.open_client("bob").await;
+    let stream_error = apply_timeout(bob.stream_timeline(None).next_entry()).await.unwrap_err();
+    drop(bob);
+    let bob = federation.open_client("bob").await;
+    for error in [stream_error, apply_timeout(bob.synchronize()).await.unwrap_err()] {
+        assert_eq!(error.to_code(), "relay_misbehaved");
+    }
+}
+
+#[tokio::test]
+async fn reader_that_is_never_closed_stores_the_receipts_of_its_home() {
+    let federation = TestFederation::start(1).await;
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 0));
+    let mut locations = std::collections::BTreeSet::<Vec<u8>>::new();
+    // Maintenance alone stores the location once for each login, and then every 2 minutes.
+    wait_until(async || {
+        assert_conversation(&alice, &bob, "text").await;
+        let sql = "SELECT value FROM properties WHERE name = 'location'";
+        locations.insert(query_profile(&federation, "bob", sql));
+        locations.len() == 8
+    })
+    .await;
+}

@@ -96,8 +96,10 @@ async fn receive_entries(
             collect_at = Instant::now() + COLLECTION_INTERVAL;
         }
         let now = context.session.wait_for_relay_time().await?;
-        let replay = replay.clone();
+        let (replay, location) = (replay.clone(), context.get_location());
         let store = move |database: &Connection| {
+            // Its receipt exposes a rollback of the home to before these entries.
+            location.store_unless_outdated(database)?;
             store_items(database, recipient, items, now, replay.as_deref(), is_collecting)
         };
         let (stored, has_only_messages) = context.profile.write(store).await?;

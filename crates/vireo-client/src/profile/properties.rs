@@ -66,6 +66,14 @@ impl Location {
         Self { federation: federation.info().clone(), home, route_rank, descriptor, receipt: None }
     }
 
+    /// Keeps a stored location with a higher route rank.
+    pub fn store_unless_outdated(&self, database: &Connection) -> Result<()> {
+        match Self::load(database)? {
+            Some(stored) if stored == *self || stored.route_rank > self.route_rank => Ok(()),
+            _ => self.store(database),
+        }
+    }
+
     pub fn to_federation(&self, options: SessionOptions) -> Result<Federation> {
         let federation = Federation::new(self.federation.clone(), options);
         if let Some(descriptor) = &self.descriptor {

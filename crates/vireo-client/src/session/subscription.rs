@@ -49,6 +49,17 @@ impl Subscription {
         Ok(())
     }
 
+    /// Tells the reader where the timeline ends if the home has refused the cursor for being past that.
+    pub fn report_timeline_end(&self, incarnation: u64, last_position: u64) {
+        if incarnation == self.cursor.incarnation && last_position < self.cursor.position {
+            self.forward_push(Push::Started {
+                incarnation,
+                first_retained_position: 1,
+                last_position,
+            });
+        }
+    }
+
     pub fn handle_entry(&mut self, entry: TimelineEntry) {
         if self.phase == Phase::Streaming {
             self.cursor = Cursor { incarnation: entry.incarnation, position: entry.position };

@@ -214,6 +214,11 @@ impl Driver {
         } else if let Some(subscription) = &mut self.subscription
             && subscription.is_unanswered(id)
         {
+            if result.as_ref().is_err_and(|error| error.is_refusal(ErrorCode::InvalidRequest))
+                && let Some(login) = &self.connector.state.borrow().login
+            {
+                subscription.report_timeline_end(login.route.incarnation, login.last_position);
+            }
             subscription.handle_response(result?)?;
         }
         Ok(())
