@@ -131,3 +131,14 @@ async fn reader_that_is_never_closed_stores_the_receipts_of_its_home() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn result_is_stored_before_send_returns() {
+    let federation = TestFederation::start(1).await;
+    let alice = federation.create_client("alice", 0).await;
+    for _ in 0..5 {
+        apply_timeout(alice.send(Draft::new(alice.account(), "text"))).await.unwrap();
+        let sql = "SELECT count(*) FROM outbox WHERE job IS NULL AND result IS NULL";
+        assert_eq!(query_profile::<u32>(&federation, "alice", sql), 0);
+    }
+}

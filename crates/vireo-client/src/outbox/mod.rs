@@ -119,15 +119,17 @@ pub(crate) async fn run_outbox(
                 return;
             },
             Some(completion) = completions.recv() => {
-                let is_saved = matches!(completion, Completion::Submit { result: Ok(_), .. });
-                let has_work = matches!(
-                    completion,
-                    Completion::Fetch(..) | Completion::RestoreCheck(_)
-                        | Completion::Submit { result: Err(Error::Refused(_)), .. }
-                );
+                let has_work = match &completion {
+                    Completion::Submit { id, result: Ok(_), .. } => {
+                        outbox.has_backlog || outbox.has_waiter(*id)
+                    }
+                    Completion::Submit { result, .. } => matches!(result, Err(Error::Refused(_))),
+                    Completion::Fetch(..) | Completion::RestoreCheck(_) => true,
+                    Completion::FailedAttempt(_) => false,
+                };
                 outbox.handle_completion(completion);
-                // A result shares the fsync of the next transaction.
-                if !(has_work || is_saved && outbox.has_backlog) {
+                // A result that nobody waits for shares the fsync of the next transaction.
+                if !has_work {
                     continue;
                 }
             }
@@ -158,12 +160,18 @@ impl Outbox {
             && self.running_check_count == 0
     }
 
+    fn has_waiter(&self, id: RowId) -> bool {
+        self.waiters.get(&id).into_iter().flatten().any(|waiter| !waiter.is_closed())
+    }
+
     fn handle_completion(&mut self, completion: Completion) {
         match completion {
             Completion::Submit { id, recipient, key, cost, result } => {
                 self.budget.remove_cost(recipient, cost);
                 match &result {
-                    Ok(saved) => self.results.push((id, key, Ok(*saved))),
+                    // The caller may exit at once, and the home forgets the key after the delivery
+                    // window. So it gets the result only after the next transaction.
+                    Ok(saved) => return self.results.push((id, key, Ok(*saved))),
                     // The transaction decides whether a refusal is final.
                     Err(Error::Refused(error)) => {
                         return self.results.push((id, key, Err(error.clone())));
@@ -171,7 +179,6 @@ impl Outbox {
                     // Not the home's answer: the row stays sealed and is submitted again.
                     Err(_) => self.submitted_through = MessageKey::MIN,
                 }
-                // If the result is lost in a crash, the next submit returns it again.
                 self.notify_waiters(id, &result);
             }
             Completion::RestoreCheck(result) => {
@@ -225,6 +232,12 @@ impl Outbox {
         let result =
             profile.write_with_deferred_erasure(operation, |output| output.has_erased).await;
         self.keys.lock().finish_transaction(result.is_ok());
+        // A message is saved even if the profile cannot record that.
+        for (id, _, result) in self.results.clone() {
+            if let Ok(saved) = result {
+                self.notify_waiters(id, &Ok(saved));
+            }
+        }
         if result.is_err() {
             self.own_list_version = 0;
         }
