@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use vireo_protocol::{AccountId, DeviceId, DeviceList, MessageKey, SecretKey, Signed};
@@ -64,7 +65,11 @@ impl Client {
     /// client connects and sends what an earlier process left in the outbox.
     pub async fn open(options: impl Into<ClientOptions>) -> Result<Self> {
         let ClientOptions { directory, session } = options.into();
-        Self::start(Profile::open(&directory, false).await?, session).await
+        let profile = Profile::open(&directory, false).await?;
+        if profile.read(UnfinishedCreation::load).await?.is_some() {
+            profile.write(UnfinishedCreation::delete).await?;
+        }
+        Self::start(profile, session).await
     }
 
     /// Returns the account's id, which is its permanent address.
@@ -208,6 +213,17 @@ pub(crate) struct IncompleteProfile {
     pub profile: Profile,
     pub identity: Identity,
     pub options: SessionOptions,
+    /// `None` for a link, whose approval can be read only once.
+    creation: Option<UnfinishedCreation>,
+}
+
+/// Marks a usable profile whose creating call has not returned, so that the call can be repeated
+/// until the profile is opened. Holds the imported account, or `None` for a new one.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct UnfinishedCreation(Option<AccountId>);
+
+impl Property for UnfinishedCreation {
+    const NAME: &'static str = "unfinished_creation";
 }
 
 impl IncompleteProfile {
@@ -221,8 +237,11 @@ impl IncompleteProfile {
     ) -> Result<Self> {
         let ClientOptions { directory, session: options } = options;
         let profile = Profile::open(&directory, true).await?;
+        let creation =
+            (account.is_none() || account_seed.is_some()).then_some(UnfinishedCreation(account));
         let identity = profile.write(move |database| {
-            if Location::load(database)?.is_some() {
+            let is_repeated = creation.is_some() && UnfinishedCreation::load(database)? == creation;
+            if Location::load(database)?.is_some() && !is_repeated {
                 return Err(Error::AccountExists(directory));
             }
             match (Identity::load(database)?, account) {
@@ -239,7 +258,7 @@ impl IncompleteProfile {
                 }
             }
         });
-        Ok(Self { identity: identity.await?, profile, options })
+        Ok(Self { identity: identity.await?, profile, options, creation })
     }
 
     /// Like [`Self::complete`], for a device that has added itself to `previous`. Tells the account's
@@ -260,15 +279,17 @@ impl IncompleteProfile {
 
     /// Stores the account's location, starts the client and publishes its prekeys.
     pub async fn complete(self, location: Location, devices: Signed<DeviceList>) -> Result<Client> {
-        let Self { profile, identity, options } = self;
+        let Self { profile, identity, options, creation } = self;
         let store = profile.write(move |database| {
             identity.store(database)?;
             store_device_list(database, &devices)?;
+            creation.iter().try_for_each(|creation| creation.store(database))?;
             location.store(database)
         });
         store.await?;
         let client = Client::start(profile, options).await?;
         client.context.maintain_account_once().await?;
+        client.context.profile.write(UnfinishedCreation::delete).await?;
         Ok(client)
     }
 }

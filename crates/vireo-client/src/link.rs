@@ -10,7 +10,8 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use vireo_protocol::{
-    AccountId, Device, EncryptionKey, Event, Message, Prekey, RouteRank, Timestamp, decode, encode,
+    AccountId, ApiError, Device, EncryptionKey, ErrorCode, Event, Message, Prekey, RouteRank,
+    Timestamp, decode, encode,
 };
 
 use crate::account::{discover_federation, report_retries};
@@ -111,6 +112,13 @@ impl Client {
         let context = &self.context;
         let account_key = context.get_account_key()?;
         code.validate(context.account, context.session.wait_for_relay_time().await?)?;
+        if context.fetch_account().await?.closed {
+            let detail = format!(
+                "{} has been closed, and cannot send a new device its keys",
+                context.account
+            );
+            return Err(ApiError::new(ErrorCode::AccountClosed, detail).into());
+        }
         // The approval advances this flow's key, which the outbox's check for a restore must read first.
         self.wait_until_sealed(context.account).await?;
         let pending = code.clone();

@@ -1,7 +1,7 @@
 //! A closed account can send no notice, and still loses no message without a report.
 
-use vireo_client::RepairFailure;
 use vireo_client::session::{DeviceConfig, DeviceSession};
+use vireo_client::{Client, RepairFailure};
 use vireo_protocol::AccountRequest;
 
 use super::conversation::list_texts;
@@ -44,4 +44,16 @@ async fn closure_reports_an_unreadable_message_to_both_accounts() {
     assert_eq!(list_failures(&laptop).await, [RepairFailure::Undeliverable]);
     let alice = federation.open_client("alice").await;
     assert_eq!(wait_for_repair_failure(&alice).await.1, RepairFailure::Undeliverable);
+}
+
+#[tokio::test]
+async fn refused_approval_adds_no_device() {
+    let federation = TestFederation::start(1).await;
+    let phone = federation.create_client("phone", 0).await;
+    apply_timeout(phone.close_account()).await.unwrap();
+    let (path, url) = (federation.get_profile_path("laptop"), &federation.get_relay(0).url);
+    let request = Client::request_link(path, url, phone.account(), &drop).await.unwrap();
+    let error = apply_timeout(phone.approve_link(request.code(), false)).await.unwrap_err();
+    assert_eq!(error.to_code(), "account_closed");
+    assert_eq!(phone.list_devices().await.unwrap().len(), 1);
 }

@@ -142,3 +142,25 @@ async fn result_is_stored_before_send_returns() {
         assert_eq!(query_profile::<u32>(&federation, "alice", sql), 0);
     }
 }
+
+#[tokio::test]
+async fn creation_that_fails_while_it_publishes_prekeys_can_be_repeated() {
+    let federation = TestFederation::start(1).await;
+    let (path, url) = (federation.get_profile_path("bob"), &federation.get_relay(0).url);
+    // Opening an empty file creates the tables.
+    std::fs::create_dir(&path).unwrap();
+    std::fs::write(path.join("profile.sqlite"), "").unwrap();
+    assert!(Client::open(&path).await.is_err());
+    let sql = "CREATE TRIGGER fail BEFORE UPDATE ON olm_accounts BEGIN SELECT raise(ABORT, 'killed'); END";
+    federation.edit_profile("bob", sql);
+    let create_account = async || {
+        apply_timeout(Client::create(&path, url, None, &drop))
+            .await
+            .err()
+            .map(|error| error.to_code())
+    };
+    assert_eq!(create_account().await.unwrap(), "profile");
+    federation.edit_profile("bob", "DROP TRIGGER fail");
+    assert_eq!(create_account().await, None);
+    assert_eq!(create_account().await.unwrap(), "account_exists");
+}

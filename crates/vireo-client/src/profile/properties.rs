@@ -24,6 +24,10 @@ pub(crate) trait Property: Serialize + DeserializeOwned {
             .execute_cached("REPLACE INTO properties VALUES (?, ?)", (Self::NAME, Encoded(self)))?;
         Ok(())
     }
+
+    fn delete(database: &Connection) -> Result<()> {
+        database.execute_cached("DELETE FROM properties WHERE name = ?", [Self::NAME]).map(drop)
+    }
 }
 
 /// The device's keys. Stored before any relay learns of them.
