@@ -50,7 +50,8 @@ pub(crate) struct Context {
     pub is_maintained: Mutex<bool>,
     /// Held during a route check that [`Client::close`] waits for.
     pub overdue_route_check: Mutex<()>,
-    /// Whether each message in the outbox is saved or waits for an unreachable recipient's keys.
+    /// Whether the device is logged in, and each message in the outbox is saved or
+    /// waits for an unreachable recipient's keys.
     pub is_outbox_idle: watch::Sender<bool>,
     /// Notified when another task has queued a row.
     pub outbox_wakeup: Notify,

@@ -2,14 +2,15 @@
 
 use futures_util::{StreamExt, stream};
 use serde_json::json;
-use vireo_client::{AccountId, Client, Draft, EntryKind, Error, MAX_CONTENT_BYTES};
+use vireo_client::session::{ProxyRules, SessionOptions};
+use vireo_client::{AccountId, Client, ClientOptions, Draft, EntryKind, Error, MAX_CONTENT_BYTES};
 use vireo_faults::{ActiveFault, Fault};
 use vireo_protocol::{Cursor, Event, MessageStatus, ReadTimeline};
 
 use super::devices::link_device;
 use super::repair::{start_conversation, wait_for_texts};
 use super::{assert_conversation, read_entries, send_text};
-use crate::support::{TestFederation, apply_timeout, wait_until};
+use crate::support::{TestFederation, TunnelProxy, apply_timeout, wait_until};
 
 const SHORT_PERIOD: std::time::Duration = std::time::Duration::from_secs(5);
 
@@ -178,4 +179,19 @@ async fn outcome_that_the_profile_has_stored_survives_a_recovery() {
     apply_timeout(alice.recover_at(&federation.get_relay(1).url, None, &drop)).await.unwrap();
     assert_eq!(apply_timeout(alice.get_status(key)).await, Ok(MessageStatus::Unknown));
     assert_eq!(apply_timeout(alice.wait_for_outcome(key)).await, Ok(MessageStatus::Delivered));
+}
+
+#[tokio::test]
+async fn first_message_on_a_slow_link_precedes_the_scan_of_the_timeline() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let account = alice.account();
+    alice.close().await.unwrap();
+    send_text(&bob, account, &"x".repeat(MAX_CONTENT_BYTES)).await;
+    // The login outlasts the delay of the first scan, and that message outlasts the test's timeout.
+    let proxy = TunnelProxy::start(16_000, std::time::Duration::from_millis(500)).await;
+    let session = SessionOptions { proxy: ProxyRules::new(&proxy.url, ""), ..Default::default() };
+    let directory = federation.get_profile_path("alice");
+    let alice = Client::open(ClientOptions { directory, session }).await.unwrap();
+    apply_timeout(alice.send(Draft::new(bob.account(), "text"))).await.unwrap();
 }

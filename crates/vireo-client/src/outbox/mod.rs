@@ -112,7 +112,7 @@ pub(crate) async fn run_outbox(
     };
     let mut login_status = Ok(false);
     loop {
-        outbox.context.is_outbox_idle.send_replace(outbox.is_idle());
+        outbox.context.is_outbox_idle.send_replace(login_status == Ok(true) && outbox.is_idle());
         let mut requests = Vec::new();
         tokio::select! {
             count = receiver.recv_many(&mut requests, MAX_BATCH_REQUESTS) => if count == 0 {
