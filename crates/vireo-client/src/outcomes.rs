@@ -13,6 +13,7 @@ use vireo_protocol::{AccountId, Cursor, ErrorCode, MessageKey, MessageStatus};
 use vireo_reliability::Backoff;
 
 use crate::client::Context;
+use crate::outbox::priority_semaphore::PrioritySemaphore;
 use crate::profile::sent::{list_pending_messages, load_status, qualify_failure};
 use crate::{Client, Error, Result, SentStatus};
 
@@ -46,6 +47,8 @@ impl Client {
                 sleep(delay).await;
             }
             loop {
+                let priority = (poll_count, -(key.timestamp().0 as i64));
+                let permit = self.context.outcomes.polls.acquire(priority).await;
                 let status = match self.get_status(key).await {
                     Err(error) if error.is_refusal(ErrorCode::KeyTooOld) => {
                         self.context.poll_outcomes().await?;
@@ -63,7 +66,10 @@ impl Client {
                 if status.is_resolved() {
                     return Ok(status);
                 }
-                sleep(POLL_BACKOFF.compute_delay(poll_count)).await;
+                let delay = sleep(POLL_BACKOFF.compute_delay(poll_count));
+                sleep(MIN_PENDING_POLL_TIME).await;
+                drop(permit);
+                delay.await;
                 poll_count += 1;
             }
         };
@@ -110,11 +116,7 @@ impl Context {
         while let Some((key, status)) = resolutions.recv().await {
             self.update_unawaited_count(|count| Some(count.saturating_add(1)));
             self.outcomes.queue_for_storage(key, Outcome::Known(status));
-            let mut waiters = self.outcomes.waiters.lock();
-            match waiters.remove(&key) {
-                Some(waiter) => drop(waiter.send(status)),
-                None => self.outcomes.recent.insert(key, status),
-            }
+            self.outcomes.notify_waiters(key, status);
         }
     }
 
@@ -163,7 +165,9 @@ impl Context {
                 after = (recipient, key);
                 match result {
                     Ok(status) if status.is_resolved() => {
-                        self.outcomes.queue_for_storage(key, Outcome::Known(status))
+                        self.outcomes.queue_for_storage(key, Outcome::Known(status));
+                        // The caller's own poll may wait behind those for other messages.
+                        self.outcomes.notify_waiters(key, status)
                     }
                     // The messages of a flow are resolved in order.
                     Ok(_) => after = (recipient, MessageKey::MAX),
@@ -200,6 +204,8 @@ pub(crate) struct Outcomes {
     /// Emptied by each transaction of the outbox.
     unstored: Mutex<Vec<(MessageKey, Outcome)>>,
     recent: Cache<MessageKey, MessageStatus>,
+    /// Limits the callers' polls. Those with fewer attempts go first, and among them the newest keys.
+    polls: PrioritySemaphore,
     /// The statuses that the home has pushed, unless a caller has ever waited for one.
     unawaited_count: Mutex<Option<u32>>,
     /// One entry for each key that a caller waits for.
@@ -211,6 +217,7 @@ impl Outcomes {
         Self {
             unstored: Mutex::default(),
             recent: Cache::new(MAX_RECENT_OUTCOMES),
+            polls: PrioritySemaphore::new(MAX_CONCURRENT_POLLS),
             unawaited_count: Mutex::new(Some(0)),
             waiters: Mutex::default(),
         }
@@ -225,6 +232,14 @@ impl Outcomes {
         let mut unstored = self.unstored.lock();
         if unstored.len() < MAX_RECENT_OUTCOMES {
             unstored.push((key, outcome));
+        }
+    }
+
+    fn notify_waiters(&self, key: MessageKey, status: MessageStatus) {
+        let mut waiters = self.waiters.lock();
+        match waiters.remove(&key) {
+            Some(waiter) => drop(waiter.send(status)),
+            None => self.recent.insert(key, status),
         }
     }
 
@@ -248,5 +263,8 @@ impl Outcomes {
 
 const MAX_RECENT_OUTCOMES: usize = 64 * 1024;
 const MIN_UNAWAITED_COUNT: Option<u32> = Some(4);
+const MAX_CONCURRENT_POLLS: usize = 64;
+/// Keeps the polls for pending messages to 128 a second, far below a device's rate limit.
+const MIN_PENDING_POLL_TIME: Duration = Duration::from_millis(500);
 const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(4));
 const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_secs(60);

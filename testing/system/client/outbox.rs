@@ -1,9 +1,12 @@
 //! A message leaves the outbox only when it is saved, cancelled or reported.
 
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use serde_json::json;
-use vireo_client::session::{ProxyRules, SessionOptions};
-use vireo_client::{AccountId, Client, ClientOptions, Draft, EntryKind, Error, MAX_CONTENT_BYTES};
+use vireo_client::session::ProxyRules;
+use vireo_client::{
+    AccountId, Client, ClientOptions, Draft, EntryKind, Error, MAX_CONTENT_BYTES, Outgoing,
+};
 use vireo_faults::{ActiveFault, Fault};
 use vireo_protocol::{Cursor, Event, MessageStatus, ReadTimeline};
 
@@ -190,8 +193,34 @@ async fn first_message_on_a_slow_link_precedes_the_scan_of_the_timeline() {
     send_text(&bob, account, &"x".repeat(MAX_CONTENT_BYTES)).await;
     // The login outlasts the delay of the first scan, and that message outlasts the test's timeout.
     let proxy = TunnelProxy::start(16_000, std::time::Duration::from_millis(500)).await;
-    let session = SessionOptions { proxy: ProxyRules::new(&proxy.url, ""), ..Default::default() };
-    let directory = federation.get_profile_path("alice");
-    let alice = Client::open(ClientOptions { directory, session }).await.unwrap();
+    let mut options = ClientOptions::from(federation.get_profile_path("alice"));
+    options.session.proxy = ProxyRules::new(&proxy.url, "");
+    let alice = Client::open(options).await.unwrap();
     apply_timeout(alice.send(Draft::new(bob.account(), "text"))).await.unwrap();
+}
+
+#[tokio::test]
+async fn waiting_for_many_outcomes_stays_within_the_rate_limit() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.disable_mirrors();
+        let limits = toml::toml! {
+            enabled = true
+            device_requests_per_second = 500
+        };
+        spec.cluster.relays[0].config_overrides.insert("rate_limits".to_owned(), limits.into());
+    })
+    .await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    let wait_for_outcome = async |outgoing: Outgoing| {
+        alice.wait_for_outcome(outgoing.wait_until_saved().await?.key).await
+    };
+    let outgoing = alice.enqueue(vec![Draft::new(bob.account(), "text"); 1900]).await.unwrap();
+    let mut outcomes = try_join_all(outgoing.into_iter().map(wait_for_outcome));
+    tokio::time::timeout(SHORT_PERIOD, &mut outcomes).await.unwrap_err();
+    let metrics = federation.get_node(0).fetch_metrics().await.unwrap();
+    assert_eq!(metrics.sum("vireo_api_refusals_total{code=\"rate_limited\"}"), 0.0);
+
+    federation.remove_fault(outage).await.unwrap();
+    assert_eq!(apply_timeout(outcomes).await.unwrap(), [MessageStatus::Delivered; 1900]);
 }
