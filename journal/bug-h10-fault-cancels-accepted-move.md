@@ -16,6 +16,7 @@ Waiting needed two more rules. A long wait would have let the deferred recovery 
 a cancelled move into a loss; the due time is now postponed. And an account that is larger than the free space would fill the disk in a
 loop, so the copy pauses for a second for each MiB that it has discarded.
 
-**Cost.** A move to a relay that never gets space stays pending there, until the account moves elsewhere.
+**Cost.** A move to a relay that never gets space stays pending there, until the account moves elsewhere. If the
+account itself exceeds the free space, each attempt suspends that relay's submits until its rows are freed. A waiting move is listed as waiting for the directory.
 
 **Tests.** `moves::accepted_move_outlasts_*` in the simulator. The model has neither fault; the seeded simulation has both.

@@ -17,12 +17,17 @@ survives, and Deliver rule 1 takes every key up to `delivered_through` for a rep
 
 Only the last was built. A `Cancel` of an ancient key cancels nothing and returns `delivered_through`, in every release, so no format changes.
 
-**Fix.** `sender/probe.rs`. Saved keys below the watermark become `unknown`, with a timeline entry, and `last_key` is restored, so
-later ones get `key_out_of_order`. They cannot be `expired`: the same key may have been delivered before the recovery. The probe's key
+**Fix.** `sender/probe.rs`. Saved keys up to the watermark become `unknown`, with a timeline entry, and `last_key` is restored, so
+later ones get `key_too_old`. They cannot be `expired`: the same key may have been delivered before the recovery. The probe's key
 names the incarnation, so a delayed answer to an earlier one is ignored. A watermark in the future is ignored too; otherwise a
 hostile home could block the flow and make the library repeat its notices for ever.
 
-**Cost.** In an account that has ever been recovered, the first message of each flow, and the first after a flow was idle for a
+The tester of the fix (a model) found two mistakes in its first version. The key *equal* to the watermark was `delivered`, although the probe
+proves a key and not its content. And later keys got `key_out_of_order`, which tells a client that repeats a delivered message that it was never saved.
+The library sends a message again under a higher key if `key_too_old` comes before its deadline; a released one reports it as `unknown`.
+
+**Cost.** A relay of an earlier release defers the probe while its clock is untrusted, so a recovered account's new flows to it wait.
+In an account that has ever been recovered, the first message of each flow, and the first after a flow was idle for a
 delivery window, takes one more round trip. A message that was saved below the watermark is reported, not delivered.
 
 **Tests.** `recovered_senders` in the simulator. The model has the new action `SubmitLowerKey`, and the seeded devices send a lower

@@ -7,6 +7,7 @@
 **Cause.** An archive was guarded only by its own, frozen device list, and the HTTP login falls back to that check.
 
 **Fix.** The device must also be active in the newest list that the relay has: that of the hosted copy, or else of its last archive.
+The tester of the fix (a model) showed that a move then deleted the only list with the revocation, so a move copies the revocations into the last archive.
 
 **Cost.** A device that a recovery at the same relay has left out of the list cannot read the archive either.
 

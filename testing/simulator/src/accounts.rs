@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vireo_core::Config;
+use vireo_core::{Config, Input};
 use vireo_protocol::*;
 
 use crate::fixtures::*;
@@ -56,13 +56,20 @@ fn device_that_is_revoked_after_a_recovery_cannot_read_the_archive() {
     let read_archive = |pair: &mut RelayPair, device_index| {
         let after = Cursor { incarnation: 1, position: 0 };
         let read = ReadTimeline { after, limit: 1, archived: true };
-        pair.send_request(ACCOUNT, device_index, AccountRequest::ReadTimeline(read));
+        let (device, request) =
+            (create_device_id(device_index), AccountRequest::ReadTimeline(read));
+        let input = Input::Request { request_id: 0, account: ACCOUNT, device, request };
+        pair.deliver_input(0, Some(input), |_| {});
         pair.last_error.take().map(|error| error.code)
     };
     assert_eq!(read_archive(&mut pair, 1), None);
     let mut list = create_initial_placement(pair.get_route(ACCOUNT)).initial_state.unwrap().devices;
     (list.record.version, list.record.devices[1].revoked) = (2, true);
     pair.send_request(ACCOUNT, 0, AccountRequest::SetDevices(list));
+    assert_eq!(read_archive(&mut pair, 0), None);
+    assert_eq!(read_archive(&mut pair, 1), Some(ErrorCode::Unauthorized));
+    pair.send_placement(create_move(pair.get_route(ACCOUNT).move_to(create_relay_id(1))));
+    assert_eq!(pair.nodes[0].get_served_route(ACCOUNT), None);
     assert_eq!(read_archive(&mut pair, 0), None);
     assert_eq!(read_archive(&mut pair, 1), Some(ErrorCode::Unauthorized));
 }

@@ -16,7 +16,7 @@ fn key_below_a_delivered_one_is_reported_and_later_ones_are_refused() {
     assert_eq!(pair.get_status(sender, create_key(1)), Unknown);
     assert_eq!(pair.read_timeline(sender).last_position, 2);
     pair.submit_key(sender, recipient, create_key(2));
-    assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyOutOfOrder);
+    assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyTooOld);
     pair.submit_key(sender, recipient, create_key(1001));
     assert_eq!(pair.get_status(sender, create_key(1001)), Delivered);
     assert_eq!(pair.read_timeline(recipient).last_position, 2);
@@ -30,7 +30,7 @@ fn queue_longer_than_one_step_is_divided_at_the_delivered_key() {
     pair.nodes[1].shared.link_states.clear();
     pair.run_for(Duration::from_secs(1));
     for offset_ms in 400..1010 {
-        let expected = if offset_ms < 1000 { Unknown } else { Delivered };
+        let expected = if offset_ms <= 1000 { Unknown } else { Delivered };
         assert_eq!(pair.get_status(sender, create_key(offset_ms)), expected, "{offset_ms}");
     }
     assert_eq!(pair.read_timeline(recipient).last_position, 10);

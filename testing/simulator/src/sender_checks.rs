@@ -36,6 +36,20 @@ fn former_home_cannot_suppress_a_message_after_a_restart_or_an_eviction() {
     }
 }
 
+/// An expected failure: see "Former homes" in `docs/promises.md`.
+#[test]
+#[should_panic(expected = "a delivered message was not appended")]
+fn former_home_cannot_suppress_a_message_during_a_directory_outage() {
+    let (mut home, [former, current]) = (RecipientHome::new(), create_sender_routes());
+    home.deliver_message(former, 0, 1, None);
+    home.answer_lookups(Some(former));
+    home.deliver_message(former, 0, 3, None);
+    home.deliver_message(current, 0, 2, None);
+    home.answer_lookups(None);
+    let delivered_count = home.verdicts.iter().filter(|verdict| **verdict == Delivered).count();
+    assert_eq!(delivered_count, home.appended_count, "a delivered message was not appended");
+}
+
 #[test]
 fn one_lookup_confirms_all_flows_of_a_sender_until_the_change_feed_reports_a_move() {
     let (mut home, [former, current]) = (RecipientHome::new(), create_sender_routes());

@@ -12,7 +12,7 @@ pub enum Rule {
     SubmitRepeated,
     /// A submit repeated a saved key with different content.
     SubmitConflict,
-    /// A submitted key was at or below the key floor.
+    /// A submitted key was at or below the key floor, or a key of an earlier incarnation.
     SubmitTooOld,
     /// A submitted key was over 5 minutes in the future.
     SubmitInFuture,

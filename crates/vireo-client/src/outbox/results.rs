@@ -13,6 +13,7 @@ use crate::crypto::payload::Notice;
 use crate::crypto::ratchets::Peer;
 use crate::inbox::deferred::restore_deferred_entry;
 use crate::profile::outbox::{self as table, Job, RowId, SubmitResult};
+use crate::profile::properties::{Location, Property};
 use crate::profile::sent::{
     MAX_RESEND_AGE, SentRecord, erase_deleted_records, is_unsaved, load_record, qualify_failure,
     raise_status,
@@ -81,15 +82,21 @@ impl<'a> Results<'a> {
         let Some(envelope) = table::load_envelope(database, key)? else { return Ok(()) };
         let recipient = envelope.message.flow.recipient;
         table::delete_envelope(database, key)?;
+        // Before its deadline, a key is too old only for a flow that a recovery has set back.
+        let is_overtaken = error.code == ErrorCode::KeyTooOld
+            && Location::load(database)?.is_some_and(|location| {
+                self.now < key.deadline(location.federation.delivery_window())
+            });
         // An earlier submit may have been delivered, which the recipient detects by the message id.
-        let needs_new_key = matches!(
-            error.code,
-            ErrorCode::StaleIncarnation | ErrorCode::KeyInFuture | ErrorCode::KeyOutOfOrder
-        );
+        let needs_new_key = is_overtaken
+            || matches!(
+                error.code,
+                ErrorCode::StaleIncarnation | ErrorCode::KeyInFuture | ErrorCode::KeyOutOfOrder
+            );
         if needs_new_key || error.code == ErrorCode::KeyTooOld {
             repeat_receipts(database, Some(recipient), self.now)?;
         }
-        if error.code == ErrorCode::KeyOutOfOrder {
+        if is_overtaken || error.code == ErrorCode::KeyOutOfOrder {
             skip_refused_keys(database, key, self.now)?;
         }
         if let Some(job) = table::find_job(database, key)? {

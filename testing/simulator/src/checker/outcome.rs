@@ -41,11 +41,11 @@ impl OutcomeChecker {
         status: MessageStatus,
         registers: &Registers,
     ) -> CheckResult {
-        // A recovered sender cannot tell whether a key below an appended one was appended too.
+        // A recovered sender cannot tell whether a message up to an appended key was appended.
         let is_overtaken = status == MessageStatus::Unknown
             && registers.get_route(flow.sender).is_some_and(|route| route.incarnation > 1)
             && self.0.range((key, flow)..).any(|(&(other_key, other_flow), observations)| {
-                other_key > key && other_flow == flow && observations.is_appended
+                other_key >= key && other_flow == flow && observations.is_appended
             });
         let observations = self.0.entry((key, flow)).or_default();
         let previous = observations.final_status;

@@ -14,6 +14,17 @@ impl Transaction<'_> {
             .ok_or_else(|| ReadError::Damaged(format!("{storage:?} has no device list")))
     }
 
+    /// Revokes in `archive` the devices that are not active in `source`. An archive's list never
+    /// leaves the relay, so its signature need not match.
+    pub fn copy_revocations(&mut self, source: StorageId, archive: StorageId) -> Result {
+        let (current, mut archived) = (self.read_devices(source)?, self.read_devices(archive)?);
+        for device in &mut archived.record.devices {
+            device.revoked |= !current.is_active(device.id);
+        }
+        self.write_row(&archive.devices_key(), &archived);
+        Ok(())
+    }
+
     /// Stores `devices`, and a cursor for each active device that `previous` does not have.
     pub fn write_devices(
         &mut self,

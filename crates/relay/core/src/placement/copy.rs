@@ -4,6 +4,7 @@ use strum::VariantArray;
 use vireo_protocol::{AccountSettings, ApiError, CommittedRoute, Event, InitialState};
 
 use super::PlacementHandler;
+use crate::damage::ignore_damage;
 use crate::partition::get_slot;
 use crate::store::{
     AccountEntry, Hosting, OutboxId, OutgoingFlow, Stage, StorageId, Table, Timer, WORK_LIMIT,
@@ -99,6 +100,9 @@ impl PlacementHandler<'_> {
         })?;
         self.transaction.adjust_counters(self.account, -1, -outbox_count.cast_signed())?;
         if is_moved {
+            if let Some(&(_, archive)) = entry.archives.last() {
+                ignore_damage(self.transaction.copy_revocations(hosting.storage, archive))?;
+            }
             self.transaction.record_rule(Rule::MovedOut);
             self.schedule_deletion(hosting.storage);
         } else {

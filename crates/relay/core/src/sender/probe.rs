@@ -46,10 +46,8 @@ impl Scheduler {
         {
             return Ok(false);
         }
-        // An earlier incarnation may have delivered a lower key too, so it cannot be expired.
-        outbox.resolve_range(MessageKey::MIN, delivered_through, |key| {
-            if key == delivered_through { MessageStatus::Delivered } else { MessageStatus::Unknown }
-        })?;
+        // An earlier incarnation may have delivered such a key, with this content or with another.
+        outbox.resolve_range(MessageKey::MIN, delivered_through, |_| MessageStatus::Unknown)?;
         if outbox.find_pending_key(MessageKey::MIN)?.is_none_or(|key| key > delivered_through) {
             outbox.flow.last_key = outbox.flow.last_key.max(delivered_through);
             outbox.flow.transmitted_through = outbox.get_probe_key().min(outbox.flow.last_key);

@@ -52,7 +52,14 @@ impl Scheduler {
         let mut outbox = Outbox::open(account, envelope.message.flow)?;
         let (account, last_key) = (&mut *outbox.account, outbox.flow.last_key);
         if key <= last_key {
-            return account.refuse_submit(key, Refusal::OutOfOrder { last_key });
+            // Only a `last_key` that a probe has restored lacks its record.
+            let is_restored =
+                account.route.incarnation > 1 && account.find_key_record(last_key)?.is_none();
+            let refusal = match is_restored {
+                true => Refusal::BeforeRecovery { last_key },
+                false => Refusal::OutOfOrder { last_key },
+            };
+            return account.refuse_submit(key, refusal);
         }
         // 6.
         if let Some(after) = after
@@ -115,6 +122,7 @@ enum Refusal {
     TooOld,
     InFuture,
     OutOfOrder { last_key: MessageKey },
+    BeforeRecovery { last_key: MessageKey },
     AfterNotSaved(MessageKey),
     AccountClosed,
     ClockUntrusted,
@@ -202,6 +210,13 @@ impl AccountTransaction<'_> {
                 let detail =
                     format!("message key {key} is not above the flow's last key {last_key}");
                 (Rule::SubmitOutOfOrder, ApiError::new(ErrorCode::KeyOutOfOrder, detail))
+            }
+            Refusal::BeforeRecovery { last_key } => {
+                let detail = format!(
+                    "message key {key} is not above {last_key}, which the flow delivered before the \
+                     account's recovery; its outcome is no longer known"
+                );
+                (Rule::SubmitTooOld, ApiError::new(ErrorCode::KeyTooOld, detail))
             }
             Refusal::AfterNotSaved(after) => {
                 let detail =
