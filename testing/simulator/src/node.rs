@@ -46,6 +46,7 @@ pub struct SharedState {
     pub paused_peer: Option<RelayId>,
     /// The production links of a seeded run.
     pub links: BTreeMap<RelayId, Link>,
+    pub clock_lead: Duration,
     pub mutant: Option<Mutant>,
     pub reachability: Reachability,
     random_counter: u64,
@@ -113,6 +114,7 @@ impl Node {
             reachability: Reachability::Reachable,
             link_states: BTreeMap::new(),
             paused_peer: None,
+            clock_lead: Duration::ZERO,
             links: BTreeMap::new(),
             mutant,
             random_counter: 0,
@@ -354,6 +356,10 @@ impl Host for NodeHost<'_> {
 
     fn is_known_relay(&mut self, relay: RelayId) -> bool {
         is_relay_id(relay)
+    }
+
+    fn get_clock_lead(&mut self) -> Duration {
+        self.shared.clock_lead
     }
 
     fn get_link_state(&mut self, peer: RelayId) -> LinkState {

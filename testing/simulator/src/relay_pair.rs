@@ -221,6 +221,19 @@ mod tests {
         assert_collection_is_postponed(&mut pair, key);
     }
 
+    #[test]
+    fn fast_clock_retains_a_key_record_for_the_whole_window() {
+        let mut pair = RelayPair::new();
+        let key = pair.send_message(ACCOUNTS[0], ACCOUNTS[1]);
+        pair.nodes[0].shared.clock_lead = 2 * DELIVERY_WINDOW;
+        pair.run_for(3 * DELIVERY_WINDOW - SECOND);
+        for expected in [None, Some(ErrorCode::KeyTooOld)] {
+            pair.submit_key(ACCOUNTS[0], ACCOUNTS[1], key);
+            assert_eq!(pair.last_error.take().map(|error| error.code), expected);
+            pair.run_for(2 * SECOND);
+        }
+    }
+
     /// Relay 0 hosts the account, and exports a store of relay 1 that claims it too.
     #[test]
     fn exporter_releases_no_account_whose_home_is_another_relay() {

@@ -33,6 +33,11 @@ pub trait Host {
         false
     }
 
+    /// Returns how far the wall clock is ahead of the directory's.
+    fn get_clock_lead(&mut self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Returns the state of the link to `peer`, which may be this relay.
     fn get_link_state(&mut self, peer: RelayId) -> LinkState;
 

@@ -113,14 +113,22 @@ impl LeaseClock {
         self.is_trusted_time(host.read_wall_clock(), host)
     }
 
+    /// Returns how far the wall clock is ahead of the directory's.
+    pub fn get_clock_lead(&self, host: &impl Host) -> Duration {
+        host.read_wall_clock().duration_since(self.get_directory_time(host))
+    }
+
+    fn get_directory_time(&self, host: &impl Host) -> Timestamp {
+        let offset_ms = self.directory_offset_ms.load(Ordering::Relaxed);
+        Timestamp(offset_ms.wrapping_add(host.read_uptime_ms()))
+    }
+
     fn is_trusted_time(&self, time: Timestamp, host: &impl Host) -> bool {
         self.is_near_directory_time(time, host) && self.get_directory_step().is_none()
     }
 
     fn is_near_directory_time(&self, time: Timestamp, host: &impl Host) -> bool {
-        let directory_ms =
-            self.directory_offset_ms.load(Ordering::Relaxed).wrapping_add(host.read_uptime_ms());
-        Duration::from_millis(time.0.abs_diff(directory_ms)) <= MAX_CLOCK_SKEW
+        Duration::from_millis(time.0.abs_diff(self.get_directory_time(host).0)) <= MAX_CLOCK_SKEW
     }
 }
 

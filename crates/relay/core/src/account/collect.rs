@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{AccountId, DeviceId, FlowId, MessageKey, Timestamp};
 use vireo_state::ScanLimit;
 
@@ -89,6 +90,8 @@ impl AccountTransaction<'_> {
             ScanLimit::from_row_count(4 * BATCH_ROW_COUNT),
         )?;
         let (mut due_times, mut cursor) = (Vec::new(), page.cursor);
+        // A fast clock must not shorten the time in which a retry is answered.
+        let clock_lead = self.transaction.host.get_clock_lead().min(MAX_CLOCK_SKEW);
         for (row_key, value) in &page.rows {
             let key = MessageKey(parse_field(row_key, TABLE_PREFIX_BYTES)?);
             let deadline = key.deadline(self.transaction.config.delivery_window);
@@ -99,7 +102,7 @@ impl AccountTransaction<'_> {
             }
             let record: KeyRecord = decode_row(value)?;
             let retain_until = if record.status.is_resolved() {
-                record.retain_until.unwrap_or(deadline)
+                record.retain_until.unwrap_or(deadline) + clock_lead
             } else {
                 // A late verdict is retained for a window.
                 self.transaction.runtime.now + self.transaction.config.delivery_window

@@ -184,6 +184,11 @@ impl Lease {
         self.0.clock.estimate_time(&self.0.host)
     }
 
+    /// Returns how far the wall clock is ahead of the directory's.
+    pub fn get_clock_lead(&self) -> Duration {
+        self.0.clock.get_clock_lead(&self.0.host)
+    }
+
     /// Returns false if `receipt`, which a peer or device presents, proves a rollback. The node then
     /// takes no further request, and stops. A receipt that this relay did not sign proves nothing.
     pub fn check_receipt(&self, receipt: Signed<Receipt>) -> bool {

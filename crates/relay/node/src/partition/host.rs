@@ -35,6 +35,10 @@ impl Host for ServingRole {
         self.leader.relay.descriptors.is_decommissioned(relay)
     }
 
+    fn get_clock_lead(&mut self) -> Duration {
+        self.leader.relay.lease.get_clock_lead()
+    }
+
     fn get_link_state(&mut self, peer: RelayId) -> LinkState {
         self.leader.links.get_peer(peer).get_link_state()
     }
