@@ -12,7 +12,7 @@ use vireo_protocol::mirror::MirrorKind;
 
 use super::{MessageLog, fetch_status_in, find_mirror, is_protected_by, wait_for_status};
 use crate::rollback::configure_copy;
-use crate::support::{BINARY, TIMEOUT, TestFederation, wait_until};
+use crate::support::{BINARY, RawSocket, TIMEOUT, TestFederation, wait_until};
 
 #[tokio::test]
 async fn failed_mirror_is_replaced() {
@@ -94,6 +94,19 @@ async fn relay_without_any_mirror_confirms_nothing_and_resumes_without_the_direc
         save.await;
     }
     messages.assert_complete().await;
+}
+
+#[tokio::test]
+async fn login_is_refused_while_the_relay_reaches_no_mirror() {
+    let federation = TestFederation::start(2).await;
+    find_mirror(&federation).await;
+    let account = federation.create_account(0).await;
+    let _outage = federation.inject_relay_fault(Fault::LookupOutage, 0).await;
+    let _partition = federation.inject_relay_fault(Fault::MirrorPartition, 0).await;
+    let _save = account.submit_text(account.id, None, "stalled");
+    wait_for_status(federation.get_node(0), |status| status.state == SourceState::Stalled).await;
+    let error = RawSocket::log_in(federation.get_relay(0), &account).await.err().unwrap();
+    assert_eq!(error.code, vireo_protocol::ErrorCode::Unavailable);
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use tokio::time::timeout;
 use vireo_protocol::limits::{MAX_FRAME_BYTES, MAX_PAGE_ENTRIES};
 use vireo_protocol::{
     AccountRequest, AccountResponse, ApiError, ClientFrame, ErrorCode, Login, Nonce, ReadTimeline,
@@ -120,7 +121,12 @@ impl Dispatcher {
             verified_caller = Some(caller);
             // Registered first, so that a revocation or a move after the check closes the session.
             let registration = service.backend.sessions().register(caller, self.session.clone())?;
-            let account = service.call_partition(caller, call::get_account()).await?;
+            // The socket is not read meanwhile, so a device that has left would keep it open.
+            let call = timeout(LOGIN_TIMEOUT, service.call_partition(caller, call::get_account()));
+            let account = call.await.map_err(|_| {
+                let detail = format!("the login was not committed in {LOGIN_TIMEOUT:?}");
+                ApiError::new(ErrorCode::Unavailable, detail)
+            })??;
             self.login = LoginState::Accepted(registration);
             Ok(AccountResponse::Account(account))
         }
@@ -249,3 +255,5 @@ fn estimate_response_bytes(request: &Request) -> usize {
         _ => 256,
     }
 }
+
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);

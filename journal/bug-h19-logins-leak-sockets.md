@@ -1,0 +1,15 @@
+# H19: while a relay reached no mirror, logins hung and each kept its socket
+
+**Found by** a stress test of the mirrors.
+
+**Symptom.** The relay gained about 70 sockets a second, up to its connection or memory limit.
+
+**Cause.** A login's answer waits for earlier commits, and the connection is not read until then. So the relay never noticed that the device had left.
+
+**Fix.** A login is refused with `unavailable` after 10 s, the library's own timeout, and the connection is read again.
+
+**Cost.** A client with a longer timeout must repeat its login.
+
+**Still open.** Reads wait for the commits too, until the client's timeout.
+
+**Test.** `mirrors::switching::login_is_refused_while_the_relay_reaches_no_mirror`.
