@@ -6,7 +6,7 @@ use vireo_protocol::directory::{Admission, ReceiptUpdate, RepairStage, ReportId}
 use vireo_protocol::mirror::{
     LogPosition, MirrorAddress, MirrorKind, MirrorOperation, Segment, SegmentId, SegmentMirror,
 };
-use vireo_protocol::takeover::{ExportProgress, RecordTail, SetExportConsent, TakeoverPhase};
+use vireo_protocol::takeover::{ExportProgress, Loss, RecordTail, SetExportConsent, TakeoverPhase};
 use vireo_protocol::{Receipt, RelayId, Signature, Signed};
 
 use crate::tests::{DESTINATION, HOME, TestDirectory, create_key};
@@ -241,6 +241,25 @@ fn takeover_without_a_running_exporter_has_a_wait_reason() {
         directory.run_for(20, &[seed]);
         let takeover = directory.begin_transaction().describe_takeover(get_id(HOME)).unwrap();
         assert_eq!(takeover.wait_reason, expected.map(|error| error.to_string()));
+    }
+}
+
+#[test]
+fn loss_of_a_mirror_clears_the_base_only_before_any_export() {
+    for has_exported in [false, true] {
+        let (mut directory, home) = (TestDirectory::with_mirror(), get_id(HOME));
+        directory.run_for(15, &[DESTINATION, 9]);
+        let (mut transaction, base) = (directory.begin_transaction(), LogPosition::default());
+        let id = transaction.read_takeover(home).unwrap().to_id();
+        transaction.report_export(get_id(DESTINATION), id, ExportProgress::Sealed(base)).unwrap();
+        if has_exported {
+            transaction
+                .report_export(get_id(DESTINATION), id, ExportProgress::Exporting(1))
+                .unwrap();
+        }
+        transaction.start_takeover(home, Some(get_id(9))).unwrap();
+        transaction.declare_loss(home, Loss::Mirror(String::new())).unwrap();
+        assert_eq!(transaction.read_takeover(home).unwrap().base, has_exported.then_some(base));
     }
 }
 

@@ -127,9 +127,24 @@ impl Transaction<'_> {
                 if mirrors.is_empty() {
                     return Err(RequestError::UnknownMirror { relay, address });
                 }
+                let previous_count = takeover.lost_mirrors.len();
                 takeover.lost_mirrors.extend(mirrors);
                 takeover.lost_mirrors.sort();
                 takeover.lost_mirrors.dedup();
+                // Only the lost mirror may have reached `base`. All accounts must leave from one
+                // base, and a repair forgets whether any has.
+                if takeover.lost_mirrors.len() > previous_count
+                    && takeover.remaining_count.is_none()
+                    && EXPORT_HOLDS.join(&relay.0).read(self.state)?.is_none()
+                    && let Some(exporter) = takeover.exporter
+                {
+                    let register = self.read_mirrors(relay)?;
+                    takeover = self.assign_exporter(
+                        Takeover { base: None, ..takeover },
+                        register,
+                        exporter,
+                    )?;
+                }
             }
         }
         self.write_takeover(&takeover);
@@ -250,6 +265,7 @@ impl Transaction<'_> {
             exporter: Some(exporter),
             register_epoch: register.epoch,
             base: previous.base,
+            remaining_count: previous.remaining_count,
             is_disk_lost: previous.is_disk_lost,
             lost_mirrors: previous.lost_mirrors,
             ..next

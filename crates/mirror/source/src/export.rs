@@ -77,7 +77,7 @@ impl MirrorSource {
         let mut answers = FuturesUnordered::new();
         for (index, mirror) in segment.mirrors.iter().enumerate() {
             if assignment.takeover.lost_mirrors.contains(&mirror.address) {
-                seal.handle_sealed(index, None, None);
+                seal.declare_lost(index);
                 continue;
             }
             answers.push(async move {
