@@ -178,7 +178,9 @@ impl Disk {
     }
 
     pub fn needs_new_catalog(&self) -> bool {
-        self.has_old_format || self.journal_bytes >= MAX_JOURNAL_BYTES
+        self.has_old_format
+            || self.journal_bytes >= MAX_JOURNAL_BYTES
+            || self.journal.has_expired_segment()
     }
 
     /// After an error other than a full disk, the caller must drop the disk at once.

@@ -73,6 +73,10 @@ impl Log {
         create_directory(directory)?;
         let reader = LogReader { directory: directory.to_owned() };
         let segments = list_numbered_entries(directory, SEGMENT_PREFIX)?;
+        // A node that restarts daily would otherwise never reach `MAX_REUSE_DURATION`.
+        let ages =
+            segments.iter().filter_map(|&segment| read_file_age(&reader.get_segment_path(segment)));
+        let reuse_duration = ages.max().unwrap_or_default().min(MAX_REUSE_DURATION);
         let mut log = Self {
             reader: reader.clone(),
             segment_bytes,
@@ -81,7 +85,9 @@ impl Log {
             next_location: RecordLocation::from_segment(first_index),
             first_index,
             first_reusable_index: 0,
-            reuse_limited_at: Instant::now(),
+            reuse_limited_at: Instant::now()
+                .checked_sub(reuse_duration)
+                .unwrap_or_else(Instant::now),
             max_reuse_duration: MAX_REUSE_DURATION,
         };
         if let Some(&segment) = segments.last() {
@@ -180,6 +186,11 @@ impl Log {
         SurplusSegments(segments.map(|segment| self.reader.get_segment_path(segment)).collect())
     }
 
+    /// Returns whether a segment is too old for reuse, and awaits the purge that removes it.
+    pub fn has_expired_segment(&self) -> bool {
+        self.segments.len() > 1 && self.segments[0] < self.first_reusable_index
+    }
+
     /// Returns the index that the next record gets.
     pub fn next_index(&self) -> u64 {
         self.next_location.index
@@ -211,6 +222,12 @@ impl Log {
     }
 }
 
+/// Returns the time since the creation of the file, or since its last write if that is not recorded.
+fn read_file_age(path: &Path) -> Option<Duration> {
+    let metadata = path.metadata().ok()?;
+    metadata.created().or(metadata.modified()).ok()?.elapsed().ok()
+}
+
 /// Segment files that a log no longer uses.
 #[must_use]
 pub struct SurplusSegments(Vec<PathBuf>);
@@ -237,6 +254,21 @@ impl RecordLocation {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn age_of_a_segment_includes_the_time_before_the_last_start() {
+        let (directory, age) = (tempfile::tempdir().unwrap(), Duration::from_secs(1));
+        let open_log = || Log::open(directory.path(), 1 << 20, 1, |_, _| Ok(())).unwrap();
+        open_log().append(b"old").unwrap();
+        std::thread::sleep(2 * age);
+        let mut log = open_log();
+        log.max_reuse_duration = age;
+        log.append(b"new").unwrap();
+        assert!(log.has_expired_segment());
+        log.purge_through(2).unwrap();
+        assert!(!log.has_expired_segment());
+        assert_eq!(list_numbered_entries(directory.path(), SEGMENT_PREFIX).unwrap(), [2]);
+    }
 
     #[test]
     fn old_segment_is_ended_and_removed_once_it_is_purged() {
