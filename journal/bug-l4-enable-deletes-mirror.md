@@ -16,7 +16,7 @@ so the sealed copy stays complete. The register is cleared in the first term wit
 | Refuse `enable` until the other nodes run | It breaks the documented order, and leaves the time of the snapshot unprotected |
 
 **Cost.** A mirrored relay serves nothing from `enable` until a second voter has its snapshot. The documents now start the other nodes first.
-A group that an operator reduces to one voter with `remove` or `force-bootstrap` still serves from one disk.
+A group that an operator reduces to one voter with `remove` or `force-bootstrap` still serves from one disk, and `doctor` now warns of that.
 
 **Test.** `mirrors::commands::new_group_keeps_its_mirror_and_confirms_nothing_until_it_has_a_second_voter`. No model covers a conversion, and the
 decisions that the start-up models check are unchanged.

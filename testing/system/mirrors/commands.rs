@@ -260,6 +260,14 @@ async fn start_takes_no_other_node_of_a_group_for_its_removed_mirror() {
     let command = ["replication", "remove", &host.replication_listener.advertised_address];
     other.run_admin_command(&command).await.unwrap();
     host.kill().await.unwrap();
+    let doctor = ["admin", "doctor", "--config", other.config_path.to_str().unwrap()];
+    wait_until(async || {
+        let findings = run_cli(&doctor, "").await.lines;
+        findings
+            .iter()
+            .any(|finding| finding["check"] == "replication" && finding["severity"] == "warning")
+    })
+    .await;
     let directory = create_directory_client(&federation);
     wait_until(async || {
         let record =

@@ -15,6 +15,7 @@ use vireo_protocol::{RelayId, RelayInfo, Timestamp};
 use vireo_relay::RelayConfig;
 use vireo_relay::admin::{NodeStatus, PeerReport, PeersReport};
 use vireo_relay::api::TlsConfig;
+use vireo_replication::{Role, Status};
 use vireo_transport::build_device_client_config;
 
 use super::mirror::{check_host, check_mirrors};
@@ -118,9 +119,10 @@ async fn check_node(node: &Node) -> Vec<Finding> {
             .with_fix(Severity::Warning, "None, if another node of this relay is serving."),
     };
     let mut findings = vec![process, check_disk(&status), check_connections(&status)];
-    if node.config.replication.is_none() {
-        findings.push(check_mirrors(status.mirror.as_ref()));
-    }
+    findings.push(match node.get::<Status>("/replication", &()).await {
+        Ok(group) if group.is_replicated => check_voters(&group),
+        _ => check_mirrors(status.mirror.as_ref()),
+    });
     findings.push(check_host(&status.mirror_host));
     // A query of the queue waits for pending writes, which a full disk blocks.
     if status.unavailable_reason.is_none() && status.has_disk_space {
@@ -129,6 +131,13 @@ async fn check_node(node: &Node) -> Vec<Finding> {
         }));
     }
     findings
+}
+
+fn check_voters(group: &Status) -> Finding {
+    let count = group.members.iter().filter(|member| member.role == Role::Voter).count();
+    let fix = "Start two more nodes with empty data directories. A group has no mirror, so the disk of a single voter is its only copy.";
+    Finding::new("replication", format_args!("voters: {count}"))
+        .with_fix(Severity::from_conditions(count == 1, false), fix)
 }
 
 fn check_disk(status: &NodeStatus) -> Finding {
