@@ -158,8 +158,7 @@ async fn renew_lease(relay: Arc<Relay>) -> anyhow::Result<()> {
 async fn monitor_disk(relay: Arc<Relay>) -> anyhow::Result<()> {
     loop {
         let statistics = relay.replica.database().collect_statistics();
-        // Compaction rewrites part of the store before it frees the old files.
-        let reserved_bytes = (statistics.disk_bytes / 10).max(MIN_RESERVED_DISK_BYTES);
+        let reserved_bytes = vireo_storage::compute_reserved_bytes(statistics.disk_bytes);
         let is_closing = relay.is_closing();
         relay.mirroring.host.set_node_needs(NodeNeeds { reserved_bytes, is_closing });
         let has_disk_space = statistics.available_bytes >= reserved_bytes;
@@ -223,5 +222,4 @@ false => "the relay is looking for accounts that have left, after a takeover or 
     }
 }
 
-const MIN_RESERVED_DISK_BYTES: u64 = 128 << 20;
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
