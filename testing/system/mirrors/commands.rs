@@ -1,6 +1,7 @@
 //! No ordinary command discards what a mirror holds.
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use toml::toml;
@@ -11,7 +12,9 @@ use vireo_protocol::mirror::MirrorKind;
 use vireo_storage::{Database, StoreConfig};
 
 use super::restore::create_directory_client;
-use super::takeover::{kill_relay, run_relay_command, start_takeover, wait_for_takeover};
+use super::takeover::{
+    kill_relay, list_takeovers, run_relay_command, start_takeover, wait_for_takeover,
+};
 use super::{
     MessageLog, fetch_status, find_mirror, is_protected_by, list_block_files, wait_for_status,
     wait_for_two_mirrors,
@@ -310,4 +313,22 @@ async fn replication_is_not_enabled_without_another_voter_or_the_directory() {
         assert!(error.to_string().contains(expected), "{error}");
         messages.assert_complete().await;
     }
+}
+
+#[tokio::test]
+async fn group_that_waits_for_its_second_voter_is_not_taken_over() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.directory_config_overrides = toml! { takeover_delay = "10s" };
+    })
+    .await;
+    let nodes @ [node, _] = [0, 1].map(|index| federation.get_node(index));
+    find_mirror(&federation).await;
+    configure_replication(node, &nodes);
+    node.run_admin_command(&["replication", "enable"]).await.unwrap();
+    let relay = federation.get_relay(0).id.to_string();
+    let takeover = wait_until(async || {
+        let takeovers = list_takeovers(&federation).await;
+        takeovers.iter().any(|item| item["relay"] == relay && !item["exporter"].is_null())
+    });
+    tokio::time::timeout(Duration::from_secs(20), takeover).await.unwrap_err();
 }

@@ -142,6 +142,10 @@ impl Relay {
     async fn release_mirrors(&self) -> anyhow::Result<()> {
         let check_register = async {
             while self.config.mirror.enabled && has_mirror(&self.directory).await? {
+                // The leader renews no lease while it waits for a voter, and must not be taken over.
+                if self.replica.subscribe_status().borrow().is_leader {
+                    let _ = self.directory.execute_request(ReportLiveness).await;
+                }
                 tokio::time::sleep(REGISTER_POLL_INTERVAL).await;
             }
             self.replica.require_second_voter(false);
