@@ -180,11 +180,9 @@ async fn drained_mirror_is_released_although_the_remaining_one_shared_its_segmen
 
 #[tokio::test]
 async fn removal_of_a_node_names_the_relays_that_it_mirrors() {
-    let federation =
-        TestFederation::start_with(2, |spec| spec.cluster.relays[1].replica_count = 3).await;
+    let federation = start_with_group(3).await;
     let (host, other) = find_mirror_node(&federation).await;
-    let command = ["replication", "remove", &host.replication_listener.advertised_address];
-    let result = other.run_admin_command(&command).await.unwrap();
+    let result = remove_member(other, host).await;
     assert_eq!(result[0]["mirrored_relays"], json!([federation.get_relay(0).id]));
 }
 
@@ -254,14 +252,12 @@ async fn interrupted_backup_is_not_restored_and_does_not_block_the_next() {
 
 #[tokio::test]
 async fn start_takes_no_other_node_of_a_group_for_its_removed_mirror() {
-    let federation =
-        TestFederation::start_with(2, |spec| spec.cluster.relays[1].replica_count = 2).await;
+    let federation = start_with_group(2).await;
     let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
     let (host, other) = find_mirror_node(&federation).await;
     messages.assert_complete().await;
     let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
-    let command = ["replication", "remove", &host.replication_listener.advertised_address];
-    other.run_admin_command(&command).await.unwrap();
+    remove_member(other, host).await;
     host.kill().await.unwrap();
     let doctor = ["admin", "doctor", "--config", other.config_path.to_str().unwrap()];
     wait_until(async || {
@@ -287,6 +283,27 @@ async fn start_takes_no_other_node_of_a_group_for_its_removed_mirror() {
     .await;
     host.start().unwrap();
     messages.assert_complete().await;
+}
+
+/// Removes `member` through `node`, once their group has a leader. A busy machine causes elections.
+async fn remove_member(node: &Node, member: &Node) -> Vec<Value> {
+    let command = ["replication", "remove", &member.replication_listener.advertised_address];
+    let mut result = Ok(Vec::new());
+    wait_until(async || {
+        result = node.run_admin_command(&command).await;
+        !result.as_ref().is_err_and(|error| error.to_string().contains("no reachable leader"))
+    })
+    .await;
+    result.unwrap()
+}
+
+/// Starts relay 0 as a single node, and relay 1 as a group that tolerates slow heartbeats.
+async fn start_with_group(replica_count: usize) -> TestFederation {
+    TestFederation::start_with(2, |spec| {
+        spec.cluster.relays[1].replica_count = replica_count;
+        spec.cluster.relays[1].config_overrides = toml! { replication.election_timeout = "2s" };
+    })
+    .await
 }
 
 /// Returns the node of relay 1 that protects relay 0, and another node of relay 1.
