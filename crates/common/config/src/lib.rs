@@ -107,6 +107,10 @@ fn parse_federation_file(path: &Path) -> Result<FederationInfo, ConfigError> {
     if directory_addresses.is_empty() {
         return Err(ConfigError::new_invalid(path, "key `directory_addresses` is empty"));
     }
+    for address in &directory_addresses {
+        validate_address("directory_addresses", address)
+            .map_err(|detail| ConfigError::new_invalid(path, detail))?;
+    }
     let delivery_window_ms = delivery_window.as_millis().try_into().unwrap_or(u64::MAX);
     Ok(FederationInfo { id, delivery_window_ms, directory_addresses })
 }
