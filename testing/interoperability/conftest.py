@@ -37,7 +37,7 @@ class Federation:
 
     def start_directory(self):
         self.run_vireo("directory", "init", "--node", f"127.0.0.1:{self.reserve_ports(3)}")
-        self.start_process(BINARY, "directory", "run", *DIRECTORY_CONFIG)
+        self.directory_process = self.start_process(BINARY, "directory", "run", *DIRECTORY_CONFIG)
 
     def reserve_ports(self, count=1):
         """Returns the first of `count` consecutive ports that only SO_REUSEADDR can bind."""

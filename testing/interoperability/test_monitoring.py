@@ -1,12 +1,15 @@
 """The dashboard in Chromium, and the metrics and alert rules in Prometheus's tools."""
 
+import json
+import os
 import re
 import shutil
+import signal
 import tomllib
 
 import pytest
 import requests
-from conftest import REPOSITORY, TIMEOUT_SECONDS, Relay
+from conftest import BINARY, REPOSITORY, TIMEOUT_SECONDS, Relay, wait_until
 from playwright.sync_api import expect, sync_playwright
 
 
@@ -55,6 +58,56 @@ def test_dashboard_shows_traffic_a_stalled_queue_and_a_stopped_relay(federation,
 
     relay.process.kill()
     expect(page.get_by_role("alert")).to_contain_text("Cannot read from the relay")
+
+
+def test_dashboard_reports_a_stalled_drain_and_a_directory_outage(federation, page):
+    relay, _peer = Relay(federation).start(), Relay(federation).start()
+    relay.create_account("user")
+    federation.run_vireo("--profile=user", "account", "standby", "--no-other-relays")
+    page.goto(relay.run_admin("dashboard")[0]["url"])
+    expect(page.locator("#totals div", has_text="mirrored here").locator("dd")).to_have_text("1")
+    expect(page.locator("#state")).to_have_text("serving")
+    relay.run_admin("drain", check=False)
+    expect(page.get_by_role("alert")).to_contain_text("drain has stalled")
+    federation.directory_process.kill()
+    expect(page.get_by_role("alert")).to_contain_text("does not renew the lease")
+    expect(page.locator("#state")).to_have_text("degraded")
+    relay.process.kill()
+    expect(page.locator("#state")).to_have_text("disconnected")
+    expect(page.locator("#totals")).to_be_hidden()
+
+
+@pytest.fixture
+def replicas(federation):
+    """The nodes of a replicated relay, with the leader last, and each one's `dashboard_url`."""
+    arguments = ["dev", "--relays=1", "--replicas=3", "--data-dir=dev"]
+    process = federation.start_process(BINARY, *arguments)
+    path = federation.directory / "dev/cluster.json"
+    wait_until(path.exists)
+    nodes = json.loads(path.read_text())["relays"][0]["nodes"]
+    for node in nodes:
+        admin = ["admin", "--config", node["config"]]
+        node["dashboard_url"] = federation.run_vireo(*admin, "dashboard")[0]["url"]
+        node["is_leader"] = federation.run_vireo(*admin, "status")[0]["is_leader"]
+    yield sorted(nodes, key=lambda node: node["is_leader"])
+    process.terminate()
+    process.wait(TIMEOUT_SECONDS)
+
+
+def test_dashboard_shows_a_follower_as_unavailable_only_without_a_quorum(replicas, page):
+    page.goto(replicas[0]["dashboard_url"])
+    expect(page.locator("#state")).to_have_text("following")
+    for node in replicas[1:]:
+        os.kill(node["pid"], signal.SIGKILL)
+    expect(page.locator("#state")).to_have_text("unavailable")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+def test_dashboard_of_the_leader_reports_a_dead_follower(replicas, page):
+    page.goto(replicas[-1]["dashboard_url"])
+    page.locator("#state.serving").wait_for()
+    os.kill(replicas[0]["pid"], signal.SIGKILL)
+    expect(page.get_by_role("alert")).to_contain_text("follower", timeout=15_000)
 
 
 def test_dashboard_needs_the_token_and_shows_remote_text_as_text(federation, page):

@@ -5,32 +5,40 @@ import { Chart, computeQuantile, parseMetrics } from "./charts.js";
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
 const MAX_ROW_COUNT = 20;
+// A lease is renewed every second.
+const MAX_LEASE_AGE_SECONDS = 10;
 // Bounds the load that an open dashboard adds to a relay with a long queue.
 const MAX_SCANNED_FLOW_COUNT = 10_000;
 
 const getElement = (id) => document.getElementById(id);
 const throughputChart = new Chart(getElement("throughput"), ["submitted", "received"]);
 const latencyChart = new Chart(getElement("latency"), ["delivery p50", "delivery p99", "save p99"]);
+const lease = { renewedSeconds: 0, remainingSeconds: 0 };
 let previousScrape = null;
 
 async function refreshPage() {
-  let status = null;
-  let problem = null;
+  let [state, problem] = ["disconnected", null];
   try {
-    status = await fetchJson("status");
+    const status = await fetchJson("status");
     const metrics = parseMetrics(await (await fetchResource("metrics")).text());
     renderStatus(status, metrics);
-    renderCharts(metrics);
-    problem = findProblem(status);
-    if (status.unavailable_reason === null) {
-      renderPeers(await fetchJson(`peers?limit=${MAX_SCANNED_FLOW_COUNT}`));
-      renderMoves(await fetchJson("moves"));
-      renderDrain(await fetchJson("drain"));
-    }
+    renderCharts(metrics, status.uptime_seconds);
+    const isServing = status.unavailable_reason === null;
+    const fetchIfServing = (path) => (isServing ? fetchJson(path) : null);
+    renderPeers((await fetchIfServing(`peers?limit=${MAX_SCANNED_FLOW_COUNT}`)) ?? { peers: null });
+    renderMoves(await fetchIfServing("moves"));
+    const drain = await fetchIfServing("drain");
+    renderDrain(drain);
+    const group = status.is_leader ? null : await fetchJson("replication");
+    const isAvailable = isServing || (group?.is_ready && group.leader !== null);
+    problem = findProblem(status, isAvailable, drain);
+    if (!isAvailable) state = "unavailable";
+    else if (problem !== null) state = "degraded";
+    else state = isServing ? "serving" : "following";
   } catch (error) {
-    problem = `Cannot read from the relay: ${error.message}`;
+    problem = `Cannot read from the relay: ${error.message}. After a restart, run \`vireo admin dashboard\` again.`;
   }
-  const state = status?.unavailable_reason === null ? "serving" : "unavailable";
+  document.querySelector("main").hidden = state === "disconnected";
   Object.assign(getElement("state"), { className: `badge ${state}`, textContent: state });
   Object.assign(getElement("problem"), { hidden: problem === null, textContent: problem });
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
@@ -49,14 +57,34 @@ async function fetchJson(path) {
   return (await fetchResource(path)).json();
 }
 
-function findProblem(status) {
+function findProblem(status, isAvailable, drain) {
+  const leaseAgeSeconds = updateLeaseAge(status.lease_remaining_seconds);
   if (status.is_damaged) return "Stored data has failed a checksum. Run `vireo admin doctor`.";
   if (!status.has_disk_space) return "The disk is nearly full, so new messages are refused.";
-  return status.unavailable_reason ?? findMirrorProblem(status.mirror);
+  if (!isAvailable) return status.unavailable_reason;
+  if (status.lease_remaining_seconds === 0 || leaseAgeSeconds > MAX_LEASE_AGE_SECONDS) {
+    return "The directory does not renew the lease. Run `vireo admin doctor`.";
+  }
+  if (drain?.state === "stalled") return "The drain has stalled. Run `vireo admin drain --list`.";
+  return findMirrorProblem(status.mirror) ?? findHostProblem(status.mirror_host);
+}
+
+/** Returns for how long this page has seen the lease run down without a renewal. */
+function updateLeaseAge(remainingSeconds) {
+  if (remainingSeconds > lease.remainingSeconds) lease.renewedSeconds = remainingSeconds;
+  lease.remainingSeconds = remainingSeconds;
+  return lease.renewedSeconds - remainingSeconds;
+}
+
+function findHostProblem({ error, stored_bytes, quota_bytes }) {
+  if (error !== null) return `This node cannot mirror other relays: ${error}`;
+  const isNearlyFull = stored_bytes > 0.75 * quota_bytes;
+  return isNearlyFull ? "The quota for other relays' copies is nearly full. Run `vireo admin doctor`." : null;
 }
 
 function findMirrorProblem(source) {
   if (source?.state === "unmirrored") return "The relay has no mirror yet. Run `vireo admin doctor`.";
+  if (source?.state === "degraded") return "A mirror does not answer. Run `vireo admin doctor`.";
   const isNearlyFull = (mirror) => mirror.stored_bytes > 3 * mirror.available_bytes;
   return source?.mirrors.some(isNearlyFull) ? "The mirror is nearly full. Run `vireo admin doctor`." : null;
 }
@@ -73,15 +101,17 @@ function renderStatus(status, metrics) {
     Storage: formatBytes(status.storage_bytes),
     "Free disk space": formatBytes(status.available_bytes),
     Mirror: status.mirror?.state ?? "none",
+    "Relays mirrored here": formatCount(status.mirror_host.relay_count),
+    "Their copies": `${formatBytes(status.mirror_host.stored_bytes)} of ${formatBytes(status.mirror_host.quota_bytes)}`,
   };
   const createTile = ([name, value]) => createElement("div", createElement("dt", name), createElement("dd", value));
   getElement("totals").replaceChildren(...Object.entries(totals).map(createTile));
 }
 
-function renderCharts(metrics) {
+function renderCharts(metrics, uptime) {
   const [previous, time] = [previousScrape, performance.now()];
-  previousScrape = { metrics, time };
-  if (previous === null) return;
+  previousScrape = { metrics, time, uptime };
+  if (previous === null || uptime < previous.uptime) return;
   const computeIncrease = ([series, value]) => [series, value - (previous.metrics.get(series) ?? 0)];
   const increases = new Map([...metrics].map(computeIncrease));
   const computeRate = (series) => (1000 * increases.get(series)) / (time - previous.time);
@@ -136,9 +166,10 @@ function renderDrain(drain) {
 
 function renderTable(id, items, createCells) {
   const createRow = (item) => createElement("tr", ...createCells(item).map((cell) => createElement("td", cell)));
-  getElement(id).replaceChildren(...items.slice(0, MAX_ROW_COUNT).map(createRow));
-  const prefix = items.length > MAX_ROW_COUNT ? `first ${MAX_ROW_COUNT} of ` : "";
-  getElement(`${id}-summary`).textContent = items.length ? prefix + formatCount(items.length) : "none";
+  getElement(id).replaceChildren(...(items ?? []).slice(0, MAX_ROW_COUNT).map(createRow));
+  const prefix = items?.length > MAX_ROW_COUNT ? `first ${MAX_ROW_COUNT} of ` : "";
+  const emptyText = items === null ? "unknown" : "none";
+  getElement(`${id}-summary`).textContent = items?.length ? prefix + formatCount(items.length) : emptyText;
 }
 
 function createElement(tagName, ...children) {
