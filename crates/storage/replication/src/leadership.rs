@@ -13,6 +13,7 @@ use crate::election::resign_while_impaired;
 use crate::membership::{commit_barrier, leave_joint_consensus};
 use crate::migration::run_migrations;
 use crate::node::Node;
+use crate::peers::announce_read_replica;
 use crate::running::RunningNode;
 use crate::types::{Metrics, Vote};
 
@@ -70,6 +71,7 @@ pub(crate) async fn run_terms(
             result = running.wait_for_leadership_loss(vote) => result?,
             () = watch_quorum => {}
             never = resign_while_impaired(node, running) => match never {},
+            never = announce_read_replica(node) => match never {},
             never = complete_membership_changes(running) => match never {},
         }
         node.signals.end_term();

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::path::Path;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vireo_storage::{StoreError, read_checked_file, write_checked_file};
@@ -59,6 +60,17 @@ pub(crate) async fn record_voters(node: &Node) -> Result<Infallible, Replication
         }
         statuses.changed().await.map_err(ReplicationError::from_failure)?;
     }
+}
+
+/// Makes a read replica that leads, as it does after a forced bootstrap, a caller of its `peers`.
+/// They record only voters, so an erased one could not find it otherwise.
+pub(crate) async fn announce_read_replica(node: &Node) -> Infallible {
+    while node.config.role == Role::ReadReplica {
+        join_all(node.config.peers.iter().map(|address| node.connector.fetch_report(address)))
+            .await;
+        tokio::time::sleep(node.connector.timeout).await;
+    }
+    std::future::pending().await
 }
 
 /// The `replication.address` of the nodes that last connected to this process.

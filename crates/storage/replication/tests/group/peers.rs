@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use vireo_replication::Bootstrap;
+use vireo_replication::Role::{ReadReplica, Voter};
 
 use crate::fixture::Group;
 
@@ -52,6 +53,26 @@ async fn only_voter_restarts_after_every_configured_peer_was_removed() {
     group.stop_nodes(0..2).await;
     group.start_nodes([1]).await;
     group.verify_rows_when_ready(1).await;
+}
+
+#[tokio::test]
+async fn erased_voters_join_a_read_replica_after_its_forced_bootstrap() {
+    let mut group = Group::new(3);
+    (0..3).for_each(|index| group.get_config(index).peers.truncate(2));
+    group.get_config(2).role = ReadReplica;
+    group.request_bootstrap(0, Bootstrap::NewGroup);
+    group.start_nodes(0..3).await;
+    group.write_rows(3).await;
+    group.verify_rows().await;
+
+    group.stop_nodes(0..3).await;
+    (0..2).for_each(|index| group.erase_data_directory(index));
+    group.request_bootstrap(2, Bootstrap::Forced);
+    group.start_nodes([2]).await;
+    group.write_rows(1).await;
+    group.start_nodes(0..2).await;
+    group.verify_roles(&[Voter, Voter, ReadReplica]).await;
+    group.verify_rows().await;
 }
 
 #[tokio::test]
