@@ -118,16 +118,21 @@ pub fn list_forked_boots(
     source: &mut impl RowSource,
     evidence: Receipt,
 ) -> Result<Vec<u64>, LeaseError> {
-    let Some(fork_index) = build_boot_key(evidence.boot_id).read(source)? else {
-        return Ok(Vec::new());
+    // The index increases across boots.
+    let head_index = HEAD.read(source)?.map_or(0, |head| head.receipt.durable_index);
+    let has_diverged = head_index > evidence.durable_index.saturating_add(MAX_FORK_LEAD);
+    let fork_index = match build_boot_key(evidence.boot_id).read(source)? {
+        Some(_) if has_diverged => return Err(LeaseError::Diverged(evidence)),
+        Some(last_index) => last_index,
+        // `evidence` may be of a stale copy that is withdrawn already.
+        None if has_diverged => return Ok(Vec::new()),
+        // The other store has started a term since the fork, whose index is therefore unknown.
+        // A boot that both contain may be withdrawn too, because `evidence` covers its commits.
+        None => head_index.saturating_sub(MAX_FORK_LEAD),
     };
     let boots = BOOTS.scan(source, &[], ScanLimit::from_row_count(usize::MAX))?;
     let mut boot_ids = Vec::new();
-    // The index increases across boots.
     for (key, last_index) in boots.decode_rows()? {
-        if last_index > evidence.durable_index.saturating_add(MAX_FORK_LEAD) {
-            return Err(LeaseError::Diverged(evidence));
-        }
         let boot_id = u64::from_be_bytes(*key.last_chunk().expect("the key ends with the id"));
         if last_index > fork_index {
             boot_ids.push(boot_id);
@@ -186,6 +191,19 @@ mod tests {
         assert_eq!(rows[&b"\xf8b\0\0\0\0\0\0\0\x09"[..]][..], [1]);
         assert_eq!(rows[&b"\xf8e"[..]], [&RELAY.0[..], &[9, 2]].concat());
         assert_eq!(rows[&b"\xf8h"[..]], [&RELAY.0[..], &[9, 1, 0]].concat());
+    }
+
+    #[test]
+    fn evidence_of_an_unknown_boot_withdraws_the_boots_within_the_maximum_lead() {
+        let mut state = MemoryState::default();
+        for boot_id in 1..=100 {
+            History::start_boot(&mut state, RELAY, None, boot_id).unwrap();
+        }
+        for (second_count, expected) in [(39, Vec::from_iter(41..=100)), (38, Vec::new())] {
+            let durable_index = second_count * INDEXES_PER_SECOND;
+            let evidence = Receipt { relay: RELAY, boot_id: 1000, durable_index };
+            assert_eq!(list_forked_boots(&mut state, evidence), Ok(expected));
+        }
     }
 
     #[test]
