@@ -4,7 +4,7 @@
 
 **Cause.** Only the leader sends snapshots, and it kept leading after it had found the damage.
 
-**Fix.** Damage is one of the impairments of [H17](bug-h17-leader-without-lease.md), in relays and in the directory.
+**Fix.** Damage is one of the impairments of [H17](bug-h17-leader-without-lease.md), in relays and in the directory. `doctor` advises an erasure only once the other voters are ready.
 
 **Cost.** One failover.
 

@@ -143,7 +143,7 @@ fn check_voters(group: &Status) -> Finding {
 fn check_disk(status: &NodeStatus) -> Finding {
     if status.is_damaged {
         let fix = "Replace the disk. On a replicated relay, erase this node's data directory \
-                   except mirror/; \
+                   except mirror/, once all other voters are ready; \
                    otherwise run `vireo admin drain` first, and see docs/recovery.md for \
                    the accounts that cannot move.";
         return Finding::new("disk", "stored data has failed a checksum")
