@@ -214,7 +214,8 @@ mod tests {
             History::start_boot(&mut state, RELAY, None, boot_id).unwrap();
             list_forked_boots(&mut state, evidence)
         };
-        for boot_id in 1..=3 + MAX_FORK_LEAD / INDEXES_PER_SECOND {
+        assert_eq!(start_boot(1), Ok(vec![1]));
+        for boot_id in 2..=3 + MAX_FORK_LEAD / INDEXES_PER_SECOND {
             assert_eq!(start_boot(boot_id), Ok(Vec::from_iter(3..=boot_id)));
         }
         assert_eq!(start_boot(1000), Err(LeaseError::Diverged(evidence)));
