@@ -8,7 +8,7 @@ use std::time::Duration;
 use vireo_client::session::{DeviceConfig, DeviceSession};
 use vireo_cluster::{Node, PortReservation, Signal, find_leader};
 use vireo_directory_client::{ClientOptions, DirectoryClient};
-use vireo_faults::Fault;
+use vireo_faults::{Fault, Target};
 use vireo_protocol::{ErrorCode, Receipt, Request, SecretKey};
 
 use crate::mirrors::find_mirror;
@@ -115,6 +115,32 @@ async fn idle_peer_exposes_the_loss_of_the_last_commit() {
     alice.deliver_text(bob, "caches the routes").await;
     let nodes = [federation.get_node(1)];
     assert_lost_commit_is_exposed(&federation, &nodes, alice.deliver_text(bob, "lost")).await;
+}
+
+#[tokio::test]
+async fn peer_gives_the_directory_the_last_receipt_so_that_an_old_copy_never_serves() {
+    let federation = TestFederation::start_without_mirrors(2).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await.id);
+    alice.deliver_text(bob, "caches the routes").await;
+    let node = federation.get_node(1);
+    let observer = federation.create_account(1).await;
+    let outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    let snapshot = take_snapshot(node);
+    observer.send_text(observer.id, "lost").await;
+    let lost_index = observer.session.state().borrow().receipt.unwrap().durable_index;
+    drop(observer);
+    alice.deliver_text(bob, "lost").await;
+    node.kill().await.unwrap();
+    federation.remove_fault(outage).await.unwrap();
+
+    let directory = create_directory_client(&federation, 1);
+    wait_until(async || {
+        directory.renew_lease(None).await.unwrap().receipt.unwrap().durable_index > lost_index
+    })
+    .await;
+    federation.get_node(0).kill().await.unwrap();
+    swap_data_directory(node, &snapshot);
+    assert_start_is_refused(node).await;
 }
 
 /// Reverts `nodes` to their state before `commit`, of which the directory learns nothing, and

@@ -6,7 +6,7 @@ use std::time::Duration;
 use vireo_protocol::directory::{
     Admission, ReceiptPage, ReceiptUpdate, RepairStage, ReportRollback,
 };
-use vireo_protocol::{FederationId, RelayId, Signed, Verified};
+use vireo_protocol::{FederationId, Receipt, RelayId, Signed, Verified, Verify};
 use vireo_state::{ReadError, RowSource, ScanLimit};
 
 use crate::history::read_head;
@@ -87,6 +87,22 @@ impl Transaction<'_> {
         let (connection, renewal_time) = (caller.connection, self.host.read_term_clock());
         self.leader.processes.insert(caller.relay, RelayProcess { connection, renewal_time });
         Ok(true)
+    }
+
+    /// Raises a relay's stored receipt to `receipt`, which `witness` has got from that relay.
+    pub fn report_peer_receipt(
+        &mut self,
+        witness: RelayId,
+        receipt: Signed<Receipt>,
+    ) -> Result<(), RequestError> {
+        self.authorize_relay(witness)?;
+        let key = RECEIPTS.join(&receipt.relay.0);
+        if key.read(self.state)?.is_some_and(|stored| {
+            stored.boot_id == receipt.boot_id && stored.durable_index < receipt.durable_index
+        }) {
+            key.write(self.state, &receipt.verify(self.leader.config.federation)?.into_inner());
+        }
+        Ok(())
     }
 
     /// Lets the store that issued the evidence serve again, if a stale copy of it holds the stored

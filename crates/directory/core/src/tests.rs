@@ -59,6 +59,20 @@ fn new_boot_needs_the_stored_receipt_and_a_silent_predecessor() {
 }
 
 #[test]
+fn peer_raises_only_the_index_of_the_stored_boot_with_a_valid_signature() {
+    let mut directory = TestDirectory::with_claim();
+    let forged = Signed { record: sign_receipt(5, 9).record, ..sign_receipt(5, 6) };
+    for (receipt, expected_index) in
+        [(sign_receipt(5, 5), 6), (sign_receipt(4, 9), 6), (forged, 6), (sign_receipt(5, 8), 8)]
+    {
+        let witness = create_key(DESTINATION).to_id();
+        let result = directory.begin_transaction().report_peer_receipt(witness, receipt);
+        assert_eq!(result.is_err(), receipt == forged);
+        assert_eq!(directory.renew_lease(2, None).receipt, Some(sign_receipt(5, expected_index)));
+    }
+}
+
+#[test]
 fn only_the_copy_that_holds_the_stored_receipt_is_withdrawn() {
     let mut directory = TestDirectory::with_claim();
     let caller = Caller { relay: create_key(HOME).to_id(), connection: ConnectionId(2) };

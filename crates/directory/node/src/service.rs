@@ -130,6 +130,7 @@ impl Service {
             PublishDescriptor => publish_descriptor,
             RenewLease => renew_lease,
             ReportRollback => report_rollback,
+            ReportPeerReceipt => report_peer_receipt,
             Decommission => decommission_relay,
             CloseRelay => close_relay,
             ProbeAddresses => probe_addresses,
@@ -351,6 +352,17 @@ impl Service {
     ) -> Result<Vec<u64>, ApiError> {
         self.run_on_leader(Urgency::Immediate, move |transaction| {
             transaction.report_rollback(caller, report)
+        })
+        .await
+    }
+
+    async fn report_peer_receipt(
+        &self,
+        caller: Caller,
+        ReportPeerReceipt(receipt): ReportPeerReceipt,
+    ) -> Result<(), ApiError> {
+        self.run_on_leader(Urgency::Lazy, move |transaction| {
+            transaction.report_peer_receipt(caller.relay, receipt)
         })
         .await
     }

@@ -85,6 +85,7 @@ impl Leader {
         tasks.spawn(leader.bind_task(leader.clone().send_lookups(lookup_receiver)));
         tasks.spawn(leader.bind_task(leader.clone().send_operations(operation_receiver)));
         tasks.spawn(leader.bind_task(leader.clone().monitor_links()));
+        tasks.spawn(leader.bind_task(leader.clone().report_peer_receipts()));
         tasks.spawn(leader.bind_task(leader.clone().sample_statistics()));
         tasks.spawn(leader.bind_task(leader.relay.clone().maintain_descriptor()));
         tasks.spawn(leader.bind_task(run_drain(leader.clone(), commit_queue.create_writer())));

@@ -103,6 +103,7 @@ define_requests! {
     ReadClosure -> Option<Signed<AccountClosure>>,
     ReadReceipts -> Signed<ReceiptPage>,
     RestoreReceipts -> (),
+    ReportPeerReceipt -> (),
 }
 
 impl Request {
@@ -216,6 +217,11 @@ pub struct PublishDescriptor(pub Signed<RelayDescriptor>);
 /// From an admitted relay: renews its lease, and may replace its stored receipt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RenewLease(pub Option<ReceiptUpdate>);
+
+/// From an admitted relay: the last receipt of a peer that it no longer reaches. It replaces that
+/// peer's stored receipt if it has the same boot id and a higher index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportPeerReceipt(pub Signed<Receipt>);
 
 /// From an admitted relay that has stopped because its store lacks a receipt. Answered with all of
 /// the relay's withdrawn boot ids.

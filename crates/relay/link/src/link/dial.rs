@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vireo_protocol::LinkFrame;
+use vireo_protocol::{LinkFrame, Receipt, Signed};
 use vireo_reliability::{Backoff, Jitter};
 
 use super::{Link, LinkEvent, find_connection};
@@ -139,6 +139,13 @@ impl Link {
         // A peer that closes each connection at once is not dialed in a tight loop.
         self.dial.retry_at = connection.opened_at + MIN_REDIAL_INTERVAL;
         self.events.push_back(LinkEvent::Closed(connection.id));
+    }
+
+    /// Returns the peer's last receipt, while that may be the only evidence of a commit and cannot be
+    /// presented to the peer.
+    pub fn get_unpresented_receipt(&self) -> Option<Signed<Receipt>> {
+        let is_unpresented = self.connection.is_none() && self.witnessed_at.is_some();
+        self.unchecked_receipt.or(self.peer_receipt).filter(|_| is_unpresented)
     }
 
     /// Returns the rest of the backoff, if a dial waits for it.

@@ -12,6 +12,7 @@ mod pause;
 mod peer;
 mod reachability;
 mod read_limit;
+mod receipts;
 mod table;
 
 use std::sync::Arc;
