@@ -1,6 +1,7 @@
 //! Seeded walks of a replicated relay and a copy of its disks, over the production rules of leases,
 //! receipts and the directory. Raft is reduced to one committed store and a rising term.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -9,7 +10,7 @@ use vireo_directory_core::{Caller, Config, ConnectionId, Leader, Transaction};
 use vireo_lease::{History, LeaseClock, LeaseError, LeaseHolder, RenewalAction, list_forked_boots};
 use vireo_protocol::directory::{ReceiptUpdate, ReportRollback};
 use vireo_protocol::{
-    CommittedRoute, FederationId, Receipt, RelayId, Route, Signature, Signed, Timestamp,
+    CommittedRoute, FederationId, Receipt, RelayId, Route, SecretKey, Signature, Signed, Timestamp,
 };
 use vireo_state::MemoryState;
 
@@ -54,6 +55,24 @@ fn newest_disks_serve_after_their_old_copy_is_exposed() {
 }
 
 #[test]
+fn old_copy_never_serves_after_a_peer_has_reported_a_later_receipt() {
+    assert_holds_except_for(&[Mutant::NoPeerReport], |world| {
+        world.run_walk(ORIGINAL, None)?;
+        world.start_serving(ORIGINAL)?;
+        world.copy_disks();
+        world.commit_write(ORIGINAL);
+        let receipt = RELAY_KEY.sign(FEDERATION, world.groups[ORIGINAL].last_receipt.unwrap());
+        if world.mutant != Some(Mutant::NoPeerReport) {
+            world.begin_transaction().report_peer_receipt(RelayId([8; 32]), receipt).unwrap();
+        }
+        world.restart_group(ORIGINAL);
+        ensure(world.start_serving(COPY).is_err(), "the old copy serves")?;
+        world.run_walk(ORIGINAL, None)?;
+        world.start_serving(ORIGINAL)
+    });
+}
+
+#[test]
 fn every_node_can_fail_over_without_the_directory() {
     assert_holds_except_for(&[], |world| {
         world.run_walk(ORIGINAL, None)?;
@@ -87,6 +106,8 @@ enum Mutant {
     FollowerIgnoresTerm,
     /// A copy withdraws its boots only if it knows that of the evidence.
     UnknownBootWithdrawsNothing,
+    /// The directory gets receipts only from renewals.
+    NoPeerReport,
     /// A node that cannot commit renews with its last receipt.
     ReceiptWithoutCommit,
 }
@@ -137,7 +158,7 @@ struct Process {
 impl World {
     fn new(seed: u64, mutant: Option<Mutant>) -> Self {
         let config = Config {
-            federation: FederationId([2; 32]),
+            federation: FEDERATION,
             delivery_window: Duration::ZERO,
             lease_duration: Duration::from_hours(24),
             open_admission: true,
@@ -233,7 +254,7 @@ impl World {
         if group.leader.is_some() && group.history.is_none() {
             let random_value =
                 if self.mutant == Some(Mutant::SharedBoot) { 0 } else { self.random.random() };
-            let history = History::start_boot(&mut group.store, RELAY, raft_term, random_value);
+            let history = History::start_boot(&mut group.store, *RELAY, raft_term, random_value);
             group.last_receipt = Some(group.history.insert(history.unwrap()).get_receipt());
         }
     }
@@ -285,7 +306,7 @@ impl World {
     }
 
     fn compute_claim_delay(&mut self) -> Duration {
-        self.begin_transaction().compute_claim_delay(RELAY, Duration::from_hours(6)).unwrap()
+        self.begin_transaction().compute_claim_delay(*RELAY, Duration::from_hours(6)).unwrap()
     }
 
     fn begin_transaction(&mut self) -> Transaction<'_> {
@@ -330,14 +351,16 @@ impl vireo_directory_core::Host for Clock {
 }
 
 fn create_caller(group: usize, node: usize) -> Caller {
-    Caller { relay: RELAY, connection: ConnectionId((group * NODE_COUNT + node) as u64) }
+    Caller { relay: *RELAY, connection: ConnectionId((group * NODE_COUNT + node) as u64) }
 }
 
 fn sign_receipt(record: Receipt) -> Signed<Receipt> {
     Signed { record, signature: Signature([0; 64]) }
 }
 
-const RELAY: RelayId = RelayId([7; 32]);
+static RELAY_KEY: LazyLock<SecretKey> = LazyLock::new(|| SecretKey::from_seed([7; 32]));
+static RELAY: LazyLock<RelayId> = LazyLock::new(|| RELAY_KEY.to_id());
+const FEDERATION: FederationId = FederationId([2; 32]);
 const ORIGINAL: usize = 0;
 const COPY: usize = 1;
 const NODE_COUNT: usize = 3;
