@@ -65,12 +65,14 @@ pub(crate) async fn record_voters(node: &Node) -> Result<Infallible, Replication
 /// Makes a read replica that leads, as it does after a forced bootstrap, a caller of its `peers`.
 /// They record only voters, so an erased one could not find it otherwise.
 pub(crate) async fn announce_read_replica(node: &Node) -> Infallible {
-    while node.config.role == Role::ReadReplica {
+    if node.config.role != Role::ReadReplica {
+        return std::future::pending().await;
+    }
+    loop {
         join_all(node.config.peers.iter().map(|address| node.connector.fetch_report(address)))
             .await;
         tokio::time::sleep(node.connector.timeout).await;
     }
-    std::future::pending().await
 }
 
 /// The `replication.address` of the nodes that last connected to this process.
