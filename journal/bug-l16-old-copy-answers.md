@@ -22,3 +22,4 @@ I did not rerun the history scenario `both-copies-rolled-back-recent`, whose rel
 **Tests.** `rollback::peer_gives_the_directory_the_last_receipt_so_that_an_old_copy_never_serves`,
 `peer_raises_only_the_index_of_the_stored_boot_with_a_valid_signature`, and the simulator's mutant `NoPeerReport`.
 `leads-directory-takeover-from-old-mirror` passes, because the takeover waits.
+`copy-serves-beside-paused-original` shows the first and third open case, and is expected to fail.
