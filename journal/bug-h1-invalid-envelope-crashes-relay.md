@@ -10,3 +10,4 @@ invalid envelope, the transmission can expire the flow's last message and unload
 **Fix.** The mark tolerates an unloaded flow. No other `get_loaded_flow` follows a call that can unload. There is no cost.
 
 **Test.** `invalid_envelopes::last_envelope_of_a_flow_expires_without_the_directory_or_a_cached_route` in the simulator.
+Its first version also passed without the fix, because its two envelopes had the same key.

@@ -56,11 +56,12 @@ fn last_envelope_of_a_flow_expires_without_the_directory_or_a_cached_route() {
     pair.nodes[0].shared.link_states.insert(create_relay_id(1), LinkState::Connecting);
     // The refusal of a local delivery marks the sender as faulty.
     let flow = FlowId { sender: ACCOUNTS[0], device: create_device_id(0), recipient: ACCOUNTS[2] };
-    let key = MessageKey::new(pair.nodes[0].runtime.now, [0; 10]);
+    let key = MessageKey::new(pair.nodes[0].runtime.now, [1; 10]);
     let mut envelope = create_envelope(flow, key, 0);
     envelope.signature = Signature([1; 64]);
     let submit = Submit { envelope, after: None, incarnation: 1 };
     pair.send_request(flow.sender, 0, AccountRequest::Submit(submit));
+    assert_status(&mut pair, key, MessageStatus::Expired(ExpiryReason::InvalidSignature));
     let query = KeyQuery { account: AccountId([9; 32]), claim_devices: Vec::new() };
     pair.deliver_input(0, Some(Input::GetKeys { request_id: 0, query }), |input| {
         if let Input::LookedUp { result, .. } = input {
