@@ -6,10 +6,12 @@
 
 **Cause.** A login's answer waits for earlier commits, and the connection is not read until then. So the relay never noticed that the device had left.
 
-**Fix.** A login is refused with `unavailable` after 10 s, the library's own timeout, and the connection is read again.
+**Fix.** A login is refused with `unavailable` after 10 s, the library's own timeout, and the connection is read again. In the workload
+`stall_connection_leak` that bounded the sockets, but memory still grew from 77 to 151 MB in 140 s, because each abandoned request stayed in its
+partition. A relay that has completed no commit for 10 s therefore refuses all account requests at once, with that cause.
 
 **Cost.** A client with a longer timeout must repeat its login.
 
-**Still open.** Reads wait for the commits too, until the client's timeout.
+**Limit.** A read that arrives in the first 10 s of a stall still waits, until the client's timeout.
 
 **Test.** `mirrors::switching::login_is_refused_while_the_relay_reaches_no_mirror`.

@@ -118,6 +118,12 @@ impl Backend for Relay {
 impl Relay {
     fn forward_request(&self, reply: Reply, create_input: impl FnOnce(RequestId) -> Input) {
         match self.get_serving_leader() {
+            // The answer would wait for a commit, and hold its session's memory until then.
+            Ok(_) if self.lease.check_committing().is_err() => {
+                let detail =
+                    "the relay cannot commit, because its disk or its mirror does not answer";
+                reply.send(Err(ApiError::new(ErrorCode::Unavailable, detail)))
+            }
             Ok(leader) => leader.send_request(reply, create_input),
             Err(error) => reply.send(Err(error)),
         }
