@@ -9,6 +9,7 @@
 **Fix.** A login is refused with `unavailable` after 10 s, the library's own timeout, and the connection is read again. In the workload
 `stall_connection_leak` that bounded the sockets, but memory still grew from 77 to 151 MB in 140 s, because each abandoned request stayed in its
 partition. A relay that has completed no commit for 10 s therefore refuses all account requests at once, with that cause.
+In one run the workload then passed, with 86 MB during the stall and a peak of 140 MiB of resident memory when all devices returned.
 
 **Cost.** A client with a longer timeout must repeat its login.
 
