@@ -31,8 +31,8 @@ In an account that has ever been recovered, the first message of each flow, and 
 delivery window, takes one more round trip. A message that was saved below the watermark is reported, not delivered.
 
 **Tests.** `recovered_senders` in the simulator. The model has the new action `SubmitLowerKey`, and the seeded devices send a lower
-key after a recovery; both catch the mutant `no-probe`. The outcome checker now also accepts `unknown` if the sender was recovered
-and a higher key of that flow has been appended.
+key after a recovery; both catch the mutant `no-probe`. The outcome checker now also accepts `unknown` if an earlier incarnation
+of the sender has saved a key of that flow that is at least as high and was appended.
 
 The model first passed *with* the mutant. Its new home learned of the committed claim only at a tick, after which every lower key was
 overdue, so no recovered sender ever transmitted. The claimant now reads the register without a tick.

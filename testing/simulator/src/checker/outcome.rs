@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vireo_protocol::{Event, ExpiryReason, FlowId, MessageKey, MessageStatus};
+use vireo_protocol::{Event, ExpiryReason, FlowId, MessageKey, MessageStatus, Submit};
 
 use super::{CheckResult, ensure};
 use crate::directory::Registers;
@@ -12,6 +12,8 @@ pub struct OutcomeChecker(BTreeMap<(MessageKey, FlowId), Observations>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Observations {
+    /// The incarnation of the sender that first saved the message.
+    sender_incarnation: Option<u64>,
     is_appended: bool,
     final_status: Option<MessageStatus>,
     /// Whether the sender's timeline has an entry for the failure.
@@ -34,6 +36,12 @@ impl OutcomeChecker {
         self.observe_status(flow, key, status, registers)
     }
 
+    pub fn observe_save(&mut self, submit: &Submit) {
+        let message = &submit.envelope.message;
+        let observations = self.0.entry((message.key, message.flow)).or_default();
+        observations.sender_incarnation.get_or_insert(submit.incarnation);
+    }
+
     pub fn observe_status(
         &mut self,
         flow: FlowId,
@@ -41,11 +49,13 @@ impl OutcomeChecker {
         status: MessageStatus,
         registers: &Registers,
     ) -> CheckResult {
-        // A recovered sender cannot tell whether a message up to an appended key was appended.
+        // A recovered sender cannot tell whether an earlier incarnation has delivered a key up to its last one.
+        let sender_incarnation = self.get_observations(flow, key).sender_incarnation;
         let is_overtaken = status == MessageStatus::Unknown
-            && registers.get_route(flow.sender).is_some_and(|route| route.incarnation > 1)
-            && self.0.range((key, flow)..).any(|(&(other_key, other_flow), observations)| {
-                other_key >= key && other_flow == flow && observations.is_appended
+            && self.0.range((key, flow)..).any(|(&(_, other_flow), other)| {
+                other_flow == flow
+                    && other.is_appended
+                    && other.sender_incarnation < sender_incarnation
             });
         let observations = self.0.entry((key, flow)).or_default();
         let previous = observations.final_status;
