@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use vireo_core::{AccountState, Input, LinkState, Reachability};
-use vireo_protocol::{AccountId, InitialSettings, MoveOrRecover, PeerMessage, Pull, Route};
+use vireo_protocol::{
+    AccountId, AccountRequest, FlowId, InitialSettings, MessageKey, MoveOrRecover, PeerMessage,
+    Pull, Route, Submit,
+};
 
 use crate::fixtures::*;
 use crate::node::Node;
@@ -69,6 +72,39 @@ fn connected_source_has_30_seconds_for_its_first_chunk() {
         pair.run_for(Duration::from_secs(40));
         assert_eq!(pair.get_route(ACCOUNT) == route, expects_move, "after {silent_seconds} s");
     }
+}
+
+#[test]
+fn copy_that_fills_the_disk_backs_off_exponentially() {
+    let mut pair = RelayPair::new();
+    let flow = FlowId { sender: ACCOUNTS[1], device: create_device_id(0), recipient: ACCOUNT };
+    for index in 0..12 {
+        let mut envelope = create_envelope(flow, MessageKey::new(START_TIME, [index; 10]), 0);
+        envelope.message.ciphertext = vec![0; 256 << 10].into();
+        let submit = Submit { envelope, after: None, incarnation: 1 };
+        pair.send_request(flow.sender, 0, AccountRequest::Submit(submit));
+    }
+    pair.nodes[0].runtime.has_lease = false;
+    pair.send_placement(create_move(pair.get_route(ACCOUNT).move_to(create_relay_id(1))));
+    pair.nodes[0].runtime.has_lease = true;
+    let mut attempt_count = 0;
+    for _ in 0..300 {
+        let (runtime, mut last_chunk) = (&mut pair.nodes[1].runtime, None);
+        runtime.uptime += Duration::from_secs(1);
+        (runtime.now, runtime.has_disk_space) = (START_TIME + runtime.uptime, true);
+        pair.deliver_input(1, None, |input| {
+            if matches!(input, Input::Peer { message: PeerMessage::PullReply(reply), .. } if reply.chunk_index == 3) {
+                last_chunk = Some(std::mem::replace(input, Input::Barrier { request_id: 0 }));
+            }
+        });
+        if last_chunk.is_some() {
+            pair.nodes[1].runtime.has_disk_space = false;
+            pair.deliver_input(1, last_chunk, |_| {});
+            attempt_count += 1;
+        }
+    }
+    // The pauses last 1, 4, 16, 64 and 256 s.
+    assert_eq!(attempt_count, 5);
 }
 
 /// Applies a fault to the destination for longer than the delay of the move's deferred recovery.

@@ -47,6 +47,21 @@ impl Import {
     }
 }
 
+/// The backoff of a copy that has met a full disk. It may have filled the disk itself, which
+/// suspends every account's submits, so each further pause is four times as long.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct ImportPause {
+    duration: Duration,
+    ends_at: Duration,
+}
+
+impl ImportPause {
+    /// Returns whether the next attempt has had enough time to end.
+    pub fn is_obsolete(&self, uptime: Duration) -> bool {
+        uptime >= self.ends_at + Duration::from_hours(24)
+    }
+}
+
 impl PlacementHandler<'_> {
     /// Starts to copy the account from `source`, unless a copy is in progress or must wait.
     ///
@@ -97,7 +112,9 @@ impl PlacementHandler<'_> {
     }
 
     pub(super) fn is_waiting_for_space(&self) -> bool {
-        !self.transaction.runtime.has_disk_space || self.import_paused_until.is_some()
+        let runtime = self.transaction.runtime;
+        !runtime.has_disk_space
+            || self.import_pause.is_some_and(|pause| runtime.uptime < pause.ends_at)
     }
 
     /// Discards the partial copy of `pending`, and keeps the route.
@@ -175,9 +192,11 @@ impl PlacementHandler<'_> {
                 Err(create_disk_full_error())
             }
             PullResult::Chunk(_) if !has_disk_space => {
-                // The copy itself may have filled the disk, and would soon do so again.
-                let pause = Duration::from_secs(import.copied_bytes / PAUSED_BYTES_PER_SECOND);
-                self.import_paused_until = Some(self.transaction.runtime.uptime + pause);
+                let previous = self.import_pause.map_or(Duration::ZERO, |pause| pause.duration);
+                let duration = Duration::from_secs(import.copied_bytes / PAUSED_BYTES_PER_SECOND)
+                    .max(4 * previous);
+                let ends_at = self.transaction.runtime.uptime + duration;
+                self.import_pause = Some(ImportPause { duration, ends_at });
                 self.replace_storage(pending)?;
                 Ok(())
             }

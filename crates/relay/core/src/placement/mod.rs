@@ -19,7 +19,7 @@ use vireo_state::ReadError;
 
 pub(crate) use self::copy::delete_copy;
 use self::export::Export;
-use self::import::Import;
+use self::import::{Import, ImportPause};
 use self::offer::Offers;
 use self::request::describe_progress;
 pub(crate) use self::rows::add_row_checks;
@@ -37,8 +37,7 @@ pub(crate) struct Transfers {
     offers: BTreeMap<AccountId, Offers>,
     /// Until when an account whose move timed out is not fenced again.
     cooldowns: BTreeMap<AccountId, Duration>,
-    /// Until when a copy that has met a full disk does not start again.
-    import_pauses: BTreeMap<AccountId, Duration>,
+    import_pauses: BTreeMap<AccountId, ImportPause>,
     /// The requests that wait, for at most a second, for the outcome of a route.
     waiters: BTreeMap<AccountId, Vec<(RequestId, Route)>>,
     /// The cause of each recently failed export, and the uptime until which it is reported.
@@ -55,7 +54,7 @@ pub(crate) struct PlacementHandler<'a> {
     import: Option<Import>,
     offers: Option<Offers>,
     cooldown_until: Option<Duration>,
-    import_paused_until: Option<Duration>,
+    import_pause: Option<ImportPause>,
     waiters: Vec<(RequestId, Route)>,
     export_failure: Option<(String, Duration)>,
     /// The stored row, which belongs to the pending route.
@@ -85,7 +84,7 @@ impl Transfers {
             import: self.imports.get(&account).cloned(),
             offers: self.offers.get(&account).cloned(),
             cooldown_until: self.cooldowns.get(&account).copied(),
-            import_paused_until: self.import_pauses.get(&account).copied(),
+            import_pause: self.import_pauses.get(&account).copied(),
             waiters: self.waiters.get(&account).cloned().unwrap_or_default(),
             export_failure: self.export_failures.get(&account).cloned(),
             deferred_claim: deferred_claim.flatten().flatten(),
@@ -96,7 +95,7 @@ impl Transfers {
             import,
             offers,
             cooldown_until,
-            import_paused_until,
+            import_pause,
             waiters,
             export_failure,
             ..
@@ -110,7 +109,7 @@ impl Transfers {
         result?;
         set_value(&mut self.offers, account, offers);
         set_value(&mut self.cooldowns, account, cooldown_until);
-        set_value(&mut self.import_pauses, account, import_paused_until);
+        set_value(&mut self.import_pauses, account, import_pause);
         set_value(&mut self.waiters, account, (!waiters.is_empty()).then_some(waiters));
         if let Some(export) = self.exports.get_mut(&storage) {
             export.remove_sent_keys();
@@ -166,7 +165,7 @@ impl Transfers {
         self.exports.retain(|_, export| !export.is_abandoned(uptime, host));
         self.offers.retain(|_, offers| uptime < offers.expires_at);
         self.cooldowns.retain(|_, until| uptime < *until);
-        self.import_pauses.retain(|_, until| uptime < *until);
+        self.import_pauses.retain(|_, pause| !pause.is_obsolete(uptime));
         self.export_failures.retain(|_, (_, until)| uptime < *until);
     }
 }
