@@ -56,7 +56,8 @@ def load_expected_exit_codes() -> dict[str, set[int]]:
 
 def run_script(name: str, log_path: Path) -> int | None:
     """Returns the script's exit code, or `None` after a timeout."""
-    command = [*ISOLATION_COMMAND, sys.executable, "-c", BOOTSTRAP_PROGRAM, SCRIPT_DIRECTORY / name]
+    script_path = str(SCRIPT_DIRECTORY / name)
+    command = [*ISOLATION_COMMAND, sys.executable, "-c", BOOTSTRAP_PROGRAM, script_path]
     with tempfile.TemporaryDirectory(prefix="") as directory, log_path.open("wb") as log:
         # One script runs a relay as another user.
         os.chmod(directory, 0o755)
