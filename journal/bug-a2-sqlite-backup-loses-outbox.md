@@ -13,7 +13,10 @@ the middle of a transaction, and the backup's read marks would not hold off a ch
 SQLite with the application, whose databases in rollback mode need POSIX semantics. Windows locks belong to a handle already. macOS and
 32-bit Linux are not fixed: the replacement cannot be variadic in stable Rust, and neither could be tested.
 
-**Cost.** Two `unsafe` blocks. A forked child shares the locks, so a parent that is killed in a transaction leaves the profile locked until
-that child exits.
+**Regression.** A forked child shared those locks, so a parent that was killed in a transaction left the profile locked. I first accepted that
+as a cost, and the tester of the clients' fixes (a model) showed it with `clients-forked-worker-keeps-profile-locked`. A child now closes the
+locked descriptors below 65,536, and inherits no mapping, which would also keep the description alive.
+
+**Cost.** `unsafe` replacements of three system calls.
 
 **Test.** `test_sqlite3_backup_keeps_the_write_ahead_log` fails on 1b487a5. The script `reports-sqlite-backup-loses-outbox` passes.
