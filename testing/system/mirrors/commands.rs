@@ -156,6 +156,11 @@ async fn drained_mirror_is_needed_until_the_copy_on_its_replacement_is_complete(
     .await;
     let progress = host.run_admin_command(&["drain", "--wait"]).await.unwrap();
     assert_eq!(progress[0]["mirrored_relays"], json!([federation.get_relay(0).id]));
+
+    let node = federation.get_node(0);
+    configure_replication(node, &[node, host]);
+    let error = node.run_admin_command(&["replication", "enable"]).await.unwrap_err();
+    assert!(error.to_string().contains("copy is incomplete"), "{error}");
 }
 
 #[tokio::test]

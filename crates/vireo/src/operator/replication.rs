@@ -1,5 +1,7 @@
 //! Commands that manage a relay's replication group.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::json;
@@ -76,7 +78,19 @@ async fn check_mirrored_conversion(node: &Node, config: &ReplicationConfig) -> R
     );
     let (client, relay) = create_directory_client(&node.config)?;
     let result = client.read_relay(relay, Consistency::Linearizable).await;
-    result.map(drop).context("the new group needs a lease from the directory; nothing was changed")
+    result.context("the new group needs a lease from the directory; nothing was changed")?;
+    // The conversion ends the backfill, so the copy would stay incomplete.
+    let start_time = Instant::now();
+    while let Some(status) = node.get_status().await?.mirror
+        && status.mirrors.iter().any(|mirror| !mirror.is_complete)
+    {
+        ensure!(
+            start_time.elapsed() < COPY_TIMEOUT,
+            "the mirror's copy is incomplete; nothing was changed. Repeat the command once `vireo admin status` shows `protected`"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// The removal needs no directory. Only the advice about the node's mirror does.
@@ -136,3 +150,7 @@ fn get_config(node: &Node) -> Result<&ReplicationConfig, CodedError> {
     let detail = "the configuration file has no [replication] section; see docs/replication.md";
     node.config.replication.as_ref().ok_or_else(|| CodedError::new("usage", detail))
 }
+
+/// Covers the copy of a small store after a switch of mirrors.
+const COPY_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
