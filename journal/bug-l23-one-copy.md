@@ -4,7 +4,9 @@
 
 **Before a store's first mirror: fixed.** A store that was written with `mirror.enabled = false`, or by a release without mirrors, confirmed commits while it
 looked for a mirror and copied itself there. One lost disk lost them. Its first term now starts once a quorum has a complete copy. The head row shows
-that no writer has committed yet, so the wait survives a restart. A damaged store cannot be copied, and serves at once.
+that no writer of a segment has committed yet, so the wait survives a restart. A damaged store cannot be copied, and serves at once.
+
+The tester of this fix (a model) found two faults in my first version: it missed a store that 1b487a5 had left `unmirrored`, and it refused a backup during the wait.
 
 I rejected the upload that a start uses for a full register. It begins again after each failure, and its abandoned parts count against the quota.
 

@@ -91,6 +91,7 @@ pub(super) async fn start_standalone_mirror(
     federation.restart_relay(Fault::ProcessKill, 0).await;
     wait_for_status(node, |status| {
         status.state == SourceState::Protected
+            && status.mirrors.len() == status.configured_count
             && status.mirrors.iter().any(|mirror| mirror.address.kind == MirrorKind::Standalone)
     })
     .await;

@@ -270,6 +270,8 @@ async fn store_that_was_written_without_a_mirror_serves_only_once_it_has_a_copy(
         status.check_committing().unwrap_err();
         node.run_admin_command(&["invite", "create"]).await.unwrap_err();
     }
+    let backup = federation.root_directory().join("backup");
+    node.run_admin_command(&["backup", backup.to_str().unwrap()]).await.unwrap();
     federation.remove_fault(partition).await.unwrap();
     messages.save_messages(1, 20).await;
     messages.assert_survives_erasure(&federation).await;

@@ -120,11 +120,6 @@ impl LocalStore {
         is_expected(&self.listed_records).then(|| self.listed_records.clone())
     }
 
-    /// Returns whether the last commit is one with which [`Self::continue_chain`] has started a chain.
-    pub fn is_at_chain_start(&self) -> bool {
-        self.read_head().is_some_and(|head| head.writer_id == 0 && head.tail.index > 0)
-    }
-
     /// Returns the end of the hash chain, after starting one if the last commit is in none. Blocks.
     pub fn continue_chain(&mut self) -> Result<LogPosition, StoreError> {
         self.log.as_ref().map_err(Clone::clone)?;

@@ -49,6 +49,8 @@ struct Start<'a, N> {
     is_fenced: bool,
     /// Whether this start has tried to replace a store with damaged tables.
     has_tried_repair: bool,
+    /// Whether this start has cleared a register that was rolled back, which must not stop the relay.
+    has_replaced_old_register: bool,
     conflict_start: Option<Instant>,
 }
 
@@ -82,7 +84,12 @@ impl MirrorSource {
         let mut start = Start::open(self, node).await?;
         let writer = start.repeat_attempts().await?;
         start.store.run_blocking(|store| store.database.remove_damaged_files()).await?;
-        let awaits_first_copy = start.store.is_at_chain_start();
+        // Each term commits, so this holds until the first term with a mirror, across restarts.
+        let awaits_first_copy = !start.has_replaced_old_register
+            && start.store.read_head().is_some_and(|head| {
+                let mut segments = writer.register.segments.iter();
+                head.tail.index > 0 && segments.all(|segment| segment.writer_id != head.writer_id)
+            });
         self.update_status(|status| status.awaits_first_copy = awaits_first_copy);
         Ok((writer, start.store.into_log()?))
     }
@@ -98,6 +105,7 @@ impl<'a, N: SourceNode> Start<'a, N> {
             first_segment: FirstSegment::new(source),
             is_fenced: false,
             has_tried_repair: false,
+            has_replaced_old_register: false,
             conflict_start: None,
         })
     }
@@ -147,7 +155,10 @@ impl<'a, N: SourceNode> Start<'a, N> {
                     return self.continue_log(&startup, adoption).await;
                 }
                 StartStep::ContinueWithoutSegment => return self.start_register(epoch).await,
-                StartStep::ClearRegister { epoch } => return self.clear_register(epoch).await,
+                StartStep::ClearRegister { epoch: known_epoch } => {
+                    self.has_replaced_old_register = known_epoch > epoch;
+                    return self.clear_register(known_epoch).await;
+                }
                 StartStep::KeepBothCopies => {
                     self.source.withdraw_declared_losses();
                     return Err(StartError::Wait(COPIES_DIFFER.into()));

@@ -69,7 +69,7 @@ impl SourceStatus {
             SourceState::Stalled => "the relay is replacing a mirror that has failed",
             _ if self.awaits_first_copy => {
                 "the store was written without a mirror, and serves once one has a complete copy, or \
-                 with mirror.enabled = false"
+                 with mirror.enabled = false and mirror.discard_copies = true"
             }
             _ => return Ok(()),
         };

@@ -43,7 +43,8 @@ impl crate::admin::Backend for Relay {
     }
 
     fn is_store_current(&self) -> bool {
-        self.replica.subscribe_status().borrow().is_ready
+        self.get_mirror_status().is_some_and(|status| status.awaits_first_copy)
+            || self.replica.subscribe_status().borrow().is_ready
     }
 
     fn partition_count(&self) -> usize {
