@@ -160,7 +160,8 @@ fn describe_copy_loss(dependents: &[RelayId]) -> String {
     format!(
         "this relay is still a mirror of {}, and may hold the only copy of the messages there. \
          Run this relay until each has another mirror or its takeover is complete; if it does not \
-         start, see docs/mirrors.md. Only if those copies are lost or not needed, repeat this \
+         start, see docs/mirrors.md. Only if those copies are lost, or each relay reports \
+         `protected` by other mirrors, repeat this \
          command with --discard-copy-of {}",
         join_relay_ids(dependents, " and "),
         join_relay_ids(dependents, " --discard-copy-of ")
