@@ -8,7 +8,7 @@
 
 **Fix.** While the register lists a segment, `Replica::wait_for_term` returns no term of a group with one voter. Nothing is confirmed and no receipt is issued,
 so the sealed copy stays complete. The register is cleared in the first term with two voters. The register itself is the durable state, so the rule holds after a restart.
-The waiting leader reports its liveness, because it renews no lease. My first version omitted that. It also accepted `enable` during a backfill,
+The waiting node reports its liveness, because it renews no lease. My first version omitted that, and my second did it only while the node led, which a restart ends. The first also accepted `enable` during a backfill,
 which the conversion ends, as the tester of this fix (a model) showed. The command now waits up to 15 s for a complete copy, and otherwise refuses.
 
 | Rejected | Why |

@@ -347,6 +347,9 @@ async fn group_that_waits_for_its_second_voter_is_not_taken_over() {
     find_mirror(&federation).await;
     configure_replication(node, &nodes);
     node.run_admin_command(&["replication", "enable"]).await.unwrap();
+    // After a restart, it is not even the leader.
+    node.kill().await.unwrap();
+    node.start().unwrap();
     let relay = federation.get_relay(0).id.to_string();
     let takeover = wait_until(async || {
         let takeovers = list_takeovers(&federation).await;
