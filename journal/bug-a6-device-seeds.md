@@ -12,3 +12,6 @@ The cause of seed 2669 is from its log. The others are from an earlier analysis 
 
 Offers from several devices could also use up a repair's 8 attempts before any had failed. A request that answers an offer is no longer counted:
 `repair::tests::offers_are_answered_once_in_a_transaction_and_use_no_attempts`.
+
+After these fixes, 1,535 seeds passed with the stricter checker, 20 at a time, and none failed. They include each of the six seeds once. The last 450 ran with the later
+fixes of the library too. Before the fixes about one seed in 650 failed, so this is weak evidence beside the tests above.
