@@ -154,8 +154,14 @@ async fn move_waits_for_the_repair_of_a_flipped_bit_from_the_mirror() {
     let (node, pattern) = (federation.get_node(0), &texts[0].as_bytes()[50_000..51_000]);
     stop_node(node).await;
     assert!(flip_bit_in_pattern(&node.data_directory, pattern).unwrap() > 0);
+    // No device repeats the request, and the destination pulls as soon as the home serves.
+    let destination = federation.get_relay(1);
+    let request =
+        vireo_protocol::Request::Place { placement: alice.sign_move(destination.id), invite: None };
+    crate::support::RawSocket::connect(destination).await.send_request(request).await.unwrap();
     node.start().unwrap();
-    alice.move_to(federation.get_relay(1).id).await.unwrap();
+    wait_until(async || federation.look_up_route(alice.id).await.unwrap().home == destination.id)
+        .await;
     assert!(alice.read_texts().await == texts);
 }
 
