@@ -100,7 +100,6 @@ impl Checkers {
             (Output::Reply { result, .. }, Some((.., AccountRequest::Submit(submit)))) => {
                 self.submits.observe_result(submit, result)?;
                 let Ok(AccountResponse::Saved(status)) = result else { return Ok(()) };
-                self.outcomes.observe_save(submit);
                 self.outcomes.observe_status(
                     submit.envelope.message.flow,
                     submit.envelope.message.key,

@@ -12,8 +12,8 @@ pub struct OutcomeChecker(BTreeMap<(MessageKey, FlowId), Observations>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Observations {
-    /// The incarnation of the sender that first saved the message.
-    sender_incarnation: Option<u64>,
+    /// The incarnation of the sender that submitted the message.
+    sender_incarnation: u64,
     is_appended: bool,
     final_status: Option<MessageStatus>,
     /// Whether the sender's timeline has an entry for the failure.
@@ -36,10 +36,10 @@ impl OutcomeChecker {
         self.observe_status(flow, key, status, registers)
     }
 
-    pub fn observe_save(&mut self, submit: &Submit) {
+    pub fn observe_submit(&mut self, submit: &Submit) {
         let message = &submit.envelope.message;
         let observations = self.0.entry((message.key, message.flow)).or_default();
-        observations.sender_incarnation.get_or_insert(submit.incarnation);
+        observations.sender_incarnation = submit.incarnation;
     }
 
     pub fn observe_status(

@@ -297,11 +297,9 @@ impl State {
     fn submit_message(&mut self, key: MessageKey) -> CheckResult {
         let (flow, route) = (create_flow(), self.get_route(0));
         let envelope = create_envelope(flow, key, 0);
-        let request = AccountRequest::Submit(Submit {
-            envelope,
-            after: None,
-            incarnation: route.incarnation,
-        });
+        let submit = Submit { envelope, after: None, incarnation: route.incarnation };
+        self.checkers.outcomes.observe_submit(&submit);
+        let request = AccountRequest::Submit(submit);
         let input =
             Input::Request { request_id: 0, account: flow.sender, device: flow.device, request };
         self.run_node(get_relay_index(route.home), Some(input))?;

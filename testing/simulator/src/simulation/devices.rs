@@ -306,6 +306,7 @@ impl Simulation {
     }
 
     fn start_submit(&mut self, submit: Submit) {
+        self.checkers.outcomes.observe_submit(&submit);
         let flow = submit.envelope.message.flow;
         let request_id =
             self.send_request(flow.sender, flow.device, AccountRequest::Submit(submit));
