@@ -15,7 +15,7 @@ because their source offers them again.
 Waiting needed two more rules. A long wait would have let the deferred recovery become due although the old home was available, turning
 a cancelled move into a loss; the due time is now postponed. And an account that is larger than the free space would fill the disk in a
 loop, so the copy pauses for a second for each MiB that it has discarded. The tester of the fix (a model) pointed out that this still
-repeats at a fixed rate, so each further pause in one term is four times as long.
+repeats at a fixed rate, so each further pause in one term is four times as long, up to 6 hours.
 
 **Cost.** A move to a relay that never gets space stays pending there, until the account moves elsewhere. If the
 account itself exceeds the free space, each attempt suspends that relay's submits until its rows are freed. A waiting move is listed as waiting for the directory.

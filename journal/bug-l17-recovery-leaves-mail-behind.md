@@ -15,3 +15,5 @@
   The released manual promises a new incarnation here, and tests and scripts rely on that.
 - With `--key-file`, no remaining device could decrypt the mail. After a takeover that is over an hour late, the claim has already committed.
 - A sender's home or a device that cannot reach the directory keeps using the former home, and archived mail appears after later mail.
+
+**Test.** The script `recovery-from-answering-home` shows the first open case.

@@ -13,7 +13,9 @@
 The last fix is at the source, because only the source knows of its other copies, and because it then also protects destinations of earlier releases.
 
 **Cost.** A connected home that answers no pull delays a recovery by 30 s; a first version with 60 s exceeded the limit of an existing test. One that was down for the first command, and then answers
-devices but withholds the account, delays it by up to an hour from the second. A replicated relay never reports damage to a destination, so the move
+devices but withholds the account, delays it by up to an hour from the second. So does a home that a drain or takeover chose, also one that only
+blocklists the destination, as the tester of the fix (a model) showed; that recovery took 2 s before. It was kept, because the alternative is the loss.
+A replicated relay never reports damage to a destination, so the move
 waits for its operator, and a deferred recovery for its delay.
 
 **Tests.** `moves::connected_source_has_30_seconds_for_its_first_chunk` and `moves::destination_that_was_down_beyond_the_delay_tries_the_move_first`

@@ -194,7 +194,8 @@ impl PlacementHandler<'_> {
             PullResult::Chunk(_) if !has_disk_space => {
                 let previous = self.import_pause.map_or(Duration::ZERO, |pause| pause.duration);
                 let duration = Duration::from_secs(import.copied_bytes / PAUSED_BYTES_PER_SECOND)
-                    .max(4 * previous);
+                    .max(4 * previous)
+                    .min(MAX_IMPORT_PAUSE);
                 let ends_at = self.transaction.runtime.uptime + duration;
                 self.import_pause = Some(ImportPause { duration, ends_at });
                 self.replace_storage(pending)?;
@@ -323,6 +324,7 @@ const MAX_IMPORTS: usize = 32;
 const MAX_IMPORT_BYTES: u64 = 64 << 30;
 /// A copy that meets a full disk waits a second for each of these that it has discarded.
 const PAUSED_BYTES_PER_SECOND: u64 = 1 << 20;
+const MAX_IMPORT_PAUSE: Duration = Duration::from_hours(6);
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PULL_INTERVAL: Duration = Duration::from_secs(8);
 const UNREACHABLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
