@@ -340,7 +340,8 @@ async fn replication_is_not_enabled_without_another_voter_or_the_directory() {
 #[tokio::test]
 async fn group_that_waits_for_its_second_voter_is_not_taken_over() {
     let federation = TestFederation::start_with(2, |spec| {
-        spec.cluster.directory_config_overrides = toml! { takeover_delay = "10s" };
+        // The conversion counts as a graceful stop, which triples this delay.
+        spec.cluster.directory_config_overrides = toml! { takeover_delay = "5s" };
     })
     .await;
     let nodes @ [node, _] = [0, 1].map(|index| federation.get_node(index));
@@ -355,5 +356,5 @@ async fn group_that_waits_for_its_second_voter_is_not_taken_over() {
         let takeovers = list_takeovers(&federation).await;
         takeovers.iter().any(|item| item["relay"] == relay && !item["exporter"].is_null())
     });
-    tokio::time::timeout(Duration::from_secs(20), takeover).await.unwrap_err();
+    tokio::time::timeout(Duration::from_secs(30), takeover).await.unwrap_err();
 }
