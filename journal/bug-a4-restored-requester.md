@@ -16,7 +16,10 @@ inferences at the sender. The device checker lost the matching exemptions: `alre
 
 **Cost.** One envelope for each batch with an unreadable message. A restored profile downloads its entries twice.
 
-**Remains.** A request that an earlier release has made has no such notice.
+**A regression.** The first version deleted those inferences. A tester of the fix (a model) showed that this lost a message that a device of 1b487a5 had requested:
+`clients-request-of-old-release-is-taken-for-read`. They now apply unless an extension marks the notice as naming only shown messages.
+
+**Remains.** A request that a device has made before its upgrade has no such notice, and counts as shown after a restore.
 
 **Test.** `client::repair::restored_requester_resumes_only_a_pending_repair` and `restored_requester_tells_a_sender_that_has_lost_its_device_and_its_timeline`;
 `leads-client-second-restore-loses-message`.

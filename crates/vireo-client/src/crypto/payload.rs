@@ -78,6 +78,10 @@ impl Payload {
         })
     }
 
+    pub fn has_only_shown_ids(&self) -> bool {
+        self.iter_extensions().any(|extension| matches!(extension, Extension::OnlyShownIds))
+    }
+
     pub fn decode_receipts(&self) -> Vec<ReadReceipt> {
         let receipts = self.iter_extensions().find_map(|extension| match extension {
             Extension::Receipts(receipts) if receipts.len() <= MAX_ENVELOPE_RECEIPTS => {
@@ -124,6 +128,8 @@ pub(crate) enum Extension {
     Notice(Notice),
     /// The sessions of this envelope that the sender may delete before it reads a reply.
     TransientSessions(Vec<SessionTag>),
+    /// The [`Notice::Replayed`] names no message that was only requested.
+    OnlyShownIds,
 }
 
 impl Extension {

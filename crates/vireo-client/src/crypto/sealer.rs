@@ -169,6 +169,9 @@ impl<'a> Sealer<'a> {
     pub fn encode_notice(&mut self, notice: &Notice) -> Vec<u8> {
         let Some(fallback) = notice.to_fallback() else { return encode(notice) };
         self.add_extension(Extension::Notice(notice.clone()));
+        if let Notice::Replayed { .. } = notice {
+            self.add_extension(Extension::OnlyShownIds);
+        }
         encode(&fallback)
     }
 

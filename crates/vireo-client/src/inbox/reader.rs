@@ -406,6 +406,10 @@ impl<'a> EntryReader<'a> {
                 };
                 Ok(self.accept_entry(id, kind)?)
             }
+            Notice::Replayed { device, ids } if !payload.has_only_shown_ids() => {
+                self.to_repairs().handle_ambiguous_replay(peer, device, &ids)?;
+                Ok(EntryKind::Control)
+            }
             _ => Ok(self.to_repairs().handle_notice(peer, notice)?),
         }
     }

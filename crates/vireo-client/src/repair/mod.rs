@@ -4,6 +4,7 @@
 //! handled in the transaction that stores its history entry. `docs/encryption.md` has the rules.
 
 mod acknowledgement;
+mod ambiguous_replays;
 mod closure;
 mod copied_messages;
 pub(crate) mod failures;
