@@ -340,7 +340,8 @@ async fn replication_is_not_enabled_without_another_voter_or_the_directory() {
 #[tokio::test]
 async fn group_that_waits_for_its_second_voter_is_not_taken_over() {
     let federation = TestFederation::start_with(2, |spec| {
-        // The conversion counts as a graceful stop, which triples this delay.
+        // The conversion counts as a graceful stop, whose delay is three quarters of the lease.
+        spec.cluster.lease_period = Duration::from_secs(16);
         spec.cluster.directory_config_overrides = toml! { takeover_delay = "5s" };
     })
     .await;
