@@ -20,3 +20,6 @@ locked descriptors below 65,536, and inherits no mapping, which would also keep 
 **Cost.** `unsafe` replacements of three system calls.
 
 **Test.** `test_sqlite3_backup_keeps_the_write_ahead_log` fails on 1b487a5. The script `reports-sqlite-backup-loses-outbox` passes.
+
+**Second regression.** Another tester (a model) showed that a normal exit no longer checkpointed the profile: `clients-python-exit-skips-checkpoint`.
+The reader was closed last, and its exclusive lock conflicted with the shared one on the writer's descriptor. The writer is now closed last.

@@ -8,3 +8,6 @@
 follows each login and asks only for the oldest message of each flow, now also answers the waiting calls.
 
 **Test.** `client::outbox::waiting_for_many_outcomes_stays_within_the_rate_limit`; `clients-outcome-polls-delay-other-recipients`.
+
+**Regression.** A tester of the fix (a model) showed that the call for a delivered message waited 30 s behind 4,000 pending ones:
+`clients-pending-polls-delay-stored-outcome`. A call now returns a stored outcome before it waits for a permit.

@@ -46,6 +46,10 @@ impl Client {
             {
                 sleep(delay).await;
             }
+            // A stored outcome must not wait behind the polls of pending messages.
+            if let Some(status) = self.read_stored_outcome(key).await? {
+                return Ok(status);
+            }
             loop {
                 let priority = (poll_count, -(key.timestamp().0 as i64));
                 let permit = self.context.outcomes.polls.acquire(priority).await;
@@ -98,6 +102,11 @@ impl Client {
     async fn load_outcome(&self, key: MessageKey) -> Result<Option<MessageStatus>> {
         // An empty request stores the outcomes that the outbox holds.
         self.enqueue(Vec::new()).await?;
+        self.read_stored_outcome(key).await
+    }
+
+    async fn read_stored_outcome(&self, key: MessageKey) -> Result<Option<MessageStatus>> {
+        let _guard = self.context.outcomes.profile_read.lock().await;
         Ok(match self.context.profile.read(move |database| load_status(database, key)).await? {
             Some(SentStatus::Delivered | SentStatus::Unreadable(_)) => {
                 Some(MessageStatus::Delivered)
@@ -206,6 +215,8 @@ pub(crate) struct Outcomes {
     recent: Cache<MessageKey, MessageStatus>,
     /// Limits the callers' polls. Those with fewer attempts go first, and among them the newest keys.
     polls: PrioritySemaphore,
+    /// Keeps the reads of many waiting calls from delaying other reads of the profile.
+    profile_read: tokio::sync::Mutex<()>,
     /// The statuses that the home has pushed, unless a caller has ever waited for one.
     unawaited_count: Mutex<Option<u32>>,
     /// One entry for each key that a caller waits for.
@@ -217,6 +228,7 @@ impl Outcomes {
         Self {
             unstored: Mutex::default(),
             recent: Cache::new(MAX_RECENT_OUTCOMES),
+            profile_read: Default::default(),
             polls: PrioritySemaphore::new(MAX_CONCURRENT_POLLS),
             unawaited_count: Mutex::new(Some(0)),
             waiters: Mutex::default(),

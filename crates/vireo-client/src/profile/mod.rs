@@ -36,9 +36,11 @@ use crate::{Error, Result};
 #[derive(Clone)]
 pub(crate) struct Profile {
     pub directory: PathBuf,
-    writer: Arc<Mutex<Connection>>,
     /// Separate, so that a read does not wait for an fsync.
     reader: Arc<Mutex<Connection>>,
+    /// Closed after `reader`. Its descriptor has the shared file lock, which it must upgrade for the
+    /// final checkpoint if locks belong to descriptions, as in the Python package.
+    writer: Arc<Mutex<Connection>>,
     truncations: Arc<parking_lot::Mutex<erasure::TruncationSchedule>>,
 }
 
