@@ -4,7 +4,6 @@ import json
 import os
 import signal
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -21,7 +20,7 @@ def get_binary(name: str) -> str:
     if binary_directory := os.environ.get("VIREO_BIN_DIR"):
         return str(Path(binary_directory, name).resolve())
     if not Path("Cargo.toml").exists():
-        sys.exit("the project has no Cargo.toml")
+        raise RuntimeError("the project has no Cargo.toml")
     subprocess.run(["cargo", "build", "--quiet", "--release", "--workspace", "--bins"], check=True)
     return str(Path("target/release", name).resolve())
 

@@ -6,7 +6,6 @@ import re
 import shutil
 import socket
 import subprocess
-import sys
 import threading
 import time
 import tomllib
@@ -56,7 +55,7 @@ class DeviceClock:
 
     def __init__(self, directory: Path, offset: str) -> None:
         if not shutil.which("faketime"):
-            sys.exit("faketime is not on PATH; install the package faketime")
+            raise RuntimeError("faketime is not on PATH; install the package faketime")
         library = subprocess.check_output(
             ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True
         )

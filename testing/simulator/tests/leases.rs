@@ -27,26 +27,17 @@ fn copy_of_a_running_group_never_serves_and_never_stops_it() {
 
 #[test]
 fn newest_disks_serve_after_their_old_copy_is_exposed() {
-    assert_holds_except_for(&[Mutant::SharedBoot, Mutant::UnknownBootWithdrawsNothing], |world| {
+    assert_holds_except_for(&[Mutant::SharedBoot], |world| {
         world.run_walk(ORIGINAL, None)?;
         world.start_serving(ORIGINAL)?;
         world.copy_disks();
-        let has_failed_over = world.random.random();
-        if has_failed_over {
-            world.elect_leader(ORIGINAL, 1);
-            world.start_boot(ORIGINAL);
-        }
         world.commit_write(ORIGINAL);
         let evidence = world.groups[ORIGINAL].last_receipt.unwrap();
         world.restart_group(ORIGINAL);
         world.run_walk(COPY, None)?;
         world.start_serving(COPY)?;
 
-        let mut forked_boot_ids =
-            list_forked_boots(&mut world.groups[COPY].store, evidence).unwrap();
-        if has_failed_over && world.mutant == Some(Mutant::UnknownBootWithdrawsNothing) {
-            forked_boot_ids.clear();
-        }
+        let forked_boot_ids = list_forked_boots(&mut world.groups[COPY].store, evidence).unwrap();
         let report = ReportRollback { evidence: sign_receipt(evidence), forked_boot_ids };
         world.begin_transaction().report_rollback(create_caller(COPY, 0), report).unwrap();
         world.run_walk(ORIGINAL, None)?;
@@ -104,8 +95,6 @@ enum Mutant {
     SharedBoot,
     /// A follower takes its first lease under the boot of an earlier term.
     FollowerIgnoresTerm,
-    /// A copy withdraws its boots only if it knows that of the evidence.
-    UnknownBootWithdrawsNothing,
     /// The directory gets receipts only from renewals.
     NoPeerReport,
     /// A node that cannot commit renews with its last receipt.

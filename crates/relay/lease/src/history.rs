@@ -118,21 +118,16 @@ pub fn list_forked_boots(
     source: &mut impl RowSource,
     evidence: Receipt,
 ) -> Result<Vec<u64>, LeaseError> {
-    // The index increases across boots.
-    let head_index = HEAD.read(source)?.map_or(0, |head| head.receipt.durable_index);
-    let has_diverged = head_index > evidence.durable_index.saturating_add(MAX_FORK_LEAD);
-    let fork_index = match build_boot_key(evidence.boot_id).read(source)? {
-        Some(_) if has_diverged => return Err(LeaseError::Diverged(evidence)),
-        Some(last_index) => last_index,
-        // `evidence` may be of a stale copy that is withdrawn already.
-        None if has_diverged => return Ok(Vec::new()),
-        // The other store has started a term since the fork, whose index is therefore unknown.
-        // A boot that both contain may be withdrawn too, because `evidence` covers its commits.
-        None => head_index.saturating_sub(MAX_FORK_LEAD),
+    let Some(fork_index) = build_boot_key(evidence.boot_id).read(source)? else {
+        return Ok(Vec::new());
     };
     let boots = BOOTS.scan(source, &[], ScanLimit::from_row_count(usize::MAX))?;
     let mut boot_ids = Vec::new();
+    // The index increases across boots.
     for (key, last_index) in boots.decode_rows()? {
+        if last_index > evidence.durable_index.saturating_add(MAX_FORK_LEAD) {
+            return Err(LeaseError::Diverged(evidence));
+        }
         let boot_id = u64::from_be_bytes(*key.last_chunk().expect("the key ends with the id"));
         if last_index > fork_index {
             boot_ids.push(boot_id);
@@ -194,19 +189,6 @@ mod tests {
     }
 
     #[test]
-    fn evidence_of_an_unknown_boot_withdraws_the_boots_within_the_maximum_lead() {
-        let mut state = MemoryState::default();
-        for boot_id in 1..=100 {
-            History::start_boot(&mut state, RELAY, None, boot_id).unwrap();
-        }
-        for (second_count, expected) in [(39, Vec::from_iter(41..=100)), (38, Vec::new())] {
-            let durable_index = second_count * INDEXES_PER_SECOND;
-            let evidence = Receipt { relay: RELAY, boot_id: 1000, durable_index };
-            assert_eq!(list_forked_boots(&mut state, evidence), Ok(expected));
-        }
-    }
-
-    #[test]
     fn boots_after_the_fork_are_withdrawn_until_they_lead_by_the_maximum() {
         let mut state = MemoryState::default();
         let evidence = Receipt { relay: RELAY, boot_id: 2, durable_index: 2 * INDEXES_PER_SECOND };
@@ -214,8 +196,7 @@ mod tests {
             History::start_boot(&mut state, RELAY, None, boot_id).unwrap();
             list_forked_boots(&mut state, evidence)
         };
-        assert_eq!(start_boot(1), Ok(vec![1]));
-        for boot_id in 2..=3 + MAX_FORK_LEAD / INDEXES_PER_SECOND {
+        for boot_id in 1..=3 + MAX_FORK_LEAD / INDEXES_PER_SECOND {
             assert_eq!(start_boot(boot_id), Ok(Vec::from_iter(3..=boot_id)));
         }
         assert_eq!(start_boot(1000), Err(LeaseError::Diverged(evidence)));
