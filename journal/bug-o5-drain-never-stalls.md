@@ -12,3 +12,6 @@ scan can still give `stalled` for 2 s.
 **Cost.** None.
 
 **Test.** The script `operator-drain-wait-never-stalls`.
+
+**Still open.** The script failed in one of three runs after this fix. The cause is not confirmed. An exporting account still counts as activity at every
+step, so a destination that keeps restarting an accepted move would hide the stall. Left to try: count only the bytes by which a copy has advanced.
