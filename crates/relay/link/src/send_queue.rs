@@ -26,7 +26,12 @@ impl SendQueue {
             self.ordinary_bytes += byte_count;
             self.ordinary_frames.push(frame);
         } else if is_bulk && is_connected && self.bulk_frames.len() < MAX_BULK_FRAMES {
-            self.bulk_frames.push_back(frame);
+            // The account of a last chunk is fenced, and a timeout would discard its whole copy.
+            let index = match has_release(&frame) {
+                true => self.bulk_frames.partition_point(has_release),
+                false => self.bulk_frames.len(),
+            };
+            self.bulk_frames.insert(index, frame);
         } else {
             return false;
         }
@@ -53,6 +58,11 @@ impl SendQueue {
     pub fn is_empty(&self) -> bool {
         self.ordinary_frames.is_empty() && self.bulk_frames.is_empty()
     }
+}
+
+fn has_release(frame: &LinkFrame) -> bool {
+    let LinkFrame::Message(PeerMessage::PullReply(reply)) = frame else { return false };
+    matches!(&reply.result, PullResult::Chunk(chunk) if chunk.release.is_some())
 }
 
 pub(crate) fn is_pull(frame: &LinkFrame) -> bool {
