@@ -13,8 +13,7 @@ after `OutOfOrder`.
 
 **Cost.** After a lost delivery, a flow needs three or four round trips to regain its window.
 
-**Still open.** One stranger can still fill a timeline. A share for each sender needs a byte count in the flow record, whose format is part
-of a move, and accounts are free, so it would not stop a determined one. That was not attempted.
+[Shares](bug-s4-s5-stranger-fills-timeline-or-disk.md) keep one stranger from filling the timeline.
 
 **Tests.** `transmission::queue_of_a_blocked_sender_is_transmitted_once` in the simulator. The model can now block and unblock, and catches
 the mutant `append-after-expired-key`, which relaxes rule 3 for appends too.

@@ -89,7 +89,7 @@ async fn relay_of_version_one_is_told_this_version_and_reported() {
     let mut link = Framed::new(stream, create_link_codec());
     link.send(LinkFrame::Hello { protocol_versions: vec![1] }).await.unwrap();
     let answer = apply_timeout(link.next()).await.unwrap().unwrap();
-    assert_eq!(answer, LinkFrame::Hello { protocol_versions: vec![2] });
+    assert_eq!(answer, LinkFrame::Hello { protocol_versions: vec![2, 3] });
     assert!(!matches!(apply_timeout(link.next()).await, Some(Ok(_))));
-    wait_for_log_text(&federation, 0, "the peer has [1], this relay has [2]").await;
+    wait_for_log_text(&federation, 0, "the peer has [1], this relay has [2, 3]").await;
 }

@@ -11,7 +11,7 @@ use crate::relay_pair::{ACCOUNTS, RelayPair};
 const ACCOUNT: AccountId = ACCOUNTS[0];
 const SECOND: Duration = Duration::from_secs(1);
 
-fn create_pair(configure: impl Fn(&mut Config)) -> RelayPair {
+pub fn create_pair(configure: impl Fn(&mut Config)) -> RelayPair {
     let mut pair = RelayPair::new();
     for node in &mut pair.nodes {
         configure(&mut node.config);

@@ -26,7 +26,11 @@ mod recovered_senders;
 mod relay_pair;
 #[cfg(test)]
 mod sender_checks;
+#[cfg(test)]
+mod shares;
 mod simulation;
+#[cfg(test)]
+mod skipped_messages;
 mod takeover;
 #[cfg(test)]
 mod transmission;

@@ -46,6 +46,8 @@ pub struct SharedState {
     pub paused_peer: Option<RelayId>,
     /// The production links of a seeded run.
     pub links: BTreeMap<RelayId, Link>,
+    /// The protocol version of every link.
+    pub protocol_version: u32,
     pub clock_lead: Duration,
     pub mutant: Option<Mutant>,
     pub reachability: Reachability,
@@ -105,6 +107,7 @@ impl Node {
             is_clock_trusted: true,
             has_lease: true,
             has_disk_space: true,
+            free_bytes: u64::MAX,
             is_draining: false,
             has_waiting_inputs: false,
         };
@@ -114,6 +117,7 @@ impl Node {
             reachability: Reachability::Reachable,
             link_states: BTreeMap::new(),
             paused_peer: None,
+            protocol_version: vireo_protocol::PROTOCOL_VERSION,
             clock_lead: Duration::ZERO,
             links: BTreeMap::new(),
             mutant,
@@ -366,6 +370,10 @@ impl Host for NodeHost<'_> {
         assert!(is_relay_id(peer), "the scheduler serves {peer}, which is no relay");
         let scripted_state = self.shared.link_states.get(&peer).copied().unwrap_or(LinkState::Up);
         self.shared.links.get(&peer).map_or(scripted_state, Link::get_state)
+    }
+
+    fn get_protocol_version(&mut self, _peer: RelayId) -> u32 {
+        self.shared.protocol_version
     }
 
     fn get_transit_time(&mut self, peer: RelayId) -> Duration {

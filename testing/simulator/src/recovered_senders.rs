@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use vireo_core::{Input, LinkState};
-use vireo_protocol::MessageStatus::{Delivered, Pending, Unknown};
-use vireo_protocol::{ErrorCode, FlowReply, MessageKey, PeerMessage, Verdict};
+use vireo_protocol::MessageStatus::{Delivered, Expired, Pending, Unknown};
+use vireo_protocol::{ErrorCode, ExpiryReason, FlowReply, MessageKey, PeerMessage, Verdict};
 
 use crate::fixtures::{START_TIME, create_relay_id};
-use crate::relay_pair::{ACCOUNTS, RelayPair};
+use crate::relay_pair::{ACCOUNTS, DELIVERY_WINDOW, RelayPair};
 
 #[test]
 fn key_below_a_delivered_one_is_reported_and_later_ones_are_refused() {
@@ -20,6 +20,48 @@ fn key_below_a_delivered_one_is_reported_and_later_ones_are_refused() {
     pair.submit_key(sender, recipient, create_key(1001));
     assert_eq!(pair.get_status(sender, create_key(1001)), Delivered);
     assert_eq!(pair.read_timeline(recipient).last_position, 2);
+}
+
+#[test]
+fn retry_of_a_key_from_before_the_recovery_is_too_old_after_later_messages() {
+    let (mut pair, [sender, recipient, _]) = (recover_after_delivery(), ACCOUNTS);
+    let assert_refusal = |pair: &mut RelayPair, offset_ms, expected| {
+        pair.submit_key(sender, recipient, create_key(offset_ms));
+        assert_eq!(pair.last_error.take().unwrap().code, expected, "{offset_ms}");
+    };
+    pair.nodes[1].shared.link_states.insert(create_relay_id(0), LinkState::Connecting);
+    pair.submit_key(sender, recipient, create_key(1002));
+    assert_refusal(&mut pair, 1000, ErrorCode::KeyTooOld);
+    pair.nodes[1].shared.link_states.clear();
+    pair.run_for(Duration::from_secs(1));
+    assert_eq!(pair.get_status(sender, create_key(1002)), Delivered);
+    assert_refusal(&mut pair, 1000, ErrorCode::KeyTooOld);
+    pair.run_for(Duration::from_secs(1000));
+    pair.submit_key(sender, recipient, create_key(1_000_001));
+    assert_refusal(&mut pair, 1_000_000, ErrorCode::KeyOutOfOrder);
+}
+
+#[test]
+fn retry_of_a_delivered_key_does_not_expire_while_the_recipient_is_unreachable() {
+    let (mut pair, [sender, recipient, _]) = (recover_after_delivery(), ACCOUNTS);
+    pair.nodes[1].shared.link_states.insert(create_relay_id(0), LinkState::Unreachable);
+    let keys = [1000, 1001].map(create_key);
+    keys.into_iter().for_each(|key| pair.submit_key(sender, recipient, key));
+    pair.run_for(2 * DELIVERY_WINDOW);
+    pair.nodes[1].shared.link_states.clear();
+    pair.run_for(DELIVERY_WINDOW / 2);
+    assert_eq!(
+        keys.map(|key| pair.get_status(sender, key)),
+        [Unknown, Expired(ExpiryReason::Deadline)]
+    );
+}
+
+#[test]
+fn overdue_retry_of_a_delivered_key_is_too_old() {
+    let (mut pair, [sender, recipient, _]) = (recover_after_delivery(), ACCOUNTS);
+    pair.run_for(2 * DELIVERY_WINDOW);
+    pair.submit_key(sender, recipient, create_key(1000));
+    assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyTooOld);
 }
 
 #[test]

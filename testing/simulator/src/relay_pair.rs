@@ -281,6 +281,22 @@ mod tests {
         assert_collection_is_postponed(&mut pair, key);
     }
 
+    #[test]
+    fn frequent_moves_neither_restart_nor_shorten_the_grace_period() {
+        let mut pair = RelayPair::new();
+        let key = pair.send_message(ACCOUNTS[0], ACCOUNTS[1]);
+        let collected_at = (1..=40).find(|move_count| {
+            let route = pair.get_route(ACCOUNTS[0]).move_to(create_relay_id(move_count % 2));
+            pair.send_placement(create_move(route));
+            assert_eq!(pair.get_route(ACCOUNTS[0]), route);
+            pair.run_for(DELIVERY_WINDOW / 8);
+            pair.submit_key(ACCOUNTS[0], ACCOUNTS[1], key);
+            pair.last_error.take().is_some_and(|error| error.code == ErrorCode::KeyTooOld)
+        });
+        // The deadline is after 8 moves, and a grace period lasts as long.
+        assert!(matches!(collected_at, Some(16..=25)), "collected after {collected_at:?} moves");
+    }
+
     /// Asserts that `key` can be retried for one `DELIVERY_WINDOW` from now, and no longer.
     fn assert_collection_is_postponed(pair: &mut RelayPair, key: MessageKey) {
         for (delay, expected) in

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use vireo_core::{Input, LookupResult, Mutant, Output};
-use vireo_protocol::Verdict::{Delivered, Refused, RetryLater};
+use vireo_protocol::Verdict::{Delivered, Expired, Refused, RetryLater};
 use vireo_protocol::{
-    AccountId, FlowId, FlowOperation, FlowRequest, MessageKey, PeerMessage, Route, Verdict,
+    AccountId, ExpiryReason, FlowId, FlowOperation, FlowRequest, MessageKey, PeerMessage, Route,
+    Verdict,
 };
 
 use crate::fixtures::*;
@@ -29,16 +30,16 @@ fn former_home_cannot_suppress_a_message_after_a_restart_or_an_eviction() {
         home.deliver_message(current, 0, 2, None);
         home.deliver_message(current, 0, 3, Some(2));
         home.answer_lookups(Some(current));
-        let (verdict, appended_count) =
-            if mutant.is_some() { (Delivered, 2) } else { (Refused, 3) };
-        assert_eq!(home.verdicts, [Delivered, verdict, Delivered, Delivered]);
+        let (verdicts, appended_count) = match mutant {
+            Some(_) => ([Delivered, Delivered, Expired(ExpiryReason::Deadline), Delivered], 2),
+            None => ([Delivered, Refused, Delivered, Delivered], 3),
+        };
+        assert_eq!(home.verdicts, verdicts);
         assert_eq!(home.appended_count, appended_count);
     }
 }
 
-/// An expected failure: see "Former homes" in `docs/promises.md`.
 #[test]
-#[should_panic(expected = "a delivered message was not appended")]
 fn former_home_cannot_suppress_a_message_during_a_directory_outage() {
     let (mut home, [former, current]) = (RecipientHome::new(), create_sender_routes());
     home.deliver_message(former, 0, 1, None);

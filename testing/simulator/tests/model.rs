@@ -8,6 +8,7 @@ const ONE_MESSAGE: Bounds = Bounds {
     recipient_move_count: 0,
     recovery_count: 0,
     block_change_count: 0,
+    skip_count: 0,
     sender_offer_count: 0,
     recipient_offer_count: 0,
     closing_count: 0,
@@ -15,6 +16,8 @@ const ONE_MESSAGE: Bounds = Bounds {
     tick_count: 0,
     fault_count: 0,
 };
+
+const ONE_SKIP: Bounds = Bounds { message_count: 2, skip_count: 1, ..ONE_MESSAGE };
 
 const ONE_HOP: Bounds =
     Bounds { message_count: 0, recipient_offer_count: 1, closing_count: 1, ..ONE_MESSAGE };
@@ -30,6 +33,8 @@ fn promises_hold_in_every_behavior() {
         Bounds { recipient_move_count: 1, recovery_count: 1, ..ONE_MESSAGE },
         Bounds { message_count: 2, recovery_count: 1, ..ONE_MESSAGE },
         Bounds { message_count: 2, block_change_count: 2, tick_count: 1, ..ONE_MESSAGE },
+        Bounds { sender_move_count: 1, ..ONE_SKIP },
+        Bounds { tick_count: 2, ..ONE_SKIP },
         Bounds { message_count: 1, ..ONE_HOP },
         Bounds { sender_offer_count: 1, closing_count: 1, ..ONE_MESSAGE },
         Bounds { recipient_move_count: 1, ..ONE_HOP },
@@ -58,6 +63,9 @@ fn mutants_have_counterexamples() {
             Mutant::AppendAfterExpiredKey,
             Bounds { message_count: 2, block_change_count: 2, ..ONE_MESSAGE },
         ),
+        (Mutant::NoSkippedKeyCheck, Bounds { sender_move_count: 1, ..ONE_SKIP }),
+        (Mutant::CumulativeDelivered, ONE_SKIP),
+        (Mutant::CumulativeCancelled, Bounds { tick_count: 2, ..ONE_SKIP }),
         (Mutant::NoFlowFloorCheck, Bounds { tick_count: 2, ..ONE_MESSAGE }),
         (Mutant::RetireOnTimer, Bounds { tick_count: 2, ..ONE_MESSAGE }),
         (Mutant::ExpireTransmitted, Bounds { tick_count: 1, ..ONE_MESSAGE }),

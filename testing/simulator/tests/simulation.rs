@@ -25,7 +25,8 @@ fn every_mutant_is_caught() {
     use Property::{
         AccountControl, ExactlyOnce, Idempotency, Liveness, LosslessMove, Order, SingleHome,
     };
-    for &mutant in Mutant::ALL {
+    // Only the model has a home that skips a message.
+    for &mutant in Mutant::ALL.iter().filter(|mutant| !Mutant::NEEDING_SKIPS.contains(mutant)) {
         let expected_properties: &[Property] = match mutant {
             Mutant::UnfenceOnTimeout
             | Mutant::BarrierOvertakesClaims

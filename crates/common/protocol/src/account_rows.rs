@@ -44,6 +44,8 @@ pub enum RowKind {
     ReadFloors = 12,
     /// `Signed<StandbyPolicy>`.
     StandbyPolicy = 13,
+    /// By sender, device and message key: [`IndexedMessage`]. Needs protocol version 3.
+    MessageIndex = 14,
 }
 
 /// The digest of a transfer before its first chunk.
@@ -164,6 +166,15 @@ pub struct Destination {
     pub incarnation: u64,
     /// The recipient's home.
     pub home: RelayId,
+}
+
+/// The recipient's record of a message that its timeline retains. A message may lack one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexedMessage {
+    /// The flow's `delivered_through` before this message. No key between the two was appended.
+    pub previous_key: MessageKey,
+    /// The size of the envelope.
+    pub byte_count: u32,
 }
 
 /// The recipient's state of a flow.

@@ -53,5 +53,7 @@ pub use time::*;
 pub use timeline::*;
 pub use verification::*;
 
-/// The version of the protocol between relays that this crate implements.
-pub const PROTOCOL_VERSION: u32 = 2;
+/// The newest version of the protocol between relays that this crate implements.
+pub const PROTOCOL_VERSION: u32 = 3;
+/// The versions that a relay offers in `Hello`, in ascending order.
+pub const SUPPORTED_PROTOCOL_VERSIONS: [u32; 2] = [2, PROTOCOL_VERSION];

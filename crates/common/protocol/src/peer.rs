@@ -175,6 +175,11 @@ impl FlowReply {
         self.attempt |= Self::OFFLINE_FLAG;
     }
 
+    /// Returns whether this answers a request of `attempt`.
+    pub fn is_for_attempt(&self, attempt: u32) -> bool {
+        (self.attempt ^ attempt) & !Self::OFFLINE_FLAG == 0
+    }
+
     /// Returns whether [`Self::mark_recipient_offline`] was applied.
     pub fn is_recipient_offline(&self) -> bool {
         self.verdict == Verdict::Delivered && self.attempt & Self::OFFLINE_FLAG != 0
@@ -184,7 +189,7 @@ impl FlowReply {
 /// The result of a [`FlowRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Verdict {
-    /// The message, and every earlier unresolved one of its flow, is in the timeline.
+    /// The message is in the timeline.
     Delivered,
     /// The message is not in the timeline and never will be.
     Expired(ExpiryReason),

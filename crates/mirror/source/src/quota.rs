@@ -88,6 +88,17 @@ impl RefreshSchedule {
 }
 
 impl MirrorSource {
+    /// Returns about how much more data a quorum of the mirrors can store; `u64::MAX` if that is unknown.
+    pub fn estimate_free_bytes(&self) -> u64 {
+        let links = &self.progress.lock().links;
+        let usages = links.iter().filter_map(|link| link.state.lock().usage);
+        let mut byte_counts: Vec<u64> =
+            usages.map(|usage| usage.unreserved_bytes.saturating_sub(usage.growth_bytes)).collect();
+        byte_counts.sort_unstable();
+        let quorum_start = byte_counts.len().saturating_sub(self.options.config.quorum);
+        byte_counts.get(quorum_start).copied().unwrap_or(u64::MAX)
+    }
+
     /// Returns false while the relay must add no message or account, as on a nearly full disk.
     pub fn has_room(&self) -> bool {
         let links = &self.progress.lock().links;

@@ -16,7 +16,7 @@ pub struct Config {
     pub delivery_window: Duration,
     /// How long a timeline keeps an entry that every device has acknowledged, unless it is full.
     pub timeline_retention: Duration,
-    /// Size of a timeline from which deliveries are answered with `retry_later`.
+    /// Size of a timeline from which its heavy senders are answered with `retry_later`.
     pub max_timeline_bytes: u64,
     /// Size of an account's unresolved messages from which submits are refused.
     pub max_outbox_bytes: u64,
@@ -39,6 +39,14 @@ impl Config {
             max_flow_records: 1_000_000,
             chunk_bytes: PAGE_BYTES,
         }
+    }
+
+    /// Returns by how much light senders may exceed `max_timeline_bytes`. It stays below the excess
+    /// from which the account's own submits are refused.
+    pub(crate) fn timeline_reserve_bytes(&self) -> u64 {
+        // The last message within the quota can exceed it by 256 KiB.
+        let min_bytes = self.max_timeline_bytes.min(1 << 20);
+        (self.max_timeline_bytes / 4).max(min_bytes).min(self.max_outbox_bytes / 2)
     }
 
     /// Returns the minimum time between two collections of one account's records.

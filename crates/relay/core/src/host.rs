@@ -41,6 +41,9 @@ pub trait Host {
     /// Returns the state of the link to `peer`, which may be this relay.
     fn get_link_state(&mut self, peer: RelayId) -> LinkState;
 
+    /// Returns the protocol version of the latest connection to `peer`.
+    fn get_protocol_version(&mut self, peer: RelayId) -> u32;
+
     /// Returns the time that a request to `peer` and its reply may now spend in transit.
     ///
     /// A timeout for the reply adds the value at the time of the check. It grows faster than time
@@ -133,6 +136,8 @@ pub struct RuntimeStatus {
     pub has_lease: bool,
     /// False if the disk is nearly full. This suspends everything that adds messages or accounts.
     pub has_disk_space: bool,
+    /// About how much more the disk and the mirrors can store before `has_disk_space` is false.
+    pub free_bytes: u64,
     /// True if the relay drains or is closing. It then admits no account.
     pub is_draining: bool,
     /// True if verdicts or live deliveries wait for a later batch. Little backlog is sent then,
@@ -150,6 +155,7 @@ impl RuntimeStatus {
             is_clock_trusted: false,
             has_lease: false,
             has_disk_space: true,
+            free_bytes: u64::MAX,
             is_draining: true,
             has_waiting_inputs: false,
         }

@@ -19,6 +19,12 @@ pub enum Mutant {
     NoPreviousKeyCheck,
     /// `Deliver` appends a message whose `previous_key` has expired.
     AppendAfterExpiredKey,
+    /// `Deliver` takes every key below `delivered_through` for appended.
+    NoSkippedKeyCheck,
+    /// `Delivered` also resolves the flow's earlier messages.
+    CumulativeDelivered,
+    /// `Cancelled` resolves the keys below its `delivered_through` as delivered.
+    CumulativeCancelled,
     /// `Deliver` ignores the flow floor.
     NoFlowFloorCheck,
     /// A flow record is deleted without the sender's confirmation.
@@ -58,6 +64,9 @@ pub enum Mutant {
 impl Mutant {
     /// Every mutant.
     pub const ALL: &'static [Self] = Self::VARIANTS;
+    /// The mutants that only a home which skips a message exposes.
+    pub const NEEDING_SKIPS: [Self; 3] =
+        [Self::NoSkippedKeyCheck, Self::CumulativeDelivered, Self::CumulativeCancelled];
     /// Whether this build contains the mutants.
     pub const ARE_AVAILABLE: bool = cfg!(debug_assertions);
 

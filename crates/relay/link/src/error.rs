@@ -1,6 +1,6 @@
 //! What a peer can do wrong.
 
-use vireo_protocol::PROTOCOL_VERSION;
+use vireo_protocol::SUPPORTED_PROTOCOL_VERSIONS;
 
 /// A frame that the protocol does not allow. The connection is closed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -10,7 +10,7 @@ pub enum PeerViolation {
     MissingHello,
     #[error(
         "no common protocol version: the peer has {peer_versions:?}, this relay has \
-         [{PROTOCOL_VERSION}]; upgrade the relay with the lower one"
+         {SUPPORTED_PROTOCOL_VERSIONS:?}; upgrade the relay with the lower one"
     )]
     NoCommonVersion { peer_versions: Vec<u32> },
     #[error("a handshake frame follows the handshake")]

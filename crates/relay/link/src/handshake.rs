@@ -1,6 +1,6 @@
 //! The first frame of each side of a connection.
 
-use vireo_protocol::{LinkFrame, PROTOCOL_VERSION};
+use vireo_protocol::{LinkFrame, SUPPORTED_PROTOCOL_VERSIONS};
 
 use crate::PeerViolation;
 
@@ -16,15 +16,15 @@ pub enum DialPurpose {
 
 /// Returns a dialer's first frame. An acceptor answers with that of [`DialPurpose::Connect`].
 pub fn create_hello(purpose: DialPurpose) -> LinkFrame {
-    let protocol_versions = vec![PROTOCOL_VERSION];
+    let protocol_versions = SUPPORTED_PROTOCOL_VERSIONS.to_vec();
     match purpose {
         DialPurpose::Connect => LinkFrame::Hello { protocol_versions },
         DialPurpose::Failover => LinkFrame::FailoverHello { protocol_versions },
     }
 }
 
-/// Checks the peer's first frame.
-pub fn parse_hello(frame: LinkFrame) -> Result<DialPurpose, PeerViolation> {
+/// Checks the peer's first frame. Also returns the highest common protocol version.
+pub fn parse_hello(frame: LinkFrame) -> Result<(DialPurpose, u32), PeerViolation> {
     let (purpose, versions) = match frame {
         LinkFrame::Hello { protocol_versions } => (DialPurpose::Connect, protocol_versions),
         LinkFrame::FailoverHello { protocol_versions } => {
@@ -32,11 +32,12 @@ pub fn parse_hello(frame: LinkFrame) -> Result<DialPurpose, PeerViolation> {
         }
         _ => return Err(PeerViolation::MissingHello),
     };
-    if !versions.contains(&PROTOCOL_VERSION) {
+    let mut own_versions = SUPPORTED_PROTOCOL_VERSIONS.into_iter();
+    let Some(version) = own_versions.rfind(|version| versions.contains(version)) else {
         let peer_versions = versions.iter().copied().take(MAX_REPORTED_VERSIONS).collect();
         return Err(PeerViolation::NoCommonVersion { peer_versions });
-    }
-    Ok(purpose)
+    };
+    Ok((purpose, version))
 }
 
 const MAX_REPORTED_VERSIONS: usize = 16;

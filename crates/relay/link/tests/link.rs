@@ -291,6 +291,35 @@ fn violations_are_classified() {
 }
 
 #[test]
+fn handshake_selects_the_highest_common_version() {
+    for (protocol_versions, expected) in [(vec![2], 2), (vec![4, 3, 2], 3)] {
+        let result = parse_hello(LinkFrame::Hello { protocol_versions });
+        assert_eq!(result, Ok((DialPurpose::Connect, expected)));
+    }
+}
+
+#[test]
+fn last_chunks_overtake_other_chunks_and_keep_their_order() {
+    let Pair { now, sides: [Side { mut link, id, .. }, _], .. } = Pair::connect(1_000_000, STEP);
+    let (account, source, digest) = (AccountId([0; 32]), RelayId([0; 32]), Digest([0; 32]));
+    let record =
+        Release { account, rank: 1.into(), fence_epoch: 0, source, destination: source, digest };
+    let mut chunks = [0, 1, 2, 3].map(|index| create_chunk(100_000 + index));
+    for frame in &mut chunks[2..] {
+        if let LinkFrame::Message(PeerMessage::PullReply(reply)) = frame
+            && let PullResult::Chunk(chunk) = &mut reply.result
+        {
+            chunk.release = Some(Signed { record, signature: Signature([0; 64]) });
+        }
+    }
+    chunks.iter().for_each(|frame| link.send_frame(now, frame.clone()));
+    let frames = (0..8).flat_map(|_| link.poll_transmit(id, || None));
+    let indexes: Vec<_> =
+        frames.filter_map(|frame| chunks.iter().position(|chunk| *chunk == frame)).collect();
+    assert_eq!(indexes, [2, 3, 0, 1]);
+}
+
+#[test]
 fn pull_that_is_repeated_during_a_dial_is_sent_once() {
     let record = Route::new(AccountId([0; 32]), RelayId([0; 32]));
     let route = Signed { record, signature: Signature([0; 64]) };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use vireo_directory_client::DirectoryError;
 use vireo_protocol::directory::Consistency;
 use vireo_protocol::mirror::MirrorOperation;
-use vireo_protocol::{PROTOCOL_VERSION, RelayDescriptor, Timestamp};
+use vireo_protocol::{RelayDescriptor, SUPPORTED_PROTOCOL_VERSIONS, Timestamp};
 use vireo_replication::Status;
 
 use crate::Relay;
@@ -87,7 +87,7 @@ impl Relay {
             version: Timestamp::now().0,
             client_urls,
             peer_addresses,
-            protocol_versions: vec![PROTOCOL_VERSION],
+            protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.to_vec(),
         }
     }
 

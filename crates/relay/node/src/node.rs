@@ -161,6 +161,9 @@ async fn monitor_disk(relay: Arc<Relay>) -> anyhow::Result<()> {
         let reserved_bytes = vireo_storage::compute_reserved_bytes(statistics.disk_bytes);
         let is_closing = relay.is_closing();
         relay.mirroring.host.set_node_needs(NodeNeeds { reserved_bytes, is_closing });
+        relay
+            .free_disk_bytes
+            .store(statistics.available_bytes.saturating_sub(reserved_bytes), Relaxed);
         let has_disk_space = statistics.available_bytes >= reserved_bytes;
         if relay.has_disk_space.swap(has_disk_space, Relaxed) && !has_disk_space {
             tracing::error!(

@@ -1,7 +1,7 @@
 //! The state that outlives leadership terms.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use crate::api::Sessions;
 use crate::directory_repair::EvidenceStore;
@@ -53,6 +53,8 @@ pub struct Relay {
     pub(crate) info_changed: Notify,
     pub(crate) is_descriptor_published: AtomicBool,
     pub(crate) has_disk_space: AtomicBool,
+    /// The available space beyond the reserve.
+    pub(crate) free_disk_bytes: AtomicU64,
     pub(crate) is_draining: AtomicBool,
 }
 
@@ -100,6 +102,7 @@ impl Relay {
             info_changed: Notify::new(),
             is_descriptor_published: AtomicBool::new(false),
             has_disk_space: AtomicBool::new(true),
+            free_disk_bytes: AtomicU64::new(u64::MAX),
             is_draining: AtomicBool::new(false),
             config,
             key,

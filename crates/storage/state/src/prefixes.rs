@@ -160,6 +160,8 @@ pub enum AccountTable {
     ReadFloors = 12,
     /// One row.
     StandbyPolicy = 13,
+    /// By sender, device id and message key.
+    MessageIndex = 14,
 }
 
 impl AccountTable {
@@ -168,7 +170,7 @@ impl AccountTable {
         match self {
             Self::KeyRecords => Keyspace::MessageKeys,
             Self::Outbox => Keyspace::Queues,
-            Self::Timeline => Keyspace::Timelines,
+            Self::Timeline | Self::MessageIndex => Keyspace::Timelines,
             _ => Keyspace::Records,
         }
     }

@@ -10,7 +10,8 @@ use std::fmt;
 use vireo_core::Output;
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
 use vireo_protocol::{
-    AccountRequest, AccountResponse, Cursor, ErrorCode, Event, ReadTimeline, Route,
+    AccountRequest, AccountResponse, Cursor, ErrorCode, Event, ExpiryReason, MessageStatus,
+    ReadTimeline, Route,
 };
 
 use self::idempotency::IdempotencyChecker;
@@ -74,6 +75,8 @@ pub struct Checkers {
     pub submits: IdempotencyChecker,
     pub standby: StandbyChecker,
     pub timelines: OrderChecker,
+    /// Whether a dishonest home has skipped a message, which then expires before its deadline.
+    pub has_skips: bool,
 }
 
 impl Checkers {
@@ -95,6 +98,13 @@ impl Checkers {
                 self.timelines.observe_entry(*account, entry)
             }
             (Output::Resolved { flow, key, status }, _) => {
+                ensure!(
+                    *status != MessageStatus::Expired(ExpiryReason::Deadline)
+                        || self.submits.may_be_collected(*key)
+                        || self.has_skips,
+                    ExactlyOnce,
+                    "{key} has expired before its deadline"
+                );
                 self.outcomes.observe_status(*flow, *key, *status, registers)
             }
             (Output::Reply { result, .. }, Some((.., AccountRequest::Submit(submit)))) => {

@@ -31,6 +31,9 @@ pub struct Bounds {
     /// Changes of the recipient's block of the sender. The last one lifts it.
     #[arg(long, default_value_t = 0)]
     pub block_change_count: u8,
+    /// Deliveries from which a dishonest home removes `previous_key`, and so skips a message.
+    #[arg(long, default_value_t = 0)]
+    pub skip_count: u8,
     /// Offers of the sender by its home, closing or not. With offers there is a third relay, and
     /// moves and recoveries go to any relay, the home included.
     #[arg(long, default_value_t = 0)]

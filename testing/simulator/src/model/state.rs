@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use vireo_core::{AdminQuery, Config, Input, Mutant, Output};
 use vireo_protocol::{
-    AccountRequest, FlowId, MessageKey, MessageStatus, RegisterOperation, Route, Submit,
+    AccountRequest, FlowId, FlowOperation, MessageKey, MessageStatus, PeerMessage,
+    RegisterOperation, Route, Submit,
 };
 
 use super::Bounds;
@@ -50,6 +51,8 @@ pub(super) enum Action {
     Receive(Shared<Packet>),
     /// A relay's packet also stays in the network; the directory's response becomes a packet.
     ReceiveWithFault(Shared<Packet>),
+    /// The packet is a `Deliver`, and arrives without its `previous_key`.
+    ReceiveWithSkip(Shared<Packet>),
     Submit,
     /// The device of a recovered sender submits a key below all of its earlier ones.
     SubmitLowerKey,
@@ -156,6 +159,9 @@ impl State {
         for packet in &self.packets {
             add_action(1, Action::Receive(packet.clone()));
             add_action(remaining.fault_count, Action::ReceiveWithFault(packet.clone()));
+            if remaining.skip_count > 0 && remove_previous_key(packet).is_some() {
+                add_action(1, Action::ReceiveWithSkip(packet.clone()));
+            }
         }
     }
 
@@ -171,6 +177,13 @@ impl State {
             Action::ReceiveWithFault(packet) => {
                 self.remaining.fault_count -= 1;
                 self.receive_packet(&packet, true)
+            }
+            Action::ReceiveWithSkip(packet) => {
+                self.remaining.skip_count -= 1;
+                self.checkers.has_skips = true;
+                self.packets.retain(|other| *other != packet);
+                let forged = remove_previous_key(&packet).expect("the action is enabled");
+                self.receive_packet(&Shared::new(forged), false)
             }
             Action::Submit => self.submit_message(create_key(self.submitted_count)),
             Action::SubmitLowerKey => {
@@ -385,6 +398,18 @@ impl State {
             && (0..bounds.message_count)
                 .all(|index| get_status(index) == Some(MessageStatus::Delivered))
     }
+}
+
+/// Returns none unless `packet` is a `Deliver` with a `previous_key`.
+fn remove_previous_key(packet: &Packet) -> Option<Packet> {
+    let mut packet = packet.clone();
+    if let Packet::ToRelay(_, Input::Peer { message, .. }) = &mut packet
+        && let PeerMessage::FlowRequest(request) = message
+        && let FlowOperation::Deliver { previous_key, .. } = &mut request.operation
+    {
+        return previous_key.take().and(Some(packet));
+    }
+    None
 }
 
 fn create_flow() -> FlowId {

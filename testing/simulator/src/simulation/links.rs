@@ -252,7 +252,7 @@ impl Simulation {
 
     fn answer_hello(&mut self, socket_id: u64, hello: LinkFrame) {
         let Socket { relay, peer, .. } = self.sockets.sockets[&socket_id];
-        let purpose = parse_hello(hello).expect("a dialer starts with Hello");
+        let (purpose, _) = parse_hello(hello).expect("a dialer starts with Hello");
         let is_up = self.update_link(relay, peer, |link, _| link.get_state() == LinkState::Up);
         if purpose == DialPurpose::Failover && is_up {
             self.write_socket(socket_id, vec![LinkFrame::AlreadyConnected]);

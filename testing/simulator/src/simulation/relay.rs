@@ -175,6 +175,7 @@ impl Simulation {
             is_clock_trusted: self.relays[index].lease.clock.is_synchronized(&host),
             has_lease: self.has_lease(index),
             has_disk_space: !self.has_fault(FaultKind::FullDisk, index),
+            free_bytes: u64::MAX,
             is_draining: self.is_draining(index),
             has_waiting_inputs: self.has_fault(FaultKind::SlowDisk, index),
         }

@@ -11,10 +11,11 @@ use vireo_protocol::{AccountId, DeviceId, FlowId, MessageKey, Timestamp};
 use vireo_state::ScanLimit;
 
 use super::AccountTransaction;
+use crate::damage::ignore_damage;
 use crate::recipient::Retirements;
 use crate::store::{
-    FlowRecord, KeyRecord, OutgoingFlow, TABLE_PREFIX_BYTES, Table, WORK_LIMIT, decode_row,
-    parse_field,
+    DeviceCursor, FlowRecord, KeyRecord, OutgoingFlow, TABLE_PREFIX_BYTES, Table, WORK_LIMIT,
+    decode_row, parse_field,
 };
 use crate::timer::{TimerKind, TimerProgress, round_due_time};
 use crate::transaction::Transaction;
@@ -30,8 +31,48 @@ impl AccountTransaction<'_> {
         }
     }
 
+    /// Arms the timer that was due at `due_at` when the account became inactive. A grace period that
+    /// an earlier move has started continues, or frequent moves would prevent every collection.
+    pub fn restart_collection_timer(&mut self, due_at: Timestamp) -> Result {
+        let served_duration = match self.read_grace_cursor()? {
+            Some(cursor) => Duration::from_millis(cursor.acknowledged_position),
+            None if due_at < self.compute_grace_period_end() => {
+                let last_active_at = self.transaction.runtime.now;
+                let cursor = DeviceCursor { acknowledged_position: 0, last_active_at };
+                self.transaction.write_row(&self.storage.grace_cursor_key(), &cursor);
+                Duration::ZERO
+            }
+            None => Duration::ZERO,
+        };
+        let ends_at = self.compute_grace_period_end() - served_duration;
+        self.arm_timer(TimerKind::Collect, due_at.max(ends_at));
+        Ok(())
+    }
+
+    /// Stores how much of a running grace period has been served, before the account is exported.
+    pub fn save_grace_progress(&mut self) -> Result {
+        let due_at = self.header.timers[TimerKind::Collect as usize];
+        let Some((mut cursor, due_at)) = self.read_grace_cursor()?.zip(due_at) else {
+            return Ok(());
+        };
+        let Transaction { config, runtime, service_duration, .. } = self.transaction;
+        let previous = Duration::from_millis(cursor.acknowledged_position);
+        let served_duration = (config.retry_grace_period())
+            .saturating_sub(due_at.duration_since(runtime.now))
+            .clamp(previous, previous + service_duration);
+        if served_duration > previous && runtime.is_clock_trusted {
+            cursor.acknowledged_position = served_duration.as_millis() as u64;
+            self.transaction.write_row(&self.storage.grace_cursor_key(), &cursor);
+        }
+        Ok(())
+    }
+
+    fn read_grace_cursor(&mut self) -> Result<Option<DeviceCursor>> {
+        Ok(ignore_damage(self.transaction.read_row(&self.storage.grace_cursor_key()))?.flatten())
+    }
+
     /// Returns the end of a retry grace period that starts now.
-    pub fn compute_grace_period_end(&self) -> Timestamp {
+    fn compute_grace_period_end(&self) -> Timestamp {
         self.compute_time_after(self.transaction.config.retry_grace_period())
     }
 
@@ -58,10 +99,16 @@ impl AccountTransaction<'_> {
             self.arm_timer(TimerKind::Collect, runtime.now + delay);
             return Ok(());
         }
+        let grace_cursor = self.read_grace_cursor()?;
+        // A continued grace period does not cover the keys that have become due since its start.
+        let cutoff = (grace_cursor.as_ref())
+            .filter(|cursor| cursor.acknowledged_position > 0)
+            .map(|cursor| cursor.last_active_at);
         let mut next_due_at = progress.next_due_at;
         let mut cursor = None;
         if self.header.highest_key != MessageKey::MIN {
-            cursor = self.collect_key_records(&progress.cursor, &mut next_due_at)?;
+            let due_by = cutoff.unwrap_or(Timestamp::MAX).min(runtime.now);
+            cursor = self.collect_key_records(&progress.cursor, due_by, &mut next_due_at)?;
         }
         if cursor.is_none() && self.header.key_floor != MessageKey::MIN {
             cursor = self.collect_last_keys(&progress.cursor)?;
@@ -73,15 +120,22 @@ impl AccountTransaction<'_> {
         }
         if let Some((cursor, delay)) = next_step {
             self.continue_scan(TimerKind::Collect, cursor, next_due_at, delay);
-        } else {
-            self.schedule_collection(next_due_at);
+            return Ok(());
         }
+        if grace_cursor.is_some() {
+            self.transaction.delete_row(&self.storage.grace_cursor_key());
+        }
+        if cutoff.is_some() {
+            next_due_at = next_due_at.max(self.compute_grace_period_end());
+        }
+        self.schedule_collection(next_due_at);
         Ok(())
     }
 
     fn collect_key_records(
         &mut self,
         after: &[u8],
+        due_by: Timestamp,
         next_due_at: &mut Timestamp,
     ) -> Result<Option<Bytes>> {
         let page = self.transaction.scan_prefix(
@@ -107,7 +161,7 @@ impl AccountTransaction<'_> {
                 // A late verdict is retained for a window.
                 self.transaction.runtime.now + self.transaction.config.delivery_window
             };
-            if record.status.is_resolved() && retain_until <= self.transaction.runtime.now {
+            if record.status.is_resolved() && retain_until <= due_by {
                 self.transaction.delete_row(&self.storage.key_record_key(key));
                 self.transaction.record_rule(Rule::KeyCollected);
                 self.header.key_floor = self.header.key_floor.max(key);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vireo_protocol::{DeviceId, Timestamp};
+use vireo_protocol::{DeviceId, Event, Message, Timestamp};
 
 use super::AccountTransaction;
 use super::timeline::get_event_bytes;
@@ -61,9 +61,14 @@ impl AccountTransaction<'_> {
         let (read_by_any, _) = self.read_acknowledged_positions()?;
         for _ in 0..MAX_EVICTION_BATCHES {
             // An unreadable entry has no known size, so its deletion would free no quota.
-            let Some(entry_sizes) = self.read_oldest_sizes(read_by_any)? else { break };
+            let Some(events) = self.read_oldest_events(read_by_any)? else { break };
             // The margin shares the scan of one batch among the following deliveries.
-            self.delete_entries(entry_sizes, max_bytes - max_bytes / 16);
+            for event in &events {
+                if self.header.timeline_bytes < max_bytes - max_bytes / 16 {
+                    break;
+                }
+                self.delete_oldest_entry(Some(event));
+            }
             if self.header.timeline_bytes < max_bytes {
                 return Ok(true);
             }
@@ -136,38 +141,38 @@ impl AccountTransaction<'_> {
     pub fn trim_timeline(&mut self, progress: TimerProgress) -> Result {
         let through = parse_position(&progress.cursor).min(self.header.last_position);
         // No device needs an unreadable entry. It counts against the quota until the timeline is empty.
-        let entry_sizes = self.read_oldest_sizes(through)?.unwrap_or(vec![0]);
-        self.delete_entries(entry_sizes, 0);
+        match self.read_oldest_events(through)? {
+            Some(events) => events.iter().for_each(|event| self.delete_oldest_entry(Some(event))),
+            None => self.delete_oldest_entry(None),
+        }
         if self.header.trimmed_position < through {
             self.arm_timer_with(TimerKind::Trim, self.transaction.runtime.now, &progress);
         }
         self.schedule_trim(self.transaction.config.timeline_retention)
     }
 
-    /// Returns the sizes of one batch of the oldest entries up to `through`, unless the first is unreadable.
-    fn read_oldest_sizes(&mut self, through: u64) -> Result<Option<Vec<u64>>> {
+    /// Returns the events of one batch of the oldest entries up to `through`, unless the first is unreadable.
+    fn read_oldest_events(&mut self, through: u64) -> Result<Option<Vec<Event>>> {
         let (after, through) =
             (self.header.trimmed_position, through.min(self.header.last_position));
         match self.transaction.read_entries(self.storage, after, through, WORK_LIMIT) {
-            Ok(entries) => {
-                Ok(Some(entries.iter().map(|entry| get_event_bytes(&entry.event)).collect()))
-            }
+            Ok(entries) => Ok(Some(entries.into_iter().map(|entry| entry.event).collect())),
             Err(error) => self.transaction.report_damage(error).map(|()| None),
         }
     }
 
-    /// Deletes the oldest entries, which have `entry_sizes`, while the timeline has `min_bytes`.
-    fn delete_entries(&mut self, entry_sizes: Vec<u64>, min_bytes: u64) {
-        for byte_count in entry_sizes {
-            let header = &mut self.header;
-            if header.timeline_bytes < min_bytes {
-                break;
-            }
-            header.trimmed_position += 1;
-            header.timeline_bytes = header.timeline_bytes.saturating_sub(byte_count);
-            self.transaction.delete_row(&self.storage.timeline_key(header.trimmed_position));
-            self.transaction.record_rule(Rule::TimelineTrimmed);
+    /// Deletes the oldest entry, whose `event` is none if it is unreadable.
+    fn delete_oldest_entry(&mut self, event: Option<&Event>) {
+        let header = &mut self.header;
+        header.trimmed_position += 1;
+        header.timeline_bytes =
+            header.timeline_bytes.saturating_sub(event.map_or(0, get_event_bytes));
+        self.transaction.delete_row(&self.storage.timeline_key(header.trimmed_position));
+        if let Some(Event::Message(envelope)) = event {
+            let Message { flow, key, .. } = envelope.message;
+            self.transaction.delete_row(&self.storage.message_index_key(flow, key));
         }
+        self.transaction.record_rule(Rule::TimelineTrimmed);
         if self.header.trimmed_position == self.header.last_position {
             self.header.timeline_bytes = 0;
         }

@@ -4,8 +4,8 @@ use vireo_protocol::limits::{
     MAX_ACTIVE_DEVICES, MAX_CIPHERTEXT_BYTES, MAX_PAGE_ENTRIES, PAGE_BYTES,
 };
 use vireo_protocol::{
-    AccountId, AccountResponse, ApiError, Cursor, DeviceId, ErrorCode, Event, FlowId, Message,
-    MessageKey, MessageStatus, ReadTimeline, TimelineEntry, TimelinePage,
+    AccountId, AccountResponse, ApiError, Cursor, DeviceId, Envelope, ErrorCode, Event, FlowId,
+    Message, MessageKey, MessageStatus, ReadTimeline, TimelineEntry, TimelinePage,
 };
 use vireo_state::{Keyspace, ReadError, ScanLimit};
 
@@ -104,23 +104,27 @@ impl Transaction<'_> {
 }
 
 impl AccountTransaction<'_> {
-    /// Appends `event` at the next position. A run of sent copies for which there is no space becomes
-    /// one `Unknown` entry.
-    pub fn append_event(&mut self, mut event: Event) -> Result {
-        let mut is_sent_copy = false;
-        if let Event::Message(envelope) = &event
-            && envelope.message.is_sent_copy()
-        {
-            is_sent_copy = true;
-            let Message { flow, key, .. } = envelope.message;
-            if !self.has_space_for_copies()? {
-                self.record_discard(key)?;
-                if self.has_reported_discard(flow)? {
-                    return Ok(());
-                }
-                event = Event::Unknown { flow, key };
+    /// Appends `envelope`, unless it is a sent copy for which there is no space. A run of those
+    /// becomes one `Unknown` entry. Returns whether it was appended.
+    pub fn append_message(&mut self, envelope: &Envelope) -> Result<bool> {
+        let Message { flow, key, .. } = envelope.message;
+        let is_sent_copy = envelope.message.is_sent_copy();
+        if is_sent_copy && !self.has_space_for_copies()? {
+            self.record_discard(key)?;
+            if !self.has_reported_discard(flow)? {
+                self.append_entry(Event::Unknown { flow, key }, is_sent_copy)?;
             }
+            return Ok(false);
         }
+        self.append_entry(Event::Message(envelope.clone()), is_sent_copy).map(|()| true)
+    }
+
+    /// Appends an `event` other than a message.
+    pub fn append_event(&mut self, event: Event) -> Result {
+        self.append_entry(event, false)
+    }
+
+    fn append_entry(&mut self, event: Event, is_sent_copy: bool) -> Result {
         self.header.last_position += 1;
         self.header.timeline_bytes += get_event_bytes(&event);
         let entry = TimelineEntry {

@@ -1,6 +1,7 @@
 //! The life cycle of one copy of an account's data: creation, activation, release and deletion.
 
 use strum::VariantArray;
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{AccountSettings, ApiError, CommittedRoute, Event, InitialState};
 
 use super::PlacementHandler;
@@ -54,8 +55,12 @@ impl PlacementHandler<'_> {
                 Rule::MovedIn
             }
             Stage::Claim(_) => {
-                self.transaction
-                    .with_account(hosting, |account| account.append_event(Event::Reset))?;
+                // A key can lead the former home's clock, that the directory's, and that this one.
+                let latest_key_time = self.transaction.runtime.now + 3 * MAX_CLOCK_SKEW;
+                self.transaction.with_account(hosting, |account| {
+                    account.raise_recovery_bound(latest_key_time)?;
+                    account.append_event(Event::Reset)
+                })?;
                 Rule::Recovered
             }
             _ => Rule::Registered,
@@ -70,9 +75,7 @@ impl PlacementHandler<'_> {
             for kind in TimerKind::ACCOUNT_KINDS {
                 let Some(due_at) = account.cancel_timer(kind) else { continue };
                 match kind {
-                    TimerKind::Collect => {
-                        account.arm_timer(kind, due_at.max(account.compute_grace_period_end()))
-                    }
+                    TimerKind::Collect => account.restart_collection_timer(due_at)?,
                     TimerKind::Trim => account.restart_trim_timer(due_at)?,
                     _ => account.arm_timer(kind, due_at),
                 }

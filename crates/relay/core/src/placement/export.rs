@@ -17,7 +17,7 @@ use vireo_state::{ReadError, ScanLimit};
 use super::PlacementHandler;
 use super::rows::export_row;
 use crate::account::AccountTransaction;
-use crate::damage::UnreadableRow;
+use crate::damage::{UnreadableRow, ignore_damage};
 use crate::store::{
     AccountEntry, Hosting, INITIAL_DIGEST, Page, Stage, StorageId, Table, count_rows, extend_digest,
 };
@@ -43,10 +43,12 @@ pub(super) struct Export {
     remaining_chunk_count: u32,
     digest: Digest,
     fenced_at: Option<Duration>,
+    /// The version of the link on which the transfer started.
+    protocol_version: u32,
 }
 
 impl Export {
-    fn new(pull: Pull, uptime: Duration) -> Self {
+    fn new(pull: Pull, uptime: Duration, protocol_version: u32) -> Self {
         Self {
             pull,
             pulled_at: uptime,
@@ -58,7 +60,13 @@ impl Export {
             remaining_chunk_count: MAX_CATCH_UP_CHUNKS,
             digest: INITIAL_DIGEST,
             fenced_at: None,
+            protocol_version,
         }
+    }
+
+    /// Returns whether the destination accepts the rows of the table with `tag`.
+    fn includes_table(&self, tag: u8) -> bool {
+        tag != Table::MessageIndex as u8 || self.protocol_version >= 3
     }
 
     pub fn account(&self) -> AccountId {
@@ -66,7 +74,9 @@ impl Export {
     }
 
     pub fn mark_dirty(&mut self, key: Bytes) {
-        if self.cursor.as_ref().is_none_or(|cursor| key <= cursor) {
+        if self.cursor.as_ref().is_none_or(|cursor| key <= cursor)
+            && self.includes_table(key[StorageId::BYTE_COUNT])
+        {
             Arc::make_mut(&mut self.dirty_keys).insert(key);
         }
     }
@@ -188,7 +198,9 @@ impl PlacementHandler<'_> {
         } else if self.cooldown_until.is_none()
             && (current_destination.is_some() || self.has_export_capacity())
         {
-            self.export = Some(Export::new(pull, self.transaction.runtime.uptime));
+            self.transaction.with_account(hosting, |account| account.save_grace_progress())?;
+            let version = self.transaction.host.get_protocol_version(destination);
+            self.export = Some(Export::new(pull, self.transaction.runtime.uptime, version));
             self.send_chunk(hosting)?;
         }
         Ok(())
@@ -279,6 +291,9 @@ impl AccountTransaction<'_> {
         if let Some(after) = export.cursor.take_if(|_| export.dirty_keys.len() < MAX_DIRTY_KEYS / 4)
         {
             for &table in Table::VARIANTS {
+                if !export.includes_table(table as u8) {
+                    continue;
+                }
                 let limit = ScanLimit { row_count: usize::MAX, byte_count: free_bytes };
                 let page = self.scan_table(table, &after, limit)?;
                 page.rows
@@ -312,6 +327,11 @@ impl AccountTransaction<'_> {
         let prefix = self.storage.table_prefix::<()>(table);
         Ok(match (table, count_rows(&self.header, table)) {
             (Table::Timeline, _) => self.scan_timeline(after, limit)?,
+            // The index may be incomplete, so its damage prevents no move.
+            (Table::MessageIndex, _) => {
+                ignore_damage(self.transaction.scan_prefix(&prefix, after, limit))?
+                    .unwrap_or_else(|| Page::new(Vec::new(), limit))
+            }
             (_, Some(row_count)) => {
                 self.transaction.scan_counted_rows(&prefix, row_count, after, limit)?
             }

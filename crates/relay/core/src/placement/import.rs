@@ -53,6 +53,8 @@ impl Import {
 pub(super) struct ImportPause {
     duration: Duration,
     ends_at: Duration,
+    /// The size of the account, if that exceeded the free space before anything was stored.
+    needed_bytes: Option<u64>,
 }
 
 impl ImportPause {
@@ -115,6 +117,17 @@ impl PlacementHandler<'_> {
         let runtime = self.transaction.runtime;
         !runtime.has_disk_space
             || self.import_pause.is_some_and(|pause| runtime.uptime < pause.ends_at)
+    }
+
+    /// Ends the pause of a move whose account still exceeds the free space, and returns its error.
+    pub(super) fn take_size_error(&mut self) -> Option<ApiError> {
+        let free_bytes = self.transaction.runtime.free_bytes;
+        let pause = self.import_pause.take_if(|pause| pause.needed_bytes > Some(free_bytes))?;
+        let detail = format!(
+            "the account has {} bytes, and the destination has space for {free_bytes}; choose another relay",
+            pause.needed_bytes?
+        );
+        Some(ApiError::new(ErrorCode::NotAdmitted, detail))
     }
 
     /// Discards the partial copy of `pending`, and keeps the route.
@@ -185,7 +198,16 @@ impl PlacementHandler<'_> {
         let (Some(import), Some(pending)) = (import, entry.pending.as_deref_mut()) else {
             return Ok(());
         };
-        let has_disk_space = self.transaction.runtime.has_disk_space;
+        let runtime = self.transaction.runtime;
+        // A source must not be able to prevent a recovery with a false estimate.
+        let needed_bytes = match &reply.result {
+            PullResult::Chunk(chunk) if reply.chunk_index == 0 && self.deferred_claim.is_none() => {
+                Some(chunk.estimated_bytes)
+                    .filter(|bytes| runtime.has_disk_space && *bytes > runtime.free_bytes)
+            }
+            _ => None,
+        };
+        let has_disk_space = runtime.has_disk_space && needed_bytes.is_none();
         let result = match &reply.result {
             // The source repeats the offer of a standby route, but no device may repeat another.
             PullResult::Chunk(_) if !has_disk_space && pending.route.standby => {
@@ -193,11 +215,12 @@ impl PlacementHandler<'_> {
             }
             PullResult::Chunk(_) if !has_disk_space => {
                 let previous = self.import_pause.map_or(Duration::ZERO, |pause| pause.duration);
-                let duration = Duration::from_secs(import.copied_bytes / PAUSED_BYTES_PER_SECOND)
-                    .max(4 * previous)
-                    .min(MAX_IMPORT_PAUSE);
+                let duration =
+                    Duration::from_secs((import.copied_bytes / PAUSED_BYTES_PER_SECOND).max(1))
+                        .max(4 * previous)
+                        .min(MAX_IMPORT_PAUSE);
                 let ends_at = self.transaction.runtime.uptime + duration;
-                self.import_pause = Some(ImportPause { duration, ends_at });
+                self.import_pause = Some(ImportPause { duration, ends_at, needed_bytes });
                 self.replace_storage(pending)?;
                 Ok(())
             }

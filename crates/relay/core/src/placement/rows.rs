@@ -14,8 +14,8 @@ use super::PlacementHandler;
 use crate::Result;
 use crate::account::{validate_devices, validate_push_subscription};
 use crate::store::{
-    DeviceCursor, DevicePrekeys, FlowRecord, Header, Key, KeyRecord, OutgoingFlow, RowKind,
-    StorageId, TABLE_PREFIX_BYTES, Table, decode_row,
+    DeviceCursor, DevicePrekeys, FlowRecord, Header, IndexedMessage, Key, KeyRecord, OutgoingFlow,
+    RowKind, StorageId, TABLE_PREFIX_BYTES, Table, decode_row,
 };
 
 /// Converts the stored row `key` of an account to its form in the protocol.
@@ -118,6 +118,7 @@ fn validate_row(route: &Route, row: &Row) -> Option<Table> {
         RowKind::KeyRecords => (16, is_decodable::<KeyRecord>(row)),
         RowKind::OutgoingFlows => (64, check_value(row, is_valid_flow)),
         RowKind::FlowRecords => (64, is_decodable::<FlowRecord>(row)),
+        RowKind::MessageIndex => (80, is_decodable::<IndexedMessage>(row)),
         RowKind::Outbox => (80, check_value(row, |value| is_valid_outbox_row(account, key, value))),
         RowKind::Timeline => {
             (8, check_value(row, |value| is_valid_timeline_row(route, key, value)))
@@ -207,7 +208,7 @@ fn check_value<T: DeserializeOwned>(row: &Row, is_valid: impl FnOnce(T) -> bool)
 }
 
 /// The table that stores each kind of row.
-const TRANSFERRED_TABLES: [(RowKind, Table); 14] = [
+const TRANSFERRED_TABLES: [(RowKind, Table); 15] = [
     (RowKind::Header, Table::Header),
     (RowKind::Devices, Table::Devices),
     (RowKind::StandbyRoutes, Table::StandbyRoutes),
@@ -222,6 +223,7 @@ const TRANSFERRED_TABLES: [(RowKind, Table); 14] = [
     (RowKind::Timeline, Table::Timeline),
     (RowKind::ReadFloors, Table::ReadFloors),
     (RowKind::StandbyPolicy, Table::StandbyPolicy),
+    (RowKind::MessageIndex, Table::MessageIndex),
 ];
 /// A chunk has a row at most once from the scan and once as a changed row.
 const MAX_ROW_COPIES_PER_CHUNK: usize = 2;

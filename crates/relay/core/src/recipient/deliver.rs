@@ -1,6 +1,6 @@
 //! The rules that decide a message's outcome: `Deliver` and `Cancel`.
 
-use vireo_protocol::{Envelope, Event, ExpiryReason, MessageKey, Verdict};
+use vireo_protocol::{Envelope, ExpiryReason, MessageKey, Verdict};
 
 use super::IncomingFlow;
 use crate::store::FlowRecord;
@@ -23,6 +23,10 @@ impl IncomingFlow<'_, '_> {
             flow_floor,
         );
 
+        if self.is_key_skipped(key)? {
+            let verdict = Verdict::Expired(ExpiryReason::Deadline);
+            return Ok(self.record_verdict(Rule::DeliverCancelled, verdict));
+        }
         if key <= delivered_through {
             return Ok(self.record_verdict(Rule::DeliverRepeated, Verdict::Delivered));
         }
@@ -49,7 +53,7 @@ impl IncomingFlow<'_, '_> {
             ));
         }
 
-        let is_full = refusal_reason.is_none() && !self.account.reclaim_timeline_quota()?;
+        let is_full = refusal_reason.is_none() && !self.has_share(envelope)?;
         if is_full
             || self.is_over_flow_quota()
             || self.account.transaction.is_in_future(key)
@@ -63,8 +67,10 @@ impl IncomingFlow<'_, '_> {
             self.record.refusal_reason = refusal_reason;
             self.record_verdict(Rule::DeliverRefused, Verdict::Expired(reason))
         } else {
+            if self.account.append_message(envelope)? {
+                self.index_message(envelope);
+            }
             self.record.delivered_through = key;
-            self.account.append_event(Event::Message(envelope.clone()))?;
             self.record_verdict(Rule::DeliverAppended, Verdict::Delivered)
         };
         self.save_record();

@@ -1,8 +1,10 @@
 //! The recipient's side of a flow: the checks that all flow requests share.
 
 mod deliver;
+mod message_index;
 mod retire;
 mod sender_check;
+mod shares;
 
 use vireo_protocol::{
     FlowId, FlowOperation, FlowReply, FlowRequest, MessageKey, PeerMessage, RelayId, Verdict,
@@ -57,6 +59,8 @@ struct IncomingFlow<'f, 'a> {
     /// The stored record with the request's `sender_route_rank`.
     record: FlowRecord,
     is_stored: bool,
+    /// Whether this relay is also the sender's home.
+    is_local: bool,
 }
 
 /// The result of a flow request.
@@ -165,7 +169,8 @@ fn apply_flow_request(
         }
     }
     record.sender_route_rank = request.sender_route.rank();
-    let mut flow = IncomingFlow { account, id, record, is_stored };
+    let is_local = request.sender_route.home == account.transaction.config.relay;
+    let mut flow = IncomingFlow { account, id, record, is_stored, is_local };
     Ok(match request.operation {
         FlowOperation::Deliver { ref envelope, previous_key } => {
             Decision::Reply(flow.deliver_message(envelope, previous_key)?)

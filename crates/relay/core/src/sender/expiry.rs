@@ -112,7 +112,7 @@ impl Scheduler {
         destination: Destination,
         first_key: MessageKey,
     ) -> Result {
-        let transmitted_through = outbox.get_transmitted_through();
+        let transmitted_through = outbox.get_transmitted_through()?;
         if first_key > transmitted_through {
             outbox.expire_untransmitted()?;
             self.mark_ready(outbox.id);
@@ -138,9 +138,19 @@ impl Scheduler {
         delivered_through: MessageKey,
     ) -> Result {
         let through = cancelled_through.min(outbox.flow.transmitted_through);
-        outbox.resolve_range(MessageKey::MIN, through, |key| {
-            if key <= delivered_through { MessageStatus::Delivered } else { EXPIRED }
-        })?;
+        // A former home may have skipped a key below `delivered_through`.
+        let needs_verdicts =
+            (outbox.find_pending_key(MessageKey::MIN)?).is_some_and(|key| key < delivered_through);
+        #[cfg(feature = "mutants")]
+        let needs_verdicts = needs_verdicts
+            && !crate::Mutant::CumulativeCancelled.is_enabled(&outbox.account.transaction);
+        if needs_verdicts {
+            self.get_loaded_flow(outbox.id).cancelled_through = through.min(delivered_through);
+        } else {
+            outbox.resolve_range(MessageKey::MIN, through, |key| {
+                if key <= delivered_through { MessageStatus::Delivered } else { EXPIRED }
+            })?;
+        }
         self.get_loaded_flow(outbox.id).failure_count = 0;
         self.restart_flow(outbox.id, None);
         Ok(())
@@ -165,7 +175,7 @@ impl Outbox<'_, '_> {
         let Transaction { config, runtime, .. } = self.account.transaction;
         self.expire_untransmitted()?;
         let highest_overdue_key = self.get_highest_overdue_key();
-        let transmitted_through = self.get_transmitted_through();
+        let transmitted_through = self.get_transmitted_through()?;
         // A handler that misses the cache is repeated, and its scans must then start at the same keys.
         let after = if transmitted_through <= highest_overdue_key {
             transmitted_through
@@ -201,12 +211,12 @@ impl Outbox<'_, '_> {
         if !self.account.transaction.runtime.is_clock_trusted {
             return Ok(0);
         }
-        let through = self.flow.transmitted_through.min(self.get_highest_overdue_key());
+        let through = self.get_transmitted_through()?.min(self.get_highest_overdue_key());
         self.resolve_range(MessageKey::MIN, through, |_| MessageStatus::Unknown)
     }
 
     fn expire_untransmitted(&mut self) -> Result<usize> {
-        let (after, through) = (self.get_transmitted_through(), self.get_highest_overdue_key());
+        let (after, through) = (self.get_transmitted_through()?, self.get_highest_overdue_key());
         let expired_count = self.resolve_range(after, through, |_| EXPIRED)?;
         if expired_count > 0 {
             self.account.transaction.record_rule(Rule::ExpiredLocally);
@@ -214,12 +224,17 @@ impl Outbox<'_, '_> {
         Ok(expired_count)
     }
 
-    fn get_transmitted_through(&self) -> MessageKey {
+    /// Until its probe is answered, this includes the keys that earlier incarnations may have sent.
+    fn get_transmitted_through(&mut self) -> Result<MessageKey> {
         #[cfg(feature = "mutants")]
         if crate::Mutant::ExpireTransmitted.is_enabled(&self.account.transaction) {
-            return MessageKey::MIN;
+            return Ok(MessageKey::MIN);
         }
-        self.flow.transmitted_through
+        if self.needs_probe() {
+            self.account.read_recovery_bound()
+        } else {
+            Ok(self.flow.transmitted_through)
+        }
     }
 
     fn get_highest_overdue_key(&self) -> MessageKey {

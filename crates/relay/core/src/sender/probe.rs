@@ -3,12 +3,34 @@
 //! A recovery loses the flow's `last_key`, but the recipient's record stays. That home would answer
 //! `Delivered` for a new key below its watermark, so such a key must never be transmitted.
 
-use vireo_protocol::{FlowOperation, MessageKey, MessageStatus};
+use vireo_protocol::{FlowOperation, MessageKey, MessageStatus, Timestamp};
 
 use super::outbox::Outbox;
 use super::scheduler::{Phase, Scheduler};
-use crate::store::Destination;
+use crate::account::AccountTransaction;
+use crate::store::{Destination, DeviceCursor};
 use crate::{Result, Rule};
+
+impl AccountTransaction<'_> {
+    /// Records that earlier incarnations may have saved keys with timestamps up to `time`.
+    pub fn raise_recovery_bound(&mut self, time: Timestamp) -> Result {
+        if time > self.read_recovery_bound()?.timestamp() {
+            let cursor = DeviceCursor { acknowledged_position: 0, last_active_at: time };
+            self.transaction.write_row(&self.storage.recovery_cursor_key(), &cursor);
+        }
+        Ok(())
+    }
+
+    /// Returns the highest key that an earlier incarnation may have saved.
+    pub(super) fn read_recovery_bound(&mut self) -> Result<MessageKey> {
+        if self.route.incarnation == 1 {
+            return Ok(MessageKey::MIN);
+        }
+        let cursor = self.transaction.read_row(&self.storage.recovery_cursor_key())?;
+        Ok(cursor
+            .map_or(MessageKey::MIN, |cursor| MessageKey::new(cursor.last_active_at, [0xff; 10])))
+    }
+}
 
 impl Outbox<'_, '_> {
     pub(super) fn needs_probe(&self) -> bool {
@@ -46,6 +68,7 @@ impl Scheduler {
         {
             return Ok(false);
         }
+        outbox.account.raise_recovery_bound(delivered_through.timestamp())?;
         // An earlier incarnation may have delivered such a key, with this content or with another.
         outbox.resolve_range(MessageKey::MIN, delivered_through, |_| MessageStatus::Unknown)?;
         if outbox.find_pending_key(MessageKey::MIN)?.is_none_or(|key| key > delivered_through) {

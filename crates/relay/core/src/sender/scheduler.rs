@@ -55,6 +55,8 @@ pub(super) struct LoadedFlow {
     /// The deadline of the reply, the lookup or the delay that the flow waits for.
     pub timeout_at: Option<Duration>,
     pub has_refreshed_route: bool,
+    /// The overdue messages up to this key are cancelled, so a `Deliver` only fetches their verdict.
+    pub cancelled_through: MessageKey,
     is_ready: bool,
 }
 
@@ -141,6 +143,7 @@ impl Scheduler {
                 failure_count: 0,
                 timeout_at: None,
                 has_refreshed_route: false,
+                cancelled_through: MessageKey::MIN,
                 is_ready: false,
             };
             self.flows.insert(id, flow);

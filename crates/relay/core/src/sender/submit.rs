@@ -41,7 +41,9 @@ impl Scheduler {
             return Ok(AccountResponse::Saved(account.derive_status(key, record)));
         }
         // 3.
-        if key <= account.header.key_floor {
+        if key <= account.header.key_floor
+            || (account.transaction.is_overdue(key) && key <= account.read_recovery_bound()?)
+        {
             return account.refuse_submit(key, Refusal::TooOld);
         }
         // 4.
@@ -50,18 +52,16 @@ impl Scheduler {
         }
         // 5.
         let mut outbox = Outbox::open(account, envelope.message.flow)?;
-        let (account, last_key) = (&mut *outbox.account, outbox.flow.last_key);
+        let last_key = outbox.flow.last_key;
         if key <= last_key {
-            // Only a `last_key` that a probe has restored lacks its record.
-            let is_restored =
-                account.route.incarnation > 1 && account.find_key_record(last_key)?.is_none();
-            let refusal = match is_restored {
+            let refusal = match key <= outbox.account.read_recovery_bound()? {
                 true => Refusal::BeforeRecovery { last_key },
                 false => Refusal::OutOfOrder { last_key },
             };
-            return account.refuse_submit(key, refusal);
+            return outbox.account.refuse_submit(key, refusal);
         }
         // 6.
+        let account = &mut *outbox.account;
         if let Some(after) = after
             && after != last_key
             && after > account.header.key_floor
@@ -213,8 +213,8 @@ impl AccountTransaction<'_> {
             }
             Refusal::BeforeRecovery { last_key } => {
                 let detail = format!(
-                    "message key {key} is not above {last_key}, which the flow delivered before the \
-                     account's recovery; its outcome is no longer known"
+                    "message key {key} is not above the flow's last key {last_key}, and may have \
+                     been delivered before the account's recovery; its outcome is no longer known"
                 );
                 (Rule::SubmitTooOld, ApiError::new(ErrorCode::KeyTooOld, detail))
             }

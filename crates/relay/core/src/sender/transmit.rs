@@ -177,16 +177,19 @@ impl Scheduler {
                 "the outbox of {id:?} lacks {unsent_count} rows"
             )));
         };
-        if outbox.account.transaction.is_overdue(first_key) {
+        if outbox.needs_probe() {
+            self.start_probe(outbox, destination);
+            return Ok(());
+        }
+        let cancelled_through = self.get_loaded_flow(id).cancelled_through;
+        if first_key <= cancelled_through {
+            envelopes.retain(|envelope| envelope.message.key <= cancelled_through);
+        } else if outbox.account.transaction.is_overdue(first_key) {
             return if in_flight_count == 0 {
                 self.cancel_overdue_prefix(outbox, destination, first_key)
             } else {
                 Ok(())
             };
-        }
-        if outbox.needs_probe() {
-            self.start_probe(outbox, destination);
-            return Ok(());
         }
 
         if is_faulty {

@@ -8,7 +8,7 @@ use vireo_protocol::{
 };
 use vireo_reliability::Backoff;
 
-use super::outbox::{Outbox, OutboxEntry};
+use super::outbox::Outbox;
 use super::scheduler::{Phase, RETRY_WINDOW, Scheduler};
 use super::transmit::REPLY_TIMEOUT;
 use crate::account::HostingState;
@@ -50,13 +50,21 @@ impl Scheduler {
             loaded.in_flight.binary_search_by_key(&reply.key, |entry| entry.key).ok();
         let is_cancelling = loaded.phase == Phase::Cancelling;
         let is_current =
-            reply.attempt == loaded.attempt && (is_cancelling || in_flight_index.is_some());
+            reply.is_for_attempt(loaded.attempt) && (is_cancelling || in_flight_index.is_some());
         match (&reply.verdict, in_flight_index) {
-            (Verdict::Delivered, Some(index)) => {
-                self.resolve_in_flight(outbox, index + 1, MessageStatus::Delivered)?
+            #[cfg(feature = "mutants")]
+            (Verdict::Delivered, Some(index))
+                if crate::Mutant::CumulativeDelivered.is_enabled(&outbox.account.transaction) =>
+            {
+                (0..=index)
+                    .try_for_each(|_| self.resolve_in_flight(outbox, MessageStatus::Delivered))?
+            }
+            // A verdict says nothing about earlier keys, which a former home may have skipped.
+            (Verdict::Delivered, Some(0)) => {
+                self.resolve_in_flight(outbox, MessageStatus::Delivered)?
             }
             (&Verdict::Expired(reason), Some(0)) => {
-                self.resolve_in_flight(outbox, 1, MessageStatus::Expired(reason))?
+                self.resolve_in_flight(outbox, MessageStatus::Expired(reason))?
             }
             (&Verdict::Cancelled { delivered_through }, _)
                 if is_cancelling && outbox.needs_probe() =>
@@ -89,7 +97,7 @@ impl Scheduler {
                 self.restart_flow(id, None);
             }
             (Verdict::Moving, _) => self.retry_flow(outbox, TRANSIENT_REFUSAL),
-            (Verdict::OutOfOrder | Verdict::Expired(_), _) => {
+            (Verdict::OutOfOrder | Verdict::Delivered | Verdict::Expired(_), _) => {
                 // Each attempt may resolve only one message, and must not repeat a whole window.
                 self.get_loaded_flow(id).window = RETRY_WINDOW;
                 self.retry_flow(outbox, BROKEN_PIPELINE)
@@ -99,24 +107,18 @@ impl Scheduler {
         Ok(())
     }
 
-    fn resolve_in_flight(
-        &mut self,
-        outbox: &mut Outbox<'_, '_>,
-        entry_count: usize,
-        status: MessageStatus,
-    ) -> Result {
-        let entries = self.get_loaded_flow(outbox.id).in_flight.range(..entry_count);
-        let verdicts: Vec<(OutboxEntry, MessageStatus)> =
-            entries.map(|entry| (*entry, status)).collect();
-        outbox.resolve_entries(&verdicts, true)?;
+    /// Resolves the first message in flight.
+    fn resolve_in_flight(&mut self, outbox: &mut Outbox<'_, '_>, status: MessageStatus) -> Result {
+        let entry = self.get_loaded_flow(outbox.id).in_flight[0];
+        outbox.resolve_entries(&[(entry, status)], true)?;
         if outbox.flow.pending_count == 0 {
             self.unload_flow(outbox.id);
             return Ok(());
         }
         let timeout_at = outbox.account.transaction.runtime.uptime + REPLY_TIMEOUT;
         let loaded = self.get_loaded_flow(outbox.id);
-        loaded.in_flight.drain(..entry_count);
-        loaded.window = (loaded.window + WINDOW_GROWTH * entry_count).min(MAX_WINDOW);
+        loaded.in_flight.pop_front();
+        loaded.window = (loaded.window + WINDOW_GROWTH).min(MAX_WINDOW);
         loaded.failure_count = 0;
         loaded.timeout_at = (!loaded.in_flight.is_empty()).then_some(timeout_at);
         if outbox.flow.pending_count > loaded.in_flight.len() as u64 {
@@ -163,8 +165,13 @@ pub(crate) fn handle_retire(
             let first_key = transaction.with_account(hosting, |account| {
                 Outbox::open(account, flow)?.find_pending_key(MessageKey::MIN)
             })?;
+            // A recovered sender accepts the retry of a forgotten key until that is overdue.
+            let may_be_retried =
+                hosting.route.incarnation > 1 && !transaction.is_overdue(highest_key);
             // The record of a probe excludes the former home until the flow's first delivery.
-            if first_key.is_some_and(|key| key <= highest_key || highest_key.is_probe()) {
+            if may_be_retried
+                || first_key.is_some_and(|key| key <= highest_key || highest_key.is_probe())
+            {
                 transaction.record_rule(Rule::RetireWithheld);
                 return Ok(());
             }

@@ -73,6 +73,19 @@ impl StorageId {
         self.cursor_key(DeviceId(OutgoingFlow::UNKNOWN_PEER.0))
     }
 
+    /// No key of an earlier incarnation is later than the time of this row.
+    pub fn recovery_cursor_key(self) -> Key<DeviceCursor> {
+        // A point of order 4.
+        self.cursor_key(DeviceId([0; 32]))
+    }
+
+    /// The milliseconds that the account has been served since a move started a grace period, and
+    /// the time of that move.
+    pub fn grace_cursor_key(self) -> Key<DeviceCursor> {
+        // The other point of order 4.
+        self.table_prefix(Table::Cursors).join(&[0; 31]).join(&[0x80])
+    }
+
     pub fn read_floor_key(self, device: DeviceId) -> Key<u64> {
         self.table_prefix(Table::ReadFloors).join(&device.0)
     }
@@ -91,6 +104,14 @@ impl StorageId {
 
     pub fn flow_record_key(self, flow: FlowId) -> Key<FlowRecord> {
         self.table_prefix(Table::FlowRecords).join(&flow.sender.0).join(&flow.device.0)
+    }
+
+    pub fn message_index_prefix(self, sender: AccountId) -> Key<IndexedMessage> {
+        self.table_prefix(Table::MessageIndex).join(&sender.0)
+    }
+
+    pub fn message_index_key(self, flow: FlowId, key: MessageKey) -> Key<IndexedMessage> {
+        self.message_index_prefix(flow.sender).join(&flow.device.0).join(&key.0)
     }
 
     pub fn timeline_key(self, position: u64) -> Key<TimelineEntry> {

@@ -64,14 +64,18 @@ impl Relay {
         let mut channel = Channel::new(stream, monitor, accepted.round_trip);
         let hello = parse_hello(channel.read_first_frame().await?);
         let peer = leader.links.get_peer(id);
-        if hello == Ok(DialPurpose::Failover) && peer.get_link_state() == LinkState::Up {
+        if matches!(hello, Ok((DialPurpose::Failover, _))) && peer.get_link_state() == LinkState::Up
+        {
             channel.writer.write_frames(vec![LinkFrame::AlreadyConnected]).await?;
             return Ok(());
         }
         // An incompatible peer gets this too, so that it can tell its own operator why.
         channel.writer.write_frames(vec![create_hello(DialPurpose::Connect)]).await?;
         match hello {
-            Ok(_) => peer.install_connection(&leader, channel, Origin::Accepted),
+            Ok((_, protocol_version)) => {
+                let channel = Channel { protocol_version, ..channel };
+                peer.install_connection(&leader, channel, Origin::Accepted)
+            }
             Err(violation) => peer.record_violation(violation),
         }
         Ok(())

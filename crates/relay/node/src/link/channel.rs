@@ -6,8 +6,8 @@ use bytes::BytesMut;
 use futures_util::StreamExt;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_util::codec::{Encoder, FramedRead};
-use vireo_protocol::LinkFrame;
 use vireo_protocol::limits::MAX_FRAME_BYTES;
+use vireo_protocol::{LinkFrame, PROTOCOL_VERSION};
 use vireo_transport::{Arrival, ArrivalMonitor, FrameCodec, FrameError};
 
 use super::error::LinkError;
@@ -22,6 +22,8 @@ pub(super) struct Channel {
     pub writer: FrameWriter,
     /// As measured by the TLS handshake.
     pub round_trip: Duration,
+    /// This relay's newest version, until the handshake has selected one.
+    pub protocol_version: u32,
 }
 
 impl Channel {
@@ -38,6 +40,7 @@ impl Channel {
             },
             writer: FrameWriter(Box::new(writer)),
             round_trip,
+            protocol_version: PROTOCOL_VERSION,
         }
     }
 

@@ -77,7 +77,7 @@ impl Relay {
         if purpose == DialPurpose::Failover && frame == LinkFrame::AlreadyConnected {
             return Ok(None);
         }
-        parse_hello(frame)?;
+        (_, channel.protocol_version) = parse_hello(frame)?;
         Ok(Some(channel))
     }
 }

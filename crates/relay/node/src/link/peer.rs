@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use vireo_core::{Input, LinkState};
 use vireo_link::{ConnectionId, CreditUser, Link, LinkEvent, Origin, PeerViolation};
-use vireo_protocol::{OfferRefusal, RelayId};
+use vireo_protocol::{OfferRefusal, RelayId, SUPPORTED_PROTOCOL_VERSIONS};
 
 use super::channel::Channel;
 use super::connection::{Connection, Signals};
@@ -30,6 +30,7 @@ struct Driver {
     link: Link,
     /// Those of the link's current connection.
     signals: Option<Arc<Signals>>,
+    protocol_version: u32,
     last_error: Option<LinkError>,
     refusal_logged_at: Option<Instant>,
 }
@@ -45,6 +46,7 @@ impl Peer {
             driver: Mutex::new(Driver {
                 link,
                 signals: None,
+                protocol_version: SUPPORTED_PROTOCOL_VERSIONS[0],
                 last_error: None,
                 refusal_logged_at: None,
             }),
@@ -53,6 +55,11 @@ impl Peer {
 
     pub fn get_link_state(&self) -> LinkState {
         self.driver.lock().link.get_state()
+    }
+
+    /// Returns the version of the latest connection, or the lowest supported one before the first.
+    pub fn get_protocol_version(&self) -> u32 {
+        self.driver.lock().protocol_version
     }
 
     pub fn get_transit_time(&self) -> Duration {
@@ -103,6 +110,7 @@ impl Peer {
             driver.link.handle_connection(self.created_at.elapsed(), origin, channel.round_trip);
         self.execute_events(leader, &mut driver);
         let Some(id) = id else { return };
+        driver.protocol_version = channel.protocol_version;
         let signals = driver.signals.insert(Arc::default()).clone();
         driver.wake_writer();
         let connection = Connection { leader: leader.clone(), peer: self.clone(), id, signals };

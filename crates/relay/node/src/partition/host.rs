@@ -43,6 +43,10 @@ impl Host for ServingRole {
         self.leader.links.get_peer(peer).get_link_state()
     }
 
+    fn get_protocol_version(&mut self, peer: RelayId) -> u32 {
+        self.leader.links.get_peer(peer).get_protocol_version()
+    }
+
     fn get_transit_time(&mut self, peer: RelayId) -> Duration {
         self.leader.links.get_peer(peer).get_transit_time()
     }

@@ -101,6 +101,8 @@ impl Role for ServingRole {
                 if is_draining { uptime } else { uptime + CLOSING_CHECK_INTERVAL };
         }
         self.has_lease = relay.lease.is_valid();
+        let mirror_bytes =
+            relay.mirroring.source.as_ref().map_or(u64::MAX, |source| source.estimate_free_bytes());
         RuntimeStatus {
             // Without an estimate the API admits no request that stores a time.
             now: relay.lease.estimate_time().unwrap_or_else(Timestamp::now),
@@ -109,6 +111,7 @@ impl Role for ServingRole {
             has_lease: self.has_lease,
             has_disk_space: relay.has_disk_space.load(Relaxed)
                 && relay.mirroring.source.as_ref().is_none_or(|source| source.has_room()),
+            free_bytes: relay.free_disk_bytes.load(Relaxed).min(mirror_bytes),
             is_draining,
             has_waiting_inputs: false,
         }

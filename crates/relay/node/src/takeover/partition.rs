@@ -208,6 +208,10 @@ impl Host for ExportRole<'_> {
         self.0.leader.links.get_peer(peer).get_link_state()
     }
 
+    fn get_protocol_version(&mut self, peer: RelayId) -> u32 {
+        self.0.leader.links.get_peer(peer).get_protocol_version()
+    }
+
     fn get_transit_time(&mut self, peer: RelayId) -> Duration {
         self.0.leader.links.get_peer(peer).get_transit_time()
     }

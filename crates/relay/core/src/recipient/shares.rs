@@ -1,0 +1,70 @@
+//! Each sender's share of a timeline that is full, or large for the free space of the disk.
+//!
+//! A share is a fraction of what is left, so the heaviest senders are deferred first and always
+//! leave space for the others. A deferred message stays in its sender's outbox.
+
+use vireo_protocol::Envelope;
+use vireo_state::ScanLimit;
+
+use super::IncomingFlow;
+use crate::Result;
+use crate::damage::ignore_damage;
+use crate::store::{Page, Table};
+
+impl IncomingFlow<'_, '_> {
+    /// Returns whether the timeline and the disk have space for `envelope`.
+    pub(super) fn has_share(&mut self, envelope: &Envelope) -> Result<bool> {
+        let shares = [self.compute_timeline_share()?, self.compute_disk_share(envelope)];
+        match shares.into_iter().flatten().min() {
+            None => Ok(true),
+            Some(0) => Ok(false),
+            Some(share_bytes) => self.is_sender_below(share_bytes),
+        }
+    }
+
+    /// Returns none below the quota. Beyond it lies a reserve, of which only contacts use the second half.
+    fn compute_timeline_share(&mut self) -> Result<Option<u64>> {
+        if self.account.reclaim_timeline_quota()? {
+            return Ok(None);
+        }
+        let config = self.account.transaction.config;
+        let reserve_bytes =
+            config.timeline_reserve_bytes() / if self.is_contact()? { 1 } else { 2 };
+        let max_bytes = config.max_timeline_bytes.saturating_add(reserve_bytes);
+        Ok(Some(max_bytes.saturating_sub(self.account.header.timeline_bytes) / RESERVE_SHARE_COUNT))
+    }
+
+    /// Returns none while the timeline is small for the free space.
+    fn compute_disk_share(&self, envelope: &Envelope) -> Option<u64> {
+        let free_bytes = self.account.transaction.runtime.free_bytes;
+        let max_bytes = free_bytes.saturating_sub(DISK_RESERVE_BYTES) / 2;
+        // The message of a local sender already occupies this disk.
+        (!self.is_local && self.account.header.timeline_bytes >= max_bytes)
+            .then(|| (free_bytes / DISK_SHARE_COUNT).saturating_sub(envelope.byte_count() as u64))
+    }
+
+    /// Returns whether the sender is this account, or one that it has written to within the window.
+    fn is_contact(&mut self) -> Result<bool> {
+        let flows = self.account.storage.table_prefix::<()>(Table::OutgoingFlows);
+        let (prefix, limit) = (flows.join(&self.id.sender.0), ScanLimit::from_row_count(1));
+        let page = ignore_damage(self.account.transaction.scan_prefix(&prefix, &[], limit))?;
+        Ok(self.id.sender == self.id.recipient || page.is_some_and(|page| !page.rows.is_empty()))
+    }
+
+    /// Returns whether the timeline retains few messages of the sender, and less than `share_bytes`.
+    fn is_sender_below(&mut self, share_bytes: u64) -> Result<bool> {
+        let prefix = self.account.storage.message_index_prefix(self.id.sender);
+        let limit = ScanLimit::from_row_count(MAX_SHARE_MESSAGES);
+        let page = self.account.transaction.scan_prefix(&prefix, &[], limit);
+        let rows = ignore_damage(page.and_then(Page::decode_rows))?.unwrap_or_default();
+        let byte_count: u64 = rows.iter().map(|(_, row)| u64::from(row.byte_count)).sum();
+        Ok(rows.len() < MAX_SHARE_MESSAGES && byte_count < share_bytes)
+    }
+}
+
+const RESERVE_SHARE_COUNT: u64 = 16;
+const DISK_SHARE_COUNT: u64 = 64;
+/// With less free space, shares apply to every timeline. It covers the age of the measurement.
+const DISK_RESERVE_BYTES: u64 = 64 << 20;
+/// Bounds the rows that one delivery reads.
+const MAX_SHARE_MESSAGES: usize = 1024;

@@ -1,0 +1,24 @@
+# S4 and S5: one stranger could fill a timeline, or another relay's disk
+
+**Found by** a user's report; the guards tester (a model) reproduced it.
+
+**Symptom.** After a stranger had sent more than the quota, a friend's message stayed `pending`. After 150 MB to one account of a relay with 72 MiB free, that relay refused everyone.
+
+**Cause.** All senders shared one quota, and all accounts one disk.
+
+| Option | Why not, or its cost |
+|---|---|
+| A byte count for each sender | A read and a write for each message |
+| A summary of the heaviest senders, derived by scanning the timeline | Needs a timer and a stored row, and each move reads the timeline again |
+| Decaying counts in memory for the disk | A restart, or a slow sender, fills the disk anyway |
+| Shares within the quota | Read entries are evicted only at the quota, so a busy contact of an online account would wait for their retention |
+| **A reserve beyond the quota, and sums over the [message index](bug-l19-former-home-suppresses-messages.md) only once space is scarce** | A scan of up to 1,024 rows for each such delivery |
+
+**Fix.** `recipient/shares.rs`. A share is a fraction of what is left, so no count of the senders is needed. The only answer is `RetryLater`, so no message is dropped.
+
+**Cost.** A timeline can exceed `max_timeline_bytes` by a quarter. One timeline gets at most a third of a relay's free space from heavy remote senders.
+
+**What remains.** Accounts are free: by calculation, about 120 of them use up the strangers' half of the default reserve. Contacts then still get through. A relay's own accounts, which its operator admits,
+are limited only by their quotas. Messages from before the upgrade have no index row, so their sender gets one more share.
+
+**Tests.** `shares` in the simulator. `core-stranger-fills-timeline` and `core-stranger-fills-disk` pass.
