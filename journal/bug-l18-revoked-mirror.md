@@ -12,8 +12,8 @@ A working mirror stayed whatever its admission, and only an admitted relay can e
 
 A relay replaces a mirror that is revoked or decommissioned. The old one confirms commits until then.
 
-Still open from the same row: a relay that vanishes before the switch, or has only standalone mirrors, needs `take-over --exporter`. One that is mirrored on a
-directory node cannot be taken over, and an account without a current policy stays until its user moves it. `takeovers` now gives each of these as the reason.
+A relay that vanishes before the switch is exported by a [fallback exporter](bug-l18-mirror-that-cannot-export.md). An account without a current policy stays until its user
+moves it, which `takeovers` gives as the reason.
 
 ## Tests
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde_json::Value;
 use vireo_cluster::PortReservation;
 use vireo_faults::{ActiveFault, Fault, TestbedSpec};
+use vireo_protocol::takeover::ReadFallbackExporters;
 use vireo_protocol::{
     AccountRequest, ExpiryReason, MessageStatus, StandbyPolicy, StandbyPreferences,
 };
@@ -187,6 +188,30 @@ async fn revoked_relay_that_keeps_running_is_exported_from_its_standalone_mirror
 }
 
 #[tokio::test]
+async fn relay_on_a_directory_mirror_is_exported_by_a_relay_that_cannot_leave_meanwhile() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.relays[1].config_overrides = toml::toml! {
+            mirror.enabled = false
+            mirror_host.max_relay_count = 0
+        };
+    })
+    .await;
+    let mut messages = MessageLog::create(&federation).await;
+    wait_for_fallback_exporter(&federation).await;
+    let _fault = kill_relay(&federation, 0).await;
+    start_takeover(&federation).await;
+    wait_for_takeover(&federation, |takeover| takeover["remaining_count"] == 1).await;
+    let exporter_fault = kill_relay(&federation, 1).await;
+    let config = federation.get_node(1).config_path.to_str().unwrap();
+    run_cli(&["relay", "decommission", "--yes", "--config", config], "")
+        .await
+        .expect_error("mirrored_relays_remaining");
+    federation.remove_fault(exporter_fault).await.unwrap();
+    messages.account.move_to(federation.get_relay(1).id).await.unwrap();
+    messages.assert_complete().await;
+}
+
+#[tokio::test]
 async fn account_without_a_policy_gives_the_takeover_a_wait_reason() {
     let federation = start_federation(set_short_delay).await;
     federation.create_account(0).await;
@@ -210,6 +235,15 @@ async fn start_federation(configure: impl FnOnce(&mut TestbedSpec)) -> TestFeder
     let federation = TestFederation::start_with(3, configure).await;
     find_mirror(&federation).await;
     federation
+}
+
+async fn wait_for_fallback_exporter(federation: &TestFederation) {
+    let directory = super::restore::create_directory_client(federation);
+    let request = ReadFallbackExporters(federation.get_relay(0).id);
+    wait_until(async || {
+        directory.execute_request(request.clone()).await.is_ok_and(|offers| !offers.is_empty())
+    })
+    .await;
 }
 
 pub(super) async fn kill_relay(federation: &TestFederation, relay_index: usize) -> ActiveFault {

@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::takeover::TakeoverPhase;
+use crate::takeover::{ExportOffer, TakeoverPhase};
 use crate::{Blob, Digest, Receipt, RelayId, Signed};
 
 /// The ALPN identifier of the mirror protocol.
@@ -49,6 +49,13 @@ pub struct Segment {
     pub mirrors: Vec<SegmentMirror>,
     /// How many of `mirrors` must sync a commit.
     pub quorum: usize,
+}
+
+impl Segment {
+    /// Returns whether the deposited key is masked, because a directory node stores the segment.
+    pub fn has_masked_key(&self) -> bool {
+        self.mirrors.iter().any(|mirror| mirror.address.kind == MirrorKind::Directory)
+    }
 }
 
 /// The random id of a [`Segment`].
@@ -118,7 +125,7 @@ pub enum MirrorOperation {
         segment: Segment,
         /// Also drops all earlier segments, because the mirrors hold a checkpoint of the base.
         is_self_contained: bool,
-        /// The segment's key, for an exporter. Absent if a directory node is one of the mirrors.
+        /// The segment's key, for an exporter. See [`Segment::has_masked_key`].
         key: Option<Blob>,
     },
     /// Raises the epoch, if it is `epoch`, so that no earlier `Append` can still take effect.
@@ -257,6 +264,11 @@ pub enum MirrorRequest {
     Export(RelayId),
     /// Answered with `MachineTags`. A mirror of an earlier release closes the connection.
     GetMachineTags,
+    /// Answered by a relay with `ExportOffer`. A relay of an earlier release closes the connection.
+    GetExportOffer {
+        /// The key that unmasks the source's deposited keys.
+        mask_key: [u8; 32],
+    },
 }
 
 /// The records that a [`MirrorRequest::Read`] returns.
@@ -297,6 +309,8 @@ pub enum MirrorResponse {
     Blocks(Vec<Block>),
     /// The mirror's machine.
     MachineTags(MachineTags),
+    /// The consent of the mirror's relay to export the source.
+    ExportOffer(Box<Signed<ExportOffer>>),
 }
 
 /// Digests of a machine's id and of its kernel's boot id, each absent if it is unreadable. They are

@@ -3,10 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::mirror::{LogPosition, MirrorAddress, MirrorRegister, SegmentId};
-use crate::{Blob, Receipt, RegisterOperation, RelayId, Signed};
+use crate::{Blob, Receipt, RegisterOperation, RelayId, Signable, Signed};
 
 /// A repair of the directory raises each [`Takeover::epoch`] to a multiple of this.
 pub const REPAIR_EPOCH_STEP: u32 = 1024;
+/// Maximum number of offers in a [`SetFallbackExporters`].
+pub const MAX_FALLBACK_EXPORTER_COUNT: usize = 3;
+/// Maximum length of [`ExportOffer::encrypted_mask_key`].
+pub const MAX_ENCRYPTED_MASK_KEY_BYTES: usize = 128;
 
 /// Whether another relay exports the accounts of `relay` from its mirrors.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,3 +235,30 @@ pub struct SetExportConsent {
 /// standby policies, and the federation's operator has not approved another since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IsTakeoverRepeated(pub RelayId);
+
+/// A relay's consent to be the exporter of another, whose mirror it need not be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportOffer {
+    /// The relay that consents, and signs the offer.
+    pub exporter: RelayId,
+    /// The relay that it would export.
+    pub relay: RelayId,
+    /// The mask key of `relay`, which only `exporter` can decrypt.
+    pub encrypted_mask_key: Blob,
+}
+
+impl Signable for ExportOffer {
+    const DOMAIN: &'static str = "vireo/export-offer/1";
+
+    fn get_signer(&self) -> [u8; 32] {
+        self.exporter.0
+    }
+}
+
+/// From a relay: replaces the relays that export it if none of its mirrors can, best first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetFallbackExporters(pub Vec<Signed<ExportOffer>>);
+
+/// From any client: reads the last [`SetFallbackExporters`] of a relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadFallbackExporters(pub RelayId);

@@ -35,15 +35,19 @@ pub enum RequestError {
     )]
     NotSilent(RelayId),
     #[error(
-        "{0} has no mirror outside the directory, so its accounts cannot be exported; a start \
+        "{0} has no mirror that another relay can read, so its accounts cannot be exported; a start \
          of the relay with its key serves them again, from its disk or a directory node's mirror"
     )]
     NotExportable(RelayId),
     #[error(
-        "no running relay is a mirror of {0}; start one, or name a relay with `vireo \
-         directory take-over --exporter`"
+        "no running relay is a mirror or a fallback exporter of {0}; start one, or name a relay \
+         with `vireo directory take-over --exporter`"
     )]
     NoExporter(RelayId),
+    #[error("{exporter} cannot read the copy on a directory node, expected one of {expected:?}")]
+    NotFallbackExporter { exporter: RelayId, expected: Vec<RelayId> },
+    #[error("the offer of {0} is not another relay's offer to export the caller")]
+    ForeignOffer(RelayId),
     #[error("the exporter {0} is not an admitted relay that renews its lease")]
     ExporterNotRunning(RelayId),
     #[error("{relay} has no mirror at {address:?}")]
@@ -92,6 +96,8 @@ impl From<RequestError> for ApiError {
             | RequestError::NotSilent(_)
             | RequestError::NotExportable(_)
             | RequestError::NoExporter(_)
+            | RequestError::NotFallbackExporter { .. }
+            | RequestError::ForeignOffer(_)
             | RequestError::ExporterNotRunning(_)
             | RequestError::UnknownMirror { .. }
             | RequestError::SmallOrderId(_)

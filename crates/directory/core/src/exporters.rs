@@ -2,13 +2,15 @@
 
 use std::cmp::Reverse;
 
-use vireo_protocol::RelayId;
 use vireo_protocol::directory::Admission;
 use vireo_protocol::mirror::{MirrorKind, MirrorRegister, Segment};
-use vireo_protocol::takeover::SetExportConsent;
+use vireo_protocol::takeover::{
+    ExportOffer, MAX_ENCRYPTED_MASK_KEY_BYTES, MAX_FALLBACK_EXPORTER_COUNT, SetExportConsent,
+};
+use vireo_protocol::{RelayId, Signed, Verify};
 use vireo_state::ReadError;
 
-use crate::rows::{DEPOSITS, EXPORT_CONSENTS};
+use crate::rows::{DEPOSITS, EXPORT_CONSENTS, FALLBACK_EXPORTERS};
 use crate::{RequestError, Transaction};
 
 impl Transaction<'_> {
@@ -30,8 +32,83 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Returns a running relay that `relay` has chosen as its mirror, and that has agreed itself.
+    /// Replaces the fallback exporters of `caller`, unless an exporter needs its stored offer.
+    pub fn set_fallback_exporters(
+        &mut self,
+        caller: RelayId,
+        offers: Vec<Signed<ExportOffer>>,
+    ) -> Result<(), RequestError> {
+        self.authorize_relay(caller)?;
+        RequestError::check_limit("offer count", offers.len(), MAX_FALLBACK_EXPORTER_COUNT)?;
+        for offer in &offers {
+            let length = offer.encrypted_mask_key.len();
+            RequestError::check_limit("key length", length, MAX_ENCRYPTED_MASK_KEY_BYTES)?;
+            if offer.relay != caller || offer.exporter == caller {
+                return Err(RequestError::ForeignOffer(offer.exporter));
+            }
+        }
+        if self.read_takeover(caller)?.exporter.is_some() {
+            return Err(RequestError::TakenOver(caller));
+        }
+        let offers = offers.verify(self.leader.config.federation)?;
+        FALLBACK_EXPORTERS.join(&caller.0).write(self.state, &offers);
+        Ok(())
+    }
+
+    /// Returns the offers that `relay` has stored.
+    pub fn read_fallback_exporters(
+        &mut self,
+        relay: RelayId,
+    ) -> Result<Vec<Signed<ExportOffer>>, ReadError> {
+        Ok(FALLBACK_EXPORTERS.join(&relay.0).read(self.state)?.unwrap_or_default())
+    }
+
+    /// Returns a running relay that `relay` has chosen, and that has agreed itself.
     pub(crate) fn choose_exporter(
+        &mut self,
+        relay: RelayId,
+        register: &MirrorRegister,
+    ) -> Result<Option<RelayId>, ReadError> {
+        let Some(segment) = find_last_mirrored_segment(register) else { return Ok(None) };
+        let (mirror, offers) =
+            (self.choose_mirror_exporter(relay, register)?, self.read_fallback_exporters(relay)?);
+        let lacks_mask_key = register.segments.iter().any(Segment::has_masked_key)
+            && offers.iter().all(|offer| Some(offer.exporter) != mirror);
+        // If all mirrors are admitted relays, the export waits for one of them in any case.
+        let mut admitted_count = 0;
+        for mirror in iterate_relay_mirrors(segment) {
+            admitted_count += usize::from(self.get_admission(mirror)? == Some(Admission::Admitted));
+        }
+        let mut fallbacks = Vec::new();
+        if lacks_mask_key || (mirror.is_none() && admitted_count < segment.mirrors.len()) {
+            for offer in offers {
+                if self.can_export(offer.exporter)? {
+                    fallbacks.push((self.is_closing(offer.exporter)?, offer.exporter));
+                }
+            }
+        }
+        let fallback = fallbacks.into_iter().min_by_key(|&(is_closing, _)| is_closing);
+        Ok(fallback.map(|(_, exporter)| exporter).or(mirror.filter(|_| !segment.has_masked_key())))
+    }
+
+    /// Fails if `exporter` cannot unmask the key of the last segment that has mirrors.
+    pub(crate) fn check_mask_key(
+        &mut self,
+        relay: RelayId,
+        register: &MirrorRegister,
+        exporter: RelayId,
+    ) -> Result<(), RequestError> {
+        let offers = self.read_fallback_exporters(relay)?;
+        let expected = Vec::from_iter(offers.iter().map(|offer| offer.exporter));
+        if find_last_mirrored_segment(register).is_some_and(Segment::has_masked_key)
+            && !expected.contains(&exporter)
+        {
+            return Err(RequestError::NotFallbackExporter { exporter, expected });
+        }
+        Ok(())
+    }
+
+    fn choose_mirror_exporter(
         &mut self,
         relay: RelayId,
         register: &MirrorRegister,
@@ -62,6 +139,11 @@ impl Transaction<'_> {
             && self.get_admission(relay)? == Some(Admission::Admitted)
             && self.read_takeover(relay)?.exporter.is_none())
     }
+}
+
+/// A graceful stop appends a segment without mirrors.
+pub(crate) fn find_last_mirrored_segment(register: &MirrorRegister) -> Option<&Segment> {
+    register.segments.iter().rfind(|segment| !segment.mirrors.is_empty())
 }
 
 fn iterate_relay_mirrors(segment: &Segment) -> impl Iterator<Item = RelayId> {

@@ -134,6 +134,7 @@ impl WriteTracker<'_> {
             parse_id(key, TAKEOVERS),
             parse_id(key, WITHDRAWN_BOOTS),
             parse_id(key, EXPORT_CONSENTS),
+            parse_id(key, FALLBACK_EXPORTERS),
             parse_id(key, POLICY_EXPORTS),
         ];
         self.relays.extend(ids.into_iter().flatten().map(RelayId));

@@ -5,7 +5,7 @@ use vireo_protocol::takeover::TakeoverPhase;
 use vireo_protocol::{RelayDescriptor, RelayId, Signed, Verify, encode, has_small_order};
 use vireo_state::ReadError;
 
-use crate::rows::{DEPOSITS, RECEIPTS, RELAY_COUNT, RELAYS, RelayRow};
+use crate::rows::{DEPOSITS, FALLBACK_EXPORTERS, RECEIPTS, RELAY_COUNT, RELAYS, RelayRow};
 use crate::{Caller, RequestError, Transaction};
 
 impl Transaction<'_> {
@@ -101,6 +101,7 @@ impl Transaction<'_> {
         if row.admission == Admission::Decommissioned {
             self.end_takeover(row.relay, TakeoverPhase::Inactive)?;
             DEPOSITS.join(&row.relay.0).delete(self.state);
+            FALLBACK_EXPORTERS.join(&row.relay.0).delete(self.state);
             RECEIPTS.join(&row.relay.0).delete(self.state);
         }
         RELAYS.join(&row.relay.0).write(self.state, &row);

@@ -6,11 +6,12 @@ use vireo_protocol::directory::{
     Admission, DirectoryEvidence, ReceiptUpdate, RelaySnapshot, RepairStage, ReportRollback,
 };
 use vireo_protocol::mirror::MirrorOperation;
+use vireo_protocol::takeover::ExportOffer;
 use vireo_protocol::takeover::TakeoverPhase;
 use vireo_protocol::{CommittedRoute, Receipt, RelayDescriptor, Route, SecretKey, Signed, Verify};
 use vireo_state::{Keyspace, MemoryState};
 
-use crate::rows::{EXPORT_CONSENTS, POLICY_EXPORTS, PolicyExport};
+use crate::rows::{EXPORT_CONSENTS, FALLBACK_EXPORTERS, POLICY_EXPORTS, PolicyExport};
 use crate::tests::{TestDirectory, create_key};
 use crate::*;
 
@@ -204,6 +205,10 @@ fn repair_restores_the_newest_descriptor_consents_and_policy_export() {
             let consents = [(create_caller(1).relay, version == 2)].into();
             EXPORT_CONSENTS.join(&relay.0).write(transaction.state, &consents);
             POLICY_EXPORTS.join(&relay.0).write(transaction.state, &policy_export);
+            let encrypted_mask_key = vec![version as u8].into();
+            let offer = ExportOffer { exporter: relay, relay, encrypted_mask_key };
+            let offers = vec![create_key(10).sign(create_federation_key().to_id(), offer)];
+            FALLBACK_EXPORTERS.join(&relay.0).write(transaction.state, &offers);
             Ok(())
         });
         (directory.state.clone(), directory.read_evidence())
@@ -216,7 +221,7 @@ fn repair_restores_the_newest_descriptor_consents_and_policy_export() {
         directory.present_evidence(&evidence);
         directory.present_evidence(&old_evidence);
         directory.skip_reports();
-        for key in [b"r", b"E", b"T"].map(|prefix| [&prefix[..], &relay.0].concat()) {
+        for key in [b"r", b"E", b"F", b"T"].map(|prefix| [&prefix[..], &relay.0].concat()) {
             let [actual, expected] =
                 [&directory.state, &expected].map(|state| state.rows(Keyspace::Queues));
             assert_eq!(actual[&key[..]], expected[&key[..]], "key {key:?}");

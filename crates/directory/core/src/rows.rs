@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::directory::{Admission, Change, RelayRecord, RepairStage, ReportId};
 use vireo_protocol::mirror::MirrorRegister;
-use vireo_protocol::takeover::{Deposit, Takeover, TakeoverId};
+use vireo_protocol::takeover::{Deposit, ExportOffer, Takeover, TakeoverId};
 use vireo_protocol::{
     AccountClosure, AccountId, CommittedRoute, Receipt, Register, RelayDescriptor, RelayId, Route,
     Signed,
@@ -26,6 +26,8 @@ pub(crate) const DEPOSITS: Key<Deposit> = Key::new(prefixes::DEPOSITS);
 pub(crate) const EXPORTS: Key<Vec<TakeoverId>> = Key::new(prefixes::EXPORTS);
 pub(crate) const EXPORT_CONSENTS: Key<BTreeMap<RelayId, bool>> =
     Key::new(prefixes::EXPORT_CONSENTS);
+pub(crate) const FALLBACK_EXPORTERS: Key<Vec<Signed<ExportOffer>>> =
+    Key::new(prefixes::FALLBACK_EXPORTERS);
 pub(crate) const POLICY_EXPORTS: Key<PolicyExport> = Key::new(prefixes::POLICY_EXPORTS);
 pub(crate) const CLAIM_NOTICES: Key<ClaimNotice> = Key::new(prefixes::CLAIM_NOTICES);
 pub(crate) const TERM_CLOCKS: Key<u64> = Key::new(prefixes::TERM_CLOCKS);
@@ -149,6 +151,7 @@ pub(crate) struct SnapshotExtension {
     pub sequence: u64,
     pub descriptor: Option<Signed<RelayDescriptor>>,
     pub export_consents: BTreeMap<RelayId, bool>,
+    pub fallback_exporters: Vec<Signed<ExportOffer>>,
     pub policy_export: Option<PolicyExport>,
 }
 

@@ -103,6 +103,7 @@ impl Transaction<'_> {
         }
         key.write(self.state, &presented);
         EXPORT_CONSENTS.join(&relay.0).write(self.state, &presented.export_consents);
+        FALLBACK_EXPORTERS.join(&relay.0).write(self.state, &presented.fallback_exporters);
         match presented.policy_export {
             Some(export) => POLICY_EXPORTS.join(&relay.0).write(self.state, &export),
             None => POLICY_EXPORTS.join(&relay.0).delete(self.state),
@@ -124,6 +125,7 @@ impl Transaction<'_> {
             sequence: previous.sequence,
             descriptor: RELAYS.join(&relay.0).read(self.state)?.and_then(|row| row.descriptor),
             export_consents: EXPORT_CONSENTS.join(&relay.0).read(self.state)?.unwrap_or_default(),
+            fallback_exporters: self.read_fallback_exporters(relay)?,
             policy_export: POLICY_EXPORTS.join(&relay.0).read(self.state)?,
         };
         let has_changed = extension != previous

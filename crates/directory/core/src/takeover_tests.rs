@@ -6,7 +6,9 @@ use vireo_protocol::directory::{Admission, ReceiptUpdate, RepairStage, ReportId}
 use vireo_protocol::mirror::{
     LogPosition, MirrorAddress, MirrorKind, MirrorOperation, Segment, SegmentId, SegmentMirror,
 };
-use vireo_protocol::takeover::{ExportProgress, Loss, RecordTail, SetExportConsent, TakeoverPhase};
+use vireo_protocol::takeover::{
+    ExportOffer, ExportProgress, Loss, RecordTail, SetExportConsent, TakeoverPhase,
+};
 use vireo_protocol::{Receipt, RelayId, Signature, Signed};
 
 use crate::tests::{DESTINATION, HOME, TestDirectory, create_key};
@@ -263,7 +265,66 @@ fn loss_of_a_mirror_clears_the_base_only_before_any_export() {
     }
 }
 
+#[test]
+fn fallback_exporter_is_chosen_unless_all_mirrors_are_admitted_relays() {
+    for (kind, admission, expected) in [
+        (MirrorKind::Directory, Admission::Admitted, Some(get_id(9))),
+        (MirrorKind::Standalone, Admission::Admitted, Some(get_id(9))),
+        (MirrorKind::Relay, Admission::Revoked, Some(get_id(9))),
+        (MirrorKind::Relay, Admission::Admitted, None),
+    ] {
+        let mut directory = TestDirectory::with_claim();
+        directory.append_segment_of_kind(1, &[DESTINATION], kind).unwrap();
+        directory.begin_transaction().set_admission(get_id(DESTINATION), admission).unwrap();
+        assert_eq!(directory.run_for(20, &[7, 9]), TakeoverPhase::Inactive);
+        directory.set_offers(&[8, 9]).unwrap();
+        directory.run_for(1, &[7, 9]);
+        assert_eq!(directory.get_exporter(), expected, "{kind:?}, {admission:?}");
+    }
+}
+
+#[test]
+fn only_fallback_exporters_export_from_a_directory_node() {
+    let (mut directory, home) = (TestDirectory::with_claim(), get_id(HOME));
+    directory.append_segment_of_kind(1, &[6], MirrorKind::Directory).unwrap();
+    directory.run_for(5, &[7, 8, 9]);
+    let start = |directory: &mut TestDirectory| {
+        directory.begin_transaction().start_takeover(home, Some(get_id(7))).unwrap_err()
+    };
+    assert_eq!(start(&mut directory), RequestError::NotExportable(home));
+    directory.set_offers(&[8, 9]).unwrap();
+    assert!(matches!(start(&mut directory), RequestError::NotFallbackExporter { .. }));
+    for (seeds, expected_seed) in [(&[7, 8, 9][..], 8), (&[7, 9], 9)] {
+        directory.run_for(10, seeds);
+        assert_eq!(directory.get_exporter(), Some(get_id(expected_seed)));
+    }
+    assert_eq!(directory.set_offers(&[]), Err(RequestError::TakenOver(home)));
+}
+
+#[test]
+fn offer_must_be_signed_by_its_exporter_and_name_the_caller() {
+    let mut directory = TestDirectory::with_claim();
+    let offer = directory.sign_offer(9);
+    let forged = Signed { signature: directory.sign_offer(8).signature, ..offer.clone() };
+    let mut transaction = directory.begin_transaction();
+    let result = transaction.set_fallback_exporters(get_id(HOME), vec![forged]);
+    assert!(matches!(result, Err(RequestError::InvalidSignature(_))), "{result:?}");
+    let result = transaction.set_fallback_exporters(get_id(DESTINATION), vec![offer]);
+    assert_eq!(result, Err(RequestError::ForeignOffer(get_id(9))));
+}
+
 impl TestDirectory {
+    fn sign_offer(&self, seed: u8) -> Signed<ExportOffer> {
+        let encrypted_mask_key = vec![1].into();
+        let offer = ExportOffer { exporter: get_id(seed), relay: get_id(HOME), encrypted_mask_key };
+        create_key(seed).sign(self.leader.config.federation, offer)
+    }
+
+    fn set_offers(&mut self, seeds: &[u8]) -> Result<(), RequestError> {
+        let offers = seeds.iter().map(|&seed| self.sign_offer(seed)).collect();
+        self.begin_transaction().set_fallback_exporters(get_id(HOME), offers)
+    }
+
     fn with_mirror() -> Self {
         let mut directory = Self::with_claim();
         directory.append_segment(1, 1).unwrap();
@@ -289,12 +350,17 @@ impl TestDirectory {
         epoch: u64,
         seeds: &[u8],
     ) -> Result<TakeoverPhase, RequestError> {
+        self.append_segment_of_kind(epoch, seeds, MirrorKind::Relay)
+    }
+
+    fn append_segment_of_kind(
+        &mut self,
+        epoch: u64,
+        seeds: &[u8],
+        kind: MirrorKind,
+    ) -> Result<TakeoverPhase, RequestError> {
         let create_mirror = |&seed| SegmentMirror {
-            address: MirrorAddress {
-                kind: MirrorKind::Relay,
-                key: get_id(seed),
-                address: String::new(),
-            },
+            address: MirrorAddress { kind, key: get_id(seed), address: String::new() },
             boot_id: 7,
         };
         let (mirrors, quorum) = (seeds.iter().map(create_mirror).collect(), seeds.len());

@@ -8,6 +8,7 @@ use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::takeover::{Loss, Takeover, TakeoverNotice, TakeoverPhase};
 use vireo_state::{ReadError, ScanLimit};
 
+use crate::exporters::find_last_mirrored_segment;
 use crate::rows::{
     DEPOSITS, EXPORT_HOLDS, EXPORTS, MIRROR_REGISTERS, POLICY_EXPORTS, PolicyExport, RELAYS,
     TAKEOVERS,
@@ -104,6 +105,7 @@ impl Transaction<'_> {
                 self.choose_exporter(relay, &register)?.ok_or(RequestError::NoExporter(relay))?
             }
         };
+        self.check_mask_key(relay, &register, exporter)?;
         Ok(self.assign_exporter(takeover, register, exporter)?)
     }
 
@@ -288,8 +290,9 @@ impl Transaction<'_> {
         register: &MirrorRegister,
     ) -> Result<bool, ReadError> {
         let keys = DEPOSITS.join(&relay.0).read(self.state)?.unwrap_or_default().keys;
-        let segment = register.segments.iter().rfind(|segment| !segment.mirrors.is_empty());
-        Ok(segment.is_some_and(|segment| keys.iter().any(|(id, _)| *id == segment.id)))
+        let Some(segment) = find_last_mirrored_segment(register) else { return Ok(false) };
+        Ok(keys.iter().any(|(id, _)| *id == segment.id)
+            && !(segment.has_masked_key() && self.read_fallback_exporters(relay)?.is_empty()))
     }
 
     fn check_silent(&mut self, relay: RelayId) -> Result<(), RequestError> {

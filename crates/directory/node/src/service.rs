@@ -158,6 +158,8 @@ impl Service {
             ReportLiveness => report_liveness,
             SetExportConsent => set_export_consent,
             IsTakeoverRepeated => is_takeover_repeated,
+            SetFallbackExporters => set_fallback_exporters,
+            ReadFallbackExporters => read_fallback_exporters,
         }
     }
 

@@ -9,7 +9,7 @@ use vireo_mirror_rules::Cipher;
 use vireo_protocol::directory::{MAX_OPERATION_COUNT, OperationResult, ReadClaimDelay};
 use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, SegmentId};
 use vireo_protocol::takeover::*;
-use vireo_protocol::{ApiError, Blob, ErrorCode};
+use vireo_protocol::{ApiError, Blob, ErrorCode, Signed};
 use vireo_storage::Urgency::{Immediate, Lazy};
 
 use crate::service::Service;
@@ -166,6 +166,28 @@ impl Service {
     ) -> Result<(), ApiError> {
         self.run_on_leader(Lazy, move |transaction| {
             transaction.set_export_consent(caller.relay, &request)
+        })
+        .await
+    }
+
+    pub async fn set_fallback_exporters(
+        &self,
+        caller: Caller,
+        SetFallbackExporters(offers): SetFallbackExporters,
+    ) -> Result<(), ApiError> {
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.set_fallback_exporters(caller.relay, offers)
+        })
+        .await
+    }
+
+    pub async fn read_fallback_exporters(
+        &self,
+        _: Caller,
+        ReadFallbackExporters(relay): ReadFallbackExporters,
+    ) -> Result<Vec<Signed<ExportOffer>>, ApiError> {
+        self.run_on_leader(Immediate, move |transaction| {
+            Ok(transaction.read_fallback_exporters(relay)?)
         })
         .await
     }

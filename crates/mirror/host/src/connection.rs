@@ -8,6 +8,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 use tokio_util::codec::Framed;
 use vireo_config::read_machine_tags;
+use vireo_mirror_rules::MaskKey;
 use vireo_protocol::RelayId;
 use vireo_protocol::mirror::{
     Block, MAX_BLOCK_BYTES, MAX_MIRROR_FRAME_BYTES, MirrorRefusal, MirrorRequest, MirrorResponse,
@@ -147,6 +148,10 @@ impl Connection<'_> {
             MirrorRequest::GetMachineTags => {
                 let tags = read_machine_tags(source, service.shared.options.key.to_id());
                 return Ok(MirrorResponse::MachineTags(tags));
+            }
+            MirrorRequest::GetExportOffer { mask_key } => {
+                let offer = self.sign_export_offer(MaskKey(mask_key))?;
+                return Ok(MirrorResponse::ExportOffer(Box::new(offer)));
             }
             MirrorRequest::Export(relay) => self.start_export(relay).await?,
             MirrorRequest::ListSegments => return Ok(list_segments()),

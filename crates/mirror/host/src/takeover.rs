@@ -5,10 +5,11 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use vireo_protocol::RelayId;
+use vireo_mirror_rules::MaskKey;
 use vireo_protocol::directory::{Consistency, ReadRelay};
 use vireo_protocol::mirror::{MirrorKind, MirrorRefusal, MirrorRegister, MirrorRequest};
-use vireo_protocol::takeover::{ReadTakeover, RecordTail, SetExportConsent};
+use vireo_protocol::takeover::{ExportOffer, ReadTakeover, RecordTail, SetExportConsent};
+use vireo_protocol::{RelayId, Signed};
 
 use crate::connection::Connection;
 use crate::service::Service;
@@ -25,6 +26,24 @@ impl Connection<'_> {
         // A revocation that preceded the takeover takes effect before the exporter reads.
         self.service.read_register(relay, Consistency::Linearizable).await;
         Ok(())
+    }
+
+    /// Returns this relay's consent to export the client, unless this relay is closing.
+    pub fn sign_export_offer(
+        &self,
+        mask_key: MaskKey,
+    ) -> Result<Signed<ExportOffer>, MirrorRefusal> {
+        let shared = &self.service.shared;
+        if shared.options.kind != MirrorKind::Relay || shared.node_needs.lock().is_closing {
+            return Err(MirrorRefusal::Invalid("the node is not a relay, or is closing".into()));
+        }
+        let key = &shared.options.key;
+        let offer = ExportOffer {
+            exporter: key.to_id(),
+            relay: self.source,
+            encrypted_mask_key: mask_key.encrypt(key),
+        };
+        Ok(key.sign(shared.options.directory.get_federation().id, offer))
     }
 
     /// Returns whether the client acts on its own data, and may use this mirror for that.

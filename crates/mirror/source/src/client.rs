@@ -67,8 +67,11 @@ impl MirrorSource {
     /// Dials exactly the address of `mirror`, so that a segment names the node that stores it.
     pub(crate) async fn connect(&self, mirror: &MirrorAddress) -> Result<Connection, MirrorError> {
         let mut policy = self.options.dial_policy;
-        // Only the addresses of relays, and all those of an export, are chosen by strangers.
-        policy.allow_private_addresses |= mirror.kind != MirrorKind::Relay && self.export.is_none();
+        // Strangers choose the addresses of relays, and those in the register of an export.
+        policy.allow_private_addresses |= mirror.kind != MirrorKind::Relay
+            && (self.export.is_none()
+                || (self.options.directory.get_federation().directory_addresses)
+                    .contains(&mirror.address));
         let mut address = mirror.address.clone();
         if let Some(export) = &self.export
             && (mirror.key, &address) == (self.options.key.to_id(), &self.options.own_address)

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use anyhow::{anyhow, bail};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use vireo_mirror_rules::{Adoption, Cipher, ExportSeal};
+use vireo_mirror_rules::{Adoption, Cipher, ExportSeal, MaskKey};
 use vireo_protocol::mirror::{
     LogPosition, MirrorAddress, MirrorRegister, MirrorRequest, MirrorResponse, Segment, SegmentId,
 };
-use vireo_protocol::takeover::{ExportAssignment, ExportProgress, ReportExport};
+use vireo_protocol::takeover::{
+    ExportAssignment, ExportProgress, ReadFallbackExporters, ReportExport,
+};
 use vireo_protocol::{Blob, RelayId};
 
 use crate::client::MirrorError;
@@ -34,9 +36,9 @@ pub async fn restore_export(
     own_socket: SocketAddr,
     assignment: &ExportAssignment,
 ) -> anyhow::Result<()> {
-    let ExportAssignment { takeover, register, deposit, .. } = assignment;
+    let ExportAssignment { takeover, register, .. } = assignment;
     let mut source = Arc::into_inner(MirrorSource::new(options)).expect("the source is not shared");
-    let keys = deposit.keys.iter().cloned().collect();
+    let keys = source.unmask_keys(assignment).await?;
     source.export = Some(ExportAccess { relay: takeover.relay, own_socket, keys });
     let base = match takeover.base {
         Some(base) => base,
@@ -67,6 +69,24 @@ impl MirrorSource {
         let key = self.export.as_ref().and_then(|export| export.keys.get(&segment));
         key.and_then(|key| Cipher::from_deposited_key(key, &self.options.key))
             .unwrap_or_else(|| Cipher::derive(&self.options.key, segment))
+    }
+
+    /// Returns the deposited keys. Without an offer of this relay, the masked ones authenticate nothing.
+    async fn unmask_keys(
+        &self,
+        ExportAssignment { takeover, register, deposit, .. }: &ExportAssignment,
+    ) -> anyhow::Result<HashMap<SegmentId, Blob>> {
+        let SourceOptions { key: own_key, directory, .. } = &self.options;
+        let mut keys = HashMap::from_iter(deposit.keys.iter().cloned());
+        let offers = directory.execute_request(ReadFallbackExporters(takeover.relay)).await?;
+        let mask_key =
+            offers.iter().find_map(|offer| MaskKey::decrypt(&offer.encrypted_mask_key, own_key));
+        for segment in &register.segments {
+            if let Some((key, mask_key)) = keys.get_mut(&segment.id).zip(mask_key) {
+                *key = mask_key.apply_mask(segment, key);
+            }
+        }
+        Ok(keys)
     }
 
     async fn seal_for_export(&self, assignment: &ExportAssignment) -> anyhow::Result<LogPosition> {

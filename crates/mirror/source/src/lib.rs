@@ -10,6 +10,7 @@ mod client;
 mod config;
 mod download;
 mod export;
+mod fallback_exporters;
 mod first_segment;
 mod link;
 mod local;
@@ -35,8 +36,8 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use vireo_directory_client::{DescriptorCache, DirectoryClient, DirectoryError};
-use vireo_mirror_rules::{ChainKey, Cipher};
-use vireo_protocol::mirror::{MirrorKind, MirrorOperation, MirrorOperationResult, Segment};
+use vireo_mirror_rules::{ChainKey, Cipher, MaskKey};
+use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, Segment};
 use vireo_protocol::{ErrorCode, Receipt, RelayId, SecretKey, Signed};
 use vireo_reliability::Backoff;
 use vireo_storage::{CommitQueue, Database, StoreError};
@@ -185,10 +186,8 @@ impl MirrorSource {
 
     /// A directory node must not hold both a segment and its key.
     fn create_append(&self, segment: Segment, is_self_contained: bool) -> MirrorOperation {
-        let is_deposited =
-            segment.mirrors.iter().all(|mirror| mirror.address.kind != MirrorKind::Directory);
-        let key =
-            is_deposited.then(|| Cipher::derive(&self.options.key, segment.id).to_deposited_key());
+        let key = Cipher::derive(&self.options.key, segment.id).to_deposited_key();
+        let key = Some(MaskKey::derive(&self.options.key).apply_mask(&segment, &key));
         MirrorOperation::Append { segment, is_self_contained, key }
     }
 

@@ -196,6 +196,15 @@ impl Placement {
         others
     }
 
+    /// Returns the relays' nodes whose last probe has not failed, best first.
+    pub fn list_reachable_relays(&self) -> Vec<MirrorAddress> {
+        let ranked = self.rank_candidates(&[]).into_iter().map(|(address, _)| address);
+        let is_reachable_relay = |address: &&MirrorAddress| {
+            address.kind == MirrorKind::Relay && self.candidates[*address].failure_count == 0
+        };
+        ranked.filter(is_reachable_relay).cloned().collect()
+    }
+
     /// Returns the best set of at most `count` mirrors that are known to work. The `working_mirrors`
     /// stay unless others are clearly better.
     pub fn select_best(
@@ -264,7 +273,7 @@ impl Placement {
 }
 
 /// The mirrors of a segment belong to one group: 1 for directory nodes, and 0 for all others. The key
-/// of a segment with a directory node is not deposited, so no exporter could read the other copies.
+/// of a segment with a directory node is masked, so the other mirrors could not export their copies.
 pub(crate) fn get_group_index(address: &MirrorAddress) -> usize {
     usize::from(address.kind == MirrorKind::Directory)
 }

@@ -88,6 +88,7 @@ impl MirrorSource {
                 WriterEnd::Fatal(error) => Err(error),
             },
             true = wait_for_takeover => Err(SourceError::TakenOver),
+            never = self.maintain_fallback_exporters() => match never {},
         };
         node.end_term();
         if result.is_ok() {

@@ -105,6 +105,8 @@ pub mod directory {
         EXPORTS = Queues, *b"e";
         /// By relay id: whether each of its mirrors agrees to be its exporter.
         EXPORT_CONSENTS = Queues, *b"E";
+        /// By relay id: the offers of the relays that export it if none of its mirrors can.
+        FALLBACK_EXPORTERS = Queues, *b"F";
         /// By relay id, once a takeover has moved one of its accounts by a standby policy.
         POLICY_EXPORTS = Queues, *b"T";
         /// One row: the last decision, and the stage of a repair.

@@ -124,7 +124,7 @@ impl Administrator {
         let is_mirror = |mirror: &MirrorAddress| {
             mirror.kind == MirrorKind::Directory && !others.contains(&&mirror.address)
         };
-        let dependents = list_dependent_relays(&self.client, is_mirror, &[], false).await?;
+        let dependents = list_dependent_relays(&self.client, is_mirror, None, &[], false).await?;
         let exception = describe_needed_mirror(&dependents);
         self.client.remove_member(address.clone()).await?;
         self.output.print_result(

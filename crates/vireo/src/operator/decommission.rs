@@ -122,9 +122,14 @@ async fn check_losses(
         let detail = describe_account_loss(account_count, &register, &config.data_directory);
         losses.push(("accounts_remaining", detail));
     }
-    let dependents =
-        list_dependent_relays(client, |mirror| mirror.key == relay, &options.discard_copy_of, true)
-            .await?;
+    let dependents = list_dependent_relays(
+        client,
+        |mirror| mirror.key == relay,
+        Some(relay),
+        &options.discard_copy_of,
+        true,
+    )
+    .await?;
     if !dependents.is_empty() {
         losses.push(("mirrored_relays_remaining", describe_copy_loss(&dependents)));
     }
@@ -158,7 +163,7 @@ fn describe_account_loss(
 
 fn describe_copy_loss(dependents: &[RelayId]) -> String {
     format!(
-        "this relay is still a mirror of {}, and may hold the only copy of the messages there. \
+        "this relay is still a mirror or the exporter of {}, and may hold the only copy of the messages there. \
          Run this relay until each has another mirror or its takeover is complete; if it does not \
          start, see docs/mirrors.md. Only if those copies are lost, or each relay reports \
          `protected` by other mirrors, repeat this \

@@ -69,13 +69,14 @@ pub(super) async fn run_command(node: &Node, options: Options) -> Result<()> {
 async fn print_completion(node: &Node, progress: DrainProgress, should_wait: bool) -> Result<()> {
     let (client, relay) = create_directory_client(&node.config)?;
     let dependents =
-        list_dependent_relays(&client, |mirror| mirror.key == relay, &[], should_wait).await;
+        list_dependent_relays(&client, |mirror| mirror.key == relay, Some(relay), &[], should_wait)
+            .await;
     let mut value = json!(progress);
     value["mirrored_relays"] = json!(dependents.as_ref().ok());
     let next_step = match dependents {
         Ok(relays) if relays.is_empty() => "The relay can be stopped and decommissioned.".into(),
         Ok(relays) => format!(
-            "Keep the relay running: it is still a mirror of {}, and may hold the only copy. \
+            "Keep the relay running: it is still a mirror or the exporter of {}, and may hold the only copy. \
              `vireo admin drain --status` shows when that has ended.",
             join_relay_ids(&relays, " and ")
         ),

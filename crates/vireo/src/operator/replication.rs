@@ -103,7 +103,7 @@ async fn remove_member(node: &Node, address: &str) -> Result<()> {
     let is_mirror =
         |mirror: &MirrorAddress| mirror.key == relay && !services.contains(&mirror.address);
     node.post::<()>("/replication/remove", &address).await?;
-    let dependents = list_dependent_relays(&client, is_mirror, &[], false).await;
+    let dependents = list_dependent_relays(&client, is_mirror, None, &[], false).await;
     let exception = match &dependents {
         Ok(relays) => describe_needed_mirror(relays),
         Err(error) => format!(", but keep mirror/, which other relays may need: {error:#}"),

@@ -104,6 +104,8 @@ define_requests! {
     ReadReceipts -> Signed<ReceiptPage>,
     RestoreReceipts -> (),
     ReportPeerReceipt -> (),
+    SetFallbackExporters -> (),
+    ReadFallbackExporters -> Vec<Signed<ExportOffer>>,
 }
 
 impl Request {
