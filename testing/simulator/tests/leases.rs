@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use vireo_directory_core::{Caller, Config, ConnectionId, Leader, Transaction};
-use vireo_lease::{History, LeaseClock, LeaseError, LeaseHolder, RenewalAction, list_forked_boots};
+use vireo_lease::{History, LeaseClock, LeaseError, LeaseHolder, RenewalAction};
 use vireo_protocol::directory::{ReceiptUpdate, ReportRollback};
 use vireo_protocol::{
     CommittedRoute, FederationId, Receipt, RelayId, Route, SecretKey, Signature, Signed, Timestamp,
@@ -37,11 +37,34 @@ fn newest_disks_serve_after_their_old_copy_is_exposed() {
         world.run_walk(COPY, None)?;
         world.start_serving(COPY)?;
 
-        let forked_boot_ids = list_forked_boots(&mut world.groups[COPY].store, evidence).unwrap();
-        let report = ReportRollback { evidence: sign_receipt(evidence), forked_boot_ids };
-        world.begin_transaction().report_rollback(create_caller(COPY, 0), report).unwrap();
+        world.expose_group(COPY, evidence);
         world.run_walk(ORIGINAL, None)?;
         world.start_serving(ORIGINAL)
+    });
+}
+
+#[test]
+fn newest_disks_serve_after_an_old_copy_from_before_their_failover_is_exposed() {
+    assert_holds_except_for(&[Mutant::OnlyLastBootWithdrawn], |world| {
+        world.run_walk(ORIGINAL, None)?;
+        // The second copy includes the evidence against the first.
+        (0..2).try_for_each(|_| {
+            world.replace_copy_from_before_failover()?;
+            let receipts = world.groups[COPY].issued_receipts.clone();
+            let is_exposed = receipts.iter().any(|&receipt| world.is_evidence(ORIGINAL, receipt));
+            ensure(!is_exposed, "a receipt of the copy stops the newest disks")
+        })
+    });
+}
+
+#[test]
+fn evidence_against_a_withdrawn_copy_is_never_withdrawn() {
+    assert_holds_except_for(&[Mutant::NoWithdrawalFloor], |world| {
+        let evidence = world.replace_copy_from_before_failover()?;
+        world.run_walk(ORIGINAL, None)?;
+        let receipt = world.groups[ORIGINAL].last_receipt.unwrap();
+        world.expose_group(ORIGINAL, Receipt { boot_id: u64::MAX, ..receipt });
+        ensure(world.is_evidence(COPY, evidence), "the withdrawn copy can serve again")
     });
 }
 
@@ -99,6 +122,10 @@ enum Mutant {
     NoPeerReport,
     /// A node that cannot commit renews with its last receipt.
     ReceiptWithoutCommit,
+    /// An exposed copy keeps its earlier boots.
+    OnlyLastBootWithdrawn,
+    /// An exposed store disregards earlier withdrawals.
+    NoWithdrawalFloor,
 }
 
 fn assert_holds_except_for(mutants: &[Mutant], check: impl Fn(&mut World) -> CheckResult) {
@@ -130,6 +157,8 @@ struct World {
 struct Group {
     store: MemoryState,
     last_receipt: Option<Receipt>,
+    /// The receipts that devices have got.
+    issued_receipts: Vec<Receipt>,
     raft_term: u64,
     leader: Option<usize>,
     /// Absent between an election and the commit of the leader's boot.
@@ -191,6 +220,50 @@ impl World {
         (0..5).try_for_each(|_| self.advance_time(Some(group)))?;
         ensure(self.commit_write(group), "the group does not serve")?;
         self.renew_lease(group, 0)
+    }
+
+    /// Lets a copy serve, exposes it with a receipt of a later term, which is the result, and returns
+    /// to the newest disks.
+    fn replace_copy_from_before_failover(&mut self) -> CheckResult<Receipt> {
+        self.start_serving(ORIGINAL)?;
+        self.copy_disks();
+        self.elect_leader(ORIGINAL, 1);
+        self.start_boot(ORIGINAL);
+        self.commit_write(ORIGINAL);
+        let evidence = self.groups[ORIGINAL].last_receipt.unwrap();
+        self.restart_group(ORIGINAL);
+        self.run_walk(COPY, None)?;
+        self.start_serving(COPY)?;
+        self.expose_group(COPY, evidence);
+        self.start_serving(ORIGINAL).map(|()| evidence)
+    }
+
+    fn expose_group(&mut self, group: usize, evidence: Receipt) {
+        let holder = match self.mutant {
+            Some(Mutant::NoWithdrawalFloor) => LeaseHolder::new(0),
+            _ => self.withdraw_boots(evidence, Vec::new()),
+        };
+        let mut boot_ids =
+            holder.list_forked_boots(&mut self.groups[group].store, evidence).unwrap();
+        if self.mutant == Some(Mutant::OnlyLastBootWithdrawn) {
+            boot_ids = Vec::from_iter(boot_ids.pop());
+        }
+        self.withdraw_boots(evidence, boot_ids);
+    }
+
+    /// Returns a holder that knows all withdrawn boots.
+    fn withdraw_boots(&mut self, evidence: Receipt, forked_boot_ids: Vec<u64>) -> LeaseHolder {
+        let report = ReportRollback { evidence: sign_receipt(evidence), forked_boot_ids };
+        let boot_ids = self.begin_transaction().report_rollback(create_caller(COPY, 0), report);
+        let mut holder = LeaseHolder::new(0);
+        holder.handle_withdrawn_boots(boot_ids.unwrap());
+        holder
+    }
+
+    fn is_evidence(&mut self, group: usize, receipt: Receipt) -> bool {
+        let holder = self.withdraw_boots(receipt, Vec::new());
+        let store = &mut self.groups[group].store;
+        holder.is_rollback_evidence(&sign_receipt(receipt), store, &self.clock).unwrap()
     }
 
     fn advance_time(&mut self, healthy_group: Option<usize>) -> CheckResult {
@@ -257,10 +330,16 @@ impl World {
 
     /// Returns whether the leader serves.
     fn commit_write(&mut self, group: usize) -> bool {
-        let Group { store, last_receipt, leader, history, nodes, .. } = &mut self.groups[group];
+        let Group { store, last_receipt, issued_receipts, leader, history, nodes, .. } =
+            &mut self.groups[group];
         let Some((leader, history)) = leader.zip(history.as_mut()) else { return false };
         let is_served = history.advance_index(store, &nodes[leader].lease, &self.clock);
         *last_receipt = Some(history.get_receipt());
+        issued_receipts.extend(last_receipt.filter(|_| is_served));
+        if is_served && self.mutant != Some(Mutant::NoWithdrawalFloor) {
+            let boot_id = history.get_receipt().boot_id;
+            nodes[leader].holder.raise_withdrawal_floor(store, boot_id).unwrap();
+        }
         is_served
     }
 

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{Receipt, RelayId};
 use vireo_state::prefixes::relay as prefixes;
-use vireo_state::{Key, ReadError, RowSource, ScanLimit, State};
+use vireo_state::{Key, ReadError, RowSource, State};
 
 use crate::{Host, LeaseClock, LeaseError};
 
@@ -112,30 +112,6 @@ pub fn check_owner(source: &mut impl RowSource, relay: RelayId) -> Result<(), Le
     }
 }
 
-/// Returns the boots that this store has started after it was copied from the store that issued
-/// `evidence`. Once they are withdrawn at the directory, that store can serve again.
-pub fn list_forked_boots(
-    source: &mut impl RowSource,
-    evidence: Receipt,
-) -> Result<Vec<u64>, LeaseError> {
-    let Some(fork_index) = build_boot_key(evidence.boot_id).read(source)? else {
-        return Ok(Vec::new());
-    };
-    let boots = BOOTS.scan(source, &[], ScanLimit::from_row_count(usize::MAX))?;
-    let mut boot_ids = Vec::new();
-    // The index increases across boots.
-    for (key, last_index) in boots.decode_rows()? {
-        if last_index > evidence.durable_index.saturating_add(MAX_FORK_LEAD) {
-            return Err(LeaseError::Diverged(evidence));
-        }
-        let boot_id = u64::from_be_bytes(*key.last_chunk().expect("the key ends with the id"));
-        if last_index > fork_index {
-            boot_ids.push(boot_id);
-        }
-    }
-    Ok(boot_ids)
-}
-
 /// Returns whether this store contains every commit that `receipt` covers.
 pub fn contains_receipt(source: &mut impl RowSource, receipt: &Receipt) -> Result<bool, ReadError> {
     let last_index = build_boot_key(receipt.boot_id).read(source)?;
@@ -151,22 +127,19 @@ struct Head {
 
 /// The row holds the boot's last index. It is never deleted, because a device keeps a receipt for
 /// any length of time; each start or term adds about 20 bytes.
-fn build_boot_key(boot_id: u64) -> Key<u64> {
+pub(crate) fn build_boot_key(boot_id: u64) -> Key<u64> {
     BOOTS.join(&boot_id.to_be_bytes())
 }
 
 pub(crate) const EVIDENCE: Key<Receipt> = Key::new(prefixes::ROLLBACK_EVIDENCE);
-const BOOTS: Key<u64> = Key::new(prefixes::BOOTS);
+pub(crate) const BOOTS: Key<u64> = Key::new(prefixes::BOOTS);
 const HEAD: Key<Head> = Key::new(prefixes::RECEIPT_HEAD);
 /// Devices keep receipts as JSON.
 const MAX_JSON_INTEGER: u64 = (1 << 53) - 1;
 /// The bits of a group's boot id that hold its Raft term.
 const RAFT_TERM_MASK: u64 = 0xffff;
 /// Each boot, and each second with commits, takes at least this range of indexes.
-const INDEXES_PER_SECOND: u64 = 4096;
-/// A copy that is further ahead of the store that it was copied from is not withdrawn, because
-/// that store would then be the greater rollback.
-const MAX_FORK_LEAD: u64 = 60 * INDEXES_PER_SECOND;
+pub(crate) const INDEXES_PER_SECOND: u64 = 4096;
 
 #[cfg(test)]
 mod tests {
@@ -186,19 +159,5 @@ mod tests {
         assert_eq!(rows[&b"\xf8b\0\0\0\0\0\0\0\x09"[..]][..], [1]);
         assert_eq!(rows[&b"\xf8e"[..]], [&RELAY.0[..], &[9, 2]].concat());
         assert_eq!(rows[&b"\xf8h"[..]], [&RELAY.0[..], &[9, 1, 0]].concat());
-    }
-
-    #[test]
-    fn boots_after_the_fork_are_withdrawn_until_they_lead_by_the_maximum() {
-        let mut state = MemoryState::default();
-        let evidence = Receipt { relay: RELAY, boot_id: 2, durable_index: 2 * INDEXES_PER_SECOND };
-        let mut start_boot = |boot_id| {
-            History::start_boot(&mut state, RELAY, None, boot_id).unwrap();
-            list_forked_boots(&mut state, evidence)
-        };
-        for boot_id in 1..=3 + MAX_FORK_LEAD / INDEXES_PER_SECOND {
-            assert_eq!(start_boot(boot_id), Ok(Vec::from_iter(3..=boot_id)));
-        }
-        assert_eq!(start_boot(1000), Err(LeaseError::Diverged(evidence)));
     }
 }

@@ -15,7 +15,7 @@ pub struct LeaseHolder {
     /// The uptime at which a renewal of this term first reported a running copy.
     conflict_start_ms: Option<u64>,
     /// Boots of stale copies, whose receipts prove nothing. The directory bounds their number.
-    withdrawn_boot_ids: Vec<u64>,
+    pub(crate) withdrawn_boot_ids: Vec<u64>,
 }
 
 /// A renewal that the caller sends to the directory.

@@ -11,10 +11,11 @@ mod history;
 mod holder;
 #[cfg(test)]
 mod tests;
+mod withdrawal;
 
 pub use clock::LeaseClock;
 pub use error::LeaseError;
-pub use history::{History, check_owner, contains_receipt, list_forked_boots, record_evidence};
+pub use history::{History, check_owner, contains_receipt, record_evidence};
 pub use holder::{LeaseGrant, LeaseHolder, RenewalAction, RenewalRequest};
 use vireo_protocol::{Receipt, Signed, Timestamp};
 

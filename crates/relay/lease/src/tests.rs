@@ -50,7 +50,8 @@ fn restored_store_never_grows_to_contain_the_receipt_of_a_lost_commit() {
         assert!(history.get_receipt().durable_index > lost_receipt.durable_index);
         assert_eq!(contains_receipt(&mut backup, &kept_receipt), Ok(true));
         assert_eq!(contains_receipt(&mut backup, &lost_receipt), Ok(false));
-        assert_eq!(list_forked_boots(&mut backup, lost_receipt), Ok(vec![2 << 16]));
+        let boot_ids = LeaseHolder::new(0).list_forked_boots(&mut backup, lost_receipt);
+        assert_eq!(boot_ids, Ok(vec![2 << 16]));
     }
 }
 

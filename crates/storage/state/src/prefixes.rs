@@ -45,6 +45,8 @@ pub mod relay {
         DIRECTORY_ADDRESSES = Records, [0xf8, b'd'];
         /// One row: a receipt that proves that the store was rolled back.
         ROLLBACK_EVIDENCE = Records, [0xf8, b'e'];
+        /// One row: the last boot that evidence of an unknown boot cannot withdraw.
+        WITHDRAWAL_FLOOR = Records, [0xf8, b'w'];
         /// One row: the latest receipt.
         RECEIPT_HEAD = Records, [0xf8, b'h'];
         /// One row: the position of the last mirrored commit in its hash chain.

@@ -72,6 +72,9 @@ impl Lease {
             self.0.receipt.send_replace(Some(receipt));
             if self.is_valid() {
                 self.save_directory_addresses(&mut writer)?;
+                if self.0.holder.read().raise_withdrawal_floor(&mut writer, receipt.boot_id)? {
+                    writer.commit_with(Urgency::Lazy, drop);
+                }
             }
             (urgency, request) = tokio::select! {
                 _ = ticks.tick() => (Urgency::Deferred, None),

@@ -2,7 +2,7 @@
 
 use tokio::time::sleep;
 use vireo_directory_client::DirectoryError;
-use vireo_lease::{LeaseError, LeaseGrant, RenewalAction, RenewalRequest, list_forked_boots};
+use vireo_lease::{LeaseError, LeaseGrant, RenewalAction, RenewalRequest};
 use vireo_protocol::directory::ReportRollback;
 use vireo_protocol::{ErrorCode, Receipt, Route, Signed};
 
@@ -64,17 +64,29 @@ impl Lease {
     /// Withdraws this store's forked boots at the directory, so that the newest data can start.
     /// Succeeds only if `evidence` is itself withdrawn, and so shows no rollback.
     pub(super) async fn report_rollback(&self, evidence: Receipt) -> Result<(), LeaseError> {
-        let Shared { host, directory, replica, holder, .. } = &*self.0;
-        let forked_boot_ids = list_forked_boots(&mut replica.database().reader(), evidence)?;
-        let report = ReportRollback { evidence: host.sign_receipt(evidence), forked_boot_ids };
-        match directory.report_rollback(report).await {
-            Ok(boot_ids) => holder.write().handle_withdrawn_boots(boot_ids),
-            Err(error) => tracing::warn!(
-                %error,
-                "cannot report the rollback; if the newest data is refused too, start this copy again first"
-            ),
+        let Shared { replica, holder, .. } = &*self.0;
+        // The first report only fetches the earlier withdrawals.
+        if self.withdraw_boots(evidence, Vec::new()).await
+            && holder.read().check_evidence(evidence).is_err()
+        {
+            let boot_ids =
+                holder.read().list_forked_boots(&mut replica.database().reader(), evidence)?;
+            self.withdraw_boots(evidence, boot_ids).await;
         }
         holder.read().check_evidence(evidence)
+    }
+
+    /// Returns whether the directory has answered.
+    async fn withdraw_boots(&self, evidence: Receipt, forked_boot_ids: Vec<u64>) -> bool {
+        let Shared { host, directory, holder, .. } = &*self.0;
+        let report = ReportRollback { evidence: host.sign_receipt(evidence), forked_boot_ids };
+        let result = directory.report_rollback(report).await.inspect_err(|error| {
+            tracing::warn!(
+                %error,
+                "cannot report the rollback; if the newest data is refused too, start this copy again first"
+            );
+        });
+        result.map(|boot_ids| holder.write().handle_withdrawn_boots(boot_ids)).is_ok()
     }
 
     async fn request_renewal(&self, request: RenewalRequest) -> Result<RenewalAction, LeaseError> {
