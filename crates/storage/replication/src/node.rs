@@ -9,7 +9,7 @@ use openraft::storage::RaftLogStorage;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use vireo_state::Migration;
-use vireo_storage::Database;
+use vireo_storage::{Database, RecordTime};
 use vireo_transport::{Listener, PublicKey};
 
 use crate::bootstrap::generate_node_id;
@@ -24,7 +24,8 @@ use crate::retention::{SnapshotActivity, run_purges};
 use crate::running::RunningNode;
 use crate::signals::Signals;
 use crate::startup::{
-    Progress, RecoveryBound, enable_elections, select_reported_log_id, wait_for_recovery_bound,
+    Confirmations, Progress, RecoveryBound, enable_elections, select_reported_log_id,
+    wait_for_recovery_bound,
 };
 use crate::state_machine::StateMachine;
 use crate::status::publish_status;
@@ -39,6 +40,7 @@ pub(crate) struct Node {
     pub migrations: &'static [Migration],
     pub connector: Connector,
     pub callers: Callers,
+    pub confirmations: Confirmations,
     pub signals: Arc<Signals>,
     /// Set once the node belongs to a group.
     pub storage: OnceLock<Storage>,
@@ -102,6 +104,11 @@ impl Node {
         })
     }
 
+    /// Returns the recovery bound that the previous process on this machine left, until Raft runs.
+    pub fn get_restart_record(&self) -> Option<(RecordTime, Progress)> {
+        self.storage.get()?.log.progress_record.previous.filter(|_| self.running.get().is_none())
+    }
+
     pub fn open_storage(&self, state: NodeState) -> Result<&Storage, ReplicationError> {
         let key = state.key;
         let state_machine = StateMachine::new(self.database.clone(), key.group_id)
@@ -157,6 +164,8 @@ impl Node {
         if let Some(vote) = bound.progress.vote.filter(|&vote| Some(vote) > log.get_vote()) {
             log.save_vote(&vote).await.map_err(ReplicationError::from_failure)?;
         }
+        let stored = self.create_report().expect("the storage is open").progress;
+        log.progress_record.start_recording(bound.progress.merge_with(stored));
         let (connector, database) = (self.connector.clone(), self.database.clone());
         let network = RaftClientFactory {
             connector,

@@ -16,6 +16,7 @@ use crate::network::{Connector, PROTOCOL};
 use crate::node::Node;
 use crate::peers::{Callers, MembersFile};
 use crate::signals::Signals;
+use crate::startup::Confirmations;
 use crate::startup::open_data_directory;
 use crate::{ReplicaOptions, ReplicationConfig, ReplicationError};
 
@@ -57,6 +58,7 @@ impl NodeThread {
             migrations,
             signals: signals.clone(),
             callers: Callers::default(),
+            confirmations: Confirmations::new(),
             storage: OnceLock::new(),
             running: OnceLock::new(),
         });

@@ -31,6 +31,11 @@ pub(crate) struct RunningNode {
 }
 
 impl RunningNode {
+    /// Returns whether the log has reached the recovery bound.
+    pub fn has_reached_bound(&self) -> bool {
+        self.recovery_bound.lock().allows_candidate(self.log.get_last_log_id())
+    }
+
     pub fn get_metrics(&self) -> Metrics {
         self.raft.metrics().borrow_watched().clone()
     }

@@ -20,6 +20,7 @@ mod log;
 mod memtable;
 mod overlay;
 mod reclamation;
+mod restart_record;
 mod row_cache;
 mod rows;
 mod store;
@@ -42,5 +43,6 @@ pub use files::{
 };
 pub use free_space::{SweepThreshold, compute_reserved_bytes};
 pub use log::{Log, LogReader, RecordLocation, SurplusSegments, enable_direct_io, sync_and_evict};
+pub use restart_record::{RecordTime, RestartRecord, UPTIME_CLOCK, remove_restart_records};
 pub use store::Store;
 pub use writer::Writer;

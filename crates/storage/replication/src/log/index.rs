@@ -80,6 +80,17 @@ impl LogIndex {
         self.slots.truncate(position);
     }
 
+    /// A barrier is an empty entry other than the first two of a term, which each leader appends.
+    pub fn may_have_barrier_after(&self, log_id: Option<LogId>) -> bool {
+        let slots = self.slots.iter().enumerate().rev();
+        self.last_purged > log_id
+            || slots.take_while(|(_, slot)| Some(slot.log_id) > log_id).any(|(position, slot)| {
+                let earlier = position.checked_sub(2).map(|position| self.slots[position].log_id);
+                slot.offsets.end - slot.offsets.start == ENTRY_OVERHEAD_BYTES
+                    && earlier.is_none_or(|earlier| earlier.leader_id == slot.log_id.leader_id)
+            })
+    }
+
     pub fn purge_through(&mut self, log_id: LogId) {
         self.slots.drain(..self.get_position(log_id.index + 1));
         self.cache.drain(..self.cache.len().saturating_sub(self.slots.len()));

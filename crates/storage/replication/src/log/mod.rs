@@ -1,6 +1,7 @@
 //! The Raft log and vote, stored in `raft/` under the data directory.
 
 mod index;
+mod progress_record;
 mod replay;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use tokio::sync::{mpsc, watch};
 use vireo_storage::{LogReader, StoreError, read_checked_file, remove_durably, write_checked_file};
 
 use self::index::{EntrySource, LogIndex};
+use self::progress_record::ProgressRecord;
 use self::replay::replay_log;
 use self::writer::{Command, LogWriter, MAX_MERGED_COMMANDS, Operation, Record};
 use crate::types::{Entry, LogId, Membership, NodeKey, Types, Vote};
@@ -59,6 +61,7 @@ impl NodeState {
 /// Clones share one log.
 #[derive(Clone)]
 pub(crate) struct RaftLog {
+    pub progress_record: Arc<ProgressRecord>,
     index: Arc<Mutex<LogIndex>>,
     vote: Arc<Mutex<Option<Vote>>>,
     directory: PathBuf,
@@ -80,11 +83,25 @@ impl RaftLog {
         let (log, index) = replay_log(data_directory, &mut state, applied)?;
         let (index, vote) = (Arc::new(Mutex::new(index)), Arc::new(Mutex::new(state.vote)));
         let (reader, state_path) = (log.reader(), data_directory.join(STATE_FILE_NAME));
-        let writer =
-            LogWriter { log: log.into(), index: index.clone(), state: state.into(), state_path };
+        let progress_record = Arc::new(ProgressRecord::open(&state));
+        let writer = LogWriter {
+            log: log.into(),
+            index: index.clone(),
+            state: state.into(),
+            state_path,
+            progress_record: progress_record.clone(),
+        };
         let (commands, receiver) = mpsc::channel(MAX_MERGED_COMMANDS);
         tokio::task::spawn_blocking(move || writer.run_commands(receiver));
-        Ok(Self { index, vote, directory, reader, commands, payload_appends: Default::default() })
+        Ok(Self {
+            progress_record,
+            index,
+            vote,
+            directory,
+            reader,
+            commands,
+            payload_appends: Default::default(),
+        })
     }
 
     /// Returns a receiver that is notified of each later append of a payload, before it is durable.
@@ -110,6 +127,11 @@ impl RaftLog {
     /// Returns the last membership entry from `index` on.
     pub fn find_membership(&self, index: u64) -> Option<Membership> {
         self.index.lock().find_membership(index).cloned()
+    }
+
+    /// Returns false if no node has obtained a recovery bound from an entry after `log_id`.
+    pub fn may_have_barrier_after(&self, log_id: Option<LogId>) -> bool {
+        self.index.lock().may_have_barrier_after(log_id)
     }
 
     /// Returns the total size of the entries with `indexes`.

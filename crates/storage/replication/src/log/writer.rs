@@ -13,6 +13,8 @@ use vireo_storage::{Log, RecordLocation, StoreError, write_checked_file};
 
 use super::NodeState;
 use super::index::LogIndex;
+use super::progress_record::ProgressRecord;
+use crate::startup::Progress;
 use crate::types::{Entry, LogId, Types, Vote};
 
 /// The payload of one record of the write-ahead log.
@@ -37,6 +39,7 @@ pub(super) struct LogWriter {
     pub index: Arc<Mutex<LogIndex>>,
     pub state: Mutex<NodeState>,
     pub state_path: PathBuf,
+    pub progress_record: Arc<ProgressRecord>,
 }
 
 struct Purge {
@@ -102,7 +105,9 @@ impl LogWriter {
         match operation {
             Operation::Append(entries) => {
                 let indexes: Vec<_> = entries.iter().map(|entry| entry.log_id.index).collect();
+                let last_log_id = entries.last().map(|entry| entry.log_id);
                 let location = self.append_record(&Record::Append(entries), buffer)?;
+                self.progress_record.add_progress(Progress { vote: None, last_log_id });
                 let mut log_index = self.index.lock();
                 indexes.into_iter().for_each(|index| log_index.set_location(index, location));
                 Ok(())
@@ -113,7 +118,9 @@ impl LogWriter {
             Operation::SaveVote(vote) => {
                 let mut state = self.state.lock();
                 state.vote = Some(vote);
-                write_checked_file(&self.state_path, &*state)
+                write_checked_file(&self.state_path, &*state)?;
+                self.progress_record.add_progress(Progress { vote: Some(vote), last_log_id: None });
+                Ok(())
             }
             Operation::SavePurge => {
                 let index = self.index.lock();

@@ -20,7 +20,7 @@ use super::message::{LeaderRequest, Report, Request, Response};
 use super::{MAX_FRAME_BYTES, PROTOCOL};
 use crate::election::Impairment;
 use crate::startup::Progress;
-use crate::types::GroupId;
+use crate::types::{GroupId, LogId};
 use crate::{ReplicaOptions, ReplicationConfig};
 
 /// Reaches the other nodes of the group.
@@ -67,6 +67,22 @@ impl Connector {
         match self.create_client(address).send_request((Request::GetReport, self.timeout)).await? {
             Response::Report(report) => Ok(report),
             response => Err(response.into_error()),
+        }
+    }
+
+    pub async fn fetch_time_without_start(
+        &self,
+        address: &str,
+        last_log_id: Option<LogId>,
+    ) -> io::Result<Option<Duration>> {
+        use io::ErrorKind::{ConnectionReset, UnexpectedEof};
+        let request = (Request::GetTimeWithoutStart(last_log_id), self.timeout);
+        match self.create_client(address).send_request(request).await {
+            Ok(Response::TimeWithoutStart(duration)) => Ok(duration),
+            Ok(response) => Err(response.into_error()),
+            // A node of an earlier release closes the connection.
+            Err(error) if matches!(error.kind(), ConnectionReset | UnexpectedEof) => Ok(None),
+            Err(error) => Err(error),
         }
     }
 

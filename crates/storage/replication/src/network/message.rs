@@ -1,5 +1,7 @@
 //! The frames of a replication connection.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
@@ -10,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::Member;
 use crate::election::Impairment;
 use crate::startup::Progress;
-use crate::types::{GroupId, Membership, NodeKey, SnapshotMeta, Types, Vote};
+use crate::types::{GroupId, LogId, Membership, NodeKey, SnapshotMeta, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -22,6 +24,8 @@ pub(crate) enum Request {
     Hello(String),
     /// Refused until the node has caught up.
     GetImpairment,
+    /// Has the log id of the sender's restart record.
+    GetTimeWithoutStart(Option<LogId>),
 }
 
 /// The leader answers each of these with [`Response::Committed`] once it is complete.
@@ -72,6 +76,7 @@ pub(crate) enum Response {
     /// Answers no request: bytes of a slowly arriving one have been received.
     Receiving,
     Impairment(Impairment),
+    TimeWithoutStart(Option<Duration>),
 }
 
 /// A node's state, including what it has not made durable yet.

@@ -20,6 +20,7 @@ use crate::election::Impairment;
 use crate::membership::handle_leader_request;
 use crate::node::Node;
 use crate::running::RunningNode;
+use crate::startup::{Progress, measure_time_without_start};
 use crate::state_machine::{Snapshot, SnapshotData};
 
 pub(crate) async fn serve_connections(
@@ -45,7 +46,7 @@ pub(crate) async fn serve_connections(
 async fn serve_connection(node: Arc<Node>, stream: ServerStream) -> io::Result<()> {
     let mut connection = Framed::new(stream, FrameCodec::new(MAX_FRAME_BYTES));
     let report_delay = node.connector.timeout / 8;
-    let mut handler = Handler { node, snapshot: None };
+    let mut handler = Handler { node, address: String::new(), snapshot: None };
     while let Some(request) = read_request(&mut connection, report_delay).await? {
         if let Some(result) = handler.handle_request(request).await.transpose() {
             let response = result.unwrap_or_else(|error| Response::Refused(error.to_string()));
@@ -77,6 +78,8 @@ type Refusal = Box<dyn std::error::Error + Send + Sync>;
 
 struct Handler {
     node: Arc<Node>,
+    /// The caller's `replication.address`.
+    address: String,
     snapshot: Option<ReceivedSnapshot>,
 }
 
@@ -85,10 +88,18 @@ impl Handler {
         let node = self.node.clone();
         match request {
             Request::Hello(address) => {
-                node.callers.record_address(address);
+                node.callers.record_address(address.clone());
+                self.address = address;
                 Ok(None)
             }
-            Request::GetReport => Ok(Some(Response::Report(node.create_report()))),
+            Request::GetReport => {
+                node.confirmations.record_report_request(&self.address);
+                Ok(Some(Response::Report(node.create_report())))
+            }
+            Request::GetTimeWithoutStart(log_id) => {
+                let duration = measure_time_without_start(&node, &self.address, log_id);
+                Ok(Some(Response::TimeWithoutStart(duration)))
+            }
             Request::GetImpairment if !node.signals.status.borrow().is_ready => {
                 Err("the node has not caught up".into())
             }
@@ -153,9 +164,11 @@ impl Handler {
             }
             RaftRequest::InstallSnapshot(vote, meta) => {
                 let snapshot = SnapshotData::Received(self.snapshot.take().ok_or(NO_SNAPSHOT)?);
-                Response::Snapshot(
-                    raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?,
-                )
+                let progress = Progress { vote: None, last_log_id: meta.last_log_id };
+                let response =
+                    raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?;
+                running.log.progress_record.add_progress(progress);
+                Response::Snapshot(response)
             }
         })
     }

@@ -6,6 +6,9 @@
 //! of two ways: the leader commits a new entry without it, or every other voter reports its
 //! progress. It then adopts the bound's vote, and supports no candidate, itself included, whose log
 //! is behind the bound.
+//!
+//! If a voter does not answer, the bound is the *restart record* of the node's previous process,
+//! once enough voters for a majority have confirmed that no other process has started since.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -95,11 +98,19 @@ fn decide_recovery_bound<Address: Ord + Clone, Vote: PartialOrd + Copy, LogId: O
     missing.retain(|address| {
         voters.contains(address) || (voters.len() == 1 && inputs.peers.contains(address))
     });
-    if !missing.is_empty() {
-        return Decision::Retry(RetryReason::MissingVoters(missing));
-    }
-    let progress =
-        reports.iter().fold(own.progress, |bound, other| bound.merge_with(other.progress));
+    // A voter in another group shows a forced bootstrap, after which this group must not revive.
+    let has_failed = |address| matches!(inputs.answers[address], Answer::Failed);
+    let confirming_voters = voters.intersection(&inputs.confirmations);
+    let is_confirmed = confirming_voters.count() >= (voters.len() / 2).max(1);
+    let progress = match inputs.restart_record {
+        _ if missing.is_empty() => {
+            reports.iter().fold(own.progress, |bound, other| bound.merge_with(other.progress))
+        }
+        Some(record) if is_confirmed && missing.iter().all(has_failed) => {
+            own.progress.merge_with(record)
+        }
+        _ => return Decision::Retry(RetryReason::MissingVoters(missing)),
+    };
     Decision::Start(RecoveryBound { group_id: own.group_id, progress, leader_address: None })
 }
 
@@ -115,6 +126,10 @@ pub(crate) struct Inputs<Address, P> {
     pub recorded_voters: BTreeSet<Address>,
     /// The nodes that have connected to this process.
     pub callers: BTreeSet<Address>,
+    /// What the previous process on this machine acknowledged, unless the machine has rebooted.
+    pub restart_record: Option<P>,
+    /// The other nodes that have observed no start of this node since `restart_record`.
+    pub confirmations: BTreeSet<Address>,
     /// The queries of the current round.
     pub answers: BTreeMap<Address, Answer<Address, P>>,
 }

@@ -159,6 +159,8 @@ impl Scenario {
             phase: Phase::Opening,
             peers: (0..self.peer_count).chain([index]).chain(recorded_voters.clone()).collect(),
             recorded_voters,
+            restart_record: None,
+            confirmations: BTreeSet::new(),
             callers: BTreeSet::new(),
             answers: Default::default(),
         };

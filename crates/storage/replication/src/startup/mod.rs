@@ -1,5 +1,6 @@
 //! Performs the I/O that [`decide_startup`] requests.
 
+mod confirmation;
 mod decision;
 #[cfg(test)]
 mod growth_model;
@@ -13,6 +14,8 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
+use self::confirmation::request_confirmation;
+pub(crate) use self::confirmation::{Confirmations, measure_time_without_start};
 pub(crate) use self::decision::select_reported_log_id;
 use self::decision::{Disk, MemberReport, Phase, RetryReason, decide_startup};
 use crate::bootstrap::{
@@ -123,15 +126,20 @@ async fn run_queries(node: &Node, mut inputs: Inputs) -> (Decision, BTreeMap<Str
 }
 
 async fn query_node(node: &Node, address: &str) -> io::Result<Answer> {
+    request_confirmation(node, address).await?;
     let Some(report) = node.connector.fetch_report(address).await? else {
         return Ok(Answer::NoGroup);
     };
     let group_id = report.key.group_id;
-    // A barrier from another group would be ignored.
+    let request_barrier =
+        || node.connector.send_leader_request(address, group_id, LeaderRequest::Barrier);
+    // A barrier from another group would be ignored. Only the second barrier of a term is certain
+    // to be recognized as one in the voters' logs.
     if report.is_leader
         && node.storage.get().is_none_or(|storage| storage.key.group_id == group_id)
-        && let Ok(progress) =
-            node.connector.send_leader_request(address, group_id, LeaderRequest::Barrier).await
+        && let Ok(first) = request_barrier().await
+        && let Ok(progress) = request_barrier().await
+        && first.vote == progress.vote
     {
         return Ok(Answer::Barrier { group_id, progress });
     }
@@ -170,6 +178,8 @@ fn read_inputs(
         peers: node.config.read_peers()?,
         recorded_voters: MembersFile::read_from(&node.config.members_file)?.voters,
         callers: node.callers.list_addresses(),
+        restart_record: node.get_restart_record().map(|(_, progress)| progress),
+        confirmations: node.confirmations.addresses.lock().clone(),
         answers: BTreeMap::new(),
     })
 }
@@ -212,11 +222,9 @@ pub(crate) async fn enable_elections(
     node: &Node,
     running: &RunningNode,
 ) -> Result<(), ReplicationError> {
-    let is_caught_up =
-        || running.recovery_bound.lock().allows_candidate(running.log.get_last_log_id());
     // The bound may be an uncommitted entry that its only holder has since lost in a crash.
     let refresh_bound = async {
-        while !is_caught_up() {
+        while !running.has_reached_bound() {
             tokio::time::sleep(node.connector.timeout).await;
             if let Ok(bound) = collect_recovery_bound(node).await {
                 *running.recovery_bound.lock() = bound.progress;
@@ -224,7 +232,7 @@ pub(crate) async fn enable_elections(
         }
     };
     tokio::select! {
-        result = running.wait_until(|_| is_caught_up()) => result?,
+        result = running.wait_until(|_| running.has_reached_bound()) => result?,
         () = refresh_bound => {}
     }
     running.raft.runtime_config().elect(true);

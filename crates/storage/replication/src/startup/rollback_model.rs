@@ -31,6 +31,23 @@ enum Rule {
     WithoutLogBound,
     /// A learner reports its last entry, as a voter does.
     UncommittedLearnerReports,
+    RecordWithoutVote,
+    RecordWithoutLogId,
+    /// A process records only its own disk, and not the recovery bound with which it started.
+    RecordWithoutBound,
+    /// A voter confirms a record although a later process has requested its report.
+    ConfirmationAfterReport,
+    /// A voter confirms a record although its log has a later barrier.
+    ConfirmationAfterBarrier,
+}
+
+/// What happens to the restart record when the disk is rolled back.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Memory {
+    Lost,
+    Kept,
+    /// The node runs on a second machine, and then returns to the disk and the record of the first.
+    Outdated,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -41,8 +58,9 @@ struct Scenario {
     learner_count: usize,
     /// Only the nodes below this index campaign.
     candidate_count: usize,
-    /// The node whose disk is rolled back, once.
+    /// The node whose disk is rolled back, once. Its process can then restart once more.
     restored_index: usize,
+    memory: Memory,
     max_term: u8,
     max_log_length: usize,
 }
@@ -54,6 +72,10 @@ struct State {
     disk_copy: Option<Disk>,
     phase: Phase,
     bound: Progress,
+    restart_record: Option<Progress>,
+    has_restarted: bool,
+    /// The nodes that have reported to an earlier process since the record was written.
+    report_mask: u8,
     committed: Vec<Entry>,
     has_conflict: bool,
 }
@@ -75,6 +97,8 @@ struct Entry {
     vote: Vote,
     /// Distinguishes two entries for which the restored node reuses one log id.
     is_after_rollback: bool,
+    /// Set only in scenarios with a restart record.
+    is_barrier: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -105,6 +129,7 @@ enum Action {
     Replicate(usize, usize),
     CopyDisk,
     RestoreDisk,
+    RestartProcess,
     CollectReport(usize),
     /// The remaining queries fail.
     EndRound,
@@ -128,6 +153,9 @@ impl Model for Scenario {
             disk_copy: Some(Disk::default()),
             phase: Phase::Running,
             bound: NO_PROGRESS,
+            restart_record: (self.memory != Memory::Lost).then_some(NO_PROGRESS),
+            report_mask: 0,
+            has_restarted: false,
             committed: Vec::new(),
             has_conflict: false,
         }]
@@ -136,7 +164,12 @@ impl Model for Scenario {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let is_running =
             |&index: &usize| index != self.restored_index || state.phase == Phase::Running;
-        actions.extend([Action::CopyDisk, Action::RestoreDisk, Action::EndRound]);
+        actions.extend([
+            Action::CopyDisk,
+            Action::RestoreDisk,
+            Action::RestartProcess,
+            Action::EndRound,
+        ]);
         for source in (0..self.node_count()).filter(is_running) {
             let targets =
                 (0..self.node_count()).filter(is_running).filter(|&index| index != source);
@@ -165,6 +198,7 @@ impl Model for Scenario {
                 self.replicate_entry(&mut state, source, target)?
             }
             Action::CopyDisk => {
+                require_that(self.memory != Memory::Outdated)?;
                 *state.disk_copy.as_mut()? = state.nodes[self.restored_index].disk.clone();
             }
             Action::RestoreDisk => {
@@ -172,15 +206,29 @@ impl Model for Scenario {
                 state.nodes[self.restored_index] = Node { disk, role: Role::Follower };
                 state.phase = Phase::CollectingReports(Default::default());
             }
+            Action::RestartProcess => {
+                match (self.memory, &mut state.disk_copy) {
+                    (Memory::Kept, None) => {}
+                    (Memory::Outdated, Some(disk)) => {
+                        *disk = state.nodes[self.restored_index].disk.clone()
+                    }
+                    _ => return None,
+                }
+                require_that(!std::mem::replace(&mut state.has_restarted, true))?;
+                state.nodes[self.restored_index].role = Role::Follower;
+                state.phase = Phase::CollectingReports(Default::default());
+            }
             Action::CollectReport(index) => self.collect_report(&mut state, index)?,
             Action::EndRound => self.end_round(&mut state)?,
             Action::RequestBarrier(index) => {
                 require_that(state.phase == Phase::CollectingReports(Default::default()))?;
                 self.append_entry(&mut state, index)?;
+                state.nodes[index].disk.log.last_mut()?.is_barrier = self.memory != Memory::Lost;
                 state.bound = state.nodes[index].disk.get_progress();
                 state.phase = Phase::AwaitingBarrier;
             }
         }
+        self.update_restart_record(&mut state);
         Some(state)
     }
 
@@ -189,7 +237,10 @@ impl Model for Scenario {
             Property::always(SAFETY, |_, state: &State| !state.has_conflict),
             Property::always(LIVENESS, |scenario: &Self, state: &State| {
                 let mut voters = state.nodes[..scenario.voter_count].iter();
+                // The rollback can lose the only copy of a recorded entry. The node then collects
+                // its bound again, as it does in the scenarios without a record.
                 state.phase != Phase::Running
+                    || scenario.memory != Memory::Lost
                     || voters.any(|node| {
                         state.bound.allows_candidate(node.disk.get_progress().last_log_id)
                     })
@@ -210,6 +261,31 @@ impl Model for Scenario {
 impl Scenario {
     fn node_count(&self) -> usize {
         self.voter_count + self.learner_count
+    }
+
+    fn is_on_first_machine(&self, state: &State) -> bool {
+        !(self.memory == Memory::Outdated && state.has_restarted && state.disk_copy.is_some())
+    }
+
+    fn confirms_record(&self, state: &State, index: usize) -> bool {
+        let log_id = state.restart_record.and_then(|record| record.last_log_id);
+        let mut entries = state.nodes[index].disk.log.iter().zip(1..);
+        let has_barrier =
+            entries.any(|(entry, length)| entry.is_barrier && Some((entry.vote, length)) > log_id);
+        (!has_barrier || self.rule == Rule::ConfirmationAfterBarrier)
+            && (state.report_mask & (1 << index) == 0 || self.rule == Rule::ConfirmationAfterReport)
+    }
+
+    fn update_restart_record(&self, state: &mut State) {
+        if state.phase == Phase::Running
+            && self.is_on_first_machine(state)
+            && let Some(record) = &mut state.restart_record
+        {
+            state.report_mask = 0;
+            *record = record.merge_with(state.nodes[self.restored_index].disk.get_progress());
+            record.vote.take_if(|_| self.rule == Rule::RecordWithoutVote);
+            record.last_log_id.take_if(|_| self.rule == Rule::RecordWithoutLogId);
+        }
     }
 
     fn start_campaign(&self, state: &mut State, index: usize) -> Option<()> {
@@ -243,7 +319,7 @@ impl Scenario {
     fn append_entry(&self, state: &mut State, index: usize) -> Option<()> {
         let is_after_rollback = index == self.restored_index && state.disk_copy.is_none();
         let disk = &mut state.nodes[index].disk;
-        disk.log.push(Entry { vote: disk.vote?, is_after_rollback });
+        disk.log.push(Entry { vote: disk.vote?, is_after_rollback, is_barrier: false });
         require_that(disk.log.len() <= self.max_log_length)
     }
 
@@ -281,6 +357,9 @@ impl Scenario {
 
     fn collect_report(&self, state: &mut State, index: usize) -> Option<()> {
         let progress = self.get_reported_progress(state, index);
+        if !self.is_on_first_machine(state) {
+            state.report_mask |= 1 << index;
+        }
         let Phase::CollectingReports(reports) = &mut state.phase else { return None };
         require_that(reports[index].replace(progress).is_none())?;
         // Reports with the same merge give the same bound. Smaller scenarios do not assume that.
@@ -333,6 +412,11 @@ impl Scenario {
             peers: [self.restored_index].into(),
             recorded_voters: BTreeSet::new(),
             callers: (self.voter_count..self.node_count()).collect(),
+            restart_record: state.restart_record.filter(|_| self.is_on_first_machine(state)),
+            confirmations: (0..self.node_count())
+                .filter(|&index| matches!(get_answer(index), Answer::Report(_)))
+                .filter(|&index| self.confirms_record(state, index))
+                .collect(),
             answers: Default::default(),
         };
         state.bound = loop {
@@ -348,6 +432,11 @@ impl Scenario {
             }
         };
         state.phase = Phase::Running;
+        if self.is_on_first_machine(state)
+            && let Some(record) = &mut state.restart_record
+        {
+            *record = if self.rule == Rule::RecordWithoutBound { NO_PROGRESS } else { state.bound };
+        }
         if self.rule != Rule::WithoutVoteBound {
             let disk = &mut state.nodes[self.restored_index].disk;
             disk.vote = disk.vote.max(state.bound.vote);
@@ -381,9 +470,12 @@ const THREE_VOTERS: Scenario = Scenario {
     learner_count: 0,
     candidate_count: 3,
     restored_index: 0,
+    memory: Memory::Lost,
     max_term: 1,
     max_log_length: 3,
 };
+const KEPT_MEMORY: Scenario = Scenario { memory: Memory::Kept, ..THREE_VOTERS };
+const OUTDATED_MEMORY: Scenario = Scenario { memory: Memory::Outdated, ..THREE_VOTERS };
 const FIVE_VOTERS: Scenario = Scenario {
     voter_count: 5,
     candidate_count: 2,
@@ -398,6 +490,15 @@ fn rule_is_safe_with_three_voters() {
         check_model(Scenario { restored_index, ..THREE_VOTERS }).assert_properties();
         check_model(Scenario { restored_index, max_term: 2, max_log_length: 2, ..THREE_VOTERS })
             .assert_properties();
+    }
+}
+
+#[test]
+fn restart_record_is_safe_with_any_disk() {
+    for restored_index in 0..3 {
+        let scenario = Scenario { restored_index, max_log_length: 2, ..KEPT_MEMORY };
+        check_model(scenario).assert_properties();
+        check_model(Scenario { restored_index, ..OUTDATED_MEMORY }).assert_properties();
     }
 }
 
@@ -425,6 +526,11 @@ fn each_weaker_rule_loses_a_committed_entry() {
         Scenario { rule: Rule::WithoutVoteBound, ..THREE_VOTERS },
         Scenario { rule: Rule::WithoutLogBound, ..THREE_VOTERS },
         Scenario { rule: Rule::MajorityOfReports, ..FIVE_VOTERS },
+        Scenario { rule: Rule::RecordWithoutVote, ..KEPT_MEMORY },
+        Scenario { rule: Rule::RecordWithoutLogId, ..KEPT_MEMORY },
+        Scenario { rule: Rule::RecordWithoutBound, ..KEPT_MEMORY },
+        Scenario { rule: Rule::ConfirmationAfterReport, ..OUTDATED_MEMORY },
+        Scenario { rule: Rule::ConfirmationAfterBarrier, ..OUTDATED_MEMORY },
     ] {
         println!("{:?}", check_model(scenario).assert_any_discovery(SAFETY).into_actions());
     }
@@ -436,5 +542,17 @@ fn rule_is_safe_at_larger_bounds() {
     for restored_index in 0..3 {
         check_model(Scenario { restored_index, max_term: 3, ..THREE_VOTERS }).assert_properties();
         check_model(Scenario { restored_index, max_term: 2, ..FIVE_VOTERS }).assert_properties();
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn restart_record_is_safe_at_larger_bounds() {
+    for restored_index in 0..3 {
+        check_model(Scenario { restored_index, max_term: 2, max_log_length: 2, ..KEPT_MEMORY })
+            .assert_properties();
+        for memory in [Memory::Kept, Memory::Outdated] {
+            check_model(Scenario { restored_index, memory, ..FIVE_VOTERS }).assert_properties();
+        }
     }
 }

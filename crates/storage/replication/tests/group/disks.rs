@@ -1,11 +1,16 @@
 //! Nodes that start with an old, empty or foreign disk.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use vireo_replication::{Bootstrap, Role};
 use vireo_state::{Keyspace, State};
-use vireo_storage::Urgency;
+use vireo_storage::{Urgency, remove_restart_records};
 
 use crate::fixture::Group;
+
+/// Longer than a round of start-up queries.
+const OBSERVATION_PERIOD: Duration = Duration::from_secs(3);
 
 #[tokio::test]
 async fn each_erased_node_replaces_its_predecessor() {
@@ -44,6 +49,43 @@ async fn nodes_catch_up_beyond_the_entry_cache_and_the_retained_log() {
     group.start_nodes(0..3).await;
     group.verify_rows_when_ready(1).await;
     group.verify_rows().await;
+}
+
+#[tokio::test]
+async fn voters_restart_while_another_is_down_unless_their_machine_has_rebooted() {
+    let mut group = Group::start_voters(3).await;
+    group.verify_roles(&[Role::Voter; 3]).await;
+    group.stop_nodes([2]).await;
+    for index in [0, 1, 0] {
+        group.write_rows(3).await;
+        group.stop_nodes([index]).await;
+        group.start_nodes([index]).await;
+        group.verify_rows().await;
+    }
+    group.stop_nodes([0]).await;
+    remove_restart_records(&format!("-{}", group.get_address(0))).unwrap();
+    group.start_nodes([0]).await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    assert!(!group.get_status(0).is_ready);
+    group.start_nodes([2]).await;
+    group.verify_rows().await;
+}
+
+#[tokio::test]
+async fn restart_record_is_not_used_after_a_later_start_has_reached_the_other_voter() {
+    let mut group = Group::start_voters(3).await;
+    group.verify_roles(&[Role::Voter; 3]).await;
+    group.stop_nodes([2, 0]).await;
+    // An empty node has another id, so it neither reads nor replaces the record.
+    group.copy_disk(0);
+    group.erase_disk(0);
+    group.start_nodes([0, 2]).await;
+    group.verify_rows_when_ready(0).await;
+    group.stop_nodes([2, 0]).await;
+    group.restore_disk(0);
+    group.start_nodes([0]).await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    assert_eq!(group.get_status(0).term, 0, "the node runs Raft");
 }
 
 #[tokio::test]

@@ -1,0 +1,62 @@
+//! Checks with the other voters that a restart record is from the node's last process.
+//!
+//! A later process on another machine would have obtained its own recovery bound. It would have
+//! asked every voter for a report, or a majority of the voters would have logged its barrier.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::membership::MAX_MEMBER_COUNT;
+use crate::node::Node;
+use crate::types::LogId;
+
+/// The starts of other nodes that this process has observed, and their confirmations of its own.
+pub(crate) struct Confirmations {
+    /// When each address last requested a report, and an upper bound for all other addresses.
+    report_times: Mutex<(HashMap<String, Instant>, Instant)>,
+    /// The nodes that have confirmed this node's restart record.
+    pub(super) addresses: Mutex<BTreeSet<String>>,
+}
+
+impl Confirmations {
+    pub fn new() -> Self {
+        Self { report_times: (HashMap::new(), Instant::now()).into(), addresses: Mutex::default() }
+    }
+
+    pub fn record_report_request(&self, address: &str) {
+        let (times, other_time) = &mut *self.report_times.lock();
+        if times.len() > MAX_MEMBER_COUNT {
+            (*times, *other_time) = (HashMap::new(), Instant::now());
+        }
+        times.insert(address.to_owned(), Instant::now());
+    }
+}
+
+/// Returns for how long `address` has requested no report, unless a barrier follows `last_log_id`.
+pub(crate) fn measure_time_without_start(
+    node: &Node,
+    address: &str,
+    last_log_id: Option<LogId>,
+) -> Option<Duration> {
+    // The log of a node that has not reached its own bound may have lost a barrier.
+    let running = node.running.get().filter(|running| running.has_reached_bound())?;
+    let (times, other_time) = &*node.confirmations.report_times.lock();
+    (!running.log.may_have_barrier_after(last_log_id))
+        .then(|| times.get(address).unwrap_or(other_time).elapsed())
+}
+
+/// Call it before each request for a report, because that makes every later answer negative.
+pub(super) async fn request_confirmation(node: &Node, address: &str) -> io::Result<()> {
+    let Some((time, progress)) = node.get_restart_record() else { return Ok(()) };
+    let duration = node.connector.fetch_time_without_start(address, progress.last_log_id).await?;
+    if duration >= Some(time.measure_age().mul_f64(MAX_CLOCK_RATE_RATIO)) {
+        node.confirmations.addresses.lock().insert(address.to_owned());
+    }
+    Ok(())
+}
+
+/// Twice the highest rate at which NTP adjusts a clock.
+const MAX_CLOCK_RATE_RATIO: f64 = 1.001;

@@ -1,0 +1,186 @@
+//! State that outlasts a process, but not a reboot.
+//!
+//! A record is a file on a memory file system, so no backup, copy or disk snapshot contains it. Its
+//! owner updates it before each acknowledgement. A record may be absent at any time.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::marker::PhantomData;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Once;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The writer of one record. Without a memory file system it stores nothing.
+pub struct RestartRecord<T> {
+    name: String,
+    /// Created by the first write, so that the previous value stays until then.
+    file: Option<io::Result<File>>,
+    value_type: PhantomData<fn(T)>,
+}
+
+impl<T: Serialize + DeserializeOwned> RestartRecord<T> {
+    /// `name` is unique among this user's nodes. A change of the encoding of `T` needs a new one.
+    pub fn new(name: String) -> Self {
+        static CLEANUP: Once = Once::new();
+        CLEANUP.call_once(|| _ = remove_abandoned_files());
+        Self { name, file: None, value_type: PhantomData }
+    }
+
+    /// Returns the last value that any process has stored.
+    pub fn read_value(&self) -> Option<(RecordTime, T)> {
+        decode_value(&fs::read(open_directory().ok()?.join(&self.name)).ok()?)
+    }
+
+    /// Replaces the value. After the first call, the writes of any earlier owner have no effect.
+    pub fn store_value(&mut self, value: &T) {
+        let file = self.file.get_or_insert_with(|| {
+            create_file(&self.name).inspect_err(
+                |error| tracing::info!(%error, "cannot keep a restart record in {MEMORY_FILE_SYSTEM}"),
+            )
+        });
+        if let Ok(file) = file
+            && file.write_all_at(&encode_value(value), 0).is_err()
+        {
+            // An outdated value would certify an old disk, so the caller must not continue.
+            file.set_len(0).expect("truncating an open file in memory needs no resource");
+        }
+    }
+}
+
+/// The time of a write, as the uptime including suspend and the wall clock, in milliseconds.
+#[derive(Clone, Copy, Debug, Serialize, serde::Deserialize)]
+pub struct RecordTime([u64; 2]);
+
+impl RecordTime {
+    /// Returns an upper bound of the time since the write. A virtual machine that is reverted with
+    /// its memory has an old uptime, but sets its wall clock.
+    pub fn measure_age(self) -> Duration {
+        let now = Self::read_clocks();
+        Duration::from_millis(1 + self.0[0].abs_diff(now.0[0]).max(self.0[1].abs_diff(now.0[1])))
+    }
+
+    fn read_clocks() -> Self {
+        let times = [UPTIME_CLOCK, ClockId::Realtime].map(clock_gettime);
+        Self(times.map(|time| time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000))
+    }
+}
+
+/// Removes the records whose names end with `suffix`, as a reboot does.
+pub fn remove_restart_records(suffix: &str) -> io::Result<()> {
+    for entry in fs::read_dir(open_directory()?)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().ends_with(suffix) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    let mut content = postcard::to_extend(&(RecordTime::read_clocks(), value), vec![0; 8])
+        .expect("a record has a postcard encoding");
+    let checksum = xxh3_64(&content[8..]);
+    content[..8].copy_from_slice(&checksum.to_le_bytes());
+    content
+}
+
+/// The rest of a longer value may follow.
+fn decode_value<T: DeserializeOwned>(content: &[u8]) -> Option<(RecordTime, T)> {
+    let (checksum, content) = content.split_first_chunk()?;
+    let (value, rest) = postcard::take_from_bytes(content).ok()?;
+    (xxh3_64(content.strip_suffix(rest)?) == u64::from_le_bytes(*checksum)).then_some(value)
+}
+
+fn create_file(name: &str) -> io::Result<File> {
+    let path = open_directory()?.join(name);
+    // If the file remains, its creation fails.
+    _ = fs::remove_file(&path);
+    let file = File::create_new(path)?;
+    file.lock()?;
+    Ok(file)
+}
+
+/// Any user can create the directory first, so its owner and mode are checked.
+fn open_directory() -> io::Result<PathBuf> {
+    let user_id = rustix::process::geteuid().as_raw();
+    let directory = Path::new(MEMORY_FILE_SYSTEM).join(format!("vireo-records-{user_id}"));
+    match DirBuilder::new().mode(0o700).create(&directory) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+        _ => {}
+    }
+    let metadata = directory.symlink_metadata()?;
+    if !metadata.is_dir() || metadata.uid() != user_id || metadata.mode() & 0o077 != 0 {
+        let path = directory.display();
+        return Err(io::Error::other(format!(
+            "{path} is not a private directory of user {user_id}"
+        )));
+    }
+    Ok(directory)
+}
+
+/// Bounds the files of nodes that never start again. A running owner holds the lock.
+fn remove_abandoned_files() -> io::Result<()> {
+    let uptime_ms = RecordTime::read_clocks().0[0];
+    for path in fs::read_dir(open_directory()?)?.flatten().map(|entry| entry.path()) {
+        if let Ok(content) = fs::read(&path)
+            && let Ok((_, time)) = postcard::from_bytes::<([u8; 8], RecordTime)>(&content)
+            && Duration::from_millis(uptime_ms.saturating_sub(time.0[0])) > RETENTION
+            && File::open(&path).is_ok_and(|file| file.try_lock().is_ok())
+        {
+            _ = fs::remove_file(path);
+        }
+    }
+    Ok(())
+}
+
+/// A clock that includes suspend and never steps.
+#[cfg(target_os = "linux")]
+pub const UPTIME_CLOCK: ClockId = ClockId::Boottime;
+/// On macOS the monotonic clock includes suspend.
+#[cfg(not(target_os = "linux"))]
+pub const UPTIME_CLOCK: ClockId = ClockId::Monotonic;
+
+const MEMORY_FILE_SYSTEM: &str = "/dev/shm";
+const RETENTION: Duration = Duration::from_hours(7 * 24);
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn value_of_the_last_owner_remains_until_the_machine_reboots() {
+        let name = format!("test-{:016x}", rand::random::<u64>());
+        let create_record = || RestartRecord::<String>::new(name.clone());
+        let read_value = || create_record().read_value().map(|(_, value)| value);
+        let (mut first, mut second) = (create_record(), create_record());
+        assert_eq!(read_value(), None);
+        first.store_value(&"a longer first value".into());
+        first.store_value(&"first".into());
+        assert_eq!(read_value().unwrap(), "first");
+
+        second.store_value(&"second".into());
+        first.store_value(&"outdated".into());
+        drop((first, second));
+        assert_eq!(read_value().unwrap(), "second");
+        remove_restart_records(&name).unwrap();
+        assert_eq!(read_value(), None);
+    }
+
+    #[test]
+    fn torn_value_is_ignored() {
+        let content = encode_value(&"value");
+        assert_eq!(decode_value::<String>(&content).unwrap().1, "value");
+        for index in 0..content.len() {
+            let mut changed = content.clone();
+            changed[index] ^= 1;
+            assert!(decode_value::<String>(&changed).is_none());
+            assert!(decode_value::<String>(&content[..index]).is_none());
+        }
+    }
+}
