@@ -28,6 +28,7 @@ async fn older_copy_is_refused_and_the_newest_data_directory_still_serves() {
     let renewal_count = count_renewals(&federation).await;
     wait_until(async || count_renewals(&federation).await >= renewal_count + 3.0).await;
     node.kill().await.unwrap();
+    simulate_reboot(&federation, 0);
 
     let newest = node.root_directory.join("newest");
     fs::rename(&node.data_directory, &newest).unwrap();
@@ -64,6 +65,7 @@ async fn newest_data_starts_after_a_stale_copy_that_the_directory_accepted_is_re
         (alice.account_key.clone(), alice.device_key.clone(), alice.route());
     drop(alice);
     node.kill().await.unwrap();
+    simulate_reboot(&federation, 0);
     directory_nodes.iter().for_each(|node| node.start().unwrap());
     let swap_copies = || swap_data_directory(node, &other_copy);
     let start_node = async || {
@@ -109,6 +111,24 @@ async fn device_exposes_the_loss_of_the_last_commit_on_a_relay_and_its_mirror() 
 }
 
 #[tokio::test]
+async fn old_copy_is_refused_without_a_witness_on_the_machine_of_the_newest_data() {
+    let federation = TestFederation::start_without_mirrors(1).await;
+    let (node, alice) = (federation.get_node(0), federation.create_account(0).await);
+    let outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
+    let other_copy = take_snapshot(node);
+    alice.send_text(alice.id, "after the snapshot").await;
+    drop(alice);
+    node.kill().await.unwrap();
+    federation.remove_fault(outage).await.unwrap();
+
+    swap_data_directory(node, &other_copy);
+    assert_start_is_refused(node).await;
+    swap_data_directory(node, &other_copy);
+    node.start().unwrap();
+    node.wait_until_ready(TIMEOUT).await.unwrap();
+}
+
+#[tokio::test]
 async fn idle_peer_exposes_the_loss_of_the_last_commit() {
     let federation = TestFederation::start_without_mirrors(2).await;
     let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await.id);
@@ -139,6 +159,7 @@ async fn peer_gives_the_directory_the_last_receipt_so_that_an_old_copy_never_ser
     })
     .await;
     federation.get_node(0).kill().await.unwrap();
+    simulate_reboot(&federation, 1);
     swap_data_directory(node, &snapshot);
     assert_start_is_refused(node).await;
 }
@@ -161,6 +182,7 @@ async fn assert_lost_commit_is_exposed(
         fs::remove_dir_all(&node.data_directory).unwrap();
         fs::rename(snapshot, &node.data_directory).unwrap();
     }
+    (0..2).for_each(|relay_index| simulate_reboot(federation, relay_index));
     directory_nodes.iter().for_each(|node| node.start().unwrap());
     nodes.iter().for_each(|node| node.start().unwrap());
     assert!(!nodes[0].wait_for_exit(TIMEOUT).await.unwrap().success());
@@ -196,6 +218,7 @@ async fn graceful_stop_covers_the_last_commit() {
     let snapshot = take_snapshot(node);
     alice.send_text(alice.id, "after the snapshot").await;
     stop_node(node).await;
+    simulate_reboot(&federation, 0);
 
     fs::remove_dir_all(&node.data_directory).unwrap();
     fs::rename(snapshot, &node.data_directory).unwrap();
@@ -337,6 +360,7 @@ async fn newest_disks_of_a_group_start_after_its_old_disks_have_committed() {
             node.kill().await.unwrap();
             swap_data_directory(node, snapshot);
         }
+        simulate_reboot(&federation, 0);
         for node in nodes.iter().chain(directory_nodes).filter(|node| node.pid().is_none()) {
             node.start().unwrap();
         }
@@ -374,6 +398,12 @@ pub(crate) async fn start_group() -> TestFederation {
         node.wait_until_ready(TIMEOUT).await.unwrap();
     }
     federation
+}
+
+/// Removes the receipt that the machine keeps, so that only other witnesses can expose an old copy.
+fn simulate_reboot(federation: &TestFederation, relay_index: usize) {
+    vireo_storage::remove_restart_records(&federation.get_relay(relay_index).id.to_string())
+        .unwrap();
 }
 
 fn swap_data_directory(node: &Node, other_copy: &Path) {

@@ -66,6 +66,11 @@ def grow_relay(first: Node, node_count: int = 3) -> list[Node]:
     return nodes
 
 
+def simulate_reboot(relay: Node) -> None:
+    """Removes the receipt that the machine keeps of a stopped relay, which would refuse its old disks."""
+    Path(f"/dev/shm/vireo-records-{os.geteuid()}/receipt-{relay.id}").unlink(missing_ok=True)
+
+
 def find_leader(nodes: list[Node], timeout_s: float = 30) -> Node:
     leaders: list[Node] = []
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use vireo_directory_core::{Caller, Config, ConnectionId, Leader, Transaction};
-use vireo_lease::{History, LeaseClock, LeaseError, LeaseHolder, RenewalAction};
+use vireo_lease::{History, LeaseClock, LeaseError, LeaseHolder, LocalReceipt, RenewalAction};
 use vireo_protocol::directory::{ReceiptUpdate, ReportRollback};
 use vireo_protocol::{
     CommittedRoute, FederationId, Receipt, RelayId, Route, SecretKey, Signature, Signed, Timestamp,
@@ -87,6 +87,29 @@ fn old_copy_never_serves_after_a_peer_has_reported_a_later_receipt() {
 }
 
 #[test]
+fn old_copy_never_serves_on_the_machines_of_the_newest_disks() {
+    assert_holds_except_for(&[Mutant::NoLocalReceipt, Mutant::NoLeaseBoot], |world| {
+        world.run_walk(ORIGINAL, None)?;
+        world.start_serving(ORIGINAL)?;
+        world.copy_disks();
+        if world.random.random() {
+            world.elect_leader(ORIGINAL, 1);
+            world.start_boot(ORIGINAL);
+        }
+        world.keeps_local_receipt = world.mutant != Some(Mutant::NoLocalReceipt);
+        world.commit_write(ORIGINAL);
+        world.restart_group(ORIGINAL);
+        world.restart_group(COPY);
+        // The walk fails once a leader detects the rollback.
+        _ = world.run_walk(COPY, None);
+        ensure(world.start_serving(COPY).is_err(), "the old copy serves")?;
+        ensure(world.groups[COPY].issued_receipts.is_empty(), "the old copy has served")?;
+        world.run_walk(ORIGINAL, None)?;
+        world.start_serving(ORIGINAL)
+    });
+}
+
+#[test]
 fn every_node_can_fail_over_without_the_directory() {
     assert_holds_except_for(&[], |world| {
         world.run_walk(ORIGINAL, None)?;
@@ -126,6 +149,10 @@ enum Mutant {
     OnlyLastBootWithdrawn,
     /// An exposed store disregards earlier withdrawals.
     NoWithdrawalFloor,
+    /// A machine keeps no receipt.
+    NoLocalReceipt,
+    /// A machine's receipt counts only if the directory knows its boot.
+    NoLeaseBoot,
 }
 
 fn assert_holds_except_for(mutants: &[Mutant], check: impl Fn(&mut World) -> CheckResult) {
@@ -151,6 +178,9 @@ struct World {
     directory: Leader,
     directory_state: MemoryState,
     groups: [Group; 2],
+    /// The restart record that all processes share while `keeps_local_receipt` is set.
+    local_receipt: Option<LocalReceipt>,
+    keeps_local_receipt: bool,
 }
 
 #[derive(Default)]
@@ -189,6 +219,8 @@ impl World {
             directory: Leader::new(config, 1, &mut directory_state).unwrap(),
             directory_state,
             groups: Default::default(),
+            local_receipt: None,
+            keeps_local_receipt: false,
         };
         world.restart_group(ORIGINAL);
         world
@@ -297,7 +329,8 @@ impl World {
 
     fn create_process(&self, group: usize) -> Process {
         let applied = self.groups[group].store.clone();
-        Process { applied, holder: LeaseHolder::new(0), lease: LeaseClock::new(&self.clock) }
+        let holder = LeaseHolder::new(0).with_local_receipt(self.local_receipt);
+        Process { applied, holder, lease: LeaseClock::new(&self.clock) }
     }
 
     fn catch_up(&mut self, group: usize, node: usize) {
@@ -339,6 +372,14 @@ impl World {
         if is_served && self.mutant != Some(Mutant::NoWithdrawalFloor) {
             let boot_id = history.get_receipt().boot_id;
             nodes[leader].holder.raise_withdrawal_floor(store, boot_id).unwrap();
+        }
+        if is_served && self.keeps_local_receipt {
+            let lease_boot_id = match self.mutant {
+                Some(Mutant::NoLeaseBoot) => 0,
+                _ => nodes[leader].lease.get_lease_boot_id(),
+            };
+            self.local_receipt =
+                Some(LocalReceipt { receipt: history.get_receipt(), lease_boot_id });
         }
         is_served
     }

@@ -12,6 +12,7 @@ use crate::{Host, LeaseGrant};
 pub struct LeaseClock {
     /// The uptime at which the lease ends; 0 before the first lease.
     lease_end_ms: AtomicU64,
+    lease_boot_id: AtomicU64,
     /// The directory's wall clock minus the uptime, modulo 2^64.
     directory_offset_ms: AtomicU64,
     /// The last `directory_offset_ms` that the wall clock agreed with; 0 if there is none.
@@ -26,6 +27,7 @@ impl LeaseClock {
         let offset_ms = host.read_wall_clock().0.wrapping_sub(host.read_uptime_ms());
         Self {
             lease_end_ms: AtomicU64::new(0),
+            lease_boot_id: AtomicU64::new(0),
             directory_offset_ms: offset_ms.into(),
             agreed_offset_ms: AtomicU64::new(0),
             step_accepted_at_ms: AtomicU64::new(0),
@@ -48,8 +50,14 @@ impl LeaseClock {
         self.lease_end_ms.load(Ordering::Acquire) > 0
     }
 
+    /// Returns the boot of the directory's receipt when it granted the lease.
+    pub fn get_lease_boot_id(&self) -> u64 {
+        self.lease_boot_id.load(Ordering::Relaxed)
+    }
+
     /// Replaces the lease. The claims of the renewal that returned `grant` must be durable.
     pub fn extend_lease(&self, grant: LeaseGrant) {
+        self.lease_boot_id.store(grant.boot_id, Ordering::Relaxed);
         self.lease_end_ms.store(grant.end_uptime_ms, Ordering::Release);
     }
 

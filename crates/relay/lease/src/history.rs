@@ -118,6 +118,23 @@ pub fn contains_receipt(source: &mut impl RowSource, receipt: &Receipt) -> Resul
     Ok(last_index.is_some_and(|last_index| receipt.durable_index <= last_index))
 }
 
+/// The last commit that a relay has served on one machine. It is kept outside the data directory.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LocalReceipt {
+    /// The receipt of that commit.
+    pub receipt: Receipt,
+    /// See [`crate::LeaseClock::get_lease_boot_id`].
+    pub lease_boot_id: u64,
+}
+
+impl LocalReceipt {
+    /// Returns the receipt, unless the directory's `stored` one shows that another store has served
+    /// since, or has withdrawn this one.
+    pub fn get_required_receipt(self, stored: &Receipt) -> Option<Receipt> {
+        [self.lease_boot_id, self.receipt.boot_id].contains(&stored.boot_id).then_some(self.receipt)
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Head {
     receipt: Receipt,

@@ -5,7 +5,7 @@ use vireo_protocol::{Receipt, Route, Signed};
 use vireo_state::{ReadError, RowSource};
 
 use crate::history::{EVIDENCE, contains_receipt, is_current_boot};
-use crate::{Host, LeaseClock, LeaseError};
+use crate::{Host, LeaseClock, LeaseError, LocalReceipt};
 
 /// The renewal state of one process. It reads the history from durable state only.
 pub struct LeaseHolder {
@@ -14,6 +14,8 @@ pub struct LeaseHolder {
     expected_receipt: Option<Receipt>,
     /// The uptime at which a renewal of this term first reported a running copy.
     conflict_start_ms: Option<u64>,
+    /// What an earlier process has left on this machine.
+    local_receipt: Option<LocalReceipt>,
     /// Boots of stale copies, whose receipts prove nothing. The directory bounds their number.
     pub(crate) withdrawn_boot_ids: Vec<u64>,
 }
@@ -50,6 +52,7 @@ pub enum RenewalAction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LeaseGrant {
     pub(crate) end_uptime_ms: u64,
+    pub(crate) boot_id: u64,
 }
 
 impl LeaseHolder {
@@ -59,7 +62,25 @@ impl LeaseHolder {
             delivery_window_ms,
             expected_receipt: None,
             conflict_start_ms: None,
+            local_receipt: None,
             withdrawn_boot_ids: Vec::new(),
+        }
+    }
+
+    /// Requires the store to contain `local_receipt`, which may be later than the directory's.
+    pub fn with_local_receipt(self, local_receipt: Option<LocalReceipt>) -> Self {
+        Self { local_receipt, ..self }
+    }
+
+    /// Returns this machine's receipt if it continues the directory's `stored` one and the store lacks it.
+    pub fn find_local_evidence(
+        &self,
+        stored: &Receipt,
+        source: &mut impl RowSource,
+    ) -> Result<Option<Receipt>, ReadError> {
+        match self.local_receipt.and_then(|local| local.get_required_receipt(stored)) {
+            Some(receipt) if self.lacks_receipt(&receipt, source)? => Ok(Some(receipt)),
+            _ => Ok(None),
         }
     }
 
@@ -96,18 +117,28 @@ impl LeaseHolder {
         clock.set_directory_time(request.uptime_ms, renewal.time, host);
         self.handle_withdrawn_boots(renewal.withdrawn_boot_ids);
         let Some(stored) = renewal.receipt else { return Ok(RenewalAction::Wait) };
-        let is_evidence = self.is_rollback_evidence(&stored, source, host)?;
+        let evidence = match self.is_rollback_evidence(&stored, source, host)? {
+            true => Some(stored.record),
+            // A running copy may commit at any time, and is the more useful error.
+            false if renewal.has_running_copy => None,
+            false => self.find_local_evidence(&stored, source)?,
+        };
+        if let Some(evidence) = evidence {
+            return Ok(match request.update {
+                Some(_) => RenewalAction::ConfirmRollback(evidence),
+                None => RenewalAction::Wait,
+            });
+        }
         match request.update {
             // A follower keeps a lease for a failover during a directory outage. It cannot record
             // claims, so it uses only renewals without any: the group has recorded all earlier ones.
-            None if is_evidence || !renewal.claims.is_empty() => Ok(RenewalAction::Wait),
+            None if !renewal.claims.is_empty() => Ok(RenewalAction::Wait),
             // Its group may be a second copy until the directory has accepted its leader's boot.
             None if !clock.has_held_lease()
                 && !is_current_boot(source, stored.boot_id, request.raft_term)? =>
             {
                 Ok(RenewalAction::Wait)
             }
-            Some(_) if is_evidence => Ok(RenewalAction::ConfirmRollback(stored.record)),
             Some(_) if renewal.has_running_copy => self.handle_running_copy(host.read_uptime_ms()),
             Some(update) if update.receipt.boot_id != stored.boot_id => {
                 let is_new = self.expected_receipt.replace(stored.record) != Some(stored.record);
@@ -118,6 +149,7 @@ impl LeaseHolder {
                 // The lease counts from the request, because the answer may have been delayed.
                 let grant = renewal.lease_ms.map(|lease_ms| LeaseGrant {
                     end_uptime_ms: request.uptime_ms.saturating_add(lease_ms),
+                    boot_id: stored.boot_id,
                 });
                 Ok(RenewalAction::Accept { claims: renewal.claims, grant })
             }
@@ -138,9 +170,16 @@ impl LeaseHolder {
         source: &mut impl RowSource,
         host: &impl Host,
     ) -> Result<bool, ReadError> {
+        Ok(self.lacks_receipt(receipt, source)? && host.is_own_receipt(receipt))
+    }
+
+    fn lacks_receipt(
+        &self,
+        receipt: &Receipt,
+        source: &mut impl RowSource,
+    ) -> Result<bool, ReadError> {
         Ok(!self.withdrawn_boot_ids.contains(&receipt.boot_id)
-            && !contains_receipt(source, receipt)?
-            && host.is_own_receipt(receipt))
+            && !contains_receipt(source, receipt)?)
     }
 
     /// Fails if a rollback has been recorded, unless its evidence is known to be withdrawn.

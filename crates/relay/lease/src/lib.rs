@@ -15,7 +15,7 @@ mod withdrawal;
 
 pub use clock::LeaseClock;
 pub use error::LeaseError;
-pub use history::{History, check_owner, contains_receipt, record_evidence};
+pub use history::{History, LocalReceipt, check_owner, contains_receipt, record_evidence};
 pub use holder::{LeaseGrant, LeaseHolder, RenewalAction, RenewalRequest};
 use vireo_protocol::{Receipt, Signed, Timestamp};
 

@@ -35,7 +35,7 @@ fn history_does_not_grow_before_the_first_lease() {
 fn restored_store_never_grows_to_contain_the_receipt_of_a_lost_commit() {
     for raft_term in [None, Some(0)] {
         let TestRelay { mut state, clock, host, .. } = TestRelay::start();
-        clock.extend_lease(LeaseGrant { end_uptime_ms: 1000 });
+        clock.extend_lease(LeaseGrant { end_uptime_ms: 1000, boot_id: RECEIPT.boot_id });
         let start_term = |state: &mut MemoryState, random_value| {
             History::start_boot(state, RECEIPT.relay, raft_term, random_value).unwrap()
         };

@@ -233,7 +233,7 @@ impl SourceNode for MirroredRelay<'_> {
     }
 
     fn contains_receipt(&self, receipt: Signed<Receipt>) -> anyhow::Result<bool> {
-        Ok(vireo_lease::contains_receipt(&mut self.relay.replica.database().reader(), &receipt)?)
+        Ok(self.relay.lease.contains_last_receipts(&receipt)?)
     }
 
     fn suspend_service(&self) {

@@ -3,9 +3,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
-use vireo_lease::{History, Host, LeaseError, record_evidence};
+use vireo_lease::{History, Host, LeaseError, LocalReceipt, record_evidence};
 use vireo_protocol::{Receipt, Signed};
 use vireo_replication::Term;
 use vireo_state::{Key, ReadError, prefixes};
@@ -116,13 +117,21 @@ impl Lease {
             History::start_boot(&mut writer, relay, term.raft_term(), rand::random())?;
         let (host, clock) = (self.0.host.clone(), self.0.clock.clone());
         let durable_receipt = self.0.durable_receipt.clone();
+        let record = Arc::new(Mutex::new(host.open_receipt_record()));
         writer.prefix_groups(move |writer, has_other_writes| {
-            if has_other_writes {
-                history.advance_index(writer, &clock, &host);
-            }
+            let local_receipt = (has_other_writes && history.advance_index(writer, &clock, &host))
+                .then(|| LocalReceipt {
+                    receipt: history.get_receipt(),
+                    lease_boot_id: clock.get_lease_boot_id(),
+                });
             let receipt = DurableReceipt { record: history.get_receipt(), signed: OnceLock::new() };
-            let durable_receipt = Arc::clone(&durable_receipt);
-            move || *durable_receipt.write() = Some(receipt)
+            let (durable_receipt, record) = (Arc::clone(&durable_receipt), Arc::clone(&record));
+            move || {
+                if let Some(local_receipt) = local_receipt {
+                    record.lock().store_value(&local_receipt);
+                }
+                *durable_receipt.write() = Some(receipt);
+            }
         });
         Ok(())
     }

@@ -1,7 +1,9 @@
 //! The node's clocks and identity, for the lease rules.
 
-use rustix::time::{ClockId, clock_gettime};
-use vireo_protocol::{FederationId, Receipt, SecretKey, Signed, Timestamp, Verify};
+use rustix::time::clock_gettime;
+use vireo_lease::LocalReceipt;
+use vireo_protocol::{FederationId, Receipt, RelayId, SecretKey, Signed, Timestamp, Verify};
+use vireo_storage::{RestartRecord, UPTIME_CLOCK};
 
 #[derive(Clone)]
 pub(super) struct LeaseHost {
@@ -10,6 +12,11 @@ pub(super) struct LeaseHost {
 }
 
 impl LeaseHost {
+    /// The record belongs to the relay, so it also covers a copy in another data directory.
+    pub fn open_receipt_record(&self) -> RestartRecord<LocalReceipt> {
+        RestartRecord::new(format!("receipt-{}", self.key.to_id::<RelayId>()))
+    }
+
     pub fn sign_receipt(&self, receipt: Receipt) -> Signed<Receipt> {
         self.key.sign(self.federation, receipt)
     }
@@ -29,9 +36,3 @@ impl vireo_lease::Host for LeaseHost {
         receipt.relay == self.key.to_id() && receipt.verify(self.federation).is_ok()
     }
 }
-
-#[cfg(target_os = "linux")]
-const UPTIME_CLOCK: ClockId = ClockId::Boottime;
-/// On macOS the monotonic clock includes suspend.
-#[cfg(target_os = "macos")]
-const UPTIME_CLOCK: ClockId = ClockId::Monotonic;

@@ -14,11 +14,12 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
 use vireo_directory_client::{DirectoryClient, DirectoryError};
-use vireo_lease::{LeaseClock, LeaseError, LeaseHolder};
+use vireo_lease::{LeaseClock, LeaseError, LeaseHolder, contains_receipt};
 use vireo_protocol::directory::ReceiptUpdate;
 use vireo_protocol::takeover::TakeoverNotice;
 use vireo_protocol::{Receipt, Route, SecretKey, Signed};
 use vireo_replication::{Replica, Term};
+use vireo_state::ReadError;
 
 use self::error::LeaseTaskError;
 use self::history::{DurableReceipt, ReceiptRequest};
@@ -60,8 +61,10 @@ impl Lease {
     pub fn new(key: SecretKey, directory: DirectoryClient, replica: Replica) -> Self {
         let federation = directory.get_federation();
         let host = LeaseHost { key, federation: federation.id };
+        let local_receipt = host.open_receipt_record().read_value().map(|(_, receipt)| receipt);
+        let holder = LeaseHolder::new(federation.delivery_window_ms);
         Self(Arc::new(Shared {
-            holder: RwLock::new(LeaseHolder::new(federation.delivery_window_ms)),
+            holder: RwLock::new(holder.with_local_receipt(local_receipt)),
             clock: Arc::new(LeaseClock::new(&host)),
             durable_receipt: Arc::default(),
             host,
@@ -204,6 +207,13 @@ impl Lease {
             self.add_evidence(receipt.record);
         }
         !is_evidence
+    }
+
+    /// Returns whether the store contains the directory's `stored` receipt, and this machine's.
+    pub fn contains_last_receipts(&self, stored: &Receipt) -> Result<bool, ReadError> {
+        let mut reader = self.0.replica.database().reader();
+        Ok(contains_receipt(&mut reader, stored)?
+            && self.0.holder.read().find_local_evidence(stored, &mut reader)?.is_none())
     }
 
     /// Gives the directory a receipt for every commit so far, so that any older copy of the data
