@@ -131,6 +131,33 @@ async fn queue_is_listed_on_a_full_disk_and_other_queries_name_the_cause() {
 }
 
 #[tokio::test]
+async fn commands_that_fail_on_a_full_disk_have_no_later_effect() {
+    let federation = TestFederation::start(2).await;
+    federation.wait_for_descriptors().await;
+    let (node, peer) = (federation.get_node(0), federation.get_relay(1).id.to_string());
+    let invite_id = run_admin(node, &["invite", "create"]).await[0]["id"].clone();
+    let fault = federation.inject_relay_fault(Fault::DiskFull, 0).await;
+    let commands: [&[&str]; 4] = [
+        &["drain"],
+        &["pause", &peer],
+        &["invite", "create"],
+        &["invite", "revoke", invite_id.as_str().unwrap()],
+    ];
+    let results = join_all(commands.map(|arguments| node.run_admin_command(arguments)));
+    for result in apply_timeout(results).await {
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("nothing was changed"), "{error}");
+    }
+
+    federation.remove_fault(fault).await.unwrap();
+    let invites = run_admin(node, &["invite", "list"]).await;
+    assert_eq!(Vec::from_iter(invites.as_array().unwrap().iter().map(|invite| &invite["id"])), [&invite_id]);
+    // A draining relay refuses the account, and a pause holds the message.
+    let sender = federation.create_account(0).await;
+    sender.deliver_text(federation.create_account(1).await.id, "not paused").await;
+}
+
+#[tokio::test]
 async fn restart_overwrites_the_endpoint_file_in_place_and_so_needs_no_free_space() {
     let federation = TestFederation::start(1).await;
     let node = federation.get_node(0);

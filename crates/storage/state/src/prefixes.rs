@@ -47,6 +47,8 @@ pub mod relay {
         ROLLBACK_EVIDENCE = Records, [0xf8, b'e'];
         /// One row: the last boot that evidence of an unknown boot cannot withdraw.
         WITHDRAWAL_FLOOR = Records, [0xf8, b'w'];
+        /// One empty row, which is written to test whether the relay can commit.
+        WRITE_PROBE = Records, [0xf8, b'p'];
         /// One row: the latest receipt.
         RECEIPT_HEAD = Records, [0xf8, b'h'];
         /// One row: the position of the last mirrored commit in its hash chain.

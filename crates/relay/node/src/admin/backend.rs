@@ -40,6 +40,9 @@ pub trait Backend: crate::api::Backend {
     /// Resets the backoff of `peer` and retransmits its queue.
     fn retry_peer(&self, peer: RelayId) -> Result<(), ApiError>;
 
+    /// Commits a write that changes nothing. Returns `None` if the node is not the leader.
+    fn write_probe(&self) -> Option<Ticket>;
+
     /// Stops or resumes the deliveries to `peer`. The ticket resolves when that is durable.
     fn set_peer_paused(&self, peer: RelayId, is_paused: bool) -> Result<Ticket, ApiError>;
 }
@@ -125,6 +128,24 @@ impl dyn Backend {
         &self,
         response: impl Future<Output = T>,
     ) -> Result<T, ApiError> {
+        self.wait_unless_blocked(response, "a requested change may still take effect later").await
+    }
+
+    /// Call it before a change, which cannot be withdrawn once it waits in the commit queue.
+    pub(crate) async fn check_writable(&self) -> Result<(), ApiError> {
+        let Some(probe) = self.write_probe() else { return Ok(()) };
+        let result = self.wait_unless_blocked(probe, "nothing was changed").await?;
+        result.map_err(|error| ApiError::new(ErrorCode::Unavailable, error.to_string()))
+    }
+
+    async fn wait_unless_blocked<T>(
+        &self,
+        response: impl Future<Output = T>,
+        consequence: &str,
+    ) -> Result<T, ApiError> {
+        let create_error = |reason: &str| {
+            ApiError::new(ErrorCode::Unavailable, format!("{reason}; {consequence}"))
+        };
         let mut response = std::pin::pin!(response);
         loop {
             if let Ok(result) = tokio::time::timeout(DISK_CHECK_INTERVAL, &mut response).await {
@@ -132,12 +153,9 @@ impl dyn Backend {
             }
             let status = self.get_status();
             if let Some(Err(reason)) = status.mirror.map(|mirror| mirror.check_committing()) {
-                let detail = format!("{reason}; a requested change may still take effect later");
-                return Err(ApiError::new(ErrorCode::Unavailable, detail));
+                return Err(create_error(&reason));
             } else if status.available_bytes == 0 {
-                let detail = "the relay's disk is full, and this request waits for pending writes; \
-                              a requested change may still take effect once there is free space";
-                return Err(ApiError::new(ErrorCode::Unavailable, detail));
+                return Err(create_error("the relay's disk is full"));
             }
         }
     }

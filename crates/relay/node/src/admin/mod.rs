@@ -20,7 +20,7 @@ use crate::api::Problem;
 use crate::api::extract::get_bearer_token;
 use anyhow::Context;
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::{Next, from_fn_with_state, map_request_with_state};
 use axum::response::Response;
 use axum::routing::get;
@@ -67,12 +67,31 @@ pub async fn serve(
     endpoint.write_file(data_directory)?;
     let extra_routes = extra_routes.layer(from_fn_with_state(backend.clone(), report_full_disk));
     let router = routes::build_routes()
-        .with_state(backend)
+        .with_state(backend.clone())
         .merge(extra_routes)
+        .route_layer(map_request_with_state(backend, refuse_blocked_change))
         .route("/metrics", get(move || async move { encode_metrics(&registry) }))
         .layer(map_request_with_state(endpoint.token, check_token))
         .merge(dashboard::build_routes());
     Ok(axum::serve(listener, router).await?)
+}
+
+async fn refuse_blocked_change(
+    backend: State<Arc<dyn Backend>>,
+    path: MatchedPath,
+    request: Request,
+) -> Result<Request, Problem> {
+    let paths_without_commit = [
+        "/backup",
+        "/mirror/declare-lost",
+        "/peers/{peer}/retry",
+        "/replication/remove",
+        "/replication/transfer",
+    ];
+    if !request.method().is_safe() && !paths_without_commit.contains(&path.as_str()) {
+        backend.check_writable().await?;
+    }
+    Ok(request)
 }
 
 async fn report_full_disk(

@@ -6,7 +6,8 @@ use crate::admin::{LinkStatus, NodeStatus};
 use futures_util::future::BoxFuture;
 use vireo_core::{AdminQuery, AdminResponse, LinkState};
 use vireo_protocol::{ApiError, ErrorCode, RelayId};
-use vireo_storage::{Database, Ticket};
+use vireo_state::{Key, prefixes};
+use vireo_storage::{Database, Ticket, Urgency};
 
 use crate::Relay;
 use crate::link::PeerStatus;
@@ -89,6 +90,12 @@ impl crate::admin::Backend for Relay {
 
     fn retry_peer(&self, peer: RelayId) -> Result<(), ApiError> {
         self.get_leader().map(|leader| leader.retry_peer(peer))
+    }
+
+    fn write_probe(&self) -> Option<Ticket> {
+        let mut writer = self.get_leader().ok()?.commit_queue.create_writer();
+        Key::new(prefixes::relay::WRITE_PROBE).write(&mut writer, &());
+        Some(writer.commit(Urgency::Immediate))
     }
 
     fn set_peer_paused(&self, peer: RelayId, is_paused: bool) -> Result<Ticket, ApiError> {
