@@ -11,15 +11,23 @@ The report suggested that the exporter ask all peers. That needs a new peer fram
 **Cost.** One directory request for each lost link. An export from a copy that lacks a witnessed commit now waits, with a reason, instead of losing
 that commit silently. If no later copy exists, the operator can only declare the relay lost with its mirrors, as for any older copy.
 
-**Still open.** I found no fix for these:
+**Second fix.** A leader writes the receipt of each commit to a restart record on a memory file system, before any output. A start on that machine
+requires it, whatever the data directory, so a restored backup, a reverted volume and a rehearsal's copy are refused without any witness. The record counts only while the
+directory's receipt is of its boot, or of the boot that its lease came from. Otherwise the record of a withdrawn copy would refuse the newest store. It costs
+one `pwrite` for each group commit, which I did not measure. A rollback of a commit that nobody had seen is now refused too.
 
-- A commit that only a device has witnessed, or a peer that is down, not upgraded or later than the relay's start. A start cannot wait for every witness, and waiting for the directory before each answer would put it on every message's path.
-- A commit in a term that the directory has not heard of. It cannot order the receipts of two boots.
-- A copy beside a paused original. The directory cannot tell that from a restart after a crash, unless each restart waits for a whole lease.
+**Still open, after a reboot or on another machine.** An old copy answers until a witness connects if only a device, or a peer that reports late, has seen the
+lost commit, or if that is of a term that the directory has not heard of. A copy that lacks nothing can serve beside a paused original.
+
+No rule can close this while a relay saves during a directory outage. Take one run in which the relay loses power at time T, and another in which its
+disk is copied block by block at T and one more message is saved. A start from that disk gets the same bytes from the disk, the directory and the peers in both, and
+must serve in the first. Comparing inode numbers would detect only copies of files, and would refuse every current one too; I did not build it.
 
 I did not rerun the history scenario `both-copies-rolled-back-recent`, whose relay starts at once and so races with the peers' reports.
 
 **Tests.** `rollback::peer_gives_the_directory_the_last_receipt_so_that_an_old_copy_never_serves`,
 `peer_raises_only_the_index_of_the_stored_boot_with_a_valid_signature`, and the simulator's mutant `NoPeerReport`.
 `leads-directory-takeover-from-old-mirror` passes, because the takeover waits.
-`copy-serves-beside-paused-original` shows the first and third open case, and is expected to fail.
+The second fix has `rollback::old_copy_is_refused_without_a_witness_on_the_machine_of_the_newest_data` and the mutants `NoLocalReceipt` and `NoLeaseBoot`.
+`copy-serves-beside-paused-original` passes because its copy shares the machine. `copy-serves-on-another-machine` shows the open case, and is expected to fail.
+The tests of the other witnesses now remove the record, so that each still depends on its own witness.

@@ -62,6 +62,28 @@ async fn verify_log(log: &mut RaftLog, expected: &Expected) {
 }
 
 #[test]
+fn barrier_is_an_empty_entry_after_the_first_two_of_a_term() {
+    let create_log_id = |term, index| LogId::new(Vote::new(term, 1).leader_id, index);
+    let create_blank = |index| Entry { log_id: create_log_id(2, index), payload: EntryPayload::Blank };
+    let (mut index, recorded) = (LogIndex::default(), Some(create_log_id(1, 2)));
+    for entry in [
+        create_entry(create_log_id(1, 1)),
+        create_entry(create_log_id(1, 2)),
+        create_blank(3),
+        create_blank(4),
+        create_entry(create_log_id(2, 5)),
+    ] {
+        index.push_entry(entry).unwrap();
+        assert!(!index.may_have_barrier_after(recorded));
+    }
+    index.push_entry(create_blank(6)).unwrap();
+    assert!(index.may_have_barrier_after(recorded));
+    index.purge_through(create_log_id(2, 6));
+    assert!(index.may_have_barrier_after(recorded));
+    assert!(!index.may_have_barrier_after(Some(create_log_id(2, 6))));
+}
+
+#[test]
 fn appends_truncations_and_purges_survive_reopening() {
     let directory = tempfile::tempdir().unwrap();
     NodeState::create_in(directory.path(), NodeKey { group_id: 1, node_id: 1 }, "host:1").unwrap();

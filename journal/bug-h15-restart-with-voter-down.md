@@ -1,0 +1,21 @@
+# H15: with one of three voters down, a restart of another ended the quorum
+
+**Found by** the reviewers of earlier issues (models), and shown by `restart-with-voter-down`.
+
+**Cause.** Each start is treated as a rollback, and needs a leader or a report from every other voter.
+
+**Fix.** A voter writes its highest vote and log id to a restart record on a memory file system, after the fsync and before the acknowledgement.
+If a voter does not answer, the next process takes that as its recovery bound. An old disk cannot reach the bound, so it elects nobody.
+
+Unreleased work had this record, valid for 5 minutes. That weakened a safety rule: a node that runs on a second machine and then returns to the first finds a
+record that matches its old disk. With that move in the model, a committed entry is lost. But the second machine needed a bound too, so every voter gave it a report, or a
+majority logged its barrier. The remaining voters therefore confirm that they have seen neither since the record, and no expiry is needed.
+
+My first design counted every empty entry as a barrier. A new leader appends two by itself, so a leader's graceful stop would have voided its own record. Those two are exempt,
+and a start takes its bound from the second of two barriers, which cannot be one of them. The unreleased record also omitted installed snapshots.
+
+**Cost.** One `pwrite` for each append, not measured, and one more request and commit at each start. The group still waits for the missing voter after a reboot,
+if both remaining voters restart together, if a start is interrupted after its first query, or if the other voter runs an earlier release.
+
+**Tests.** `voters_restart_while_another_is_down_unless_their_machine_has_rebooted`, `restart_record_is_not_used_after_a_later_start_has_reached_the_other_voter`,
+and `rollback_model.rs`, which catches five mutants of the record and its confirmation. `restart-with-voter-down` passes.
