@@ -151,7 +151,10 @@ async fn commands_that_fail_on_a_full_disk_have_no_later_effect() {
 
     federation.remove_fault(fault).await.unwrap();
     let invites = run_admin(node, &["invite", "list"]).await;
-    assert_eq!(Vec::from_iter(invites.as_array().unwrap().iter().map(|invite| &invite["id"])), [&invite_id]);
+    assert_eq!(
+        Vec::from_iter(invites.as_array().unwrap().iter().map(|invite| &invite["id"])),
+        [&invite_id]
+    );
     // A draining relay refuses the account, and a pause holds the message.
     let sender = federation.create_account(0).await;
     sender.deliver_text(federation.create_account(1).await.id, "not paused").await;

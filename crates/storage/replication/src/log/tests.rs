@@ -64,7 +64,8 @@ async fn verify_log(log: &mut RaftLog, expected: &Expected) {
 #[test]
 fn barrier_is_an_empty_entry_after_the_first_two_of_a_term() {
     let create_log_id = |term, index| LogId::new(Vote::new(term, 1).leader_id, index);
-    let create_blank = |index| Entry { log_id: create_log_id(2, index), payload: EntryPayload::Blank };
+    let create_blank =
+        |index| Entry { log_id: create_log_id(2, index), payload: EntryPayload::Blank };
     let (mut index, recorded) = (LogIndex::default(), Some(create_log_id(1, 2)));
     for entry in [
         create_entry(create_log_id(1, 1)),

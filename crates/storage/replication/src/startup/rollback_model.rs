@@ -476,6 +476,9 @@ const THREE_VOTERS: Scenario = Scenario {
 };
 const KEPT_MEMORY: Scenario = Scenario { memory: Memory::Kept, ..THREE_VOTERS };
 const OUTDATED_MEMORY: Scenario = Scenario { memory: Memory::Outdated, ..THREE_VOTERS };
+/// A voter that has logged a barrier can campaign only in a second term.
+const ELECTION_AFTER_BARRIER: Scenario =
+    Scenario { max_term: 2, candidate_count: 2, restored_index: 2, ..OUTDATED_MEMORY };
 const FIVE_VOTERS: Scenario = Scenario {
     voter_count: 5,
     candidate_count: 2,
@@ -495,6 +498,7 @@ fn rule_is_safe_with_three_voters() {
 
 #[test]
 fn restart_record_is_safe_with_any_disk() {
+    check_model(ELECTION_AFTER_BARRIER).assert_properties();
     for restored_index in 0..3 {
         let scenario = Scenario { restored_index, max_log_length: 2, ..KEPT_MEMORY };
         check_model(scenario).assert_properties();
@@ -530,7 +534,7 @@ fn each_weaker_rule_loses_a_committed_entry() {
         Scenario { rule: Rule::RecordWithoutLogId, ..KEPT_MEMORY },
         Scenario { rule: Rule::RecordWithoutBound, ..KEPT_MEMORY },
         Scenario { rule: Rule::ConfirmationAfterReport, ..OUTDATED_MEMORY },
-        Scenario { rule: Rule::ConfirmationAfterBarrier, ..OUTDATED_MEMORY },
+        Scenario { rule: Rule::ConfirmationAfterBarrier, ..ELECTION_AFTER_BARRIER },
     ] {
         println!("{:?}", check_model(scenario).assert_any_discovery(SAFETY).into_actions());
     }
@@ -550,6 +554,8 @@ fn rule_is_safe_at_larger_bounds() {
 fn restart_record_is_safe_at_larger_bounds() {
     for restored_index in 0..3 {
         check_model(Scenario { restored_index, max_term: 2, max_log_length: 2, ..KEPT_MEMORY })
+            .assert_properties();
+        check_model(Scenario { restored_index, max_term: 2, ..OUTDATED_MEMORY })
             .assert_properties();
         for memory in [Memory::Kept, Memory::Outdated] {
             check_model(Scenario { restored_index, memory, ..FIVE_VOTERS }).assert_properties();
