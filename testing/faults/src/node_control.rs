@@ -12,6 +12,8 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use tokio::{sync::Mutex, task::spawn_blocking, time::sleep};
 use vireo_cluster::{Node, Signal};
+use vireo_protocol::RelayId;
+use vireo_storage::remove_restart_records;
 
 use crate::{
     Fault,
@@ -32,6 +34,7 @@ const ERROR_EXIT_CODE: i32 = 1;
 
 pub(crate) struct NodeControl {
     node: Arc<Node>,
+    relay: Option<RelayId>,
     /// Whether the node has a Raft log, and so exits when a write to it fails.
     is_replicated: bool,
     preload: Option<PreloadControl>,
@@ -54,12 +57,14 @@ struct FaultState {
 impl NodeControl {
     pub(crate) fn new(
         node: Arc<Node>,
+        relay: Option<RelayId>,
         is_replicated: bool,
         preload: Option<PreloadControl>,
         memory_limit_mib: Option<u64>,
     ) -> Self {
         Self {
             node,
+            relay,
             is_replicated,
             preload,
             memory_limit_mib,
@@ -82,7 +87,7 @@ impl NodeControl {
             Fault::ProcessKill => self.stop_node(&mut state).await?,
             Fault::PowerLoss => {
                 self.stop_node(&mut state).await?;
-                self.get_preload()?.discard_unsynced_writes()?;
+                self.discard_volatile_state()?;
             }
             Fault::BitFlip { seed } => {
                 self.stop_node(&mut state).await?;
@@ -149,9 +154,17 @@ impl NodeControl {
         let has_crashed = preload.set_crash_countdown(0);
         if has_crashed {
             self.node.kill().await?;
-            preload.discard_unsynced_writes()?;
+            self.discard_volatile_state()?;
         }
         Ok(has_crashed)
+    }
+
+    fn discard_volatile_state(&self) -> Result<()> {
+        remove_restart_records(&format!("-{}", self.node.replication_listener.advertised_address))?;
+        if let Some(relay) = self.relay {
+            remove_restart_records(&relay.to_string())?;
+        }
+        self.get_preload()?.discard_unsynced_writes()
     }
 
     /// Fails if the node is down although no fault explains it.

@@ -238,7 +238,17 @@ fn create_controls(
         }
         node.set_launch_options(options);
         let is_replicated = has_raft_log(cluster, node);
-        controls.push(NodeControl::new(node.clone(), is_replicated, preload, limits.memory_mib));
+        let relay = cluster
+            .relays()
+            .iter()
+            .find(|relay| relay.nodes.iter().any(|other| Arc::ptr_eq(other, node)));
+        controls.push(NodeControl::new(
+            node.clone(),
+            relay.map(|relay| relay.id),
+            is_replicated,
+            preload,
+            limits.memory_mib,
+        ));
     }
     Ok(controls)
 }

@@ -75,8 +75,11 @@ impl RecordTime {
 pub fn remove_restart_records(suffix: &str) -> io::Result<()> {
     for entry in fs::read_dir(open_directory()?)? {
         let entry = entry?;
-        if entry.file_name().to_string_lossy().ends_with(suffix) {
-            fs::remove_file(entry.path())?;
+        if entry.file_name().to_string_lossy().ends_with(suffix)
+            && let Err(error) = fs::remove_file(entry.path())
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            return Err(error);
         }
     }
     Ok(())
