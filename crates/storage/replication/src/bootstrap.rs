@@ -87,7 +87,8 @@ pub(crate) fn load_node_state(
         if state.address != *address {
             let problem = format!(
                 "belongs to the node at {:?}, but replication.address is {address:?}; restore the \
-                 address, or erase the directory except mirror/ to join as a new node",
+                 address. Only if the other voters have a quorum, erase the directory except mirror/ \
+                 to join as a new node. A group's only voter keeps its data with a forced bootstrap",
                 state.address
             );
             return Err(create_directory_error(directory, &problem));

@@ -216,6 +216,20 @@ async fn forced_bootstrap_recovers_from_one_survivor() {
 }
 
 #[tokio::test]
+async fn only_voter_changes_its_address_through_a_forced_bootstrap() {
+    let mut group = Group::start_voters(1).await;
+    group.write_rows(3).await;
+    group.stop_nodes([0]).await;
+    let config = group.get_config(0);
+    config.address = format!("{}:17009", config.listen.ip());
+    config.peers = vec![config.address.clone()];
+    group.assert_start_fails(0, "only voter keeps its data with a forced bootstrap").await;
+    group.request_bootstrap(0, Bootstrap::Forced);
+    group.start_nodes([0]).await;
+    group.verify_rows().await;
+}
+
+#[tokio::test]
 async fn configuration_must_match_the_data_directory() {
     let mut group = Group::start_voters(2).await;
     group.stop_nodes([1]).await;
