@@ -1,7 +1,10 @@
 //! A directory that is restored from copies is repaired by the relays' processes.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use vireo_cluster::Node;
+use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::copy_directory;
 use vireo_protocol::directory::{
     CheckedRequest, DirectoryReceipt, RenewLease, RepairStage, Request, RestoreRoutes,
@@ -51,6 +54,30 @@ async fn copies_of_all_nodes_lose_no_registration_move_or_revocation() {
     registered.deliver_text(moved.id, "after").await;
     assert_eq!(moved.read_texts().await, ["before", "after"]);
     assert_eq!(federation.list_serving_relays(&moved).await, [first]);
+}
+
+#[tokio::test]
+async fn start_of_all_nodes_waits_for_a_majority_of_the_relays_or_the_operator() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.directory_voter_count = 1;
+        spec.cluster.disable_mirrors();
+    })
+    .await;
+    let (node, stopped) = (&federation.cluster().directory_nodes()[0], federation.get_relay(1));
+    let account = federation.create_account(1).await;
+    for process in [node, &stopped.nodes[0]] {
+        process.kill().await.unwrap();
+    }
+    node.start().unwrap();
+    wait_for_repair(node, json!({ "stage": "receipts", "missing_relays": [stopped.id] })).await;
+    for arguments in [&["status"][..], &["repair", "--skip-missing", "--yes"]] {
+        run_command(node, arguments).await.expect_error("awaiting_relays");
+    }
+    let options = ClientOptions { timeout: Duration::from_secs(1), ..ClientOptions::default() };
+    let reader = DirectoryClient::new(federation.cluster().federation().clone(), options);
+    assert!(reader.list_relays().await.is_err());
+    run_command(node, &["repair", "--confirm-current", "--yes"]).await.expect_success();
+    assert_eq!(federation.look_up_route(account.id).await, Some(account.route()));
 }
 
 #[tokio::test]

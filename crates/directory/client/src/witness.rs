@@ -37,8 +37,8 @@ impl Witness {
         self.requested_report.subscribe()
     }
 
-    /// Waits for new snapshots, or for a new receipt that may cover a decision about this relay's
-    /// own accounts. One that has arrived since the last call counts.
+    /// Waits for new snapshots, a term's first receipt, or one that may cover a decision about this
+    /// relay's own accounts. One that has arrived since the last call counts.
     pub async fn wait_for_decision(&self) {
         self.decision_received.notified().await;
     }
@@ -58,7 +58,10 @@ impl Witness {
         let result = decode(&result)?;
         let is_own_operation =
             matches!(result, Ok(Response::ApplyOperations(_) | Response::ApplyExportOperations(_)));
+        // The receipt of a start of the directory exposes a later start from the same disks.
+        let term_id = self.get_receipt().map(|stored| stored.term_id);
         let has_decision = !snapshots.is_empty()
+            || receipt.is_some_and(|receipt| Some(receipt.term_id) != term_id)
             || (receipt.is_some() && (is_own_operation || requested_report.is_some()));
         self.evidence.lock().add_records(receipt, snapshots);
         if has_decision {

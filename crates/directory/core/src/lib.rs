@@ -31,6 +31,7 @@ mod takeovers;
 #[cfg(test)]
 mod tests;
 mod wait_reasons;
+mod witnesses;
 
 pub use closures::read_closure;
 pub use error::RequestError;
@@ -41,3 +42,4 @@ pub use register::{RegisterConditions, apply_register_operation};
 pub use register_operations::{PreparedOperation, prepare_operations};
 pub use repair::{RELAY_CONTACT_TIMEOUT, check_request, read_repair, read_requested_report};
 pub use snapshots::{read_snapshot_sequence, read_snapshots};
+pub use witnesses::{HistoryCheck, read_confirmed_term};

@@ -249,6 +249,6 @@ impl Transaction<'_> {
 }
 
 /// Half of a frame.
-const MAX_LISTED_RELAY_COUNT: usize = 16_384;
+pub(crate) const MAX_LISTED_RELAY_COUNT: usize = 16_384;
 /// Leaves room for 4,095 repairs.
 const EPOCHS_PER_GENERATION: u64 = 1 << 20;

@@ -263,6 +263,38 @@ fn any_client_restores_a_route_only_if_no_relay_can_serve_the_stored_one() {
     assert_eq!(restore_route(&mut directory, first_route.move_to(second_home)), 1);
 }
 
+#[test]
+fn start_waits_for_a_majority_of_the_relays_that_were_renewing_and_have_a_receipt() {
+    let mut directory = TestDirectory::with_relays();
+    let run_seconds = |directory: &mut TestDirectory, relay_count, second_count| {
+        for _ in 0..second_count {
+            directory.host.term_clock += Duration::from_secs(1);
+            for caller in (0..relay_count).map(create_caller) {
+                let receipt = Receipt { relay: caller.relay, boot_id: 1, durable_index: 1 };
+                let receipt = create_key(10).sign(create_federation_key().to_id(), receipt);
+                let update = Some(ReceiptUpdate { receipt, expected: None });
+                directory.run_request(|transaction| transaction.renew_lease(caller, update));
+            }
+            directory.run_request(|transaction| transaction.update_witnesses());
+        }
+        directory.run_request(|transaction| transaction.start_history_check())
+    };
+    for (relay_count, second_count, expected_count) in
+        [(5, 1, 5), (0, 100, 5), (1, 29, 5), (1, 1, 1), (4, 1, 4)]
+    {
+        let check = run_seconds(&mut directory, relay_count, second_count);
+        assert_eq!(check.list_missing_witnesses().len(), expected_count);
+    }
+    let mut check = run_seconds(&mut directory, 0, 0);
+    for (index, has_receipt) in [(4, true), (0, true), (0, false), (1, true), (2, false)] {
+        assert!(!check.is_complete(Duration::MAX), "before relay {index}");
+        check.record_request(create_caller(index).relay, has_receipt);
+    }
+    assert!(!check.is_complete(Duration::ZERO) && check.is_complete(RELAY_CONTACT_TIMEOUT));
+    check.record_request(create_caller(3).relay, true);
+    assert!(check.is_complete(Duration::ZERO));
+}
+
 /// A failure means that existing directories, and the snapshots that relays hold, need a migration.
 #[test]
 fn stored_bytes_of_the_history_are_unchanged() {

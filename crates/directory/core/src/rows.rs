@@ -42,6 +42,8 @@ pub(crate) const SNAPSHOT_EXTENSIONS: Key<SnapshotExtension> =
     Key::new(prefixes::SNAPSHOT_EXTENSIONS);
 pub(crate) const EXPORT_HOLDS: Key<ExportHold> = Key::new(prefixes::EXPORT_HOLDS);
 pub(crate) const REPORTS: Key<ReportId> = Key::new(prefixes::REPORTS);
+pub(crate) const SILENT_RELAYS: Key<()> = Key::new(prefixes::SILENT_RELAYS);
+pub(crate) const CONFIRMED_TERM: Key<u64> = Key::new(prefixes::CONFIRMED_TERM);
 
 pub(crate) fn build_snapshot_key(sequence: u64) -> Key<SnapshotRow> {
     SNAPSHOTS.join(&sequence.to_be_bytes())

@@ -7,6 +7,7 @@
 mod config;
 mod connections;
 mod device_connections;
+mod history_check;
 mod leader;
 mod metrics;
 mod node;
@@ -17,5 +18,6 @@ mod service;
 mod takeover;
 
 pub use config::{DirectoryConfig, validate_duration};
+pub use history_check::MISSING_WITNESSES_DETAIL;
 pub use node::{NodeError, run};
 pub use reachability::build_dial_policy;

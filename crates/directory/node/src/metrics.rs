@@ -14,6 +14,7 @@ pub(crate) struct Metrics {
     pub refused_connections: Counter,
     pub connections: Gauge,
     pub repairing: Gauge,
+    pub awaiting_relays: Gauge,
 }
 
 impl Metrics {
@@ -38,6 +39,11 @@ impl Metrics {
             "directory_repairing",
             "1 while the directory is being repaired",
             self.repairing.clone(),
+        );
+        registry.register(
+            "directory_awaiting_relays",
+            "1 while the leader waits for a majority of the relays after a start of all nodes",
+            self.awaiting_relays.clone(),
         );
         let status = replica.subscribe_status();
         register_gauge_fn(&mut registry, "leader", "1 if this node is the leader", move || {

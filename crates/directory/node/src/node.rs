@@ -62,6 +62,7 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
         error = service.follow_terms() => Err(error.into()),
         never = service.monitor_silence() => match never {},
         never = service.monitor_repair() => match never {},
+        never = service.monitor_history() => match never {},
         result = serve_metrics => result.map_err(NodeError::from),
         never = serve_clients(listener, service.clone(), &mirror) => match never {},
     };

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -26,10 +25,6 @@ use crate::service::{Service, convert_request_error, create_unavailable_error, r
 /// each relay that the directory has admitted.
 #[derive(Default)]
 pub(crate) struct Witnesses {
-    /// When this node first caught up with its group.
-    ready_time: OnceLock<Instant>,
-    /// The relays that have presented no receipt since the first term of this process began.
-    unchecked_relays: Mutex<Vec<RelayId>>,
     /// The time of each relay's last lease renewal, and the highest snapshot that it then held.
     renewals: Mutex<HashMap<RelayId, (Instant, u64)>>,
     signed_snapshots: Mutex<HashMap<RelayId, Signed<RelaySnapshot>>>,
@@ -49,31 +44,25 @@ impl Service {
         let group_id = self.replica.read_group_id()?;
         let path = self.config.data_directory.join(FORCED_BOOTSTRAP_FILE_NAME);
         let is_forced = read_checked_file(&path)?.unwrap_or(false);
-        let start =
-            move |transaction: &mut Transaction| Ok(transaction.start_term(group_id, is_forced));
+        let is_confirmed = self.is_history_confirmed();
+        let start = move |transaction: &mut Transaction| {
+            let result = transaction.start_term(group_id, is_forced);
+            Ok(result.and_then(|()| {
+                (!is_confirmed).then(|| transaction.start_history_check()).transpose()
+            }))
+        };
         let Ok(result) = leader.run_transaction(Immediate, start).await else { return Ok(false) };
-        let result =
-            result.map_err(convert_request_error).and_then(|()| self.load_unchecked_relays());
-        result.map(|()| true).map_err(|error| ReplicationError::Failed(error.detail))
-    }
-
-    fn load_unchecked_relays(&self) -> Result<(), ApiError> {
-        let (mut relays, mut after) = (Vec::new(), None);
-        while self.is_starting() {
-            let page = self.read_applied(|reader| queries::list_relays(reader, after))?;
-            let Some(last) = page.last() else { break };
-            after = Some(last.relay);
-            relays.extend(page.iter().filter_map(|record| Some(record.descriptor.as_ref()?.relay)));
+        let convert_error = |error| ReplicationError::Failed(convert_request_error(error).detail);
+        if let Some(check) = result.map_err(convert_error)? {
+            self.begin_history_check(check);
         }
-        *self.witnesses.unchecked_relays.lock() = relays;
-        Ok(())
+        Ok(true)
     }
 
     /// Ends the stages of a repair while this node leads, and logs them on every node.
     pub async fn monitor_repair(&self) -> Infallible {
         // An error means that the replica has stopped, and this node with it.
         let _ = self.replica.subscribe_status().wait_for(|status| status.is_ready).await;
-        self.witnesses.ready_time.get_or_init(Instant::now);
         let mut logged_report = None;
         loop {
             sleep(MONITOR_INTERVAL).await;
@@ -112,6 +101,10 @@ impl Service {
         }
         if request.needs_current_history() {
             self.get_leader()?;
+            // Only a relay of a release without evidence sends these unchecked.
+            if matches!(request, Request::RenewLease(_) | Request::MirrorOperation(_)) {
+                self.record_witness_request(caller.relay, false);
+            }
             self.admit_request(&request).await?;
         }
         self.dispatch_request(caller, request).await
@@ -131,7 +124,7 @@ impl Service {
             self.run_on_leader(Immediate, move |transaction| transaction.check_receipt(&receipt))
                 .await?;
         }
-        self.witnesses.unchecked_relays.lock().retain(|&relay| relay != caller.relay);
+        self.record_witness_request(caller.relay, checked.receipt.is_some());
         let is_renewal = matches!(request, Request::RenewLease(_));
         let needs_snapshots = is_renewal
             || matches!(
@@ -166,32 +159,16 @@ impl Service {
         })
     }
 
-    /// Nodes that were all restored from copies look like nodes after a power loss. So a leader that
-    /// has just started first gives the running relays time to present their receipts.
     async fn admit_request(&self, request: &Request) -> Result<(), ApiError> {
-        loop {
-            let has_waited = !request.needs_current_history() || !self.is_waiting_for_receipts();
-            self.read_applied(|reader| check_request(reader, request))?;
-            if has_waited {
-                return Ok(());
-            }
-            sleep(POLL_INTERVAL).await;
+        if request.needs_current_history() {
+            self.wait_for_history_check().await?;
         }
+        self.read_applied(|reader| check_request(reader, request))
     }
 
     /// Returns whether the leader must not decide anything by itself.
     pub fn are_decisions_suspended(&self) -> bool {
-        self.get_leader().is_err()
-            || self.is_waiting_for_receipts()
-            || self.check_repaired().is_err()
-    }
-
-    fn is_waiting_for_receipts(&self) -> bool {
-        self.is_starting() && !self.witnesses.unchecked_relays.lock().is_empty()
-    }
-
-    fn is_starting(&self) -> bool {
-        self.witnesses.ready_time.get_or_init(Instant::now).elapsed() < RELAY_CONTACT_TIMEOUT
+        self.get_leader().is_err() || !self.is_history_confirmed() || self.check_repaired().is_err()
     }
 
     /// Waits, for a bounded time, until the other running relays hold the snapshot of `relay`. That
@@ -292,9 +269,9 @@ impl Service {
         _: ReadRepair,
     ) -> Result<Option<RepairStatus>, ApiError> {
         self.authorize_administrator(caller)?;
-        while self.is_waiting_for_receipts() && self.check_repaired().is_ok() {
-            sleep(POLL_INTERVAL).await;
-        }
+        self.get_leader()?;
+        // A running relay may yet start a repair. `ListMissingWitnesses` reports a failure.
+        let _ = self.wait_for_history_check().await;
         self.run_on_leader(Immediate, |transaction| transaction.read_repair_status()).await
     }
 
@@ -329,7 +306,7 @@ impl Service {
         signed
     }
 
-    fn read_applied<T, E: Into<RequestError>>(
+    pub fn read_applied<T, E: Into<RequestError>>(
         &self,
         read: impl FnOnce(&mut Reader) -> Result<T, E>,
     ) -> Result<T, ApiError> {

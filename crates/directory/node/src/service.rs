@@ -20,6 +20,7 @@ use vireo_transport::{DialPolicy, Identity};
 
 use crate::DirectoryConfig;
 use crate::connections::OpenConnections;
+use crate::history_check::HistoryStatus;
 use crate::leader::LeaderHandle;
 use crate::metrics::Metrics;
 use crate::reachability::{build_dial_policy, probe_descriptor, probe_peer_port};
@@ -33,6 +34,7 @@ pub(crate) struct Service {
     pub config: DirectoryConfig,
     pub key: SecretKey,
     pub witnesses: Witnesses,
+    pub history_status: Mutex<HistoryStatus>,
     leader: Mutex<Option<LeaderHandle>>,
     query_permits: Semaphore,
     /// One for each core, held during signature work.
@@ -56,6 +58,7 @@ impl Service {
             config,
             key,
             witnesses: Witnesses::default(),
+            history_status: Mutex::default(),
             leader: Mutex::new(None),
             peer_probe_permits: Semaphore::new(MAX_PEER_PROBE_COUNT),
             probe_permits: Semaphore::new(MAX_CONCURRENT_PROBE_COUNT),
@@ -154,6 +157,8 @@ impl Service {
             FinishReport => finish_report,
             ReadRepair => read_repair_status,
             SkipReports => skip_reports,
+            ListMissingWitnesses => list_missing_witnesses,
+            ConfirmHistory => confirm_history,
             WriteBackup => write_backup,
             ReportLiveness => report_liveness,
             SetExportConsent => set_export_consent,

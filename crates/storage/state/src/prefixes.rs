@@ -127,6 +127,10 @@ pub mod directory {
         EXPORT_HOLDS = Queues, *b"O";
         /// By relay id: the last report that it has finished for a repair.
         REPORTS = Queues, *b"o";
+        /// By relay id, while others renew their leases and it does not.
+        SILENT_RELAYS = Queues, *b"q";
+        /// One row: the last Raft term whose leader knew that no decision is lost.
+        CONFIRMED_TERM = Queues, *b"Q";
         /// By relay id: the boots of its stale copies.
         WITHDRAWN_BOOTS = Queues, *b"w";
         /// By account id.

@@ -65,7 +65,7 @@ impl Administrator {
         let detail = "the directory was restored from older data; see `vireo directory repair`";
         let repair = self.client.execute_request(ReadRepair).await?;
         ensure!(repair.is_none(), CodedError::new("repairing", detail));
-        Ok(())
+        self.check_witnesses().await
     }
 
     pub async fn print_relays(&self) -> Result<()> {

@@ -71,13 +71,16 @@ pub(crate) enum Command {
         #[command(flatten)]
         node: NodeOption,
     },
-    /// Show the relays for which a restored directory waits before it decides again
+    /// Show the relays for which a restored or restarted directory waits before it decides again
     Repair {
-        /// Continue without those relays
-        #[arg(long, requires = "yes")]
+        /// After a restore: continue without those relays, and the accounts that only they know
+        #[arg(long, group = "action", requires = "yes")]
         skip_missing: bool,
-        /// Confirm that accounts which only those relays know are unreachable until they return
-        #[arg(long, requires = "skip_missing")]
+        /// After a restart of all nodes: continue, because their disks are not old copies
+        #[arg(long, group = "action", requires = "yes")]
+        confirm_current: bool,
+        /// Confirm the other option
+        #[arg(long, requires = "action")]
         yes: bool,
         #[command(flatten)]
         node: NodeOption,
@@ -135,6 +138,9 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         }
         Command::Repair { skip_missing: true, node, .. } => {
             connect(node)?.skip_missing_relays().await
+        }
+        Command::Repair { confirm_current: true, node, .. } => {
+            connect(node)?.confirm_history().await
         }
         Command::Repair { node, .. } => connect(node)?.print_repair().await,
         Command::ForceBootstrap { node, yes: _ } => setup::force_bootstrap(&node.config, output),

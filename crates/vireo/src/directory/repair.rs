@@ -2,11 +2,17 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use vireo_protocol::directory::{Consistency, ReadRepair, RepairStage, RepairStatus, SkipReports};
+use vireo_directory::MISSING_WITNESSES_DETAIL;
+use vireo_protocol::RelayId;
+use vireo_protocol::directory::{
+    ConfirmHistory, Consistency, ListMissingWitnesses, ReadRepair, RepairStage, RepairStatus,
+    SkipReports,
+};
 
 use super::administration::Administrator;
+use crate::error::CodedError;
 
 impl Administrator {
     pub async fn write_backup(&self, output_directory: &Path) -> Result<()> {
@@ -26,21 +32,16 @@ impl Administrator {
         let Some(RepairStatus { report, missing_relays }) =
             self.client.execute_request(ReadRepair).await?
         else {
-            return self.print_no_repair();
+            return self.print_missing_witnesses().await;
         };
         let content = match report.stage {
             RepairStage::Snapshots => "relay snapshots (stage 1 of 2)",
             RepairStage::Routes => "routes (stage 2 of 2)",
         };
-        let mut text = format!(
-            "The directory has lost decisions, and collects {content}. Missing relays: {}",
-            missing_relays.len()
+        let text = format!(
+            "The directory has lost decisions, and collects {content}. {}",
+            self.describe_missing_relays(&missing_relays).await?
         );
-        for &relay in &missing_relays {
-            let record = self.client.read_relay(relay, Consistency::Stale).await?;
-            let urls = record.and_then(|record| Some(record.descriptor?.client_urls.join(" ")));
-            text += &format!("\n{relay}  {}", urls.unwrap_or_default().escape_debug());
-        }
         self.output.print_result(
             &json!({ "stage": report.stage, "missing_relays": missing_relays }),
             text,
@@ -56,6 +57,7 @@ impl Administrator {
         let Some(RepairStatus { report, missing_relays }) =
             self.client.execute_request(ReadRepair).await?
         else {
+            self.check_witnesses().await?;
             return self.print_no_repair();
         };
         self.client.execute_request(SkipReports(report)).await?;
@@ -63,6 +65,47 @@ impl Administrator {
             &json!({ "stage": report.stage, "skipped_relays": missing_relays }),
             format_args!("The repair continues. Skipped relays: {}", missing_relays.len()),
         )
+    }
+
+    pub async fn confirm_history(&self) -> Result<()> {
+        self.client.execute_request(ConfirmHistory).await?;
+        self.print_repair().await
+    }
+
+    /// Fails while the directory waits for relays after a start of all its nodes.
+    pub async fn check_witnesses(&self) -> Result<()> {
+        let relays = self.client.execute_request(ListMissingWitnesses).await?;
+        ensure!(relays.is_empty(), CodedError::new("awaiting_relays", MISSING_WITNESSES_DETAIL));
+        Ok(())
+    }
+
+    async fn print_missing_witnesses(&self) -> Result<()> {
+        let relays = self.client.execute_request(ListMissingWitnesses).await?;
+        if relays.is_empty() {
+            return self.print_no_repair();
+        }
+        self.output.print_result(
+            &json!({ "stage": "receipts", "missing_relays": relays }),
+            format_args!(
+                "All nodes have restarted, and wait for a majority of the relays. {}",
+                self.describe_missing_relays(&relays).await?
+            ),
+        )?;
+        self.output.print_note(
+            "Start those relays. Or, if no node's disk is an old copy, continue with \
+             `--confirm-current --yes`; otherwise see docs/directory-repair.md.",
+        );
+        Ok(())
+    }
+
+    async fn describe_missing_relays(&self, relays: &[RelayId]) -> Result<String> {
+        let mut text = format!("Missing relays: {}", relays.len());
+        for &relay in relays {
+            let record = self.client.read_relay(relay, Consistency::Stale).await?;
+            let urls = record.and_then(|record| Some(record.descriptor?.client_urls.join(" ")));
+            text += &format!("\n{relay}  {}", urls.unwrap_or_default().escape_debug());
+        }
+        Ok(text)
     }
 
     fn print_no_repair(&self) -> Result<()> {

@@ -6,6 +6,7 @@
 
 mod actions;
 mod checks;
+mod disk_copies;
 mod repair;
 mod stopped_destination;
 mod world;

@@ -48,6 +48,10 @@ pub enum RepairCondition {
     HoldExports,
     /// Relays report each other's receipts.
     ReportReceipts,
+    /// A restarted directory waits for the receipts of a majority of its witnesses.
+    WaitForMajority,
+    /// Those get a receipt of that start.
+    RecordStart,
 }
 
 /// Runs the walk of `seed`, completes any repair, and checks that every account is served with all
@@ -73,7 +77,8 @@ pub fn run_repair_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
     });
     let result = result.and_then(|()| world.complete_repair());
     result.and_then(|()| world.check_liveness()).map_err(|error| format!("{trace:?}\n{error}"))?;
-    super::stopped_destination::run_seed(seed, without)
+    super::stopped_destination::run_seed(seed, without)?;
+    super::disk_copies::run_seed(seed, without)
 }
 
 #[derive(Default)]

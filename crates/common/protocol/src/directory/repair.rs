@@ -189,6 +189,15 @@ pub struct RepairStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SkipReports(pub ReportId);
 
+/// From an administrator: lists up to 16,384 relays for whose receipts the directory waits after a
+/// start of all its nodes. Empty if it does not wait.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListMissingWitnesses;
+
+/// From an administrator: ends that wait, because the nodes' disks are current.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmHistory;
+
 /// From a holder of the federation's key: copies the answering node's store on its own machine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteBackup {

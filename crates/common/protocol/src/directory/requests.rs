@@ -106,6 +106,8 @@ define_requests! {
     ReportPeerReceipt -> (),
     SetFallbackExporters -> (),
     ReadFallbackExporters -> Vec<Signed<ExportOffer>>,
+    ListMissingWitnesses -> Vec<RelayId>,
+    ConfirmHistory -> (),
 }
 
 impl Request {
@@ -120,6 +122,8 @@ impl Request {
                     | Self::FinishReport(_)
                     | Self::ReadRepair(_)
                     | Self::SkipReports(_)
+                    | Self::ListMissingWitnesses(_)
+                    | Self::ConfirmHistory(_)
                     | Self::RemoveMember(_)
             )
     }
