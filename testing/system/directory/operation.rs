@@ -4,9 +4,9 @@ use std::path::Path;
 
 use tokio::process::{Child, Command};
 use vireo_client::session::{DeviceConfig, DeviceSession, Federation};
-use vireo_cluster::PortReservation;
+use vireo_cluster::{Node, PortReservation, find_leader};
 use vireo_config::{read_federation_file, write_federation_file};
-use vireo_directory::DirectoryConfig;
+use vireo_directory::{DirectoryConfig, read_member_key};
 use vireo_protocol::{ErrorCode, FederationInfo};
 
 use super::{MockRelay, get_refusal_code};
@@ -174,8 +174,45 @@ async fn running_relay_learns_the_membership_and_restarts_without_the_nodes_of_i
     relay_node.start().unwrap();
     relay_node.wait_until_ready(TIMEOUT).await.unwrap();
 
+    copy_member_key(&cluster.directory_nodes()[0], removed_node);
     removed_node.start().unwrap();
     wait_for_address_count(3).await;
+}
+
+#[tokio::test]
+async fn removed_leader_neither_rejoins_nor_administers_and_a_stopped_node_needs_the_new_key() {
+    let federation =
+        TestFederation::start_with(0, |spec| spec.cluster.directory_read_replica_count = 1).await;
+    let nodes = federation.cluster().directory_nodes();
+    let (removed, stopped) = (find_leader(nodes).await.unwrap(), &nodes[3]);
+    let member = nodes.iter().find(|node| node.name != removed.name).unwrap();
+    let get_address = |node: &Node| DirectoryConfig::load(&node.config_path).unwrap().address;
+    stopped.kill().await.unwrap();
+    let command = format!("remove-node {} --config ROOT", get_address(removed));
+    let result = run_command(&removed.config_path, &command).await.expect_success();
+    assert_eq!(result[0]["nodes_without_key"], serde_json::json!([get_address(stopped)]));
+
+    removed.kill().await.unwrap();
+    std::fs::remove_dir_all(&removed.data_directory).unwrap();
+    removed.start().unwrap();
+    wait_until(async || {
+        let log = std::fs::read_to_string(member.log_path()).unwrap();
+        log.contains("refused a replication connection")
+    })
+    .await;
+    let key = read_member_key(&DirectoryConfig::load(&removed.config_path).unwrap()).unwrap();
+    let client = MockRelay::with_key(federation.cluster().federation(), key).client;
+    let result = client.remove_member(get_address(member)).await;
+    assert_eq!(get_refusal_code(result), ErrorCode::Unauthorized);
+
+    copy_member_key(member, stopped);
+    stopped.start().unwrap();
+    stopped.wait_until_ready(TIMEOUT).await.unwrap();
+    let result = run_command(&stopped.config_path, "replace-key --config ROOT").await;
+    assert_eq!(result.expect_success()[0]["nodes_without_key"], serde_json::json!([]));
+    let members = run_command(&member.config_path, "status --config ROOT").await.expect_success();
+    assert_eq!(members.len(), 3);
+    assert!(!removed.is_ready().await);
 }
 
 #[tokio::test]
@@ -223,6 +260,12 @@ async fn run_command(root: &Path, arguments: &str) -> CliOutput {
         "",
     )
     .await
+}
+
+fn copy_member_key(source: &Node, destination: &Node) {
+    let [source, destination] = [source, destination]
+        .map(|node| DirectoryConfig::load(&node.config_path).unwrap().get_member_key_path());
+    std::fs::copy(source, destination).unwrap();
 }
 
 fn start_node(root: &Path, name: &str) -> Child {

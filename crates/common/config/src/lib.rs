@@ -140,6 +140,11 @@ pub fn write_private_file(path: &Path, text: &str) -> Result<(), ConfigError> {
     create_file(path, text, 0o600, false)
 }
 
+/// Like [`write_private_file`], but replaces an existing file.
+pub fn replace_private_file(path: &Path, text: &str) -> Result<(), ConfigError> {
+    create_file(path, text, 0o600, true)
+}
+
 /// A file cannot be read or written, or has an invalid value.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the fields")]

@@ -36,7 +36,7 @@ pub struct DirectoryClient {
 /// The settings of a [`DirectoryClient`].
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
-    /// A relay's key, or the federation's for administration. The default, a random key, can read.
+    /// A relay's key, or the member key for administration. The default, a random key, can read.
     pub key: SecretKey,
     /// The local address of connections.
     pub source_address: Option<IpAddr>,
@@ -249,7 +249,7 @@ impl DirectoryClient {
         self.sum_account_counts(|page| page).await
     }
 
-    /// Like [`Self::count_accounts`], for any `relay`. Needs the federation's key.
+    /// Like [`Self::count_accounts`], for any `relay`. Needs the member key.
     pub async fn count_relay_accounts(&self, relay: RelayId) -> Result<u64, DirectoryError> {
         self.sum_account_counts(|page| CountRelayAccounts(relay, page)).await
     }
@@ -293,7 +293,7 @@ impl DirectoryClient {
         self.execute_request(CloseRelay).await
     }
 
-    /// Admits and reopens `relay`, or revokes its admission. Needs the federation's key.
+    /// Admits and reopens `relay`, or revokes its admission. Needs the member key.
     pub async fn set_admission(
         &self,
         relay: RelayId,
@@ -302,7 +302,7 @@ impl DirectoryClient {
         self.execute_request(SetAdmission { relay, is_admitted }).await
     }
 
-    /// Removes the node at `address`, if it is a member. Needs the federation's key.
+    /// Removes the node at `address`, if it is a member. Needs the member key.
     pub async fn remove_member(&self, address: String) -> Result<(), DirectoryError> {
         self.execute_request(RemoveMember { address }).await
     }
@@ -342,7 +342,7 @@ impl DirectoryClient {
     }
 
     /// Makes the node at `address` copy its store to `output_directory` on its own machine. Needs the
-    /// federation's key. No timeout applies while the node answers probes.
+    /// member key. No timeout applies while the node answers probes.
     pub async fn write_backup(
         &self,
         address: &str,
@@ -351,6 +351,19 @@ impl DirectoryClient {
         let result =
             self.pool.execute_at_node(address, WriteBackup { output_directory }.into()).await;
         result.map(drop).map_err(DirectoryError::Refused)
+    }
+
+    /// Sends `update` to the node at `address`, once. Needs the member key.
+    pub async fn update_member_key(
+        &self,
+        address: &str,
+        update: UpdateMemberKey,
+    ) -> Result<(), DirectoryError> {
+        let (call, timeout) = (self.pool.execute_at_node(address, update.into()), self.timeout);
+        match tokio::time::timeout(timeout, call).await {
+            Ok(result) => result.map(drop).map_err(DirectoryError::Refused),
+            Err(_) => Err(DirectoryError::Unavailable { timeout, cause: "no response".to_owned() }),
+        }
     }
 
     /// Sends `request` to a node that can answer it. The caller verifies any signatures.

@@ -295,6 +295,16 @@ fn start_waits_for_a_majority_of_the_relays_that_were_renewing_and_have_a_receip
     assert!(check.is_complete(Duration::ZERO));
 }
 
+#[test]
+fn unknown_caller_starts_a_repair_only_if_no_relay_has_started() {
+    let (mut directory, unknown) = (TestDirectory::with_relays(), create_caller(2).relay);
+    directory.leader.config.open_admission = false;
+    assert_eq!(directory.begin_transaction().may_start_repair(unknown), Ok(true));
+    directory.store_receipt(1, 1);
+    assert_eq!(directory.begin_transaction().may_start_repair(unknown), Ok(false));
+    assert_eq!(directory.begin_transaction().may_start_repair(create_caller(1).relay), Ok(true));
+}
+
 /// A failure means that existing directories, and the snapshots that relays hold, need a migration.
 #[test]
 fn stored_bytes_of_the_history_are_unchanged() {

@@ -79,6 +79,11 @@ impl DirectoryConfig {
         vireo_config::validate_address("address", &self.address)
     }
 
+    /// Returns the file of the member key, which exists once that has been replaced.
+    pub fn get_member_key_path(&self) -> PathBuf {
+        self.replication.members_file.with_added_extension("key")
+    }
+
     /// Returns the delivery window in milliseconds.
     pub fn delivery_window_ms(&self) -> u64 {
         self.delivery_window.as_millis() as u64

@@ -8,7 +8,9 @@ mod config;
 mod connections;
 mod device_connections;
 mod history_check;
+mod key_replacement;
 mod leader;
+mod member_keys;
 mod metrics;
 mod node;
 mod reachability;
@@ -19,5 +21,6 @@ mod takeover;
 
 pub use config::{DirectoryConfig, validate_duration};
 pub use history_check::MISSING_WITNESSES_DETAIL;
+pub use member_keys::read_member_key;
 pub use node::{NodeError, run};
 pub use reachability::build_dial_policy;

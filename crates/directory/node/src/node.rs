@@ -15,6 +15,7 @@ use vireo_replication::{Replica, ReplicaOptions, ReplicationError};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
 use crate::DirectoryConfig;
+use crate::member_keys::MemberKeyStore;
 use crate::repair::record_forced_bootstrap;
 use crate::server::serve_clients;
 use crate::service::Service;
@@ -27,11 +28,13 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
         Listener::bind_protocols(config.listen, &identity, &[DIRECTORY_PROTOCOL, MIRROR_PROTOCOL])?;
     let metrics_listener = config.metrics.listen.map(bind_tcp_listener).transpose()?;
     record_forced_bootstrap(&config.data_directory)?;
+    let member_keys = MemberKeyStore::open(config.get_member_key_path(), &key)?;
     let replica = Replica::open(ReplicaOptions {
         data_directory: config.data_directory.clone(),
         store: config.storage.clone(),
         replication: Some(config.replication.clone()),
         seed: key.to_seed(),
+        member_keys: Some(member_keys.subscribe_keys()),
         source_address: config.source_address,
         service_addresses: vec![config.address.clone()],
     })
@@ -39,7 +42,7 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
     tracing::info!(federation = %key.to_id::<FederationId>(), %config.listen, "directory node started");
 
     let mirror = start_mirror(&config, &key)?;
-    let service = Arc::new(Service::new(config, key, replica));
+    let service = Arc::new(Service::new(config, key, member_keys, replica));
     let serve_metrics = async {
         let Some(listener) = metrics_listener else { return std::future::pending().await };
         let (mut registry, service) =

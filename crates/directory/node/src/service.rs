@@ -1,6 +1,7 @@
 //! Authorizes each request and runs it on the reader or the leader, with bounded concurrency.
 
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -22,6 +23,7 @@ use crate::DirectoryConfig;
 use crate::connections::OpenConnections;
 use crate::history_check::HistoryStatus;
 use crate::leader::LeaderHandle;
+use crate::member_keys::MemberKeyStore;
 use crate::metrics::Metrics;
 use crate::reachability::{build_dial_policy, probe_descriptor, probe_peer_port};
 use crate::repair::Witnesses;
@@ -33,6 +35,7 @@ pub(crate) struct Service {
     pub connections: OpenConnections,
     pub config: DirectoryConfig,
     pub key: SecretKey,
+    pub member_keys: Arc<MemberKeyStore>,
     pub witnesses: Witnesses,
     pub history_status: Mutex<HistoryStatus>,
     leader: Mutex<Option<LeaderHandle>>,
@@ -49,7 +52,12 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(config: DirectoryConfig, key: SecretKey, replica: Replica) -> Self {
+    pub fn new(
+        config: DirectoryConfig,
+        key: SecretKey,
+        member_keys: MemberKeyStore,
+        replica: Replica,
+    ) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         Self {
             replica,
@@ -57,6 +65,7 @@ impl Service {
             connections: OpenConnections::default(),
             config,
             key,
+            member_keys: Arc::new(member_keys),
             witnesses: Witnesses::default(),
             history_status: Mutex::default(),
             leader: Mutex::new(None),
@@ -140,6 +149,8 @@ impl Service {
             ProbePeerPort => probe_peer_port,
             SetAdmission => set_admission,
             RemoveMember => remove_member,
+            ReplaceMemberKey => replace_member_key,
+            UpdateMemberKey => update_member_key,
             ReadMirrorRegister => read_mirror_register,
             MirrorOperation => apply_mirror_operation,
             ReadTakeover => read_takeover,
@@ -194,10 +205,11 @@ impl Service {
         }
     }
 
-    /// Returns whether `key` is the federation's or may act as a relay.
+    /// Returns whether `key` is a node's or may act as a relay.
     pub fn is_federation_member(&self, key: PublicKey) -> bool {
         let record = self.read_applied_record(RelayId(key)).unwrap_or_default();
         key == self.key.to_id::<PublicKey>()
+            || self.member_keys.is_accepted(key)
             || record.map_or(self.config.open_admission, |record| {
                 record.admission == Admission::Admitted
             })
@@ -455,10 +467,10 @@ impl Service {
     }
 
     pub fn authorize_administrator(&self, caller: Caller) -> Result<(), ApiError> {
-        if caller.relay != self.key.to_id() {
+        if !self.member_keys.is_accepted(caller.relay.0) {
             return Err(ApiError::new(
                 ErrorCode::Unauthorized,
-                "the request needs the federation's key",
+                "the request needs the member key; use the --config of a current node",
             ));
         }
         Ok(())
@@ -483,7 +495,7 @@ impl Service {
     }
 
     /// On success, the applied state includes every write that completed before the call.
-    async fn confirm_leadership(&self) -> Result<(), ApiError> {
+    pub async fn confirm_leadership(&self) -> Result<(), ApiError> {
         self.run_on_leader(Urgency::Immediate, |_| Ok(())).await
     }
 

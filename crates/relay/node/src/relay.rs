@@ -73,6 +73,7 @@ impl Relay {
             store: config.storage.clone(),
             replication: config.replication.clone(),
             seed: key.to_seed(),
+            member_keys: None,
             source_address,
             service_addresses: vec![config.api.url.clone(), config.peers.address.clone()],
         };

@@ -70,6 +70,7 @@ async fn open_replica(directory: &Path, index: usize, node_count: usize) -> Resu
         store: Default::default(),
         replication: (node_count > 1).then_some(config),
         seed: [1; 32],
+        member_keys: None,
         source_address: None,
         service_addresses: Vec::new(),
     };

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use vireo_storage::StoreConfig;
+use vireo_transport::{Identity, PublicKey};
 
 use crate::ReplicationError;
 
@@ -18,12 +20,23 @@ pub struct ReplicaOptions {
     pub store: StoreConfig,
     /// The `[replication]` section; `None` on a single node.
     pub replication: Option<ReplicationConfig>,
-    /// The Ed25519 seed that all nodes of the group share. They accept no other key.
+    /// The Ed25519 seed that all nodes of the group share, and present as servers.
     pub seed: [u8; 32],
+    /// Their keys as clients. By default that is the key of `seed`, and no other.
+    pub member_keys: Option<watch::Receiver<MemberKeys>>,
     /// The local address of outgoing connections.
     pub source_address: Option<IpAddr>,
     /// Published to the other nodes as [`Member::service_addresses`](crate::Member).
     pub service_addresses: Vec<String>,
+}
+
+/// The keys with which the nodes of a group connect to each other.
+#[derive(Clone)]
+pub struct MemberKeys {
+    /// This node's.
+    pub identity: Identity,
+    /// A connection is closed once its key is not one of these.
+    pub accepted_keys: Vec<PublicKey>,
 }
 
 /// The `[replication]` section. It is the same for a node's first start and all later ones.

@@ -29,7 +29,7 @@ mod test_node;
 mod types;
 
 pub use bootstrap::{Bootstrap, read_request as read_bootstrap_request, request_bootstrap};
-pub use config::{ReplicaOptions, ReplicationConfig, Role};
+pub use config::{MemberKeys, ReplicaOptions, ReplicationConfig, Role};
 pub use error::ReplicationError;
 pub use external_log::ExternalLog;
 pub use leadership::Term;

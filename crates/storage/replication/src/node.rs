@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use vireo_state::Migration;
 use vireo_storage::{Database, RecordTime};
-use vireo_transport::{Listener, PublicKey};
+use vireo_transport::Listener;
 
 use crate::bootstrap::generate_node_id;
 use crate::election::run_early_elections;
@@ -60,7 +60,6 @@ impl Node {
     pub async fn run_until_shutdown(
         self: &Arc<Self>,
         listener: Listener,
-        group_key: PublicKey,
         bound: Option<RecoveryBound>,
         shutdown: CancellationToken,
     ) -> Result<(), ReplicationError> {
@@ -74,7 +73,7 @@ impl Node {
             }
         };
         tokio::select! {
-            never = serve_connections(self, listener, group_key) => match never {},
+            never = serve_connections(self, listener) => match never {},
             Err(error) = self.run_raft(bound) => Err(error),
             () = resign => Ok(()),
         }

@@ -120,7 +120,7 @@ async fn run_node(
         StartMode::CreateGroup => create_group(&node).await.map(Some),
     };
     _ = result_sender.send(result.as_ref().map(drop).map_err(Clone::clone));
-    node.run_until_shutdown(listener, identity.public_key(), result?, shutdown).await
+    node.run_until_shutdown(listener, result?, shutdown).await
 }
 
 fn create_stop_error<Cause>(_: Cause) -> Result<(), ReplicationError> {

@@ -1,13 +1,13 @@
-//! Commands that a holder of the federation's key sends to the running directory.
+//! Commands that a holder of the member key sends to the running directory.
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use vireo_config::{read_key_file, write_federation_file};
-use vireo_directory::{DirectoryConfig, build_dial_policy};
+use vireo_directory::{DirectoryConfig, build_dial_policy, read_member_key};
 use vireo_directory_client::{ClientOptions, DirectoryClient};
-use vireo_protocol::directory::{Admission, ReadRepair};
+use vireo_protocol::directory::{Admission, ReadRepair, ReplaceMemberKey};
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 use vireo_protocol::{FederationInfo, RelayId};
 use vireo_replication::NotReady;
@@ -28,9 +28,9 @@ pub(super) struct Administrator {
 impl Administrator {
     pub fn new(config_path: &Path, output: Output) -> Result<Self> {
         let config = DirectoryConfig::load(config_path)?;
-        let key = read_key_file(&config.key_file)?;
+        let key = read_member_key(&config)?;
         let federation = FederationInfo {
-            id: key.to_id(),
+            id: read_key_file(&config.key_file)?.to_id(),
             delivery_window_ms: config.delivery_window_ms(),
             directory_addresses: vec![config.address.clone()],
         };
@@ -127,10 +127,35 @@ impl Administrator {
         let dependents = list_dependent_relays(&self.client, is_mirror, None, &[], false).await?;
         let exception = describe_needed_mirror(&dependents);
         self.client.remove_member(address.clone()).await?;
+        let skipped_addresses = self.replace_member_key(Some(address.clone())).await.context(
+            "the node is removed, but its key is still valid; run `vireo directory replace-key`",
+        )?;
         self.output.print_result(
-            &json!({ "removed": address, "mirrored_relays": dependents }),
+            &json!({
+                "removed": address,
+                "mirrored_relays": dependents,
+                "nodes_without_key": skipped_addresses,
+            }),
             format_args!("Removed {address}. Stop its process and delete its files{exception}."),
         )
+    }
+
+    pub async fn replace_key(&self) -> Result<()> {
+        self.output.print_result(
+            &json!({ "nodes_without_key": self.replace_member_key(None).await? }),
+            "The nodes have a new member key.",
+        )
+    }
+
+    async fn replace_member_key(&self, removed_address: Option<String>) -> Result<Vec<String>> {
+        let addresses = self.client.execute_request(ReplaceMemberKey { removed_address }).await?;
+        for address in &addresses {
+            self.output.print_note(format_args!(
+                "{address} did not get the new member key, and cannot take part without it. Copy \
+                 directory.toml.members.key to it from another node, and restart it."
+            ));
+        }
+        Ok(addresses)
     }
 
     pub async fn export_federation(&self, path: &Path) -> Result<()> {

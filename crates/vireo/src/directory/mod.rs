@@ -19,13 +19,15 @@ pub(crate) enum Command {
     Init(setup::InitOptions),
     /// Write the files of one more node, which joins when it starts
     AddNode(setup::AddNodeOptions),
-    /// Remove a node from the directory; a removed node joins again if it is restarted
+    /// Remove a node from the directory, and give the others a new member key
     RemoveNode {
         /// The node's address, as `status` shows it
         address: String,
         #[command(flatten)]
         node: NodeOption,
     },
+    /// Give the running nodes a new member key, without which nobody joins or administers
+    ReplaceKey(NodeOption),
     /// Show the directory's nodes and its leader
     Status(NodeOption),
     /// List the federation's relays
@@ -117,6 +119,7 @@ pub(crate) async fn run_command(command: Command, context: &Context) -> Result<(
         Command::Init(options) => setup::create_federation(options, output),
         Command::AddNode(options) => setup::add_node(options, output),
         Command::RemoveNode { address, node } => connect(node)?.remove_node(address).await,
+        Command::ReplaceKey(node) => connect(node)?.replace_key().await,
         Command::Status(node) => connect(node)?.print_status().await,
         Command::Relays(node) => connect(node)?.print_relays().await,
         Command::Admit(RelayOption { relay, node }) => {

@@ -11,6 +11,7 @@ use humantime::{format_duration, parse_duration};
 use serde_json::json;
 use vireo_config::{
     read_key_file, validate_address, write_config_file, write_federation_file, write_key_file,
+    write_private_file,
 };
 use vireo_directory::{DirectoryConfig, validate_duration};
 use vireo_protocol::{FederationInfo, SecretKey};
@@ -130,6 +131,10 @@ pub(super) fn add_node(options: AddNodeOptions, output: Output) -> Result<()> {
     };
     let role = if options.read_replica { "read_replica" } else { "voter" };
     let path = settings.write_node(&options.output_directory, &options.node, role)?;
+    if config.get_member_key_path().try_exists()? {
+        let text = std::fs::read_to_string(config.get_member_key_path())?;
+        write_private_file(&DirectoryConfig::load(&path)?.get_member_key_path(), &text)?;
+    }
     output.print_result(
         &json!({ "config": path.to_string_lossy() }),
         format_args!(

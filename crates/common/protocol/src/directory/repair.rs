@@ -172,7 +172,7 @@ pub struct RestoreRoutes(pub Vec<CommittedRoute>);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinishReport(pub ReportId);
 
-/// From a holder of the federation's key: reads the progress of the repair, if there is one.
+/// From an administrator: reads the progress of the repair, if there is one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadRepair;
 
@@ -185,7 +185,7 @@ pub struct RepairStatus {
     pub missing_relays: Vec<RelayId>,
 }
 
-/// From a holder of the federation's key: ends a stage without the missing relays.
+/// From an administrator: ends a stage without the missing relays.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SkipReports(pub ReportId);
 
@@ -198,7 +198,7 @@ pub struct ListMissingWitnesses;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConfirmHistory;
 
-/// From a holder of the federation's key: copies the answering node's store on its own machine.
+/// From an administrator: copies the answering node's store on its own machine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteBackup {
     /// An absolute path that does not exist.

@@ -108,6 +108,8 @@ define_requests! {
     ReadFallbackExporters -> Vec<Signed<ExportOffer>>,
     ListMissingWitnesses -> Vec<RelayId>,
     ConfirmHistory -> (),
+    ReplaceMemberKey -> Vec<String>,
+    UpdateMemberKey -> (),
 }
 
 impl Request {
@@ -125,13 +127,17 @@ impl Request {
                     | Self::ListMissingWitnesses(_)
                     | Self::ConfirmHistory(_)
                     | Self::RemoveMember(_)
+                    | Self::ReplaceMemberKey(_)
             )
     }
 
     /// Returns false if any ready node can answer the request.
     pub fn needs_leader(&self) -> bool {
         match self {
-            Self::GetStatus(_) | Self::ReadChanges(_) | Self::WriteBackup(_) => false,
+            Self::GetStatus(_)
+            | Self::ReadChanges(_)
+            | Self::WriteBackup(_)
+            | Self::UpdateMemberKey(_) => false,
             Self::ReadRoutes(ReadRoutes { consistency, .. })
             | Self::ReadMirrorRegister(ReadMirrorRegister { consistency, .. })
             | Self::ReadRelay(ReadRelay { consistency, .. }) => {
@@ -203,7 +209,7 @@ pub struct CountAccounts {
     pub after: Option<AccountId>,
 }
 
-/// From a holder of the federation's key: [`CountAccounts`] for any relay.
+/// From an administrator: [`CountAccounts`] for any relay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CountRelayAccounts(pub RelayId, pub CountAccounts);
 
@@ -264,7 +270,7 @@ pub struct ProbePeerPort {
     pub address: String,
 }
 
-/// From a holder of the federation's key: admits and reopens a relay, or revokes its admission.
+/// From an administrator: admits and reopens a relay, or revokes its admission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetAdmission {
     /// The relay.
@@ -273,9 +279,50 @@ pub struct SetAdmission {
     pub is_admitted: bool,
 }
 
-/// From a holder of the federation's key: removes a node from the directory.
+/// From an administrator: removes a node from the directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemoveMember {
     /// The node's `address`.
     pub address: String,
+}
+
+/// From an administrator: gives the members a new member key. Answered with the addresses of those
+/// that did not get it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplaceMemberKey {
+    /// The request waits until the leader no longer lists this node.
+    pub removed_address: Option<String>,
+}
+
+/// From the leader to each member: one step of a [`ReplaceMemberKey`].
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpdateMemberKey {
+    /// Orders concurrent replacements.
+    pub version: u64,
+    /// The new secret key.
+    pub seed: [u8; 32],
+    /// What the node does with it.
+    pub step: KeyUpdateStep,
+}
+
+impl std::fmt::Debug for UpdateMemberKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "UpdateMemberKey({}, {:?})", self.version, self.step)
+    }
+}
+
+/// See [`UpdateMemberKey`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyUpdateStep {
+    /// Accepts the key beside the earlier ones.
+    Accept,
+    /// Authenticates itself with it.
+    Use,
+    /// Accepts no earlier key.
+    RevokeOthers,
+}
+
+impl KeyUpdateStep {
+    /// The steps in order.
+    pub const ALL: [Self; 3] = [Self::Accept, Self::Use, Self::RevokeOthers];
 }

@@ -125,6 +125,7 @@ impl Leader {
             store: config.storage.clone(),
             replication: None,
             seed: relay.key.to_seed(),
+            member_keys: None,
             source_address: None,
             service_addresses: Vec::new(),
         };

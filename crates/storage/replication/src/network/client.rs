@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures_util::stream::{self, Fuse};
 use futures_util::{SinkExt, Stream, StreamExt};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::codec::Framed;
 use vireo_reliability::{PendingRequests, StallTimer};
@@ -21,12 +22,13 @@ use super::{MAX_FRAME_BYTES, PROTOCOL};
 use crate::election::Impairment;
 use crate::startup::Progress;
 use crate::types::{GroupId, LogId};
-use crate::{ReplicaOptions, ReplicationConfig};
+use crate::{MemberKeys, ReplicaOptions, ReplicationConfig};
 
 /// Reaches the other nodes of the group.
 #[derive(Clone)]
 pub(crate) struct Connector {
-    dialer: Dialer,
+    policy: DialPolicy,
+    pub member_keys: watch::Receiver<MemberKeys>,
     group_key: PublicKey,
     own_address: String,
     /// The round trip and the failed attempts of each address, which extend its next attempt.
@@ -38,7 +40,16 @@ pub(crate) struct Connector {
 impl Connector {
     pub fn new(options: &ReplicaOptions, config: &ReplicationConfig) -> Self {
         let timeout = config.election_timeout() * 4;
-        Self::with_timeout(&options.seed, options.source_address, config.address.clone(), timeout)
+        let connector = Self::with_timeout(
+            &options.seed,
+            options.source_address,
+            config.address.clone(),
+            timeout,
+        );
+        Self {
+            member_keys: options.member_keys.clone().unwrap_or(connector.member_keys),
+            ..connector
+        }
     }
 
     pub(super) fn with_timeout(
@@ -54,9 +65,11 @@ impl Connector {
             allow_private_addresses: true,
             timeout: timeout.max(DialPolicy::default().timeout),
         };
+        let group_key = identity.public_key();
         Self {
-            group_key: identity.public_key(),
-            dialer: Dialer::new(identity, policy),
+            group_key,
+            policy,
+            member_keys: watch::channel(MemberKeys { identity, accepted_keys: vec![group_key] }).1,
             own_address,
             dial_timers: Arc::default(),
             timeout,
@@ -122,7 +135,8 @@ impl Connector {
         let stored_timer = self.dial_timers.lock().get(address).copied();
         let mut timer = stored_timer.unwrap_or(StallTimer::new(self.timeout));
         let started_at = Instant::now();
-        let dial = self.dialer.dial(address, &self.group_key, PROTOCOL);
+        let dialer = Dialer::new(self.member_keys.borrow().identity.clone(), self.policy);
+        let dial = dialer.dial(address, &self.group_key, PROTOCOL);
         let result = timeout_at(started_at + timer.get_timeout(), dial).await;
         if result.is_ok() {
             timer.set_round_trip(started_at.elapsed());

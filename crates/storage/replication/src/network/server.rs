@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tokio_util::codec::Framed;
 use vireo_reliability::ProgressReporter;
-use vireo_transport::{Arrival, FrameCodec, Listener, PublicKey, ServerStream};
+use vireo_transport::{Arrival, FrameCodec, Listener, ServerStream};
 
 use super::message::{RaftRequest, Request, Response};
 use super::{MAX_FRAME_BYTES, ReceivedSnapshot};
@@ -23,22 +23,28 @@ use crate::running::RunningNode;
 use crate::startup::{Progress, measure_time_without_start};
 use crate::state_machine::{Snapshot, SnapshotData};
 
-pub(crate) async fn serve_connections(
-    node: &Arc<Node>,
-    mut listener: Listener,
-    group_key: PublicKey,
-) -> Infallible {
-    let mut connections = JoinSet::new();
+pub(crate) async fn serve_connections(node: &Arc<Node>, mut listener: Listener) -> Infallible {
+    let (mut connections, mut next_warning_time) = (JoinSet::new(), Instant::now());
     loop {
         let accepted = listener.accept().await;
         while connections.try_join_next().is_some() {}
         let address = accepted.peer_address;
-        if accepted.peer_key != group_key {
-            tracing::warn!(%address, "refused a replication connection with another key");
+        let (mut keys, key) = (node.connector.member_keys.clone(), accepted.peer_key);
+        if !keys.borrow().accepted_keys.contains(&key) {
+            if Instant::now() >= next_warning_time {
+                tracing::warn!(%address, "refused a replication connection with another key");
+                next_warning_time = Instant::now() + WARNING_INTERVAL;
+            }
         } else if connections.len() >= MAX_CONNECTION_COUNT {
             tracing::warn!(%address, MAX_CONNECTION_COUNT, "too many replication connections");
         } else {
-            connections.spawn(serve_connection(node.clone(), accepted.stream));
+            let connection = serve_connection(node.clone(), accepted.stream);
+            connections.spawn(async move {
+                tokio::select! {
+                    _ = connection => {}
+                    Ok(_) = keys.wait_for(|keys| !keys.accepted_keys.contains(&key)) => {}
+                }
+            });
         }
     }
 }
@@ -187,4 +193,6 @@ async fn wait_for_apply_capacity(running: &RunningNode) -> Result<(), Refusal> {
 const MAX_CONNECTION_COUNT: usize = 512;
 /// Also bounds what a new leader must apply before it serves.
 const MAX_UNAPPLIED_BYTES: u64 = 16 << 20;
+/// A removed node retries ten times a second.
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 const NO_SNAPSHOT: &str = "no snapshot transfer was started on this connection";

@@ -47,6 +47,7 @@ impl Group {
                 election_timeout: None,
             }),
             seed: [7; 32],
+            member_keys: None,
             source_address: None,
             service_addresses: vec![format!("service-{index}")],
         };
