@@ -280,7 +280,7 @@ impl DirectoryClient {
     }
 
     /// Ends this relay's membership permanently, so that its accounts recover without waiting for
-    /// its lease. No node of the relay may be running. `successor` inherits the admission.
+    /// its lease. No node of the relay may be running. `successor` must be admitted.
     pub async fn decommission_relay(
         &self,
         successor: Option<RelayId>,

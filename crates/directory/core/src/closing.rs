@@ -4,7 +4,7 @@ use vireo_protocol::RelayId;
 use vireo_protocol::directory::Change;
 use vireo_state::ReadError;
 
-use crate::rows::CLOSING_RELAYS;
+use crate::rows::{CLOSING_RELAYS, RELAYS};
 use crate::{RequestError, Transaction};
 
 impl Transaction<'_> {
@@ -31,14 +31,19 @@ impl Transaction<'_> {
         Ok(CLOSING_RELAYS.join(&relay.0).read(self.state)?.is_some())
     }
 
-    /// Keeps a closing `relay` from reopening under the key `successor`.
+    /// Keeps a closing `relay` from reopening under the key `successor`. It could name any
+    /// relay, so one that has ever started stays open.
     pub(crate) fn copy_closing_state(
         &mut self,
         relay: RelayId,
         successor: RelayId,
     ) -> Result<(), ReadError> {
-        if let Some(remaining_count) = CLOSING_RELAYS.join(&relay.0).read(self.state)? {
+        if let Some(remaining_count) = CLOSING_RELAYS.join(&relay.0).read(self.state)?
+            && let Some(row) = RELAYS.join(&successor.0).read(self.state)?
+            && !self.may_host_accounts(&row)?
+        {
             CLOSING_RELAYS.join(&successor.0).write(self.state, &remaining_count);
+            self.append_change(Change::Relay(successor))?;
         }
         Ok(())
     }

@@ -43,28 +43,27 @@ impl Transaction<'_> {
         }
     }
 
-    /// Ends the caller's admission permanently, and admits `successor` if it is a new relay.
+    /// Ends the caller's admission permanently. Fails unless `successor` is admitted, because a
+    /// stolen key must not yield one that outlasts its revocation.
     pub fn decommission_relay(
         &mut self,
         caller: Caller,
         successor: Option<RelayId>,
     ) -> Result<(), RequestError> {
         let relay = caller.relay;
-        let new_relay = match successor {
-            Some(successor) if self.get_admission(successor)?.is_none() => Some(successor),
-            _ => None,
-        };
-        // A repeated request succeeds, but a decommissioned relay admits no further successor.
-        if new_relay.is_none() && self.get_admission(relay)? == Some(Admission::Decommissioned) {
+        // A repeated request succeeds.
+        if self.get_admission(relay)? == Some(Admission::Decommissioned)
+            && self.get_admission(successor.unwrap_or(relay))?.is_some()
+        {
             return Ok(());
         }
         self.authorize_relay(relay)?;
         if self.has_other_process(caller) {
             return Err(RequestError::RelayRunning(relay));
         }
-        if let Some(new_relay) = new_relay {
-            self.set_admission(new_relay, Admission::Admitted)?;
-            self.copy_closing_state(relay, new_relay)?;
+        if let Some(successor) = successor {
+            self.authorize_relay(successor)?;
+            self.copy_closing_state(relay, successor)?;
         }
         self.set_admission(relay, Admission::Decommissioned)
     }

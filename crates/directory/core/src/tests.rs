@@ -156,6 +156,20 @@ fn closing_relay_gains_a_bounded_number_of_accounts_also_under_a_new_key() {
     assert_eq!(register_account(&mut directory, successor), Ok(()));
 }
 
+#[test]
+fn successor_needs_an_admission_and_cannot_be_used_to_close_another_relay() {
+    let mut directory = TestDirectory::with_claim();
+    let [relay, other, unknown] = [DESTINATION, HOME, 9].map(|seed| create_key(seed).to_id());
+    let caller = Caller { relay, connection: ConnectionId(9) };
+    directory.leader.config.open_admission = false;
+    let mut transaction = directory.begin_transaction();
+    let result = transaction.decommission_relay(caller, Some(unknown));
+    assert_eq!(result, Err(RequestError::NotAdmitted(unknown)));
+    transaction.close_relay(relay).unwrap();
+    transaction.decommission_relay(caller, Some(other)).unwrap();
+    assert_eq!(transaction.is_closing(other), Ok(false));
+}
+
 /// A failure means that existing directories need a migration.
 #[test]
 fn stored_bytes_are_unchanged() {

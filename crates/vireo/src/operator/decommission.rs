@@ -73,7 +73,12 @@ pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> 
         replaced.exclude_path(path);
     }
     let new_relay: RelayId = read_key_file(&new_key_file)?.to_id();
-    client.decommission_relay(Some(new_relay)).await?;
+    let result = client.decommission_relay(Some(new_relay)).await;
+    result.with_context(|| {
+        format!(
+            "cannot change to the new key {new_relay} yet; remove the cause and repeat the command"
+        )
+    })?;
 
     let hint = "the old key is decommissioned; remove the cause and repeat the command";
     replaced.move_files().context(hint)?;

@@ -255,7 +255,7 @@ pub struct CloseRelay;
 /// From an admitted relay: ends its membership and its lease permanently.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decommission {
-    /// A new relay that inherits the admission.
+    /// The new key of the relay. The request fails unless that is admitted.
     pub successor: Option<RelayId>,
 }
 
