@@ -15,6 +15,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No node leads. Start the stopped nodes.
+      - alert: VireoDirectoryAwaitsRelays
+        expr: vireo_directory_awaiting_relays == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The directory has restarted and decides nothing. Run `vireo directory repair`.
       - alert: VireoRelayNotServing
         expr: max by (job) (vireo_serving) == 0
         for: 2m

@@ -1,22 +1,34 @@
-# Copies of the directory's disks decide from old data (open)
+# Copies of the directory's disks decided from old data
 
 ## Symptom
 
-Readers of the issues and records (models) listed it. The script `directory-copies-decide-from-old-data` shows it: if no relay reaches the copies within
-3 s, `directory relays` lists a revoked relay as admitted. Its control passes.
+Readers of the issues and records (models) listed it. In `directory-copies-decide-from-old-data`, no relay reached the copies within 3 s, and
+`directory relays` listed a revoked relay as admitted.
 
 ## Cause
 
-To the nodes, such copies are identical to current disks after a power loss, with the silent relays gone for good. Only a relay's receipt tells them apart.
+To the nodes, such copies are identical to current disks after a power loss. Only a relay's receipt tells them apart, and the wait for one was a timeout.
 
-## Options
+## Fix
 
-Neither was built.
+The store records which relays are renewing. After a start of all nodes, the leader records a decision and waits for a majority of them. Two starts
+from the same disks therefore share a relay. A node that has followed a confirmed leader needs no check when it is elected, so a failover does not depend on relays.
+By reasoning, the same check covers a first node that serves alone from an old disk.
 
-| Option | Why not |
+| Rejected | Why |
 |---|---|
-| Wait for every relay after each start of all nodes | One dead relay would stop the directory after every power loss, until its operator skips it. Skipping has the same risk as the present wait. |
-| Count the 3 s from the first relay's contact | It would make the script pass and leave the bug: the revoked relay, or one with old evidence, can be that contact. |
+| Wait for every relay | With 400 relays, nearly every restart of all nodes would need the operator. |
+| Count the 3 s from the first relay's contact | The revoked relay, or one with old evidence, can be that contact. |
+| Half of the relays | It would spare a federation of two, but two starts could then have no relay in common. |
+| A majority of all admitted relays | Relays that are gone for good would count for ever. |
 
-`force-bootstrap`, which the documented restore uses, has no such window. The other parts of this bug are open too, and have no script: a route
-that no home had stored, two homes after `--skip-missing`, and a first node with an old disk. A takeover no longer creates such a second home.
+Cost: if half of the relays are lost while the whole directory is down, it waits for `repair --confirm-current`. Two reproductions did that in their set-up.
+One now confirms, and the other starts its relays together.
+
+Still open: snapshots of running machines, if a majority of the relays loses contact before the next decision. Closing that needs a majority of
+the relays for every decision, which would prevent a takeover in a federation of two.
+
+## Tests
+
+`directory::repair::start_of_all_nodes_waits_for_a_majority_of_the_relays_or_the_operator`, a unit test of the majority, and the simulator's conditions
+`WaitForMajority` and `RecordStart`.
