@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use rand::distr::{Alphanumeric, SampleString};
@@ -206,10 +207,20 @@ async fn store_above_half_of_the_only_quota_is_copied_again_after_damage_or_an_e
         messages.save_messages(10, 240_000).await;
     }
     let host = &federation.cluster().directory_nodes()[0];
-    for path in list_block_files(host) {
-        let _ = fs::File::options().write(true).open(path).and_then(|file| file.set_len(1));
-    }
-    wait_for_status(node, |status| status.damage_count > 0).await;
+    // Near its quota the relay replaces the whole copy, which can precede the next check.
+    let mut truncated_paths: Vec<PathBuf> = Vec::new();
+    wait_until(async || {
+        let is_replaced = truncated_paths.iter().all(|path| !path.exists());
+        let is_reported = wait_for_status(node, |_| true).await.damage_count > 0;
+        if is_replaced && !is_reported {
+            truncated_paths = list_block_files(host);
+            for path in &truncated_paths {
+                let _ = fs::File::options().write(true).open(path).and_then(|file| file.set_len(1));
+            }
+        }
+        is_reported
+    })
+    .await;
     wait_for_status(node, |status| {
         status.switch_count > 0 && status.state == SourceState::Protected
     })
