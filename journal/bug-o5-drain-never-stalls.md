@@ -1,17 +1,16 @@
-# O5: `drain --wait` reported no stall while an account was fenced
+# O5: `drain --wait` reported no stall during a directory outage
 
 **Found by.** The operator tester (a model).
 
 **Symptom.** After the directory had lost its quorum, the drain was still `running` 90 s after the last departure.
 
-**Cause.** A fenced account counted as activity at every step.
+**Cause.** Each account that was fenced or being exported counted as activity at every step.
 
-**Fix.** Only exports and departures count. The opposite error of the same report remains: directly after `discard-entries`, the previous
-scan can still give `stalled` for 2 s.
+**Fix.** A first fix excluded only fenced accounts, and the script still failed in one of three runs: an account whose rows have all been
+sent stays `exporting` while it waits for the directory or for a stalled destination. Now only a departure counts, or a copy of several
+chunks whose destination has asked for one in the last 12 s. Directly after `discard-entries`, the previous scan can still give `stalled`
+for 2 s.
 
-**Cost.** None.
+**Cost.** A link on which one chunk takes about a minute is reported as a stall. The drain continues.
 
 **Test.** The script `operator-drain-wait-never-stalls`.
-
-**Still open.** The script failed in one of three runs after this fix. The cause is not confirmed. An exporting account still counts as activity at every
-step, so a destination that keeps restarting an accepted move would hide the stall. Left to try: count only the bytes by which a copy has advanced.

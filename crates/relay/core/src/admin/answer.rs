@@ -179,6 +179,9 @@ impl QueryHandler<'_> {
             state,
             route: entry.get_newest_route().map(|route| route.route),
             progress: self.transfers.get_progress(self.transaction.host, &entry),
+            is_export_advancing: entry.hosting.is_some_and(|hosting| {
+                self.transfers.is_export_advancing(hosting.storage, self.transaction.runtime.uptime)
+            }),
             timeline_bytes: header.timeline_bytes,
             pending_message_count: header.outbox_count,
             flow_record_count: header.flow_record_count,
@@ -198,6 +201,7 @@ impl QueryHandler<'_> {
         Ok(AccountSummary {
             account,
             state: AccountState::Damaged,
+            is_export_advancing: false,
             route: None,
             progress: None,
             timeline_bytes: 0,

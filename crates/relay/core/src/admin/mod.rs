@@ -177,6 +177,9 @@ pub struct AccountSummary {
     pub route: Option<Route>,
     /// The progress of a pending route to this relay.
     pub progress: Option<PlacementStatus>,
+    /// Whether a destination is fetching a copy of several chunks.
+    #[serde(skip)]
+    pub is_export_advancing: bool,
     /// The size of its retained timeline entries.
     pub timeline_bytes: u64,
     /// The number of its unresolved messages.

@@ -73,6 +73,11 @@ impl Export {
         self.pull.route.account
     }
 
+    /// Returns whether the destination is still fetching the chunks of the scan.
+    pub fn is_advancing(&self, uptime: Duration) -> bool {
+        self.cursor.is_some() && uptime <= self.pulled_at + IDLE_TIMEOUT
+    }
+
     pub fn mark_dirty(&mut self, key: Bytes) {
         if self.cursor.as_ref().is_none_or(|cursor| key <= cursor)
             && self.includes_table(key[StorageId::BYTE_COUNT])

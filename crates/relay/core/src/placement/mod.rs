@@ -130,6 +130,10 @@ impl Transfers {
         self.exports.contains_key(&storage)
     }
 
+    pub fn is_export_advancing(&self, storage: StorageId, uptime: Duration) -> bool {
+        self.exports.get(&storage).is_some_and(|export| export.is_advancing(uptime))
+    }
+
     pub fn iter_exported_accounts(&self) -> impl Iterator<Item = AccountId> {
         self.exports.values().map(Export::account)
     }

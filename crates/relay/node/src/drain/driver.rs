@@ -20,7 +20,7 @@ pub(crate) struct Driver {
     /// A token bucket; each offer takes one.
     token_count: f64,
     step_time: Instant,
-    /// When an account was last seen leaving.
+    /// When an account last departed, or the copy of a large one advanced.
     activity_time: Instant,
     /// The start and the departure count of each step within [`RATE_WINDOW`].
     departures: VecDeque<(Instant, u32)>,
@@ -49,16 +49,18 @@ impl Driver {
             .map(|(index, scheduler)| observe_partition(host, index, scheduler));
         let observations = join_all(observations.collect::<Vec<_>>()).await;
         let (now, mut departure_count) = (Instant::now(), 0);
-        for (scheduler, (page, states)) in self.schedulers.iter_mut().zip(observations) {
+        for (scheduler, (page, summaries)) in self.schedulers.iter_mut().zip(observations) {
             // The page comes first, so that an account whose offer ends now is not queued twice.
             if let Some(page) = page {
                 scheduler.handle_page(page, now);
             }
-            for (account, state) in states {
+            for (account, summary) in summaries {
+                let state = summary.as_ref().map_or(AccountState::Active, |summary| summary.state);
                 departure_count += u32::from(state == AccountState::Departed);
-                // An idle export ends by itself, but a fence lasts for as long as the directory is down.
+                // An export that has sent every row can wait for as long as the directory is down.
                 if scheduler.handle_state(account, state, &mut self.destinations, now)
-                    && state != AccountState::Fenced
+                    && (state == AccountState::Departed
+                        || summary.is_some_and(|summary| summary.is_export_advancing))
                 {
                     self.activity_time = now;
                 }
@@ -144,23 +146,22 @@ impl Driver {
     }
 }
 
-/// Returns the next page, if the scheduler needs one, and the state of each offered account.
+/// Returns the next page, if the scheduler needs one, and the summary of each offered account.
 async fn observe_partition(
     host: &impl DrainHost,
     index: usize,
     scheduler: &PartitionScheduler,
-) -> (Option<Vec<AccountSummary>>, Vec<(AccountId, AccountState)>) {
+) -> (Option<Vec<AccountSummary>>, Vec<(AccountId, Option<AccountSummary>)>) {
     let page = async {
         let query = AdminQuery::ListAccounts { after: scheduler.cursor, limit: MAX_ADMIN_ROWS };
         Some(
             scheduler.needs_page(Instant::now()).then(|| query_accounts(host, index, query))?.await,
         )
     };
-    let states = scheduler.list_offered_accounts().into_iter().map(|account| async move {
-        let summary = query_accounts(host, index, AdminQuery::GetAccount(account)).await.pop();
-        (account, summary.map_or(AccountState::Active, |summary| summary.state))
+    let summaries = scheduler.list_offered_accounts().into_iter().map(|account| async move {
+        (account, query_accounts(host, index, AdminQuery::GetAccount(account)).await.pop())
     });
-    tokio::join!(page, join_all(states))
+    tokio::join!(page, join_all(summaries))
 }
 
 /// A failed query returns no account, which restarts the scan or lets the offer time out.

@@ -181,6 +181,7 @@ fn create_page(account_count: u16, homes: &[u8], timeline_bytes: u64) -> Vec<Acc
         AccountSummary {
             account,
             state: AccountState::Active,
+            is_export_advancing: false,
             damage: None,
             route: Some(route),
             progress: None,
