@@ -9,10 +9,10 @@ its error, and nothing about the copies that the node hosts.
 
 **Fix.** Any problem makes the badge `degraded`. New problems are a lease that has run down for 10 s, a stalled drain, a degraded mirror,
 and a host quota above 75%. A caught-up follower is `following`. Tables that cannot be read say `unknown`, and a disconnected page hides its
-figures. Still open: a leader does not report a dead follower, because its status has no such field.
+figures. A leader's status lists the followers that do not answer, for the page and for `doctor`.
 
-**Cost.** One more request for each refresh on a follower.
+**Cost.** One more request for each refresh.
 
 **Test.** `test_dashboard_reports_a_stalled_drain_and_a_directory_outage` and
-`test_dashboard_shows_a_follower_as_unavailable_only_without_a_quorum`, in Chromium. `test_dashboard_of_the_leader_reports_a_dead_follower`
-is expected to fail.
+`test_dashboard_shows_a_follower_as_unavailable_only_without_a_quorum`, and `test_dashboard_of_the_leader_reports_a_dead_follower`,
+in Chromium.

@@ -102,7 +102,6 @@ def test_dashboard_shows_a_follower_as_unavailable_only_without_a_quorum(replica
     expect(page.locator("#state")).to_have_text("unavailable")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
 def test_dashboard_of_the_leader_reports_a_dead_follower(replicas, page):
     page.goto(replicas[-1]["dashboard_url"])
     page.locator("#state.serving").wait_for()

@@ -24,14 +24,19 @@ async function refreshPage() {
     renderStatus(status, metrics);
     renderCharts(metrics, status.uptime_seconds);
     const isServing = status.unavailable_reason === null;
-    const fetchIfServing = (path) => (isServing ? fetchJson(path) : null);
+    let requestProblem = null;
+    const recordError = (error) => {
+      requestProblem = `Cannot read a table: ${error.message}`;
+      return null;
+    };
+    const fetchIfServing = (path) => (isServing ? fetchJson(path).catch(recordError) : null);
     renderPeers((await fetchIfServing(`peers?limit=${MAX_SCANNED_FLOW_COUNT}`)) ?? { peers: null });
     renderMoves(await fetchIfServing("moves"));
     const drain = await fetchIfServing("drain");
     renderDrain(drain);
-    const group = status.is_leader ? null : await fetchJson("replication");
-    const isAvailable = isServing || (group?.is_ready && group.leader !== null);
-    problem = findProblem(status, isAvailable, drain);
+    const group = await fetchJson("replication");
+    const isAvailable = isServing || (!status.is_leader && group.is_ready && group.leader !== null);
+    problem = findProblem(status, isAvailable, drain, group) ?? requestProblem;
     if (!isAvailable) state = "unavailable";
     else if (problem !== null) state = "degraded";
     else state = isServing ? "serving" : "following";
@@ -57,7 +62,7 @@ async function fetchJson(path) {
   return (await fetchResource(path)).json();
 }
 
-function findProblem(status, isAvailable, drain) {
+function findProblem(status, isAvailable, drain, group) {
   const leaseAgeSeconds = updateLeaseAge(status.lease_remaining_seconds);
   if (status.is_damaged) return "Stored data has failed a checksum. Run `vireo admin doctor`.";
   if (!status.has_disk_space) return "The disk is nearly full, so new messages are refused.";
@@ -65,6 +70,8 @@ function findProblem(status, isAvailable, drain) {
   if (status.lease_remaining_seconds === 0 || leaseAgeSeconds > MAX_LEASE_AGE_SECONDS) {
     return "The directory does not renew the lease. Run `vireo admin doctor`.";
   }
+  const addresses = group.unresponsive_members.join(", ");
+  if (addresses) return `A follower does not answer: ${addresses}. Stop no other node meanwhile.`;
   if (drain?.state === "stalled") return "The drain has stalled. Run `vireo admin drain --list`.";
   return findMirrorProblem(status.mirror) ?? findHostProblem(status.mirror_host);
 }

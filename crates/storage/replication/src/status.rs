@@ -28,6 +28,9 @@ pub struct Status {
     pub leader: Option<Member>,
     /// All members, ordered by address.
     pub members: Vec<Member>,
+    /// On the leader: the addresses of the members that have stopped answering it.
+    #[serde(default)]
+    pub unresponsive_members: Vec<String>,
     /// See [`Replica::require_second_voter`](crate::Replica::require_second_voter).
     #[serde(skip)]
     pub requires_second_voter: bool,
@@ -96,11 +99,19 @@ pub(crate) async fn publish_status(
             || has_quorum(&running.get_metrics(), quorum_timeout);
         let leader_id = metrics.current_leader.filter(|_| has_quorum);
         let membership = metrics.membership_config.membership();
+        let (members, raft_metrics) = (list_members(membership), running.get_metrics());
+        let is_leader = leader_id == Some(running.key.node_id);
+        let unresponsive_members = members
+            .iter()
+            .filter(|member| is_leader && !running.is_responsive(&raft_metrics, member.node_id))
+            .map(|member| member.address.clone())
+            .collect();
         node.signals.update_status(|status| {
+            status.unresponsive_members = unresponsive_members;
             status.is_ready &= membership.get_node(&running.key.node_id).is_some();
             status.term = metrics.vote.leader_id.term;
             status.leader = leader_id.and_then(|id| get_member(membership, id));
-            status.members = list_members(membership);
+            status.members = members;
         });
         if let Ok(Err(_)) = timeout(quorum_timeout / 10, receiver.changed()).await {
             return Err(running.get_stop_error());

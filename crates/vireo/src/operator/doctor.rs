@@ -111,17 +111,15 @@ async fn check_node(node: &Node) -> Vec<Finding> {
     };
     let process = match &status.unavailable_reason {
         None => Finding::new("process", format_args!("version {} is serving", status.version)),
-        Some(reason) if status.is_leader => Finding::new("process", reason).with_fix(
-            Severity::Error,
-            "Resolve the findings about the directory, or read the log.",
-        ),
+        Some(reason) if status.is_leader => Finding::new("process", reason)
+            .with_fix(Severity::Error, "Resolve the other findings, or read the log."),
         Some(reason) => Finding::new("process", reason)
             .with_fix(Severity::Warning, "None, if another node of this relay is serving."),
     };
     let mut findings = vec![process, check_disk(&status), check_connections(&status)];
     findings.push(match node.get::<Status>("/replication", &()).await {
         Ok(group) if group.is_replicated => check_voters(&group),
-        _ => check_mirrors(status.mirror.as_ref()),
+        _ => check_mirrors(status.mirror.as_ref(), &node.config.mirror),
     });
     findings.push(check_host(&status.mirror_host));
     // A query of the queue waits for pending writes, which a full disk blocks.
@@ -134,6 +132,15 @@ async fn check_node(node: &Node) -> Vec<Finding> {
 }
 
 fn check_voters(group: &Status) -> Finding {
+    if !group.unresponsive_members.is_empty() {
+        let addresses = group.unresponsive_members.join(", ");
+        let fix = "Start or reconnect them before you stop any other node.";
+        return Finding::new(
+            "replication",
+            format_args!("followers that do not answer: {addresses}"),
+        )
+        .with_fix(Severity::Warning, fix);
+    }
     let count = group.members.iter().filter(|member| member.role == Role::Voter).count();
     let fix = "Start two more nodes with empty data directories. A group has no mirror, so the disk of a single voter is its only copy.";
     Finding::new("replication", format_args!("voters: {count}"))

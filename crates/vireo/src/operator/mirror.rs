@@ -4,7 +4,7 @@ use anyhow::Result;
 use indicatif::HumanBytes;
 use serde_json::json;
 use vireo_mirror_host::HostStatus;
-use vireo_mirror_source::{MirrorHealth, SourceState, SourceStatus};
+use vireo_mirror_source::{MirrorConfig, MirrorHealth, SourceState, SourceStatus};
 use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 
 use super::doctor::{Finding, Severity};
@@ -59,19 +59,24 @@ pub(super) fn describe_host(status: &HostStatus) -> String {
     status.error.clone().unwrap_or(usage)
 }
 
-pub(super) fn check_mirrors(status: Option<&SourceStatus>) -> Finding {
+pub(super) fn check_mirrors(status: Option<&SourceStatus>, config: &MirrorConfig) -> Finding {
     let Some(status) = status else {
         return Finding::new("mirror", "mirror.enabled is false, so this disk is the only copy")
             .with_fix(Severity::Warning, "Remove that key, or replicate the relay.");
     };
     let has_mirror = |condition: fn(&MirrorHealth) -> bool| status.mirrors.iter().any(condition);
+    let standalone_count = status
+        .mirrors
+        .iter()
+        .filter(|mirror| mirror.address.kind == MirrorKind::Standalone)
+        .count();
     let (severity, fix) = match status.state {
-        SourceState::Starting | SourceState::Stalled => (Severity::Error, CONNECTION_FIX),
         _ if has_mirror(|mirror| mirror.is_full) => (
             Severity::Error,
             "New messages wait, because the mirror is at its quota. Ask its operator to raise \
              mirror_host.max_disk_mib or to free disk space, or run `vireo mirror init`.",
         ),
+        SourceState::Starting | SourceState::Stalled => (Severity::Error, CONNECTION_FIX),
         SourceState::Unmirrored | SourceState::Degraded => (Severity::Warning, CONNECTION_FIX),
         _ if has_mirror(|mirror| mirror.get_quota_fraction() > QUOTA_WARNING_FRACTION) => (
             Severity::Warning,
@@ -81,6 +86,11 @@ pub(super) fn check_mirrors(status: Option<&SourceStatus>) -> Finding {
         SourceState::Restoring | SourceState::Copying => {
             (Severity::Warning, "Wait for the transfer.")
         }
+        SourceState::Protected if standalone_count < config.standalone.len().min(config.count) => (
+            Severity::Warning,
+            "A mirror in mirror.standalone is not in use. Check that it runs, has room, and has the \
+             configured id and address.",
+        ),
         _ if has_mirror(|mirror| mirror.is_on_same_machine) => (
             Severity::Warning,
             "The mirror runs on this machine, so one disk may hold both copies. The relay has found \
@@ -111,5 +121,33 @@ pub(super) fn check_host(status: &HostStatus) -> Finding {
 }
 
 const QUOTA_WARNING_FRACTION: f64 = 0.75;
-const CONNECTION_FIX: &str = "Allow outgoing connections to the directory and the mirror, or set up \
-                              a mirror with `vireo mirror init`; see docs/mirrors.md.";
+const CONNECTION_FIX: &str = "Check that the directory and the mirror run and are reachable, and that \
+                              the mirror has room. `vireo mirror init` sets up another; see docs/mirrors.md.";
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::RelayId;
+
+    use super::*;
+
+    #[test]
+    fn advice_names_an_unused_standalone_mirror_and_a_full_one() {
+        let id = RelayId([1; 32]);
+        let config = json!({ "standalone": [{ "id": id, "address": "mirror.example:1" }] });
+        let config = serde_json::from_value(config).unwrap();
+        for (state, kind, is_full, expected) in [
+            (SourceState::Protected, MirrorKind::Standalone, false, "null"),
+            (SourceState::Protected, MirrorKind::Relay, false, "mirror.standalone"),
+            (SourceState::Stalled, MirrorKind::Standalone, true, "at its quota"),
+        ] {
+            let mirror = json!({
+                "kind": kind, "key": id, "address": "", "is_complete": true, "is_full": is_full,
+                "round_trip_ms": 1, "stored_bytes": 1, "available_bytes": 1u64 << 40,
+            });
+            let mirrors = vec![serde_json::from_value(mirror).unwrap()];
+            let status = SourceStatus { state, mirrors, ..Default::default() };
+            let fix = json!(check_mirrors(Some(&status), &config))["fix"].to_string();
+            assert!(fix.contains(expected), "{fix}");
+        }
+    }
+}
