@@ -78,7 +78,7 @@ impl Activity {
 const PING_DELAY: Duration = Duration::from_secs(50);
 const PONG_TIMEOUT: Duration = Duration::from_secs(40);
 /// 32 kbit/s, less the overhead of TLS, TCP and retransmissions.
-const MAX_TIME_PER_BYTE: Duration = Duration::from_micros(300);
+pub(crate) const MAX_TIME_PER_BYTE: Duration = Duration::from_micros(300);
 /// The time for 3 MB, which is more than the buffers on a slow path hold.
 const MAX_DRAIN_TIME: Duration = Duration::from_mins(15);
 

@@ -18,6 +18,7 @@ use crate::api::reply::Reply;
 use crate::api::service::Service;
 use crate::api::session::{PageRequest, Session};
 use crate::api::sessions::Registration;
+use crate::api::uploads::UploadSlot;
 
 pub(crate) struct Dispatcher {
     service: Arc<Service>,
@@ -26,6 +27,7 @@ pub(crate) struct Dispatcher {
     nonce: Nonce,
     login: LoginState,
     sent_receipt: Option<Receipt>,
+    upload_slot: Option<UploadSlot>,
 }
 
 enum LoginState {
@@ -49,12 +51,23 @@ impl Dispatcher {
         let nonce = Nonce(rand::random());
         session.send_frame(&RelayFrame::Hello { info, nonce });
         let login = LoginState::Anonymous;
-        Self { service, session, client, nonce, login, sent_receipt: None }
+        Self { service, session, client, nonce, login, sent_receipt: None, upload_slot: None }
+    }
+
+    /// Closes a session without a login whose incomplete message exceeds a limit.
+    pub(crate) fn check_upload(&mut self, byte_count: usize) {
+        let (uploads, address) = (&self.service.anonymous_uploads, self.client.address);
+        if !matches!(self.login, LoginState::Accepted(_))
+            && let Err(error) = uploads.check_progress(&mut self.upload_slot, address, byte_count)
+        {
+            self.session.close(Some(error));
+        }
     }
 
     /// Starts the request in `frame`. For a login it returns a future, which must complete before
     /// the next frame; it is boxed so that it does not enlarge the task of an idle connection.
     pub(crate) fn handle_frame(&mut self, frame: &[u8]) -> Option<BoxFuture<'_, ()>> {
+        self.upload_slot = None;
         // The end of a term closes only the sessions that have a login.
         if !matches!(self.login, LoginState::Accepted(_))
             && let Err(error) = self.service.backend.check_leadership()

@@ -38,6 +38,10 @@ impl MessageReader {
         self.received.extend_from_slice(bytes);
     }
 
+    pub(crate) fn count_buffered_bytes(&self) -> usize {
+        self.received.len() + self.fragments.as_ref().map_or(0, BytesMut::len)
+    }
+
     /// Waits for bytes from `stream`, whose end is an error. Cancel safe.
     pub(crate) async fn read_from(
         &mut self,
@@ -101,6 +105,10 @@ impl MessageReader {
         }
         self.received.advance(header_length);
         let mut payload = self.received.split_to(length);
+        if length > 2 * READ_BYTES {
+            // Otherwise the start of the next frame would keep this one's memory allocated.
+            self.received = self.received[..].into();
+        }
         let (words, remainder) = payload.as_chunks_mut();
         for word in words {
             *word = (u32::from_ne_bytes(*word) ^ u32::from_ne_bytes(mask)).to_ne_bytes();

@@ -13,6 +13,7 @@ mod http;
 mod invites;
 mod listener;
 mod login;
+mod lookups;
 mod metrics;
 mod rate_limit;
 mod reply;
@@ -22,6 +23,7 @@ mod sessions;
 mod socket;
 mod tickets;
 mod tls;
+mod uploads;
 mod wake_ups;
 mod web_push;
 

@@ -11,8 +11,10 @@ use vireo_protocol::{
 };
 
 use crate::api::login::{Authenticator, Caller};
+use crate::api::lookups::LookupLimit;
 use crate::api::metrics::ApiMetrics;
 use crate::api::rate_limit::RateLimits;
+use crate::api::uploads::AnonymousUploads;
 use crate::api::wake_ups::ExpiredEndpoints;
 use crate::api::web_push::PushClient;
 use crate::api::{AdmissionConfig, AdmissionPolicy, Backend, Reply, ServerOptions};
@@ -28,6 +30,10 @@ pub(crate) struct Service {
     admission: AdmissionConfig,
     directory: DirectoryClient,
     descriptors: DescriptorCache,
+    pub anonymous_uploads: AnonymousUploads,
+    anonymous_lookups: LookupLimit,
+    /// Separate, so that anonymous lookups cannot delay a move.
+    admission_lookups: LookupLimit,
 }
 
 impl Service {
@@ -44,6 +50,9 @@ impl Service {
             admission: options.admission,
             directory: options.directory,
             descriptors: options.descriptors,
+            anonymous_uploads: AnonymousUploads::default(),
+            anonymous_lookups: LookupLimit::new(),
+            admission_lookups: LookupLimit::new(),
         })
     }
 
@@ -95,8 +104,8 @@ impl Service {
     }
 
     pub(crate) async fn get_route(&self, account: AccountId) -> Result<CommittedRoute, ApiError> {
-        self.directory
-            .look_up_route(account)
+        self.anonymous_lookups
+            .run_lookup(self.directory.look_up_route(account))
             .await?
             .ok_or_else(|| ApiError::new_not_registered(account))
     }
@@ -105,7 +114,10 @@ impl Service {
         &self,
         relay: RelayId,
     ) -> Result<Signed<RelayDescriptor>, ApiError> {
-        self.descriptors.get(relay).await?.ok_or_else(|| {
+        if let Some(descriptor) = self.descriptors.get_cached(relay) {
+            return Ok(descriptor);
+        }
+        self.anonymous_lookups.run_lookup(self.descriptors.get(relay)).await?.ok_or_else(|| {
             ApiError::new(ErrorCode::NotFound, format!("{relay} has published no descriptor"))
         })
     }
@@ -167,7 +179,8 @@ impl Service {
         }
         // Verified here too, so that a forged request consumes no invite.
         placement.verify(self.federation)?;
-        if let Some(current) = self.directory.look_up_route(route.account).await?
+        if let Some(current) =
+            self.admission_lookups.run_lookup(self.directory.look_up_route(route.account)).await?
             && (current.home == self.relay
                 || self.admission.moves_from.contains(&current.home)
                 || (policy == AdmissionPolicy::Invite

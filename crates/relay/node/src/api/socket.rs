@@ -92,6 +92,7 @@ impl Socket {
         while self.session.has_capacity() {
             match self.reader.take_message() {
                 Ok(None) => {
+                    self.dispatcher.check_upload(self.reader.count_buffered_bytes());
                     if activity.take_progress_report() {
                         self.session.send_control(Control::Pong, &[]);
                     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
@@ -22,11 +23,21 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
+        let (parts, body) = request.into_parts();
+        let bytes = Bytes::from_request(Request::from_parts(parts.clone(), body), state).await;
+        let bytes = bytes.map_err(JsonRejection::from)?;
+        ApiError::check_limit("JSON value count", estimate_value_count(&bytes), MAX_VALUE_COUNT)?;
+        let request = Request::from_parts(parts, bytes.into());
         let axum::Json(mut value) = axum::Json::from_request(request, state).await?;
         normalize_integers(&mut value);
         let body = serde_path_to_error::deserialize(value).map(Self);
         body.map_err(|error| Problem::new_malformed(format!("invalid request body: {error}")))
     }
+}
+
+/// Returns an upper bound on the nested values of `json`, which determine the cost of parsing it.
+fn estimate_value_count(json: &[u8]) -> usize {
+    json.iter().filter(|byte| matches!(byte, b',' | b'[' | b'{')).count()
 }
 
 /// JSON Schema counts `1.0` as an integer, and serde does not.
@@ -100,3 +111,6 @@ impl From<QueryRejection> for Problem {
         Self::new_malformed(rejection.body_text())
     }
 }
+
+/// More than the account ids that fit into a request.
+const MAX_VALUE_COUNT: usize = 32_768;

@@ -7,14 +7,15 @@ pub(crate) mod problem;
 mod public;
 mod upgrade;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{Method, StatusCode, Uri, header};
 use axum::middleware::{map_request_with_state, map_response_with_state};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Extension, Json, Router};
+use axum::{Extension, Router};
+use futures_util::TryStreamExt;
 use serde_json::{Value, json};
 use tower_http::cors::CorsLayer;
 use tower_http::timeout::RequestBodyTimeoutLayer;
@@ -31,9 +32,9 @@ use super::service::Service;
 
 pub(super) fn build_router(service: Arc<Service>) -> Router {
     let public_routes = Router::from(public::build_routes())
-        .route("/v1/openapi.json", get(async || Json(build_document())))
+        .route("/v1/openapi.json", get(get_document))
         .route("/v1/socket", get(upgrade::upgrade_to_socket))
-        .route_layer(map_request_with_state(service.clone(), limit_address_rate));
+        .route_layer(map_request_with_state(service.clone(), limit_anonymous_request));
     // Credentials are bearer tokens and never cookies, so any origin may call the API.
     let cors = CorsLayer::permissive().allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE]);
     public_routes
@@ -65,6 +66,11 @@ type ServiceState = State<Arc<Service>>;
     security(("token" = []))
 )]
 struct DocumentHeader;
+
+async fn get_document() -> impl IntoResponse {
+    static DOCUMENT: LazyLock<String> = LazyLock::new(|| build_document().to_string());
+    ([(header::CONTENT_TYPE, "application/json")], DOCUMENT.as_str())
+}
 
 fn build_document() -> Value {
     let mut document = Routes::with_openapi(DocumentHeader::openapi())
@@ -109,13 +115,22 @@ fn add_constraints(value: &mut Value) {
     }
 }
 
-async fn limit_address_rate(
+async fn limit_anonymous_request(
     service: ServiceState,
     client: Extension<Client>,
     request: Request,
 ) -> Result<Request, Problem> {
     service.rate_limits.check_address(client.address)?;
-    Ok(request)
+    let (parts, body) = request.into_parts();
+    let (mut chunks, mut bytes, mut slot) = (body.into_data_stream(), Vec::new(), None);
+    let convert_error =
+        |error| Problem::new_malformed(format!("cannot read the request body: {error}"));
+    while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
+        bytes.extend_from_slice(&chunk);
+        ApiError::check_limit("request body length", bytes.len(), MAX_FRAME_BYTES)?;
+        service.anonymous_uploads.check_progress(&mut slot, client.address, bytes.len())?;
+    }
+    Ok(Request::from_parts(parts, bytes.into()))
 }
 
 async fn add_leader_header(service: ServiceState, mut response: Response) -> Response {
