@@ -31,6 +31,16 @@ pub fn build_device_server_config(resolver: Arc<dyn ResolvesServerCert>) -> Serv
     start_server_config().with_no_client_auth().with_cert_resolver(resolver)
 }
 
+/// Builds the TLS configuration for a third party's service, which may offer only TLS 1.2.
+pub fn build_web_client_config() -> ClientConfig {
+    ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_safe_default_protocol_versions()
+        .expect("the provider has cipher suites")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(ServerVerifier::Device { expected_key: None }))
+        .with_no_client_auth()
+}
+
 /// Returns whether [`build_device_client_config`] accepts any key from `server_name`. Such a
 /// connection must not pass through a proxy, which would choose the server.
 pub fn accepts_any_key(expected_key: Option<PublicKey>, server_name: &ServerName<'_>) -> bool {
@@ -93,5 +103,8 @@ fn load_roots() -> (RootCertStore, bool) {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(loaded.certs);
     let is_complete = loaded.errors.is_empty() && !roots.is_empty();
+    // Windows lists only the roots that it has already downloaded.
+    #[cfg(windows)]
+    roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
     (roots, is_complete)
 }

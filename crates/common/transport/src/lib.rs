@@ -19,7 +19,10 @@ pub mod threads;
 mod verifier;
 
 pub use arrival::{Arrival, ArrivalMonitor, MonitoredStream};
-pub use device::{accepts_any_key, build_device_client_config, build_device_server_config};
+pub use device::{
+    accepts_any_key, build_device_client_config, build_device_server_config,
+    build_web_client_config,
+};
 pub use dialer::{ClientStream, DialError, DialPolicy, Dialer, is_private_address};
 pub use frame::{FrameCodec, FrameError};
 pub use identity::{Identity, PublicKey, get_peer_key};

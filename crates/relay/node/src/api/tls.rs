@@ -1,22 +1,24 @@
 //! The certificate of the client API, and its renewal.
 
 use std::fs::DirBuilder;
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures_util::StreamExt;
+use futures_util::{Stream, StreamExt};
 use parking_lot::RwLock;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use rustls_acme::{Event, EventError, EventOk};
 use tokio::task::JoinSet;
 use url::Url;
 use vireo_protocol::Timestamp;
-use vireo_transport::{Identity, build_device_client_config, build_device_server_config};
+use vireo_transport::{Identity, build_device_server_config, build_web_client_config};
 
 use crate::api::ServerOptions;
 use crate::api::config::{AcmeConfig, CertificateFiles, TlsConfig};
@@ -104,22 +106,55 @@ fn start_acme_client(
         .mode(0o700)
         .create(&config.cache_directory)
         .with_context(|| format!("cannot create cache_directory {:?}", config.cache_directory))?;
-    let client_config = Arc::new(build_device_client_config(None));
-    let mut events = rustls_acme::AcmeConfig::new_with_client_config([domain], client_config)
+    let client_config = Arc::new(build_web_client_config());
+    let events = rustls_acme::AcmeConfig::new_with_client_config([domain], client_config)
         .directory(&config.directory_url)
         .contact(config.email.iter().map(|email| format!("mailto:{email}")))
         .cache(rustls_acme::caches::DirCache::new(config.cache_directory.clone()))
         .state();
     let resolver = events.resolver();
-    tasks.spawn(async move {
-        while let Some(event) = events.next().await {
-            match event {
-                Ok(event) => tracing::info!(?event, "ACME certificate updated"),
-                Err(error) => tracing::warn!(%error, "ACME request failed and will be retried"),
-            }
-        }
-    });
+    tasks.spawn(poll_acme_client(events));
     Ok(resolver)
 }
 
+/// The client makes requests only while it is polled, so a pause replaces its own 1 s backoff.
+async fn poll_acme_client(mut events: impl Stream<Item = Event<io::Error, io::Error>> + Unpin) {
+    let mut retry_delay = MIN_ACME_RETRY_DELAY;
+    while let Some(event) = events.next().await {
+        match event {
+            Ok(EventOk::AccountCacheStore) => {}
+            Ok(event) => {
+                tracing::info!(?event, "ACME certificate updated");
+                retry_delay = MIN_ACME_RETRY_DELAY;
+            }
+            Err(error @ (EventError::Order(_) | EventError::NewCertParse(_))) => {
+                tracing::warn!(%error, ?retry_delay, "ACME request failed");
+                tokio::time::sleep(retry_delay).await;
+                retry_delay = (retry_delay * 8).min(MAX_ACME_RETRY_DELAY);
+            }
+            Err(error) => tracing::warn!(%error, "cannot use the ACME cache_directory"),
+        }
+    }
+}
+
 const RELOAD_INTERVAL: Duration = Duration::from_secs(10);
+const MIN_ACME_RETRY_DELAY: Duration = Duration::from_secs(15);
+const MAX_ACME_RETRY_DELAY: Duration = Duration::from_hours(1);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn failed_orders_stay_below_the_limit_of_five_an_hour() {
+        let mut order_count = 0;
+        let events = futures_util::stream::repeat_with(|| {
+            order_count += 1;
+            let error = rustls_acme::OrderError::TooManyAttemptsAuth("relay.example".into());
+            EventError::Order(error)
+        });
+        let client = poll_acme_client(events.take(100).map(Err));
+        let _ = tokio::time::timeout(Duration::from_hours(1), client).await;
+        assert_eq!(order_count, 4);
+    }
+}

@@ -2,14 +2,17 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
+use governor::{DefaultDirectRateLimiter, Quota};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+use url::Url;
 use vireo_protocol::{ApiError, ErrorCode, PushSubscription, call};
 
 use crate::api::login::Caller;
@@ -81,6 +84,7 @@ impl ExpiredEndpoints {
 /// Sends the requested wake-ups until the future is dropped.
 pub(crate) async fn send_wake_ups(service: Arc<Service>) {
     let queue = &service.backend.sessions().wake_ups;
+    let warnings = Arc::new(DefaultDirectRateLimiter::direct(WARNING_QUOTA));
     let mut tasks = JoinSet::new();
     loop {
         tokio::select! {
@@ -89,12 +93,16 @@ pub(crate) async fn send_wake_ups(service: Arc<Service>) {
         }
         let new_devices = std::mem::take(&mut queue.state.lock().new_devices);
         for caller in new_devices {
-            tasks.spawn(wake_device(service.clone(), caller));
+            tasks.spawn(wake_device(service.clone(), caller, warnings.clone()));
         }
     }
 }
 
-async fn wake_device(service: Arc<Service>, caller: Caller) {
+async fn wake_device(
+    service: Arc<Service>,
+    caller: Caller,
+    warnings: Arc<DefaultDirectRateLimiter>,
+) {
     let sessions = service.backend.sessions();
     while let Some(subscription) = sessions.wake_ups.take_request(caller) {
         if service.expired_endpoints.contains(caller, &subscription.endpoint) {
@@ -115,14 +123,19 @@ async fn wake_device(service: Arc<Service>, caller: Caller) {
             match &result {
                 Ok(()) => sessions.metrics.wake_ups.inc(),
                 Err(error) => {
-                    tracing::debug!(device = %caller.device, %error, "wake-up failed");
+                    if warnings.check().is_ok() {
+                        let url = Url::parse(&subscription.endpoint).ok();
+                        let host = url.as_ref().and_then(Url::host_str);
+                        tracing::warn!(host, %error, "wake-up failed");
+                    }
                     sessions.metrics.failed_wake_ups.inc()
                 }
             };
-            sleep(WAKE_UP_INTERVAL).await;
-            if !matches!(result, Err(PushError::Transient(_))) {
+            let Err(PushError::Transient { retry_after, .. }) = result else {
+                sleep(WAKE_UP_INTERVAL).await;
                 break;
-            }
+            };
+            sleep(retry_after.max(WAKE_UP_INTERVAL)).await;
         }
     }
 }
@@ -138,5 +151,7 @@ async fn wait_for_acknowledgement(service: &Service, caller: Caller) -> Result<b
 /// The minimum time between two wake-ups of a device.
 const WAKE_UP_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_ATTEMPT_COUNT: usize = 3;
+/// Users choose the endpoints, so their failures must not fill the log.
+const WARNING_QUOTA: Quota = Quota::per_minute(NonZeroU32::new(6).unwrap());
 /// At about 1 KiB for each, this bounds the memory while a push service is slow.
 const MAX_DEVICE_COUNT: usize = 100_000;

@@ -1,11 +1,12 @@
-//! Sends content-free Web Push messages (RFC 8030), with VAPID authorization (RFC 8292).
+//! Sends content-free Web Push messages (RFC 8030), with encryption (RFC 8291) and VAPID
+//! authorization (RFC 8292).
 
 use std::hash::Hash;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use p256::ecdsa::signature::Signer;
 use p256::ecdsa::{Signature, SigningKey};
@@ -15,7 +16,7 @@ use serde_json::json;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use url::{Host, Url};
 use vireo_protocol::{AccountId, PushSubscription, Timestamp};
-use vireo_transport::{DialPolicy, Resolver, build_device_client_config, is_private_address};
+use vireo_transport::{DialPolicy, Resolver, build_web_client_config, is_private_address};
 
 pub(crate) struct PushClient {
     client: reqwest::Client,
@@ -30,8 +31,8 @@ pub(crate) struct PushClient {
 /// No message contains the endpoint's path, which is a secret.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum PushError {
-    #[error("{0:#}")]
-    Transient(anyhow::Error),
+    #[error("{error:#}")]
+    Transient { error: anyhow::Error, retry_after: Duration },
     #[error("{0:#}")]
     Permanent(anyhow::Error),
     #[error("the subscription has expired: the push service answered {0}")]
@@ -42,7 +43,7 @@ impl PushClient {
     pub(crate) fn new(policy: DialPolicy, relay_url: String) -> anyhow::Result<Self> {
         // A redirect or a proxy would evade the policy on private addresses.
         let client = reqwest::Client::builder()
-            .tls_backend_preconfigured(build_device_client_config(None))
+            .tls_backend_preconfigured(build_web_client_config())
             .dns_resolver(PolicyResolver(policy, Arc::default()))
             .redirect(reqwest::redirect::Policy::none())
             .no_proxy()
@@ -75,16 +76,22 @@ impl PushClient {
         let _service_permit = self.service_permits.acquire_permit(origin).await;
         let _permit = self.request_permits.acquire().await;
         let request = self.build_request(subscription).map_err(PushError::Permanent)?;
-        let response = request.send().await;
-        let status =
-            response.map_err(|error| PushError::Transient(error.without_url().into()))?.status();
+        let response = request.send().await.map_err(|error| PushError::Transient {
+            error: error.without_url().into(),
+            retry_after: Duration::ZERO,
+        })?;
+        let status = response.status();
         let create_error = || anyhow!("the push service answered {status}");
         if status.is_success() {
             Ok(())
         } else if matches!(status, StatusCode::NOT_FOUND | StatusCode::GONE) {
             Err(PushError::Expired(status))
         } else if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
-            Err(PushError::Transient(create_error()))
+            let retry_after = parse_retry_after(response.headers(), SystemTime::now());
+            Err(PushError::Transient {
+                error: create_error(),
+                retry_after: retry_after.unwrap_or_default(),
+            })
         } else {
             Err(PushError::Permanent(create_error()))
         }
@@ -113,9 +120,12 @@ impl PushClient {
             .client
             .post(url.clone())
             .header("ttl", TIME_TO_LIVE.as_secs())
-            .header("topic", "vireo")
-            .header("urgency", "high")
-            .header(header::CONTENT_LENGTH, 0);
+            .header("topic", TOPIC)
+            .header("urgency", "high");
+        let request = match encrypt_body(&url)? {
+            Some(body) => request.header(header::CONTENT_ENCODING, "aes128gcm").body(body),
+            None => request.header(header::CONTENT_LENGTH, 0),
+        };
         let Some(vapid_key) = &subscription.vapid_key else { return Ok(request) };
         Ok(request.header(header::AUTHORIZATION, self.build_authorization(&url, vapid_key)?))
     }
@@ -136,6 +146,38 @@ impl PushClient {
         let public_key = BASE64_URL_SAFE_NO_PAD.encode(key.verifying_key().to_sec1_bytes());
         Ok(format!("vapid t={content}.{signature}, k={public_key}"))
     }
+}
+
+/// Returns an encrypted body if the fragment of `url` has the subscription's `p256dh` and `auth`.
+fn encrypt_body(url: &Url) -> anyhow::Result<Option<Vec<u8>>> {
+    let decode_parameter = |name: &str| {
+        url::form_urlencoded::parse(url.fragment().unwrap_or_default().as_bytes())
+            .find(|(key, _)| key == name)
+            .map(|(_, value)| BASE64_URL_SAFE_NO_PAD.decode(value.trim_end_matches('=')))
+            .transpose()
+            .with_context(|| format!("the endpoint's {name} is not base64url"))
+    };
+    let (public_key, secret) = match (decode_parameter("p256dh")?, decode_parameter("auth")?) {
+        (None, None) => return Ok(None),
+        (public_key, secret) => {
+            public_key.zip(secret).context("the endpoint needs both p256dh and auth, or neither")?
+        }
+    };
+    let public_key = p256::PublicKey::from_sec1_bytes(&public_key)
+        .ok()
+        .context("the endpoint's p256dh is not a P-256 public key")?;
+    let secret = secret.try_into().ok().context("the endpoint's auth does not have 16 bytes")?;
+    let body = web_push_native::encrypt(PLAINTEXT.into(), &public_key, &secret);
+    body.map(Some).map_err(|error| anyhow!("cannot encrypt a wake-up: {error}"))
+}
+
+fn parse_retry_after(headers: &HeaderMap, now: SystemTime) -> Option<Duration> {
+    let text = headers.get(header::RETRY_AFTER)?.to_str().ok()?;
+    let delay = match text.parse() {
+        Ok(seconds) => Duration::from_secs(seconds),
+        Err(_) => httpdate::parse_http_date(text).ok()?.duration_since(now).ok()?,
+    };
+    Some(delay.min(MAX_RETRY_DELAY))
 }
 
 /// Bounds the concurrent requests for each key, so that no key takes all of them.
@@ -179,10 +221,44 @@ const MAX_SEMAPHORE_COUNT: usize = 10_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const TIME_TO_LIVE: Duration = Duration::from_secs(24 * 3600);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(12 * 3600);
+const MAX_RETRY_DELAY: Duration = Duration::from_hours(1);
+/// Apple's service decodes it as base64url, so its length must be a multiple of 4.
+const TOPIC: &str = "wake";
+const PLAINTEXT: &str = "wake-up";
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn retry_after_is_seconds_or_a_date_and_is_bounded() {
+        for (text, expected) in [
+            ("120", Some(120)),
+            ("Thu, 01 Jan 1970 00:01:00 GMT", Some(60)),
+            ("999999999999", Some(3600)),
+            ("-1", None),
+        ] {
+            let headers = HeaderMap::from_iter([(header::RETRY_AFTER, text.parse().unwrap())]);
+            let delay = parse_retry_after(&headers, SystemTime::UNIX_EPOCH);
+            assert_eq!(delay, expected.map(Duration::from_secs), "{text}");
+        }
+    }
+
+    #[test]
+    fn invalid_encryption_key_is_named() {
+        let key = SigningKey::from_slice(&[7; 32]).unwrap().verifying_key().to_sec1_bytes();
+        let key = BASE64_URL_SAFE_NO_PAD.encode(key);
+        for (fragment, expected) in [
+            ("auth=AAAA".into(), "needs both"),
+            ("p256dh=*&auth=AAAA".into(), "p256dh is not base64url"),
+            ("p256dh=AAAA&auth=AAAA".into(), "p256dh is not a P-256"),
+            (format!("p256dh={key}&auth=AAAA"), "16 bytes"),
+        ] {
+            let url = Url::parse(&format!("https://push.example/#{fragment}")).unwrap();
+            let error = encrypt_body(&url).unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
 
     #[tokio::test]
     async fn default_policy_does_not_connect_to_a_loopback_endpoint() {
