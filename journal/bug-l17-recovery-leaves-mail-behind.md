@@ -1,19 +1,33 @@
-# L17: `account recover` can leave delivered mail behind (partly fixed)
+# L17: `account recover` left delivered mail behind
 
 **Found by** users' reports and a model that read the project's records.
 
-**Symptom.** After a recovery the timeline starts empty. Unread messages, whose senders have seen `delivered`, stay in the former home's archive.
+**Symptom.** After a recovery the timeline starts empty. Unread messages, whose senders had seen `delivered`, stayed in the former home's archive
+unless the user fetched it on each device, and then they followed later messages.
 
-**Cause.** A claim transfers no data.
+**Cause.** A claim transfers no data, and no device remembered where the data was.
 
-**Fixed.** [Five cases](bug-recovery-claims-despite-possible-move.md) in which a move was possible and was given up or not tried.
+[Five cases](bug-recovery-claims-despite-possible-move.md) in which a possible move was given up were fixed first. For the rest:
 
-**Still open.** No fix was built for these:
+| Option | Why not, or its cost |
+|---|---|
+| Always move first | Removes the only way to leave a hostile home at once and without importing its rows. The released manual promises a new incarnation. It does not help if the home returns after the claim. |
+| The new home appends the archive | [Rejected earlier](recovery-from-a-silent-home.md): a former home could repeat entries. |
+| **Each device reads the archive by itself** | Needs the former home to answer at some time |
 
-- A first `account recover` from a home that the user chose and that answers is still a claim. Moving first is a small change in
-  `recovery.rs`, but it removes the only way to leave a hostile home at once and without importing its data, so it needs a new option.
-  The released manual promises a new incarnation here, and tests and scripts rely on that.
-- With `--key-file`, no remaining device could decrypt the mail. After a takeover that is over an hour late, the claim has already committed.
-- A sender's home or a device that cannot reach the directory keeps using the former home, and archived mail appears after later mail.
+**Fix.** `former_homes.rs` in the library. The write that stores a route of a higher incarnation also records the previous home. `recover_at` reads its archive before it returns,
+and every other device before it stores the new incarnation's first entry, which keeps the order. A failed attempt is repeated by `synchronize` and by a timer. It works with former homes of every release.
 
-**Test.** The script `recovery-from-answering-home` shows the first open case.
+Because a claim against an answering home no longer loses mail, a standby home that withholds the account gets 30 s instead of an hour.
+
+**Cost.** A silent former home delays each attempt's caller by 3 s, and a slow one by up to 20 s. It sees the devices' addresses for up to 750 attempts.
+`fetch_archive` now usually returns 0.
+
+**Still open.**
+
+- With `--key-file`, only the replaced devices have the keys of the unread messages, so no fix can show them. A sender that runs the library reports them as failed.
+- If the home never returns and its takeover starts only after the claim has committed, the archive exists only on the mirror. An exporter answers no device, and that was not built.
+- A device that missed a move just before the recovery asks the wrong home. The recovering device has the messages.
+
+**Tests.** `client::archives`. The scripts `recovery-from-answering-home` and `core-recover-from-standby-home-waits` pass. Five tests of repairs had used this bug
+to lose a message; they now keep the profile from recording the former home, and assert the same.

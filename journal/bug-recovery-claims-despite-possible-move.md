@@ -14,7 +14,7 @@ The last fix is at the source, because only the source knows of its other copies
 
 **Cost.** A connected home that answers no pull delays a recovery by 30 s; a first version with 60 s exceeded the limit of an existing test. One that was down for the first command, and then answers
 devices but withholds the account, delays it by up to an hour from the second. So does a home that a drain or takeover chose, also one that only
-blocklists the destination, as the tester of the fix (a model) showed; that recovery took 2 s before. It was kept, because the alternative is the loss.
+blocklists the destination, as the tester of the fix (a model) showed; that recovery took 2 s before. That wait has [since become 30 s](bug-l17-recovery-leaves-mail-behind.md).
 A replicated relay never reports damage to a destination, so the move
 waits for its operator, and a deferred recovery for its delay.
 

@@ -1,9 +1,10 @@
 //! Reading the timeline that a former home kept after the account was recovered elsewhere.
 
 use rusqlite::Connection;
-use vireo_protocol::{Cursor, ErrorCode, RelayId};
+use vireo_protocol::{Cursor, ErrorCode, RelayId, encode};
 
 use crate::account::discover_destination;
+use crate::client::Context;
 use crate::crypto::inheritance::FirstIncarnation;
 use crate::crypto::opener::Recipient;
 use crate::inbox::deferred::find_last_placeholder;
@@ -17,7 +18,8 @@ use crate::{Client, Entry, Error, Result};
 
 impl Client {
     /// Adds to the history the entries that the former home at `relay_url` holds, and that this device
-    /// had not read before a recovery. Returns their number.
+    /// had not read before a recovery. Returns their number. The client does this by itself for the
+    /// last home that it knew, so this call usually adds none.
     ///
     /// If the history already continues after the recovery, their old cursors get `Control` entries,
     /// and each message or failure follows at a new position. Ratchets keep the keys of 40 skipped
@@ -35,15 +37,19 @@ impl Client {
                 result => entry_count += result?,
             }
         }
-        tokio::select! {
-            biased;
-            result = self.wait_for_placeholders() => result.map(|()| entry_count),
-            _ = self.context.session.wait_for_login_refusal() => Ok(entry_count),
-        }
+        self.wait_for_placeholders().await.map(|()| entry_count)
     }
 
     /// Waits until the home's timeline has a position for each deferred entry.
-    async fn wait_for_placeholders(&self) -> Result<()> {
+    pub(crate) async fn wait_for_placeholders(&self) -> Result<()> {
+        tokio::select! {
+            biased;
+            result = self.wait_for_last_placeholder() => result,
+            _ = self.context.session.wait_for_login_refusal() => Ok(()),
+        }
+    }
+
+    async fn wait_for_last_placeholder(&self) -> Result<()> {
         let Some(id) = self.context.profile.read(find_last_placeholder).await? else {
             return Ok(());
         };
@@ -56,29 +62,49 @@ impl Client {
     }
 
     async fn fetch_archived_incarnation(&self, relay: RelayId, incarnation: u64) -> Result<usize> {
-        let context = &self.context;
-        let recipient = context.to_recipient();
-        let position =
-            context.profile.read(move |database| load_last_position(database, incarnation));
-        let mut cursor = Cursor { incarnation, position: position.await? };
         let mut entry_count = 0;
-        loop {
-            let read_page = || {
-                context.federation.read_archive(relay, context.account, &context.device_key, cursor)
-            };
-            let page =
-                context.federation.options().retry_request(read_page, Error::is_retryable).await?;
-            if page.entries.is_empty() {
-                return Ok(entry_count);
-            }
-            cursor.position = cursor.position.max(page.first_retained_position.saturating_sub(1));
-            let items =
-                check_positions(&mut cursor, page.entries.into_iter().map(Push::Entry).collect())?;
-            entry_count += context
-                .profile
-                .write(move |database| store_items(database, recipient, items))
-                .await?;
+        while let Some(page) =
+            self.context.fetch_archive_page(relay, incarnation, Error::is_retryable).await?
+        {
+            entry_count += page.entry_count;
         }
+        Ok(entry_count)
+    }
+}
+
+/// The size of a stored page of an archive.
+#[derive(Clone, Copy)]
+pub(crate) struct PageSize {
+    /// The entries that no other task or process had stored.
+    entry_count: usize,
+    pub byte_count: u64,
+}
+
+impl Context {
+    /// Stores the archive's next page of `incarnation`. Returns `None` at its end.
+    pub async fn fetch_archive_page(
+        &self,
+        relay: RelayId,
+        incarnation: u64,
+        is_retried: impl Fn(&Error) -> bool,
+    ) -> Result<Option<PageSize>> {
+        let position = self.profile.read(move |database| load_last_position(database, incarnation));
+        let mut cursor = Cursor { incarnation, position: position.await? };
+        let read_page =
+            || self.federation.read_archive(relay, self.account, &self.device_key, cursor);
+        let page = self.federation.options().retry_request(read_page, is_retried).await?;
+        if page.entries.is_empty() {
+            return Ok(None);
+        }
+        let (recipient, byte_count) = (self.to_recipient(), encode(&page).len() as u64);
+        cursor.position = cursor.position.max(page.first_retained_position.saturating_sub(1));
+        let items =
+            check_positions(&mut cursor, page.entries.into_iter().map(Push::Entry).collect())?;
+        let store = self.profile.write(move |database| store_items(database, recipient, items));
+        let entry_count = store.await?;
+        self.outbox_wakeup.notify_one();
+        self.review.wakeup.notify_one();
+        Ok(Some(PageSize { entry_count, byte_count }))
     }
 }
 

@@ -33,6 +33,7 @@ mod device_changes;
 mod devices;
 mod entry;
 mod error;
+mod former_homes;
 mod inbox;
 mod key_export;
 mod key_fetch;

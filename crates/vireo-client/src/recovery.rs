@@ -13,13 +13,14 @@ use crate::account::{
     discover_destination, report_retries, start_account_key_session, verify_account,
 };
 use crate::devices::compute_first_version;
+use crate::former_homes::Trigger;
 use crate::key_export::prepare_import;
 use crate::profile::Profile;
 use crate::profile::device_lists::{
     load_device_list, load_own_device_list, remove_reinstated_devices, store_device_list,
 };
 use crate::profile::history::load_cursor;
-use crate::profile::properties::{Location, Property};
+use crate::profile::properties::{Location, Property, store_committed_route};
 use crate::session::{CONNECTION_ROUND_TRIP_COUNT, DeviceConfig, DeviceSession, Federation};
 use crate::settings::StoredSettings;
 use crate::standby::fetch_standby_policy;
@@ -32,8 +33,9 @@ impl Client {
     /// 5 s, those that this profile last knew. Check them with [`Client::list_devices`].
     ///
     /// If the old home is down, the new one waits for it or for its takeover, and then *moves* the
-    /// account, which loses nothing and keeps the incarnation. Only if neither happens before the
-    /// old home's lease ends, or if that home is running, are the messages that only it has lost.
+    /// account, which loses nothing and keeps the incarnation. If neither happens before the
+    /// old home's lease ends, or if that home is running, the timeline starts again. Each device
+    /// then reads its unread messages from the old home, as soon as that answers.
     ///
     /// Repeating an interrupted call finishes the same recovery, unless this device has read the
     /// timeline at the new home meanwhile.
@@ -54,6 +56,7 @@ impl Client {
         let route = claim.submit(relay_url, invite, on_progress).await?;
         context.session.update_route(route);
         context.maintain_account().await?;
+        context.read_former_homes(Trigger::Recovery).await?;
         Ok(route)
     }
 
@@ -133,6 +136,8 @@ impl Claim<'_> {
         if is_recovered {
             return Ok(current);
         }
+        // This device may not have seen the home that will keep the archive.
+        self.profile.write(move |database| store_committed_route(database, current)).await?;
         let account = current.account;
         let (mut settings, has_home_answered) = self.collect_settings(current).await?;
         if !has_home_answered {
@@ -163,7 +168,9 @@ impl Claim<'_> {
             // A move would keep the devices that the user replaces, and only they can read its messages.
             Some(_) => Duration::ZERO,
             None if has_home_answered && (is_standby_home || has_pending_move) => {
-                self.choose_delay(current.home, false, on_progress).await?.max(WORKING_HOME_DELAY)
+                let min_delay =
+                    if has_pending_move { WORKING_HOME_DELAY } else { STANDBY_HOME_DELAY };
+                self.choose_delay(current.home, false, on_progress).await?.max(min_delay)
             }
             None => self.choose_delay(current.home, has_home_answered, on_progress).await?,
         };
@@ -318,6 +325,8 @@ impl Property for RecoveryMove {
 const MIN_CLAIM_DELAY: Duration = Duration::from_secs(5);
 /// Lets a move from a home that answers outlast a busy link, a restart or a failover.
 const WORKING_HOME_DELAY: Duration = Duration::from_hours(1);
+/// Lets a home that the user has not chosen start a move. If it withholds the account, its archive is read.
+const STANDBY_HOME_DELAY: Duration = Duration::from_secs(30);
 /// Three renewal intervals.
 const LATE_RENEWAL_DELAY: Duration = Duration::from_secs(3);
 /// How long a recovery waits for the old home's device list and settings, except on a slow network.

@@ -6,6 +6,7 @@ use tokio::sync::watch;
 use vireo_protocol::{AccountRequest, Cursor};
 
 use crate::entry::START_CURSOR;
+use crate::former_homes::Trigger;
 use crate::inbox::Inbox;
 use crate::profile::history::{delete_entries, load_cursor, load_entries};
 use crate::{Client, Entry, Error, Result};
@@ -59,6 +60,9 @@ impl Client {
     pub async fn synchronize(&self) -> Result<Cursor> {
         let mut progress = self.start_inbox();
         let session = &self.context.session;
+        if self.context.read_former_homes(Trigger::Synchronization).await? {
+            self.wait_for_placeholders().await?;
+        }
         let stored = self.get_history_cursor().await?;
         let info = self.context.fetch_account().await?;
         let end = Cursor { incarnation: info.route.incarnation, position: info.last_position };

@@ -264,7 +264,7 @@ impl Client {
             .await
     }
 
-    /// Claims the account for `relay_url` without its home. Messages that only that home has are lost.
+    /// Claims the account for `relay_url` without its home. Unread messages are read from that home when it answers.
     #[uniffi::method(default(invite = None))]
     async fn recover_at(&self, relay_url: String, invite: Option<String>) -> Result<Route> {
         self.0

@@ -118,7 +118,9 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         account, export = phone.get_account_id(), await phone.export_key("passphrase")
         await phone.wait_for_outcome((await phone.send(account, b"unread")).key)
         await phone.recover_at(self.urls[1])
-        self.assertEqual(await phone.fetch_archive(self.urls[0]), 1)
+        self.assertEqual(await phone.fetch_archive(self.urls[0]), 0)
+        message = (await phone.read_history())[0].message
+        self.assertEqual(message and message.content, b"unread")
 
         laptop = await vireo.Client.recover_from_key(
             f"{self.directory}/laptop", export, "passphrase", self.urls[1]

@@ -20,6 +20,7 @@ async fn archive_is_shown_on_a_device_that_does_not_know_of_the_closure() {
     send_text(&alice, account, "unread").await;
     drop(alice);
     let (bob, home) = (federation.open_client("bob").await, federation.get_relay(0));
+    super::archives::forget_former_homes(&federation, "bob");
     apply_timeout(bob.recover_at(&home.url, None, &drop)).await.unwrap();
     assert_eq!(read_texts(&bob).await, ["before"]);
 

@@ -4,6 +4,7 @@ use vireo_client::{
     Client, Cursor, Draft, EntryKind, MessageKey, MessageStatus, RepairFailure, SentStatus,
 };
 
+use super::archives::forget_former_homes;
 use super::devices::link_device;
 use super::receipts::list_statuses;
 use super::repair::{
@@ -48,6 +49,7 @@ async fn sender_that_never_reads_repeats_what_each_recovery_has_lost() {
         tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
     // Bob has never heard of Alice at the first recovery, and has read one message at the second.
     let texts = ["first", "second"];
+    forget_former_homes(&federation, "bob");
     for (index, text) in texts.into_iter().enumerate() {
         deliver_text(&alice, &bob, text).await;
         apply_timeout(bob.recover_at(&federation.get_relay(index).url, None, &drop)).await.unwrap();
@@ -68,6 +70,7 @@ async fn lost_message_that_the_sender_has_deleted_is_reported_to_both() {
     alice.refresh_outcomes().await.unwrap();
     let end = alice.synchronize().await.unwrap();
     alice.delete_history(Cursor { position: end.position + 1, ..end }).await.unwrap();
+    forget_former_homes(&federation, "bob");
     apply_timeout(bob.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
     // The message carries the new device list.
     send_text(&bob, alice.account(), "recovered").await;
@@ -187,6 +190,7 @@ async fn device_with_the_sent_copy_reports_the_loss_if_the_sender_is_restored_or
             laptop.revoke_device(device).await.unwrap();
         }
 
+        forget_former_homes(&federation, "bob");
         apply_timeout(bob.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
         let _timeline = bob.stream_timeline(None);
         send_text(&bob, laptop.account(), "recovered").await;

@@ -1,6 +1,7 @@
 //! The encrypted client library and the user commands.
 
 mod account_state;
+mod archives;
 mod closure;
 mod commands;
 mod conversation;

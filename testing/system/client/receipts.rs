@@ -67,6 +67,7 @@ async fn old_copy_gets_only_the_message_without_a_receipt_and_the_sender_is_told
     send_text(&alice, account, "unread").await;
     let keys = vec![alice.read_conversation(account, None, 1).await.unwrap()[0].key];
 
+    super::archives::forget_former_homes(&federation, "copy");
     let copy = federation.open_client("copy").await;
     apply_timeout(copy.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
     send_text(&copy, alice.account(), "recovered").await;

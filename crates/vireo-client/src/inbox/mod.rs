@@ -28,6 +28,7 @@ use crate::client::Context;
 use crate::crypto::opener::Recipient;
 use crate::crypto::ratchets::delete_obsolete_keys;
 use crate::entry::START_CURSOR;
+use crate::former_homes::Trigger;
 use crate::profile::history::{insert_entry, load_cursor, store_cursor};
 use crate::profile::properties::Property;
 use crate::profile::run_blocking;
@@ -38,7 +39,7 @@ use crate::{Entry, EntryKind, Error, Result};
 pub(crate) struct Inbox {
     /// The last stored entry, or why the task is not storing entries; `None` at the start.
     pub progress: watch::Receiver<Option<Result<Cursor>>>,
-    _tasks: [AbortOnDropHandle<()>; 4],
+    _tasks: [AbortOnDropHandle<()>; 5],
 }
 
 impl Inbox {
@@ -46,6 +47,7 @@ impl Inbox {
         let (sender, progress) = watch::channel(None);
         let reviews = tokio::spawn(context.clone().run_repair_reviews());
         let resends = tokio::spawn(context.clone().run_resends());
+        let archives = tokio::spawn(context.clone().run_former_home_reads());
         context.review.is_inbox_started.store(true, Ordering::Relaxed);
         let (stored_sender, stored) = watch::channel(START_CURSOR);
         let acknowledgements = tokio::spawn(context.clone().run_acknowledgements(stored));
@@ -57,7 +59,8 @@ impl Inbox {
         });
         Self {
             progress,
-            _tasks: [task, reviews, resends, acknowledgements].map(AbortOnDropHandle::new),
+            _tasks: [task, reviews, resends, archives, acknowledgements]
+                .map(AbortOnDropHandle::new),
         }
     }
 }
@@ -84,6 +87,7 @@ async fn receive_entries(
         .buffered(MAX_VERIFYING_BATCHES)
         .ready_chunks(MAX_VERIFYING_BATCHES);
     let mut collect_at = Instant::now();
+    let mut incarnation = cursor.incarnation;
     loop {
         let verified = tokio::select! {
             verified = batches.next() => verified.ok_or(Error::Closed)?,
@@ -94,6 +98,12 @@ async fn receive_entries(
             verified.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
         if is_collecting && !items.is_empty() {
             collect_at = Instant::now() + COLLECTION_INTERVAL;
+        }
+        if let Some(last) = items.last().filter(|last| last.get_incarnation() > incarnation) {
+            incarnation = last.get_incarnation();
+            // Storing the new route records the former home.
+            context.fetch_account().await?;
+            context.read_former_homes(Trigger::Recovery).await?;
         }
         let now = context.session.wait_for_relay_time().await?;
         let (replay, location) = (replay.clone(), context.get_location());

@@ -13,6 +13,15 @@ pub(crate) enum Item {
     Dropped { first_position: u64, last: Cursor },
 }
 
+impl Item {
+    pub fn get_incarnation(&self) -> u64 {
+        match self {
+            Self::Entry(entry, _) => entry.incarnation,
+            Self::Dropped { last, .. } => last.incarnation,
+        }
+    }
+}
+
 /// Checks that `pushes` continue the timeline from `cursor`, and advances it.
 pub(crate) fn check_positions(cursor: &mut Cursor, pushes: Vec<Push>) -> Result<Vec<Item>> {
     let mut items = Vec::new();

@@ -188,6 +188,11 @@ impl Federation {
         Ok(info)
     }
 
+    /// Opens and closes a connection to `relay`, in one attempt.
+    pub(crate) async fn check_connection(&self, relay: RelayId) -> Result<()> {
+        self.connect(relay, None).await.map(drop)
+    }
+
     /// Reads, in one attempt, a page of the timeline that `relay` kept after a recovery.
     pub async fn read_archive(
         &self,

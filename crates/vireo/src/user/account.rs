@@ -28,7 +28,8 @@ pub(crate) enum Command {
     /// Leave a home that is unreachable or refuses a move
     ///
     /// If the home is down, the account moves with all its messages once the home returns or its
-    /// mirror takes over. Otherwise, and with --key-file, messages that only the home holds are lost.
+    /// mirror takes over. Otherwise the devices read their unread messages from the home whenever it
+    /// answers. With --key-file, those messages are lost.
     Recover {
         #[command(flatten)]
         destination: Destination,

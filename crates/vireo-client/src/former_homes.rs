@@ -1,0 +1,173 @@
+//! Reading, without the user, what a recovery has left unread at the former home.
+//!
+//! A device tries that home before it reads the new incarnation, which keeps the order. If the home
+//! is down, later attempts add its messages at new positions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+use vireo_protocol::{ErrorCode, RelayId, Route, Timestamp};
+use vireo_reliability::Backoff;
+
+use crate::client::Context;
+use crate::crypto::inheritance::FirstIncarnation;
+use crate::profile::properties::Property;
+use crate::session::CONNECTION_ROUND_TRIP_COUNT;
+use crate::{Error, Result};
+
+/// The homes whose archives this device has not read to their end, oldest first.
+#[derive(Default, Serialize, Deserialize)]
+struct FormerHomes(Vec<FormerHome>);
+
+impl Property for FormerHomes {
+    const NAME: &'static str = "former_homes";
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct FormerHome {
+    relay: RelayId,
+    incarnation: u64,
+    attempt_count: u32,
+    /// The start of the last attempt, by the home's clock.
+    attempted_at: Timestamp,
+    fetched_bytes: u64,
+}
+
+/// Records the home of `route`, the last known route of an incarnation that a recovery has ended.
+pub(crate) fn record_former_home(database: &Connection, route: &Route) -> Result<()> {
+    if FirstIncarnation::load(database)?.is_some_and(|first| route.incarnation < first.0) {
+        return Ok(());
+    }
+    let mut homes = FormerHomes::load(database)?.unwrap_or_default();
+    homes.0.push(FormerHome {
+        relay: route.home,
+        incarnation: route.incarnation,
+        attempt_count: 0,
+        attempted_at: Timestamp(0),
+        fetched_bytes: 0,
+    });
+    homes.store(database)
+}
+
+/// Applies `update` to the home of `incarnation`, and deletes that home if `update` returns false.
+/// Returns whether the home remains.
+fn update_former_home(
+    database: &Connection,
+    incarnation: u64,
+    update: impl Fn(&mut FormerHome) -> bool,
+) -> Result<bool> {
+    let mut homes = FormerHomes::load(database)?.unwrap_or_default();
+    homes.0.retain_mut(|home| home.incarnation != incarnation || update(home));
+    homes.store(database)?;
+    Ok(homes.0.iter().any(|home| home.incarnation == incarnation))
+}
+
+/// Why the former homes are tried.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Trigger {
+    /// The history is about to continue in a new incarnation.
+    Recovery,
+    Synchronization,
+    /// No caller waits for the attempt.
+    Timer,
+}
+
+impl Context {
+    /// Repeats the attempts that have failed.
+    pub async fn run_former_home_reads(self: Arc<Self>) {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if let Err(error) = self.read_former_homes(Trigger::Timer).await {
+                tracing::warn!(%error, "reading the former homes failed");
+            }
+        }
+    }
+
+    /// Makes the attempts that are due, and returns whether there were any. A home's failure is no error.
+    pub async fn read_former_homes(&self, trigger: Trigger) -> Result<bool> {
+        let mut has_attempted = false;
+        for home in self.profile.read(FormerHomes::load).await?.unwrap_or_default().0 {
+            let now = self.session.wait_for_relay_time().await?;
+            let delay = RETRY_BACKOFF.compute_delay(home.attempt_count);
+            let is_urgent =
+                trigger == Trigger::Recovery && home.attempt_count < URGENT_ATTEMPT_COUNT;
+            if !is_urgent && (home.attempted_at..home.attempted_at + delay).contains(&now) {
+                continue;
+            }
+            // This precedes the attempt, so that a silent home cannot delay every short-lived process.
+            let count_attempt = move |home: &mut FormerHome| {
+                (home.attempt_count, home.attempted_at) = (home.attempt_count + 1, now);
+                home.attempt_count <= MAX_ATTEMPT_COUNT
+            };
+            if !self.update_former_home(home, count_attempt).await? {
+                continue;
+            }
+            has_attempted = true;
+            let duration =
+                if trigger == Trigger::Timer { BACKGROUND_TIMEOUT } else { FOREGROUND_TIMEOUT };
+            match timeout(duration, self.read_former_home(home)).await {
+                Ok(Err(error @ Error::Profile(_))) => return Err(error),
+                Ok(Ok(true)) => drop(self.update_former_home(home, |_| false).await?),
+                // The home has no such archive, or does not list this device.
+                Ok(Err(Error::Refused(error)))
+                    if matches!(error.code, ErrorCode::NotFound | ErrorCode::Unauthorized) =>
+                {
+                    self.update_former_home(home, |_| false).await?;
+                }
+                result => tracing::debug!(home = %home.relay, ?result, "the archive was not read"),
+            }
+        }
+        Ok(has_attempted)
+    }
+
+    /// Returns false if `home` accepts no connection in time.
+    async fn read_former_home(&self, home: FormerHome) -> Result<bool> {
+        let duration =
+            self.federation.add_round_trips(CONNECT_TIMEOUT, CONNECTION_ROUND_TRIP_COUNT);
+        let Ok(result) = timeout(duration, self.federation.check_connection(home.relay)).await
+        else {
+            return Ok(false);
+        };
+        result?;
+        // The home answers `moving` until it has seen the commit of the claim.
+        let retry_until = Instant::now() + duration;
+        let is_retried = |error: &Error| error.is_retryable() && Instant::now() < retry_until;
+        while let Some(page) =
+            self.fetch_archive_page(home.relay, home.incarnation, is_retried).await?
+        {
+            let count_bytes = move |home: &mut FormerHome| {
+                home.fetched_bytes += page.byte_count;
+                home.fetched_bytes < MAX_FETCHED_BYTES
+            };
+            if !self.update_former_home(home, count_bytes).await? {
+                break;
+            }
+        }
+        Ok(true)
+    }
+
+    async fn update_former_home(
+        &self,
+        home: FormerHome,
+        update: impl Fn(&mut FormerHome) -> bool + Send + 'static,
+    ) -> Result<bool> {
+        self.profile
+            .write(move |database| update_former_home(database, home.incarnation, update))
+            .await
+    }
+}
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const FOREGROUND_TIMEOUT: Duration = Duration::from_secs(20);
+const BACKGROUND_TIMEOUT: Duration = Duration::from_mins(10);
+const POLL_INTERVAL: Duration = Duration::from_mins(1);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_hours(1));
+/// The first attempts before a new incarnation ignore the backoff.
+const URGENT_ATTEMPT_COUNT: u32 = 4;
+/// At least 30 days.
+const MAX_ATTEMPT_COUNT: u32 = 750;
+/// Bounds what a dishonest former home can make a device store.
+const MAX_FETCHED_BYTES: u64 = 256 << 20;
