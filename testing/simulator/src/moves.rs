@@ -59,6 +59,89 @@ fn destination_that_was_down_beyond_the_delay_tries_the_move_first() {
 }
 
 #[test]
+fn destination_that_was_paused_beyond_the_delay_tries_the_move_first() {
+    for pause in [Duration::from_secs(45), Duration::from_hours(2)] {
+        let mut pair = RelayPair::new();
+        pair.nodes[0].runtime.has_lease = false;
+        let route = request_move_or_recovery(&mut pair);
+        for Node { runtime, .. } in &mut pair.nodes {
+            (runtime.now, runtime.uptime) = (runtime.now + pause, runtime.uptime + pause);
+        }
+        // The directory answers before the source does.
+        pair.run_for(Duration::from_secs(1));
+        pair.nodes[0].runtime.has_lease = true;
+        pair.run_for(Duration::from_secs(5));
+        assert_eq!(pair.nodes[1].get_served_route(ACCOUNT), Some(route), "after {pause:?}");
+    }
+}
+
+/// The account receives 1.5 chunks in each round trip. Each message takes one step.
+#[test]
+fn move_of_an_account_that_grows_by_over_a_chunk_in_each_round_trip_ends() {
+    for lost_chunk_index in [None, Some(20)] {
+        let mut pair = crate::accounts::create_pair(|config| config.chunk_bytes = 20_000);
+        let flow = FlowId { sender: ACCOUNTS[1], device: create_device_id(0), recipient: ACCOUNT };
+        let route = pair.get_route(ACCOUNT).move_to(create_relay_id(1));
+        let mut lost_chunk_index = lost_chunk_index;
+        let mut delayed = vec![(
+            1,
+            Input::Place { request_id: 0, placement: create_move(route), settings: None },
+        )];
+        for step in 1..=400 {
+            for Node { runtime, .. } in &mut pair.nodes {
+                runtime.uptime = step * Duration::from_millis(100);
+                runtime.now = START_TIME + runtime.uptime;
+            }
+            for index in 0..3 {
+                let key = MessageKey::new(pair.nodes[0].runtime.now, [index; 10]);
+                let mut envelope = create_envelope(flow, key, 0);
+                envelope.message.ciphertext = vec![0; 5000].into();
+                let submit = Submit { envelope, after: None, incarnation: 1 };
+                pair.send_request(flow.sender, 0, AccountRequest::Submit(submit));
+            }
+            let arrivals = if step < 5 { Vec::new() } else { std::mem::take(&mut delayed) };
+            for (index, input) in
+                arrivals.into_iter().chain([(1, Input::Barrier { request_id: 0 })])
+            {
+                let mut is_first = true;
+                pair.deliver_input(index, Some(input), |input| {
+                    let (false, Input::Peer { message, .. }) =
+                        (std::mem::take(&mut is_first), &*input)
+                    else {
+                        return;
+                    };
+                    let is_lost = matches!(message, PeerMessage::PullReply(reply)
+                        if lost_chunk_index.take_if(|index| *index == reply.chunk_index).is_some());
+                    let input = std::mem::replace(input, Input::Barrier { request_id: 0 });
+                    delayed.extend((!is_lost).then_some((1 - index, input)));
+                });
+            }
+        }
+        assert_eq!(
+            (pair.nodes[1].get_served_route(ACCOUNT), lost_chunk_index),
+            (Some(route), None)
+        );
+    }
+}
+
+#[test]
+fn directory_extends_the_delay_of_a_recovery_once_also_across_a_restart() {
+    for (silent_seconds, expects_move) in [(100, true), (200, false)] {
+        let mut pair = RelayPair::new();
+        pair.nodes[0].runtime.has_lease = false;
+        pair.nodes[1].shared.claim_delay = Duration::from_secs(200);
+        let route = request_move_or_recovery(&mut pair);
+        pair.run_for(Duration::from_secs(100));
+        pair.nodes[1].disk.sync();
+        pair.nodes[1].restart_process(1);
+        pair.run_for(Duration::from_secs(silent_seconds));
+        pair.nodes[0].runtime.has_lease = true;
+        pair.run_for(Duration::from_secs(40));
+        assert_eq!(pair.get_route(ACCOUNT) == route, expects_move, "after {silent_seconds} s");
+    }
+}
+
+#[test]
 fn connected_source_has_30_seconds_for_its_first_chunk() {
     for (link_state, silent_seconds, expects_move) in
         [(LinkState::Up, 20, true), (LinkState::Up, 45, false), (LinkState::Unreachable, 10, false)]

@@ -48,6 +48,7 @@ pub struct SharedState {
     pub links: BTreeMap<RelayId, Link>,
     /// The protocol version of every link.
     pub protocol_version: u32,
+    pub claim_delay: Duration,
     pub clock_lead: Duration,
     pub mutant: Option<Mutant>,
     pub reachability: Reachability,
@@ -118,6 +119,7 @@ impl Node {
             link_states: BTreeMap::new(),
             paused_peer: None,
             protocol_version: vireo_protocol::PROTOCOL_VERSION,
+            claim_delay: Duration::ZERO,
             clock_lead: Duration::ZERO,
             links: BTreeMap::new(),
             mutant,
@@ -360,6 +362,10 @@ impl Host for NodeHost<'_> {
 
     fn is_known_relay(&mut self, relay: RelayId) -> bool {
         is_relay_id(relay)
+    }
+
+    fn get_claim_delay(&mut self, _home: RelayId) -> Option<Duration> {
+        Some(self.shared.claim_delay)
     }
 
     fn get_clock_lead(&mut self) -> Duration {

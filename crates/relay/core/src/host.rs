@@ -33,6 +33,13 @@ pub trait Host {
         false
     }
 
+    /// Returns for how long the directory has just advised a recovery from `home` to try a move.
+    ///
+    /// After returning none, the host asks the directory.
+    fn get_claim_delay(&mut self, _home: RelayId) -> Option<Duration> {
+        Some(Duration::ZERO)
+    }
+
     /// Returns how far the wall clock is ahead of the directory's.
     fn get_clock_lead(&mut self) -> Duration {
         Duration::ZERO

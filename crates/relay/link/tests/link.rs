@@ -238,6 +238,24 @@ fn lost_connection_is_dialed_only_to_present_the_receipt_of_a_recent_message() {
 }
 
 #[test]
+fn cancelled_presentation_ends_the_dials_and_their_failure() {
+    let record = Receipt { relay: RelayId([1; 32]), boot_id: 1, durable_index: 1 };
+    let mut link = create_link(0);
+    let id = link.handle_connection(Duration::ZERO, Origin::Dialed, STEP).unwrap();
+    for frame in
+        [LinkFrame::Receipt(Signed { record, signature: Signature([0; 64]) }), create_chunk(1)]
+    {
+        link.handle_frame(STEP, id, frame).unwrap();
+    }
+    link.handle_close(id);
+    link.handle_timeout(SECOND);
+    assert!(!link.cancel_presentation());
+    link.handle_dial_failure(SECOND, 0);
+    assert!(link.cancel_presentation());
+    assert_eq!((link.get_state(), link.poll_timeout()), (LinkState::Connecting, None));
+}
+
+#[test]
 fn receipt_is_presented_on_each_connection_until_the_peer_has_checked_it() {
     let [lost_receipt, new_receipt] = [1, 2].map(|boot_id| {
         let record = Receipt { relay: RelayId([1; 32]), boot_id, durable_index: 1 };

@@ -9,7 +9,11 @@ use vireo_protocol::{ApiError, ErrorCode, MoveOrRecover, Placement, RelayId, Rou
 
 use super::PlacementHandler;
 use crate::account::{create_moving_error, validate_initial_settings};
-use crate::store::{AccountEntry, DeferredClaim, PendingRoute, Stage, build_deferred_claim_key};
+use crate::damage::ignore_damage;
+use crate::store::{
+    AccountEntry, DeferredClaim, PendingRoute, Stage, build_claim_limit_key,
+    build_deferred_claim_key,
+};
 use crate::{RequestId, Result};
 
 impl PlacementHandler<'_> {
@@ -47,25 +51,70 @@ impl PlacementHandler<'_> {
     }
 
     /// Returns whether the move from `home` can no longer be expected to complete.
-    pub(super) fn is_deferred_claim_due(&mut self, home: RelayId) -> bool {
-        let Some(DeferredClaim { due_at, .. }) = self.deferred_claim else { return false };
+    pub(super) fn is_deferred_claim_due(&mut self, home: RelayId) -> Result<bool> {
+        let Some(claim) = self.deferred_claim else { return Ok(false) };
+        if self.transaction.host.is_decommissioned(home) {
+            return Ok(true);
+        }
         let runtime = self.transaction.runtime;
+        if !runtime.is_clock_trusted || runtime.now < claim.due_at {
+            return Ok(false);
+        }
         // The time in which this relay was down says nothing about the source.
-        let extension = runtime.now.duration_since(due_at).min(self.transaction.service_duration);
-        (runtime.is_clock_trusted
-            && runtime.now >= due_at
-            && (extension >= MAX_COPY_EXTENSION || self.is_import_idle()))
-            || self.transaction.host.is_decommissioned(home)
+        let extension =
+            runtime.now.duration_since(claim.due_at).min(self.transaction.service_duration);
+        Ok(extension >= MAX_COPY_EXTENSION
+            || (self.is_import_idle() && !self.extend_delay(claim, home)?))
+    }
+
+    /// Returns whether `claim` waits longer, because an election has extended the lease of the silent
+    /// `home` or its takeover is late. Only the first answer of the directory sets the limit, so that
+    /// neither elections nor the home can prevent the recovery.
+    fn extend_delay(&mut self, mut claim: DeferredClaim, home: RelayId) -> Result<bool> {
+        let (limit_key, now) = (build_claim_limit_key(self.account), self.transaction.runtime.now);
+        let limit = ignore_damage(self.transaction.read_row(&limit_key))?.flatten();
+        if limit.is_some_and(|limit| limit <= now) {
+            return Ok(false);
+        }
+        let Some(delay) = self.transaction.host.get_claim_delay(home) else { return Ok(true) };
+        let limit = limit.unwrap_or(now + delay.min(MAX_DELAY));
+        claim.due_at = limit.min(now + RECHECK_INTERVAL);
+        // A home that serves again has one more interval to start the move.
+        self.transaction
+            .write_row(&limit_key, if delay.is_zero() { &claim.due_at } else { &limit });
+        self.transaction
+            .write_row(&build_deferred_claim_key(self.account), self.deferred_claim.insert(claim));
+        Ok(claim.due_at > now)
+    }
+
+    fn delete_claim_rows(&mut self) {
+        self.transaction.delete_row(&build_deferred_claim_key(self.account));
+        self.transaction.delete_row(&build_claim_limit_key(self.account));
     }
 
     /// Keeps the delay from running out while this relay itself prevents the move.
     pub(super) fn postpone_deferred_claim(&mut self) {
+        self.raise_due_time(Duration::ZERO);
+    }
+
+    /// Gives the source time to answer after a stall of this relay or of the directory.
+    pub(super) fn postpone_claim_after_stall(&mut self) {
+        self.raise_due_time(RECHECK_INTERVAL);
+    }
+
+    /// Returns whether the deferred claim is due so soon that a suspension would count as a stall.
+    pub(super) fn is_deferred_claim_near(&self) -> bool {
+        let now = self.transaction.runtime.now;
+        self.deferred_claim.is_some_and(|claim| claim.due_at <= now + 3 * RECHECK_INTERVAL)
+    }
+
+    fn raise_due_time(&mut self, delay: Duration) {
         let runtime = self.transaction.runtime;
         if let Some(claim) = &mut self.deferred_claim
             && runtime.is_clock_trusted
-            && claim.due_at < runtime.now
+            && claim.due_at < runtime.now + delay
         {
-            claim.due_at = runtime.now;
+            claim.due_at = runtime.now + delay;
             self.transaction.write_row(&build_deferred_claim_key(self.account), claim);
         }
     }
@@ -73,7 +122,7 @@ impl PlacementHandler<'_> {
     /// Aborts the pending move, whose stage must be `Copy`, and starts the deferred claim.
     pub(super) fn start_deferred_claim(&mut self, entry: &mut AccountEntry) {
         let Some(DeferredClaim { route, storage, .. }) = self.deferred_claim.take() else { return };
-        self.transaction.delete_row(&build_deferred_claim_key(self.account));
+        self.delete_claim_rows();
         self.fail_placement(entry, &create_moving_error());
         let pending = PendingRoute { route, storage: Some(storage), stage: Stage::Claim(None) };
         entry.pending = Some(Box::new(pending));
@@ -86,7 +135,7 @@ impl PlacementHandler<'_> {
         let is_obsolete =
             |claim: &mut DeferredClaim| pending_route != Some(convert_to_move(&claim.route));
         if let Some(claim) = self.deferred_claim.take_if(is_obsolete) {
-            self.transaction.delete_row(&build_deferred_claim_key(self.account));
+            self.delete_claim_rows();
             self.schedule_deletion(claim.storage);
         }
     }
@@ -106,5 +155,7 @@ fn convert_to_move(recovery: &Route) -> Route {
 
 /// Bounds how long a source can postpone a recovery by sending slowly.
 const MAX_COPY_EXTENSION: Duration = Duration::from_hours(1);
+/// Above the longest backoffs of a dial and a pull together.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(25);
 /// Above any practical lease, and far from an overflow of the due time.
 const MAX_DELAY: Duration = Duration::from_hours(365 * 24);

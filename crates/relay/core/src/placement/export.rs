@@ -3,7 +3,7 @@
 //! The destination pulls chunks while the account stays active. A row that changes after it was
 //! sent is sent again. The account is fenced only for the rows that change during the last round trip.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +33,12 @@ pub(super) struct Export {
     idle_since: Duration,
     /// The answer to `pull`, or none while it waits for the register.
     chunk: Option<Arc<Chunk>>,
+    /// The chunks after `chunk` that were built before their request.
+    next_chunks: VecDeque<Arc<Chunk>>,
+    /// How many of the first `next_chunks` are on their way.
+    pushed_count: usize,
+    /// The size of the account at the start.
+    initial_bytes: u64,
     /// The last key that the scan has sent, or none once it has sent every table.
     cursor: Option<Bytes>,
     /// The keys behind the cursor whose rows have changed since they were sent.
@@ -54,6 +60,9 @@ impl Export {
             pulled_at: uptime,
             idle_since: uptime,
             chunk: None,
+            next_chunks: VecDeque::new(),
+            pushed_count: 0,
+            initial_bytes: 0,
             cursor: Some(Bytes::new()),
             dirty_keys: Arc::default(),
             sent_key_count: 0,
@@ -139,8 +148,14 @@ impl PlacementHandler<'_> {
         export.pulled_at = uptime;
         let has_next_chunk = export.chunk.as_ref().is_some_and(|chunk| chunk.release.is_none());
         if has_next_chunk && pull.chunk_index == export.pull.chunk_index + 1 {
-            (export.pull, export.chunk) = (pull, None);
+            (export.pull, export.chunk) = (pull, export.next_chunks.pop_front());
+            if export.pushed_count > 0 {
+                export.pushed_count -= 1;
+                return self.push_chunks(hosting);
+            }
         }
+        // The destination has ignored the chunks that followed a lost one.
+        export.pushed_count = 0;
         if pull.chunk_index != export.pull.chunk_index {
             // The destination ignores this unless a replayed request has restarted the export.
             self.transaction.outputs.push(Output::new_pull_reply(peer, &pull, PullResult::Restart));
@@ -154,6 +169,48 @@ impl PlacementHandler<'_> {
             self.send_operation(RegisterOperation::Read(pull.route.account));
         } else {
             self.send_chunk(hosting)?;
+            self.push_chunks(hosting)?;
+        }
+        Ok(())
+    }
+
+    /// Sends chunks ahead of their requests once the copy has outlasted the account's initial size.
+    /// At one chunk for each round trip, the copy of a busy account might never end.
+    fn push_chunks(&mut self, hosting: Hosting) -> Result {
+        let chunk_bytes = self.transaction.config.chunk_bytes;
+        // One chunk replaces the acknowledged one, and the other widens the window.
+        for _ in 0..2 {
+            let Some(export) = &self.export else { break };
+            let others =
+                self.transfers.exports.values().filter(|other| other.account() != self.account);
+            let may_push = export.pull.chunk_index
+                > export.initial_bytes / chunk_bytes as u64 + LAG_CHUNKS
+                && export.remaining_chunk_count > 0
+                && export.fenced_at.is_none()
+                && export.pushed_count == export.next_chunks.len()
+                && export.pushed_count
+                    < MAX_PUSHED_CHUNKS
+                        .saturating_sub(others.map(|other| other.next_chunks.len()).sum())
+                && self.transaction.host.get_transit_time(export.pull.route.home)
+                    < MAX_PUSH_TRANSIT_TIME;
+            if !may_push {
+                break;
+            }
+            let Some((chunk, export)) = self.build_chunk(hosting)?.zip(self.export.as_mut()) else {
+                break;
+            };
+            export.next_chunks.push_back(Arc::new(chunk.clone()));
+            // The chunk that ends the pre-copy may be small, and would overtake the others on the link.
+            if export.remaining_chunk_count > 0 {
+                export.pushed_count += 1;
+                let chunk_index = export.pull.chunk_index + export.pushed_count as u64;
+                let pull = Pull { chunk_index, ..export.pull };
+                self.transaction.outputs.push(Output::new_pull_reply(
+                    pull.route.home,
+                    &pull,
+                    PullResult::Chunk(chunk),
+                ));
+            }
         }
         Ok(())
     }
@@ -219,15 +276,29 @@ impl PlacementHandler<'_> {
         exports.len() < MAX_EXPORTS && held_bytes / MAX_FULL_CHUNKS < chunk_bytes
     }
 
-    /// Answers the export's newest request. Damage ends the export.
+    /// Answers the export's newest request.
     fn send_chunk(&mut self, hosting: Hosting) -> Result {
-        let Some(mut export) = self.export.take() else { return Ok(()) };
+        if let Some((chunk, export)) = self.build_chunk(hosting)?.zip(self.export.as_mut()) {
+            export.chunk = Some(Arc::new(chunk.clone()));
+            let pull = export.pull;
+            self.transaction.outputs.push(Output::new_pull_reply(
+                pull.route.home,
+                &pull,
+                PullResult::Chunk(chunk),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Reads the export's next chunk. Damage ends the export.
+    fn build_chunk(&mut self, hosting: Hosting) -> Result<Option<Chunk>> {
+        let Some(mut export) = self.export.take() else { return Ok(None) };
         let (rows, header) = self.transaction.with_account(hosting, |account| {
             Ok((account.read_changed_rows(&mut export), account.header.clone()))
         })?;
         let rows = match rows {
             Ok(rows) => rows,
-            Err(row) => return self.handle_export_error(hosting, row),
+            Err(row) => return self.handle_export_error(hosting, row).map(|()| None),
         };
         self.export_failure = None;
         let is_complete = export.record_chunk(&rows);
@@ -249,15 +320,11 @@ impl PlacementHandler<'_> {
         });
         let estimated_bytes =
             header.timeline_bytes + header.outbox_bytes + header.flow_record_count * FLOW_ROW_BYTES;
-        let chunk = Chunk { rows, estimated_bytes, release };
-        export.chunk = Some(Arc::new(chunk.clone()));
-        self.transaction.outputs.push(Output::new_pull_reply(
-            destination,
-            &export.pull,
-            PullResult::Chunk(chunk),
-        ));
+        if export.pull.chunk_index == 0 {
+            export.initial_bytes = estimated_bytes;
+        }
         self.export = Some(export);
-        Ok(())
+        Ok(Some(Chunk { rows, estimated_bytes, release }))
     }
 
     /// Fails unless `row` is a timeline entry that every device has acknowledged. That entry is
@@ -310,7 +377,7 @@ impl AccountTransaction<'_> {
                 }
             }
         }
-        let mut dirty_keys = export.dirty_keys.iter().cloned();
+        let mut dirty_keys = export.dirty_keys.iter().skip(export.sent_key_count).cloned();
         while free_bytes > 0
             && let Some(key) = dirty_keys.next()
         {
@@ -349,6 +416,12 @@ impl AccountTransaction<'_> {
 const MAX_EXPORTS: usize = 256;
 /// Bounds the memory of a partition's exports, each of which keeps its last chunk.
 const MAX_FULL_CHUNKS: u64 = 64;
+/// By how many chunks a copy may exceed the account's initial size before chunks are pushed.
+const LAG_CHUNKS: u64 = 4;
+/// For all exports of a partition. Allows 80 MiB/s at a round trip of 100 ms.
+const MAX_PUSHED_CHUNKS: usize = 15;
+/// A link with a longer transit time is limited by its bandwidth.
+const MAX_PUSH_TRANSIT_TIME: Duration = Duration::from_secs(3);
 const MAX_DIRTY_KEYS: usize = 200_000;
 /// Ends the pre-copy of an account that changes as fast as it is copied.
 const MAX_CATCH_UP_CHUNKS: u32 = 64;

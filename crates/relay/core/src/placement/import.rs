@@ -23,8 +23,11 @@ pub(super) struct Import {
     pub source_rank: RouteRank,
     /// The outstanding request.
     pull: Pull,
-    /// When `pull` was first sent, or the end of the source's cooldown if that is later.
+    /// When `pull` was first sent or `silent_duration` last updated, or the end of the source's
+    /// cooldown if that is later.
     pub pulled_at: Duration,
+    /// For how long `pull` has been unanswered while this relay was working.
+    silent_duration: Duration,
     repeat_at: Duration,
     repeat_count: u32,
     digest: Digest,
@@ -101,6 +104,7 @@ impl PlacementHandler<'_> {
             source_rank,
             pull,
             pulled_at: self.transaction.runtime.uptime,
+            silent_duration: Duration::ZERO,
             repeat_at: Duration::ZERO,
             repeat_count: 0,
             digest: INITIAL_DIGEST,
@@ -144,16 +148,28 @@ impl PlacementHandler<'_> {
         })
     }
 
+    /// Counts the source's silence at an answer of the directory, which shows that this relay runs and
+    /// releases its outputs. Most of a longer interval between two answers may be this relay's own stall.
+    pub(super) fn count_source_silence(&mut self) {
+        let Some(import) = &mut self.import else { return };
+        let interval = self.transaction.runtime.uptime.saturating_sub(import.pulled_at);
+        import.pulled_at += interval;
+        import.silent_duration += interval.min(MAX_COUNTED_INTERVAL);
+        if interval >= MIN_STALL_INTERVAL {
+            self.postpone_claim_after_stall();
+        }
+    }
+
     /// Returns whether the import's next chunk is overdue, and this relay has served meanwhile.
     pub(super) fn is_import_idle(&mut self) -> bool {
-        let Transaction { host, runtime, service_duration, .. } = &mut self.transaction;
+        let Transaction { host, service_duration, .. } = &mut self.transaction;
         check_import(self.import.as_ref(), self.transfers, |import| {
             let timeout = match (import.copied_bytes, host.get_link_state(import.source)) {
                 (0, LinkState::Unreachable) => UNREACHABLE_SOURCE_TIMEOUT,
                 (0, _) => FIRST_CHUNK_TIMEOUT,
                 _ => CHUNK_TIMEOUT,
             };
-            runtime.uptime.saturating_sub(import.pulled_at).min(*service_duration)
+            import.silent_duration.min(*service_duration)
                 >= timeout + host.get_transit_time(import.source)
         })
     }
@@ -278,7 +294,8 @@ impl PlacementHandler<'_> {
         }
         let Some(release) = chunk.release else {
             import.pull.chunk_index += 1;
-            import.pulled_at = self.transaction.runtime.uptime;
+            (import.pulled_at, import.silent_duration) =
+                (self.transaction.runtime.uptime, Duration::ZERO);
             (import.repeat_at, import.repeat_count, import.estimated_bytes) =
                 (Duration::ZERO, 0, chunk.estimated_bytes);
             self.import = Some(import);
@@ -353,5 +370,8 @@ const MAX_PULL_INTERVAL: Duration = Duration::from_secs(8);
 const UNREACHABLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
+/// Twice the interval between two reads of the register.
+const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_STALL_INTERVAL: Duration = Duration::from_secs(10);
 /// About a minute of unanswered pulls, which outlasts the fence at a running source.
 const STALLED_PULL_COUNT: u32 = 12;

@@ -142,6 +142,7 @@ impl PlacementHandler<'_> {
             && entry.pending.as_ref().is_some_and(|pending| pending.stage == Stage::Copy)
             && self.waiters.is_empty()
             && self.transaction.runtime.is_clock_trusted
+            && !self.is_deferred_claim_near()
             && self.is_import_stalled()
     }
 
@@ -334,7 +335,9 @@ impl PlacementHandler<'_> {
         let Some(&PendingRoute { route, storage, stage }) = entry.pending.as_deref() else {
             return Ok(());
         };
-        let is_claim_due = stage == Stage::Copy && self.is_deferred_claim_due(register.route.home);
+        self.count_source_silence();
+        let is_claim_due =
+            stage == Stage::Copy && self.is_deferred_claim_due(register.route.home)?;
         // Both stages can still be aborted, and have not involved the current home.
         let is_starting = is_claim_due
             || (matches!(stage, Stage::Copy | Stage::Claim(None)) && self.import.is_none());

@@ -206,6 +206,11 @@ pub(crate) fn build_deferred_claim_key(account: AccountId) -> Key<DeferredClaim>
     Key::for_slot(get_slot(account), prefixes::slot::DEFERRED_CLAIMS).join(&account.0)
 }
 
+/// The latest time to which the directory's advice may postpone the account's deferred claim.
+pub(crate) fn build_claim_limit_key(account: AccountId) -> Key<Timestamp> {
+    Key::for_slot(get_slot(account), prefixes::slot::DEFERRED_CLAIMS).join(&account.0).join(&[0])
+}
+
 pub(crate) fn build_queue_prefix(slot: u8) -> Key<AccountId> {
     Key::for_slot(slot, prefixes::slot::PEER_QUEUES)
 }

@@ -148,6 +148,15 @@ impl Link {
         self.unchecked_receipt.or(self.peer_receipt).filter(|_| is_unpresented)
     }
 
+    /// Stops dialing to present the receipt of a peer that never serves again, and forgets the failed
+    /// dials. Returns false, and changes nothing, unless such a dial is waiting.
+    pub fn cancel_presentation(&mut self) -> bool {
+        let is_idle = self.connection.is_none() && self.dial.started_at.is_none();
+        let is_cancelled = self.witnessed_at.take_if(|_| is_idle).is_some();
+        self.dial.is_unreachable &= !is_cancelled;
+        is_cancelled
+    }
+
     /// Returns the rest of the backoff, if a dial waits for it.
     pub fn get_retry_delay(&self, now: Duration) -> Option<Duration> {
         let dial_time = self.get_dial_time().filter(|_| self.connection.is_none());

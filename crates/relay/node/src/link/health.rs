@@ -72,6 +72,9 @@ impl Leader {
 
     /// Returns the peer's demand for credit, if it is connected.
     fn check_link(self: &Arc<Self>, peer: &Arc<Peer>) -> Option<u64> {
+        if self.relay.descriptors.is_decommissioned(peer.id) {
+            peer.cancel_presentation();
+        }
         let descriptor = self.relay.descriptors.get_cached(peer.id);
         let is_replicated =
             descriptor.is_some_and(|descriptor| descriptor.peer_addresses.len() > 1);

@@ -10,6 +10,7 @@ use vireo_link::{ConnectionId, CreditUser, Link, LinkEvent, Origin, PeerViolatio
 use vireo_protocol::{OfferRefusal, RelayId, SUPPORTED_PROTOCOL_VERSIONS};
 
 use super::channel::Channel;
+use super::claim_delay::ClaimDelayQuery;
 use super::connection::{Connection, Signals};
 use super::dial::run_dial;
 use super::error::LinkError;
@@ -21,6 +22,7 @@ pub(crate) struct Peer {
     pub(super) id: RelayId,
     pub(super) read_limits: ReadLimits,
     pub(super) key_requests: KeyRequests,
+    pub(super) claim_delay: Mutex<ClaimDelayQuery>,
     /// The origin of the link's clock.
     created_at: Instant,
     driver: Mutex<Driver>,
@@ -42,6 +44,7 @@ impl Peer {
             id,
             read_limits: ReadLimits::new(),
             key_requests: KeyRequests::default(),
+            claim_delay: Mutex::default(),
             created_at: Instant::now(),
             driver: Mutex::new(Driver {
                 link,
@@ -125,6 +128,14 @@ impl Peer {
             self.key_requests.fail_all();
         }
         self.execute_events(leader, &mut driver);
+    }
+
+    /// Ends the dials that only present a receipt, and forgets their failure.
+    pub(super) fn cancel_presentation(&self) {
+        let mut driver = self.driver.lock();
+        if driver.link.cancel_presentation() {
+            driver.last_error = None;
+        }
     }
 
     pub(super) fn record_error(&self, error: LinkError) {

@@ -35,6 +35,10 @@ impl Host for ServingRole {
         self.leader.relay.descriptors.is_decommissioned(relay)
     }
 
+    fn get_claim_delay(&mut self, home: RelayId) -> Option<Duration> {
+        self.leader.get_claim_delay(home)
+    }
+
     fn get_clock_lead(&mut self) -> Duration {
         self.leader.relay.lease.get_clock_lead()
     }
