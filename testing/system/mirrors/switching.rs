@@ -60,6 +60,22 @@ async fn restarted_mirror_gets_only_the_missed_commits_and_then_suffices_for_a_r
 }
 
 #[tokio::test]
+async fn message_that_is_saved_after_the_erasure_of_the_only_mirror_can_be_restored() {
+    let federation =
+        TestFederation::start_with(1, |spec| spec.cluster.directory_voter_count = 1).await;
+    let (host, mut messages) =
+        (&federation.cluster().directory_nodes()[0], MessageLog::create(&federation).await);
+    messages.save_messages(20, 200_000).await;
+    host.kill().await.unwrap();
+    std::fs::remove_dir_all(host.data_directory.join("mirror")).unwrap();
+    // The new copy takes about 4 s.
+    host.update_config(toml! { mirror_host.max_bandwidth_mbit_s = 8 }).unwrap();
+    host.start().unwrap();
+    messages.save_messages(1, 20).await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
 async fn mirror_with_slow_syncs_is_replaced() {
     let federation = TestFederation::start(3).await;
     let mut messages = MessageLog::create(&federation).await;

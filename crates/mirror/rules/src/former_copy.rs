@@ -35,6 +35,13 @@ impl FormerCopy {
     }
 }
 
+/// Returns whether the undamaged `copies` of all mirrors of `register` together give the relay's state.
+pub fn has_intact_copy(register: &MirrorRegister, mut copies: Vec<SegmentCopy>) -> bool {
+    copies.retain(|copy| !copy.is_damaged);
+    let segment = register.segments.last();
+    segment.is_some_and(|segment| Coverage::compute_for_mirror(&copies, segment).is_complete)
+}
+
 /// Returns the parts among one mirror's `copies` that interrupted backfills have left.
 ///
 /// A gap in the log separates them from the last segment. Parts that once completed a copy stay,

@@ -20,7 +20,7 @@ pub use catalog::{BlockLayout, Catalog, Change, FileEffect, FileExtent, SegmentK
 pub use cipher::{ChainKey, Cipher, IntegrityError, Record, RecordDecoder};
 pub use coverage::{Coverage, LogRange, Part, PartLabel, SegmentCopy, Trim};
 pub use export_seal::ExportSeal;
-pub use former_copy::{FormerCopy, list_abandoned_parts, list_replaced_damage};
+pub use former_copy::{FormerCopy, has_intact_copy, list_abandoned_parts, list_replaced_damage};
 pub use mask_key::MaskKey;
 pub use mirror::Mirror;
 pub use refresh::Refresh;

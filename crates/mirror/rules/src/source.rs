@@ -18,6 +18,8 @@ pub struct Source {
     phase: Phase,
     /// Whether the base is on the local disk only, so that it may not be proposed yet.
     needs_base_copy: bool,
+    /// See [`Self::set_copy_missing`].
+    is_copy_missing: bool,
     /// The end of the log at each unconfirmed entry.
     unconfirmed: VecDeque<LogPosition>,
     confirmed: LogPosition,
@@ -60,6 +62,7 @@ impl Source {
             epoch,
             phase: Phase::Starting,
             needs_base_copy: adoption.base != adoption.mirrored,
+            is_copy_missing: false,
             unconfirmed: VecDeque::new(),
             confirmed: adoption.base,
             confirmed_sequence: 0,
@@ -135,6 +138,13 @@ impl Source {
         self.needs_base_copy = false;
     }
 
+    /// Sets whether the mirrors may lack older data, without which no new record can be restored.
+    /// Nothing is confirmed while `is_missing`.
+    pub fn set_copy_missing(&mut self, is_missing: bool) {
+        self.is_copy_missing = is_missing;
+        self.confirm_entries();
+    }
+
     /// Stops confirming and returns the segment to append, which has no mirrors for a graceful
     /// stop. Returns `None` if the base is on one disk, a proposal is undecided, or the writer is
     /// superseded.
@@ -178,7 +188,7 @@ impl Source {
     fn confirm_entries(&mut self) {
         let mirrored_sequence = match &self.phase {
             Phase::Unmirrored => u64::MAX,
-            Phase::Active { segment, synced_sequences } => {
+            Phase::Active { segment, synced_sequences } if !self.is_copy_missing => {
                 let has_quorum = |sequence: &u64| {
                     synced_sequences.iter().filter(|&other| other >= sequence).count()
                         >= segment.quorum

@@ -55,6 +55,7 @@ impl MirrorSource {
             // A transfer that fails for a lasting reason would otherwise be repeated without pause.
             let is_lasting =
                 matches!(error, MirrorError::Store(_) | MirrorError::Refused(MirrorRefusal::Full));
+            link.state.lock().is_upload_blocked |= is_lasting;
             let pause = if is_lasting {
                 (started_at.elapsed() * 10).min(MAX_RETRY_DELAY)
             } else {
@@ -172,6 +173,7 @@ impl Backfill<'_> {
             && checkpoint_index <= coverage.target_index;
         if is_due {
             source.upload_part(connection, handle, coverage.next_key, refresh).await?;
+            self.link.state.lock().is_upload_blocked = false;
         }
         Ok(is_due)
     }

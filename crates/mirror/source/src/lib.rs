@@ -14,6 +14,7 @@ mod fallback_exporters;
 mod first_segment;
 mod link;
 mod local;
+mod lost_copy;
 mod moved_mirror;
 mod pipeline;
 mod placement;

@@ -60,12 +60,18 @@ pub(crate) struct LinkState {
     pub first_needed_epoch: u64,
     /// Whether its copy of the current segment has failed a check.
     pub is_damaged: bool,
+    /// Whether its quota or the local store has made the last upload of a part fail.
+    pub is_upload_blocked: bool,
     pub slow_period: Option<SlowPeriod>,
     /// `None` while the mirror's room is unknown.
     pub usage: Option<CopyUsage>,
 }
 
 impl LinkState {
+    pub fn is_complete(&self) -> bool {
+        self.first_needed_epoch > 0 && !self.is_damaged
+    }
+
     pub fn is_full(&self) -> bool {
         self.usage.is_some_and(|usage| usage.is_full())
     }

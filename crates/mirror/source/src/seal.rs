@@ -58,6 +58,10 @@ impl MirrorSource {
         self.update_awaited_mirrors(|mirrors| mirrors.awaited = list_awaited(startup, local));
     }
 
+    pub(crate) fn list_declared_losses(&self) -> Vec<MirrorAddress> {
+        self.awaited_mirrors.borrow().declared_lost.values().cloned().collect()
+    }
+
     /// Returns whether there were any.
     pub(crate) fn withdraw_declared_losses(&self) -> bool {
         let has_declaration = !self.awaited_mirrors.borrow().declared_lost.is_empty();

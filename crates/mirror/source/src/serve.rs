@@ -14,6 +14,7 @@ use vireo_storage::{CommitError, CommitLog, Urgency};
 
 use crate::backfill::compute_first_needed_epoch;
 use crate::link::{Link, LinkState};
+use crate::lost_copy::{CopyMonitor, Listings, may_have_lost_copy};
 use crate::pipeline::Pipeline;
 use crate::start::Writer;
 use crate::survey::OpenMirror;
@@ -33,6 +34,7 @@ pub(crate) struct Supervisor<'a> {
     pub first_needed_epoch: u64,
     /// When a damaged store may be repaired.
     repair_at: Instant,
+    listings: Arc<Mutex<Listings>>,
 }
 
 /// Why a writer ends by itself.
@@ -62,6 +64,7 @@ impl MirrorSource {
         let database = self.options.database.clone();
         let threads = Pipeline::start(&database, log, rules, self.chain_key.clone())?;
         let queue = threads.pipeline.queue.clone();
+        let listings = self.list_declared_losses().into_iter().map(|mirror| (mirror, Vec::new()));
         let mut supervisor = Supervisor {
             source: self,
             pipeline: threads.pipeline.clone(),
@@ -71,6 +74,7 @@ impl MirrorSource {
             switch_times: VecDeque::new(),
             first_needed_epoch: 0,
             repair_at,
+            listings: Arc::new(Mutex::new(listings.collect())),
         };
         let (start_epoch, mut takeover_epochs) = (register.epoch, self.takeover_epoch.subscribe());
         let wait_for_takeover =
@@ -106,6 +110,7 @@ impl MirrorSource {
         }
         supervisor.tasks.shutdown().await;
         self.progress.lock().links.clear();
+        self.progress.lock().is_copy_missing = false;
         self.update_status(|status| status.state = SourceState::Starting);
         let close_store = move || {
             threads.join();
@@ -196,6 +201,8 @@ impl Supervisor<'_> {
         let backfill_delay = self.compute_backfill_delay(&mirrors);
         let base_sequence = self.pipeline.update_rules(|rules| rules.confirmed_sequence());
         let previous_links = source.list_links();
+        let is_copy_missing = may_have_lost_copy(&previous_links);
+        self.pipeline.update_rules(|rules| rules.set_copy_missing(is_copy_missing));
         self.first_needed_epoch =
             self.first_needed_epoch.max(compute_first_needed_epoch(&previous_links));
         let synced_sequence = mirrors
@@ -228,6 +235,14 @@ impl Supervisor<'_> {
         if !links.is_empty() {
             self.tasks
                 .spawn(source.clone().drop_old_segments(links.clone(), self.register.clone()));
+            let monitor = CopyMonitor {
+                source: source.clone(),
+                pipeline: self.pipeline.clone(),
+                register: self.register.clone(),
+                links: links.clone(),
+                listings: self.listings.clone(),
+            };
+            self.tasks.spawn(monitor.run());
         }
         let mut progress = source.progress.lock();
         (progress.status.state, progress.status.wait_reason, progress.links) = (state, None, links);

@@ -8,6 +8,7 @@ use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 
 use crate::MirrorSource;
 use crate::link::Link;
+use crate::lost_copy::COPY_MISSING;
 
 /// Whether a relay's saved messages would survive the loss of its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,7 +27,7 @@ pub enum SourceState {
     Protected,
     /// One of several mirrors has failed, and the others confirm commits.
     Degraded,
-    /// Too few mirrors answer, so the relay confirms nothing.
+    /// Too few mirrors answer, or their copies are lost, so the relay confirms nothing.
     Stalled,
     /// The relay is shutting down, or has become a replication group.
     Stopped,
@@ -115,6 +116,8 @@ pub(crate) struct Progress {
     /// Without `mirrors`, and with `Copying` for as long as `links` decide the state.
     pub status: SourceStatus,
     pub links: Vec<Arc<Link>>,
+    /// Whether commits wait for the replacement of a copy that is known to be lost.
+    pub is_copy_missing: bool,
 }
 
 impl MirrorSource {
@@ -129,7 +132,7 @@ impl MirrorSource {
             let state = link.state.lock();
             MirrorHealth {
                 address: link.address.clone(),
-                is_complete: state.first_needed_epoch > 0 && !state.is_damaged,
+                is_complete: state.is_complete(),
                 is_on_same_machine,
                 is_full: state.is_full(),
                 round_trip_ms: round_trip.as_secs_f64() * 1000.0,
@@ -144,6 +147,9 @@ impl MirrorSource {
             let working_mirrors = status.mirrors.iter().filter(|mirror| mirror.error.is_none());
             if working_mirrors.count() < self.options.config.quorum {
                 status.state = SourceState::Stalled;
+            } else if self.progress.lock().is_copy_missing {
+                (status.state, status.wait_reason) =
+                    (SourceState::Stalled, Some(COPY_MISSING.into()));
             } else if status.mirrors.iter().any(|mirror| mirror.error.is_some()) {
                 status.state = SourceState::Degraded;
             } else if status.mirrors.iter().all(|mirror| mirror.is_complete) {

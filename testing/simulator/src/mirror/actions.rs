@@ -1,7 +1,7 @@
 //! The steps of the simulated system. One that is not possible changes nothing.
 
 use vireo_mirror_rules::{
-    Adoption, Catalog, LocalLog, Mirror, RegisterOutcome, Source, apply_operation,
+    Adoption, Catalog, LocalLog, Mirror, RegisterOutcome, Source, apply_operation, has_intact_copy,
 };
 use vireo_protocol::mirror::{LogPosition, MirrorOperation, MirrorRegister, SegmentId};
 
@@ -283,7 +283,9 @@ impl World {
             }
             Action::CatchUp { machine, mirrors } => self.catch_up_mirrors(machine, mirrors)?,
             Action::Backfill { machine, slot, is_partial } => {
-                self.backfill_mirror(machine, slot, is_partial)?
+                self.backfill_mirror(machine, slot, is_partial)?;
+                self.get_writer(machine)?.has_only_copy.then_some(())?;
+                self.monitor_copies(machine)?
             }
             Action::DropSegments { machine } => self.drop_segments(machine)?,
             Action::DeleteUnlisted { mirror, is_stale } => {
@@ -372,8 +374,22 @@ impl World {
             confirmed_entries
                 .extend(&writer.entries[previous_count..source.confirmed_sequence() as usize]);
         }
+        if writer.has_only_copy && !confirmed_entries.is_empty() {
+            self.violation = Some("a commit is confirmed after the loss of the mirrors' copy");
+        }
         confirmed_entries.into_iter().for_each(|entry| self.confirm_entry(entry));
         Some(())
+    }
+
+    /// The writer lists the segments of its mirrors, which all answer.
+    fn monitor_copies(&mut self, machine: usize) -> Option<()> {
+        let writer = self.get_writer(machine)?;
+        let (register, confirmed) = (writer.register.clone(), writer.source.confirmed_position());
+        self.get_writer(machine)?.has_only_copy =
+            !self.can_restore(&register, LogPosition::default(), confirmed);
+        let is_missing = !has_intact_copy(&register, self.list_registered_copies(&register))
+            && !self.lacks(Condition::CopyBeforeConfirmation);
+        self.update_source(machine, |source| source.set_copy_missing(is_missing))
     }
 
     pub fn propose_segment(
@@ -422,6 +438,7 @@ impl World {
                 (writer.register, writer.proposal, writer.unsuspended_source) =
                     (register, None, None);
                 self.transmissions[index].entries = unconfirmed;
+                self.monitor_copies(machine)?;
             }
             RegisterOutcome::Superseded if without == Some(Condition::StopWhenSuperseded) => {
                 let base = writer.source.confirmed_position();

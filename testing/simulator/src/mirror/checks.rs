@@ -1,7 +1,5 @@
 //! The properties: confirmed logs never fork or get lost, and service returns after the faults.
 
-use std::collections::BTreeSet;
-
 use vireo_mirror_rules::Coverage;
 use vireo_protocol::mirror::{LogPosition, MirrorRegister};
 
@@ -45,9 +43,7 @@ impl World {
         local: LogPosition,
         target: LogPosition,
     ) -> bool {
-        // The operator of an unlisted mirror may have deleted it.
-        let mirrors = register.segments.iter().flat_map(|segment| &segment.mirrors);
-        let copies = self.list_copies(register, BTreeSet::from_iter(mirrors.map(get_node_index)));
+        let copies = self.list_registered_copies(register);
         let coverage = Coverage::compute(&copies, target.index);
         let has_log_after = |index| {
             coverage.get_log_after(index).is_some_and(|ranges| {

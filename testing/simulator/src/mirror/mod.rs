@@ -93,6 +93,8 @@ pub enum Condition {
     RestoredTailWriter,
     /// A start clears the register only if the store contains the sealed log.
     ProofBeforeClear,
+    /// Nothing is confirmed while the mirrors are known to lack a complete copy.
+    CopyBeforeConfirmation,
     /// Older segments are dropped only after the backfill.
     BackfillBeforeDrop,
     /// Former mirrors are released only after the backfill.

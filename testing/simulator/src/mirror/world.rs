@@ -1,5 +1,7 @@
 //! The state of the simulated directory, mirrors and relay machines.
 
+use std::collections::BTreeSet;
+
 use vireo_mirror_rules::{
     Adoption, Catalog, ExportSeal, LocalLog, Mirror, SegmentCopy, Source, Startup,
 };
@@ -95,6 +97,8 @@ pub(super) struct Writer {
     pub synced_count: usize,
     /// The parts that it has uploaded since it was superseded.
     pub late_upload_count: u8,
+    /// Whether the mirrors could not restore the relay at any time since its segment was activated.
+    pub has_only_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -190,6 +194,12 @@ impl World {
         indexes.into_iter().flat_map(list_mirror).collect()
     }
 
+    /// Omits the mirrors that `register` does not list, whose operators may have deleted them.
+    pub fn list_registered_copies(&self, register: &MirrorRegister) -> Vec<SegmentCopy> {
+        let mirrors = register.segments.iter().flat_map(|segment| &segment.mirrors);
+        self.list_copies(register, BTreeSet::from_iter(mirrors.map(get_node_index)))
+    }
+
     pub fn get_mirror_tail(&self, mirror: usize, segment: SegmentId) -> Option<LogPosition> {
         let summaries = self.mirrors[mirror].rules.catalog().list_segments(RELAY);
         summaries.into_iter().find(|summary| summary.id == segment)?.tail
@@ -209,6 +219,7 @@ impl Writer {
             entries,
             synced_count,
             late_upload_count: 0,
+            has_only_copy: false,
         }
     }
 
