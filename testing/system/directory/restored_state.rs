@@ -4,12 +4,12 @@ use std::fs;
 
 use serde_json::{Value, json};
 use vireo_client::Client;
-use vireo_cluster::Node;
-use vireo_faults::copy_directory;
+use vireo_cluster::{Node, PortReservation};
+use vireo_faults::{Fault, copy_directory};
 use vireo_protocol::RelayId;
 
 use super::repair::{run_command, wait_for_repair};
-use crate::mirrors::find_mirror;
+use crate::mirrors::{find_mirror, start_standalone_mirror};
 use crate::support::{TestFederation, apply_timeout, run_cli, stop_node, wait_until};
 
 #[tokio::test]
@@ -127,6 +127,26 @@ async fn account_of_a_decommissioned_relay_recovers_from_its_profile_or_key() {
         let route = federation.look_up_route(account).await.unwrap();
         assert_eq!((route.home, route.incarnation), (new_home.id, 2));
     }
+}
+
+#[tokio::test]
+async fn relay_that_is_restored_with_the_directory_finds_its_unlisted_segments() {
+    let federation =
+        TestFederation::start_with(1, |spec| spec.cluster.directory_voter_count = 1).await;
+    let (node, port) = (get_directory_node(&federation), PortReservation::bind(0).unwrap());
+    let account = federation.create_account(0).await;
+    write_backup(node).await;
+    let _mirror = start_standalone_mirror(&federation, &port, port.address()).await;
+    account.deliver_text(account.id, "first").await;
+    stop_node(federation.get_node(0)).await;
+    federation.get_node(0).start().unwrap();
+    account.deliver_text(account.id, "second").await;
+
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    restore_backup(node).await;
+    federation.remove_fault(erasure).await.unwrap();
+    account.deliver_text(account.id, "third").await;
+    assert_eq!(account.read_texts().await, ["first", "second", "third"]);
 }
 
 async fn start_without_mirrors() -> TestFederation {

@@ -22,6 +22,7 @@ use vireo_protocol::mirror::MirrorKind;
 use vireo_protocol::{MessageKey, MessageStatus};
 use vireo_relay::admin::{AdminClient, NodeStatus};
 
+pub use self::placement::start_standalone_mirror;
 use crate::support::{TestAccount, TestFederation, apply_timeout, wait_until};
 
 /// An account on relay 0 that writes to itself, with everything that the relay has confirmed.

@@ -65,7 +65,7 @@ async fn forward_slowly(listener: TcpListener, destination: SocketAddr) {
 }
 
 /// Starts a mirror on `port`, and waits until it protects relay 0, which dials `address`.
-pub(super) async fn start_standalone_mirror(
+pub async fn start_standalone_mirror(
     federation: &TestFederation,
     port: &PortReservation,
     address: SocketAddr,

@@ -269,6 +269,8 @@ pub enum MirrorRequest {
         /// The key that unmasks the source's deposited keys.
         mask_key: [u8; 32],
     },
+    /// Answered with `Epochs`. A mirror of an earlier release closes the connection.
+    ListEpochs,
 }
 
 /// The records that a [`MirrorRequest::Read`] returns.
@@ -311,6 +313,8 @@ pub enum MirrorResponse {
     MachineTags(MachineTags),
     /// The consent of the mirror's relay to export the source.
     ExportOffer(Box<Signed<ExportOffer>>),
+    /// The epoch of each of the source's segments on this mirror.
+    Epochs(Vec<(SegmentId, u64)>),
 }
 
 /// Digests of a machine's id and of its kernel's boot id, each absent if it is unreadable. They are

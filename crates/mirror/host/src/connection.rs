@@ -155,6 +155,10 @@ impl Connection<'_> {
             }
             MirrorRequest::Export(relay) => self.start_export(relay).await?,
             MirrorRequest::ListSegments => return Ok(list_segments()),
+            MirrorRequest::ListEpochs => {
+                let epochs = service.disk.borrow().rules.catalog().list_epochs(source);
+                return Ok(MirrorResponse::Epochs(epochs));
+            }
             MirrorRequest::Seal { epoch } => {
                 service.disk.borrow_mut().rules.seal_segments(source, epoch);
                 return Ok(list_segments());

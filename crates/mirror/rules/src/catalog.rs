@@ -161,6 +161,11 @@ impl Catalog {
         self.iterate_source(source).map(|(_, segment)| segment.epoch).max()
     }
 
+    /// Returns the epoch of each segment of `source`.
+    pub fn list_epochs(&self, source: RelayId) -> Vec<(SegmentId, u64)> {
+        self.iterate_source(source).map(|(id, segment)| (id, segment.epoch)).collect()
+    }
+
     /// Returns the sources that have a segment, in ascending order.
     pub fn list_sources(&self) -> Vec<RelayId> {
         let mut sources: Vec<_> = self.segments.keys().map(|key| key.0).collect();

@@ -15,6 +15,7 @@ mod first_segment;
 mod link;
 mod local;
 mod lost_copy;
+mod lost_segments;
 mod moved_mirror;
 mod pipeline;
 mod placement;
@@ -98,6 +99,8 @@ pub trait SourceNode: Sync {
     fn prepare_start(&self) -> anyhow::Result<()>;
     /// Returns whether the store contains every commit that `receipt` covers.
     fn contains_receipt(&self, receipt: Signed<Receipt>) -> anyhow::Result<bool>;
+    /// Returns whether the directory's last answer shows a restore since which the relay has not reported.
+    fn is_directory_restored(&self) -> bool;
     /// Keeps the relay from serving until it has committed the departures of a takeover.
     fn suspend_service(&self);
     /// Lets the relay commit through `queue`, which the future may already do.

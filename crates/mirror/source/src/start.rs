@@ -51,6 +51,8 @@ struct Start<'a, N> {
     has_tried_repair: bool,
     /// Whether this start has cleared a register that was rolled back, which must not stop the relay.
     has_replaced_old_register: bool,
+    /// Whether the register may lack segments that the mirrors have.
+    is_directory_restored: bool,
     conflict_start: Option<Instant>,
 }
 
@@ -106,6 +108,7 @@ impl<'a, N: SourceNode> Start<'a, N> {
             is_fenced: false,
             has_tried_repair: false,
             has_replaced_old_register: false,
+            is_directory_restored: false,
             conflict_start: None,
         })
     }
@@ -130,6 +133,13 @@ impl<'a, N: SourceNode> Start<'a, N> {
 
     async fn run_attempt(&mut self) -> Result<Writer, StartError> {
         let (register, receipt) = self.read_register().await?;
+        self.is_directory_restored |= self.node.is_directory_restored();
+        let mut is_register_suspect = self.is_directory_restored;
+        let log = self.store.read_head().unwrap_or_default();
+        // The seals would wait for a segment that the lost ones have replaced.
+        if is_register_suspect {
+            self.source.append_lost_segments(&register, log, false).await?;
+        }
         let mut seals = Seals::new(self.source, &register);
         let mut startup = Startup::new(register, self.is_fenced);
         loop {
@@ -138,7 +148,11 @@ impl<'a, N: SourceNode> Start<'a, N> {
             let local = self.read_local_state(matches!(has_receipt, Ok(true)));
             self.source.set_awaited_mirrors(&startup, local);
             let epoch = startup.register().epoch;
-            match startup.choose_step(local) {
+            let step = startup.choose_step(local);
+            if step != StartStep::Seal && std::mem::take(&mut is_register_suspect) {
+                self.source.append_lost_segments(startup.register(), log, true).await?;
+            }
+            match step {
                 StartStep::Seal => seals.receive_answer(&mut startup, local).await?,
                 StartStep::Fence => {
                     let result = self.call_directory(MirrorOperation::RaiseEpoch { epoch }).await?;

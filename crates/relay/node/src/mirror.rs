@@ -236,6 +236,10 @@ impl SourceNode for MirroredRelay<'_> {
         Ok(self.relay.lease.contains_last_receipts(&receipt)?)
     }
 
+    fn is_directory_restored(&self) -> bool {
+        self.relay.evidence.witness.subscribe_requested_report().borrow().is_some()
+    }
+
     fn suspend_service(&self) {
         self.relay.lease.start_suspension();
     }

@@ -1,0 +1,93 @@
+//! After a restore of the directory, a start first returns the segments that only its mirrors know.
+
+use futures_util::future::join_all;
+use vireo_mirror_rules::{LocalLog, StoredCopy, find_lost_segment};
+use vireo_protocol::RelayId;
+use vireo_protocol::mirror::{
+    MirrorAddress, MirrorKind, MirrorOperation, MirrorRegister, MirrorRequest, MirrorResponse,
+    SegmentSummary,
+};
+
+use crate::MirrorSource;
+use crate::client::MirrorError;
+use crate::start::StartError;
+
+impl MirrorSource {
+    /// Ends the attempt if `register` lacks segments that continue `local`, after appending those.
+    /// With `needs_answers`, so does a standalone mirror that does not answer.
+    ///
+    /// Other relays are not asked: they return the register itself in the repair.
+    pub(crate) async fn append_lost_segments(
+        &self,
+        register: &MirrorRegister,
+        local: LocalLog,
+        needs_answers: bool,
+    ) -> Result<(), StartError> {
+        let federation = self.options.directory.get_federation();
+        let standalone = self.options.config.standalone.iter();
+        let standalone = standalone.map(|item| (MirrorKind::Standalone, item.id, &item.address));
+        let nodes = federation.directory_addresses.iter();
+        let nodes = nodes.map(|node| (MirrorKind::Directory, RelayId(federation.id.0), node));
+        let requests = Vec::from_iter(standalone.chain(nodes).map(|(kind, key, address)| {
+            let mirror = MirrorAddress { kind, key, address: address.clone() };
+            async move { (self.fetch_stored_copies(&mirror, register, local).await, mirror) }
+        }));
+        let (mut copies, mut failure) = (Vec::new(), None);
+        for (result, mirror) in join_all(requests).await {
+            match result {
+                Ok(stored) => copies.extend(stored),
+                Err(_) if mirror.kind == MirrorKind::Directory => {}
+                Err(error) => failure = Some((mirror, error)),
+            }
+        }
+        let mut next_segment = find_lost_segment(register, local, &copies);
+        match failure {
+            Some((mirror, error)) if needs_answers || next_segment.is_some() => {
+                return Err(StartError::Wait(format!(
+                    "the directory was restored, and {mirror} ({error}) may hold saved messages that \
+                     it does not list. Start that mirror with a current release, or remove it from \
+                     mirror.standalone if its data is lost"
+                )));
+            }
+            _ if next_segment.is_none() => return Ok(()),
+            _ => {}
+        }
+        let mut epoch = register.epoch;
+        while let Some(segment) = next_segment {
+            let operation = match segment.epoch == epoch + 1 {
+                true => self.create_append(segment, false),
+                false => MirrorOperation::RaiseEpoch { epoch },
+            };
+            let register = self.call_directory(operation).await?.register;
+            (epoch, next_segment) = (register.epoch, find_lost_segment(&register, local, &copies));
+        }
+        Err(StartError::Wait("the relay has returned lost mirror segments to the directory".into()))
+    }
+
+    /// A mirror of an earlier release cannot list epochs, which matters only if it has lost segments.
+    async fn fetch_stored_copies(
+        &self,
+        mirror: &MirrorAddress,
+        register: &MirrorRegister,
+        local: LocalLog,
+    ) -> Result<Vec<StoredCopy>, MirrorError> {
+        let mut connection = self.connect(mirror).await?;
+        let summaries = connection.fetch_segments(MirrorRequest::ListSegments).await?;
+        let mut epochs = Vec::from_iter(register.segments.iter().map(|item| (item.id, item.epoch)));
+        let may_be_lost = |summary: &SegmentSummary| {
+            summary.tail.is_some_and(|tail| tail.index > local.tail.index)
+                && epochs.iter().all(|&(id, _)| id != summary.id)
+        };
+        if summaries.iter().any(may_be_lost) {
+            epochs = match connection.call(MirrorRequest::ListEpochs).await? {
+                MirrorResponse::Epochs(epochs) => epochs,
+                _ => return Err(MirrorError::UnexpectedResponse),
+            };
+        }
+        let convert_summary = |summary: SegmentSummary| {
+            let &(_, epoch) = epochs.iter().find(|&&(id, _)| id == summary.id)?;
+            Some(StoredCopy { mirror: mirror.clone(), epoch, summary })
+        };
+        Ok(summaries.into_iter().filter_map(convert_summary).collect())
+    }
+}
