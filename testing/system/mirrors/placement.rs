@@ -192,6 +192,36 @@ async fn relay_at_the_quota_of_every_mirror_serves_reads_and_saves_again_after_d
 }
 
 #[tokio::test]
+async fn relay_whose_quota_falls_below_its_copy_serves_reads_and_saves_again_after_deletions() {
+    let federation = TestFederation::start_with(1, |spec| {
+        spec.cluster.directory_voter_count = 1;
+        spec.cluster.relays[0].config_overrides = toml! { limits.timeline_retention = "1s" };
+    })
+    .await;
+    let (host, mut messages) =
+        (&federation.cluster().directory_nodes()[0], MessageLog::create(&federation).await);
+    for _ in 0..8 {
+        messages.save_messages(10, 240_000).await;
+    }
+    messages.assert_complete().await;
+    host.kill().await.unwrap();
+    host.update_config(toml! { mirror_host.max_disk_mib = 12 }).unwrap();
+    host.start().unwrap();
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    let node = federation.get_node(0);
+    wait_for_status(node, |status| status.mirrors.iter().any(|mirror| mirror.is_full)).await;
+    assert!(messages.account.read_texts().await == messages.texts);
+
+    let cursor = Cursor { incarnation: 1, position: messages.texts.len() as u64 };
+    messages.account.session.update_account(AccountRequest::Acknowledge(cursor)).await.unwrap();
+    messages.save_messages(1, 20).await;
+    wait_for_status(node, |status| {
+        status.mirrors.iter().any(|mirror| mirror.stored_bytes < 12 << 20)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn store_above_half_of_the_only_quota_is_copied_again_after_damage_or_an_erasure() {
     let federation = TestFederation::start_with(1, |spec| {
         spec.cluster.directory_voter_count = 1;

@@ -13,6 +13,7 @@ mod data_files;
 mod direct;
 mod directory_addresses;
 mod disk;
+mod headroom;
 mod maintenance;
 mod quota;
 mod service;

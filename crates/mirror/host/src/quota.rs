@@ -6,6 +6,7 @@ use vireo_protocol::RelayId;
 use vireo_protocol::mirror::MirrorRefusal;
 
 use crate::disk::MAX_JOURNAL_BYTES;
+use crate::headroom::Headroom;
 use crate::service::Service;
 
 impl Service {
@@ -44,12 +45,25 @@ impl Service {
                 && self.update_client(source, |client| client.is_writing))
     }
 
-    pub fn get_available_bytes(&self, source: RelayId) -> u64 {
+    /// Returns by how much `source` may grow. A part of that becomes its headroom.
+    pub fn offer_available_bytes(&self, source: RelayId) -> u64 {
+        let available_bytes = self.get_available_bytes(source);
+        self.headroom.borrow_mut().record_offer(&self.list_sizes(), source, available_bytes);
+        available_bytes
+    }
+
+    fn get_available_bytes(&self, source: RelayId) -> u64 {
+        let (sizes, headroom) = (self.list_sizes(), self.headroom.borrow());
+        let free_bytes = self.volume_bytes.get().saturating_sub(self.get_used_bytes());
+        compute_available_bytes(self.get_capacity(), &sizes, &headroom, source).min(free_bytes)
+    }
+
+    fn list_sizes(&self) -> BTreeMap<RelayId, u64> {
         let mut sizes = self.disk.borrow().rules.source_bytes().clone();
         for (&uploader, byte_count) in self.upload_bytes.borrow().iter() {
             *sizes.entry(uploader).or_default() += byte_count;
         }
-        compute_available_bytes(self.get_capacity(), &sizes, source)
+        sizes
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -68,8 +82,13 @@ impl Service {
 ///
 /// A copy doubles between checkpoints, so each source has the space for that reserved, up to an equal
 /// share; smaller sources have precedence. Beyond its reservation a source leaves an eighth of its
-/// size free, for new ones.
-fn compute_available_bytes(capacity: u64, sizes: &BTreeMap<RelayId, u64>, source: RelayId) -> u64 {
+/// size free, for new ones. No source takes the `headroom` of another.
+fn compute_available_bytes(
+    capacity: u64,
+    sizes: &BTreeMap<RelayId, u64>,
+    headroom: &Headroom,
+    source: RelayId,
+) -> u64 {
     let equal_share = capacity / (sizes.len() as u64 + 1);
     let compute_reservation = |size: u64| equal_share.saturating_sub(size).min(size);
     let free_bytes = capacity.saturating_sub(sizes.values().sum());
@@ -81,7 +100,13 @@ fn compute_available_bytes(capacity: u64, sizes: &BTreeMap<RelayId, u64>, source
     let unreserved_bytes =
         free_bytes.saturating_sub(sum_reservations_below(u64::MAX) + own_bytes / 8);
     let reserved_bytes = free_bytes.saturating_sub(sum_reservations_below(own_bytes));
-    (unreserved_bytes / 9 * 8).max(reserved_bytes.min(compute_reservation(own_bytes)))
+    let share_bytes =
+        (unreserved_bytes / 9 * 8).max(reserved_bytes.min(compute_reservation(own_bytes)));
+    let others = sizes.iter().filter(|&(&other, _)| other != source);
+    let held_bytes = others.map(|(&other, &size)| headroom.get_remaining_bytes(other, size)).sum();
+    share_bytes
+        .min(free_bytes.saturating_sub(held_bytes))
+        .max(headroom.get_remaining_bytes(source, own_bytes))
 }
 
 #[cfg(test)]
@@ -91,16 +116,35 @@ mod tests {
     /// Lets `source` grow until it is refused, and returns its size.
     fn fill_share(sizes: &mut BTreeMap<RelayId, u64>, source: u8) -> u64 {
         let source = RelayId([source; 32]);
-        while compute_available_bytes(9000, sizes, source) > 0 {
+        while compute_available_bytes(9000, sizes, &Headroom::default(), source) > 0 {
             *sizes.entry(source).or_default() += 1;
         }
         sizes[&source]
     }
 
     #[test]
+    fn offered_headroom_outlasts_a_smaller_source_and_a_lower_quota() {
+        let [large, small] = [1, 2].map(|byte| RelayId([byte; 32]));
+        let (mut sizes, mut headroom) = (BTreeMap::from([(large, 700 << 20)]), Headroom::default());
+        let offer = compute_available_bytes(1000 << 20, &sizes, &headroom, large);
+        headroom.record_offer(&sizes, large, offer);
+        while let offer @ 1.. = compute_available_bytes(1000 << 20, &sizes, &headroom, small) {
+            headroom.record_offer(&sizes, small, offer);
+            *sizes.entry(small).or_default() += offer;
+        }
+        assert_eq!(sizes[&small], 125 << 20);
+        for capacity in [1000 << 20, 0] {
+            assert_eq!(compute_available_bytes(capacity, &sizes, &headroom, large), 175 << 20);
+        }
+    }
+
+    #[test]
     fn source_that_fills_the_mirror_leaves_room_for_a_new_one() {
         let sizes = &mut BTreeMap::new();
-        assert_eq!(compute_available_bytes(9000, sizes, RelayId([1; 32])), 8000);
+        assert_eq!(
+            compute_available_bytes(9000, sizes, &Headroom::default(), RelayId([1; 32])),
+            8000
+        );
         assert!((7990..=8000).contains(&fill_share(sizes, 1)));
         assert!(fill_share(sizes, 2) > 800);
     }
@@ -111,7 +155,10 @@ mod tests {
         for source in 1..=2 {
             fill_share(sizes, source);
         }
-        assert_eq!(compute_available_bytes(9000, sizes, RelayId([0; 32])), 500);
+        assert_eq!(
+            compute_available_bytes(9000, sizes, &Headroom::default(), RelayId([0; 32])),
+            500
+        );
         fill_share(sizes, 0);
         assert!(sizes.values().sum::<u64>() <= 9000);
     }

@@ -21,6 +21,7 @@ use crate::admission::Client;
 use crate::bandwidth::BandwidthLimiter;
 use crate::config::Limits;
 use crate::disk::Disk;
+use crate::headroom::Headroom;
 use crate::{Shared, maintenance};
 
 /// The state that the tasks of the mirror's thread share.
@@ -35,6 +36,9 @@ pub(crate) struct Service {
     pub clients: RefCell<HashMap<RelayId, Client>>,
     pub limits: Limits,
     pub quota_bytes: Cell<u64>,
+    /// What the volume can hold beside the node's own reserve. It also bounds `headroom`.
+    pub volume_bytes: Cell<u64>,
+    pub headroom: RefCell<Headroom>,
     pub bandwidth: RefCell<BandwidthLimiter>,
     pub authorizations: Semaphore,
 }
@@ -89,14 +93,18 @@ impl Service {
     fn open(shared: Arc<Shared>) -> anyhow::Result<Self> {
         let directory = shared.options.data_directory.join("mirror");
         let limits = shared.options.config.compute_limits(shared.options.kind);
+        let disk = Disk::open(&directory, &shared.options.key)?;
+        let headroom = Headroom::restore(&directory, limits.disk_bytes, disk.rules.source_bytes());
         Ok(Self {
-            disk: RefCell::new(Disk::open(&directory, &shared.options.key)?),
+            disk: RefCell::new(disk),
             directory,
             upload_bytes: RefCell::default(),
             disk_changed: Notify::new(),
             clients: RefCell::default(),
             limits,
             quota_bytes: Cell::new(0),
+            volume_bytes: Cell::new(0),
+            headroom: RefCell::new(headroom),
             bandwidth: RefCell::new(BandwidthLimiter::new(limits.bytes_per_second, Instant::now())),
             authorizations: Semaphore::new(MAX_PENDING_AUTHORIZATION_COUNT),
             shared,
@@ -118,8 +126,8 @@ impl Service {
     pub fn update_status(&self) {
         let free_bytes = get_available_bytes(&self.directory).unwrap_or(0) + self.get_used_bytes();
         let reserved_bytes = self.shared.node_needs.lock().reserved_bytes.max(MIN_RESERVED_BYTES);
-        let share =
-            free_bytes.saturating_sub(reserved_bytes) as f64 * self.limits.free_space_fraction;
+        self.volume_bytes.set(free_bytes.saturating_sub(reserved_bytes));
+        let share = self.volume_bytes.get() as f64 * self.limits.free_space_fraction;
         self.quota_bytes.set(self.limits.disk_bytes.min(share as u64));
         let mut status = self.shared.status.lock();
         (status.stored_bytes, status.quota_bytes) = (self.get_used_bytes(), self.quota_bytes.get());
@@ -134,7 +142,7 @@ impl Service {
             boot_id: rules.boot_id(),
             failure_domain: self.shared.options.failure_domain.clone(),
             stored_bytes: rules.source_bytes().get(&source).copied().unwrap_or(0),
-            available_bytes: if has_room { self.get_available_bytes(source) } else { 0 },
+            available_bytes: if has_room { self.offer_available_bytes(source) } else { 0 },
             other_source_count: self.count_mirrored_relays()
                 - usize::from(self.is_mirrored(source)),
         }

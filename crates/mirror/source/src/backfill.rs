@@ -166,8 +166,12 @@ impl Backfill<'_> {
             true => checkpoint_index,
             false => target_index.unwrap_or(0).max(database.get_expired_index()),
         };
+        // Parts of a checkpoint that cannot be completed would take the room that deletions need.
+        let (part_bytes, log_bytes) = coverage.sum_needed_bytes(&copies);
+        let growth_bytes = statistics.disk_bytes.saturating_sub(part_bytes).min(log_bytes);
+        let has_room = !(1..growth_bytes).contains(&offer.available_bytes);
         let refresh = Refresh::plan(&coverage, &copies, store_bytes, min_log_index)
-            .filter(|_| checkpoint_index > coverage.checkpoint_index);
+            .filter(|_| has_room && checkpoint_index > coverage.checkpoint_index);
         // A lagging mirror cannot use a part that is ahead of its log.
         let is_due = (!coverage.is_complete || refresh.is_some())
             && checkpoint_index <= coverage.target_index;
