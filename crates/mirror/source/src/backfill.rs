@@ -11,7 +11,7 @@ use vireo_mirror_rules::{
     list_replaced_damage,
 };
 use vireo_protocol::mirror::{
-    MirrorOffer, MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest,
+    MirrorAddress, MirrorOffer, MirrorOperation, MirrorRefusal, MirrorRegister, MirrorRequest,
 };
 
 use crate::client::{Connection, MirrorError};
@@ -29,6 +29,21 @@ struct Backfill<'a> {
     damaged_count: usize,
     checked_at: Instant,
     refresh_schedule: RefreshSchedule,
+}
+
+/// The segments that may share the cause of known damage. They complete no copy until they are read back.
+#[derive(Default)]
+pub(crate) struct SuspectSegments {
+    last_epoch: u64,
+    checked_mirrors: Vec<MirrorAddress>,
+}
+
+impl SuspectSegments {
+    fn record_damage(&mut self, epoch: u64) {
+        if epoch > self.last_epoch {
+            *self = Self { last_epoch: epoch, checked_mirrors: Vec::new() };
+        }
+    }
 }
 
 impl MirrorSource {
@@ -126,6 +141,7 @@ impl Backfill<'_> {
         }
         let segment = register.segments.last().expect("the register lists the link's segment");
         let coverage = Coverage::compute_for_mirror(&copies, segment);
+        self.check_suspect_segments(connection, &coverage, &copies).await?;
         self.link.state.lock().first_needed_epoch = coverage.get_first_needed_epoch();
 
         let target_index = self.update_usage(&offer, &coverage, &copies);
@@ -146,6 +162,8 @@ impl Backfill<'_> {
         if coverage.is_complete && self.checked_at.elapsed() >= source.options.config.check_interval
         {
             self.check_copy(connection, plan_full_reads(&coverage).unwrap_or_default()).await?;
+            self.checked_at = Instant::now();
+            *source.checked_at.lock() = self.checked_at;
             return Ok(true);
         }
         let database = source.options.database.clone();
@@ -215,9 +233,34 @@ impl Backfill<'_> {
             );
             self.source.update_status(|status| status.damage_count += 1);
         }
+        damaged
+            .iter()
+            .for_each(|copy| self.source.suspect_segments.lock().record_damage(copy.epoch));
         let mut state = self.link.state.lock();
         state.is_damaged |= damaged.iter().any(|copy| copy.segment == self.link.handle.id);
         state.is_damaged
+    }
+
+    async fn check_suspect_segments(
+        &mut self,
+        connection: &mut Connection,
+        coverage: &Coverage<'_>,
+        copies: &[SegmentCopy],
+    ) -> Result<(), MirrorError> {
+        let (suspects, mirror) = (&self.source.suspect_segments, &self.link.address);
+        let last_epoch = suspects.lock().last_epoch;
+        let is_checked = last_epoch == 0 || suspects.lock().checked_mirrors.contains(mirror);
+        if !is_checked && let Some(mut reads) = plan_full_reads(coverage) {
+            reads.retain(|read| {
+                copies.iter().any(|copy| copy.segment == read.segment && copy.epoch <= last_epoch)
+            });
+            self.check_copy(connection, reads).await?;
+            let mut suspects = suspects.lock();
+            if suspects.last_epoch == last_epoch {
+                suspects.checked_mirrors.push(mirror.clone());
+            }
+        }
+        Ok(())
     }
 
     /// Reads what a restore would read. The mirror's own checksums cannot expose the mirror.
@@ -237,6 +280,7 @@ impl Backfill<'_> {
                 tracing::error!("{} has failed a check: {error}", self.link.address);
                 self.source.update_status(|status| status.damage_count += 1);
                 self.checked_at = Instant::now();
+                self.source.suspect_segments.lock().record_damage(self.link.handle.epoch);
                 let mut connection = self.source.connect(&self.link.address).await?;
                 let result = connection.call(MirrorRequest::ReportDamage(read.segment)).await;
                 self.link.state.lock().is_damaged = true;
@@ -244,8 +288,6 @@ impl Backfill<'_> {
             }
             return Err(error);
         }
-        self.checked_at = Instant::now();
-        *self.source.checked_at.lock() = self.checked_at;
         Ok(())
     }
 }

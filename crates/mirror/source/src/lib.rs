@@ -45,6 +45,7 @@ use vireo_reliability::Backoff;
 use vireo_storage::{CommitQueue, Database, StoreError};
 use vireo_transport::{DialPolicy, Identity};
 
+use crate::backfill::SuspectSegments;
 pub use crate::config::{MirrorConfig, StandaloneMirror};
 use crate::export::ExportAccess;
 pub use crate::export::restore_export;
@@ -66,6 +67,7 @@ pub struct MirrorSource {
     link_changed: Notify,
     /// When the mirrors' copies were last read back, or a random earlier time.
     checked_at: Mutex<Instant>,
+    suspect_segments: Mutex<SuspectSegments>,
     /// The epoch to which the last known takeover has raised the register.
     takeover_epoch: watch::Sender<u64>,
     /// Present if the data is another relay's.
@@ -148,6 +150,7 @@ impl MirrorSource {
             link_changed: Notify::new(),
             takeover_epoch: watch::Sender::new(0),
             export: None,
+            suspect_segments: Mutex::default(),
             checked_at: Mutex::new(
                 Instant::now().checked_sub(elapsed).unwrap_or_else(Instant::now),
             ),
