@@ -71,7 +71,10 @@ impl ReplacedFiles {
             {
                 continue;
             }
-            if path.is_dir() {
+            // An operator's backup, which must not be deleted with the replaced files.
+            if path.join("manifest").is_file() && name != "damaged" {
+                continue;
+            } else if path.is_dir() {
                 let is_volume = path.metadata()?.dev() != directory.metadata()?.dev();
                 let target = if is_volume { path.join(&self.name) } else { destination.join(name) };
                 self.move_entries(&path, target)?;
@@ -144,7 +147,7 @@ mod tests {
         symlink("target", &data_directory).unwrap();
         symlink(volume.path(), data_directory.join("mirror")).unwrap();
         let moved_names = ["manifest", "tables-0/records/current", "mirror/journal/1"];
-        let kept_names = ["relay.key", "lost+found/1", "replaced-1/manifest"];
+        let kept_names = ["relay.key", "lost+found/1", "replaced-1/manifest", "backups/1/manifest"];
         for name in moved_names.into_iter().chain(kept_names) {
             let path = data_directory.join(name);
             fs::create_dir_all(path.parent().unwrap()).unwrap();
