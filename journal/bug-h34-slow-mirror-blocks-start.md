@@ -12,3 +12,4 @@ two disks is unchanged. A segment with fewer than `mirror.count` mirrors was alr
 **Cost.** The mirror that is left out needs a switch and a catch-up or a new copy.
 
 **Test.** `mirrors::trickling::start_continues_with_a_quorum_while_its_other_mirror_trickles`.
+The model's `start_may_omit_a_slow_mirror_…` searches all behaviors after such a start, and fails without `Condition::BaseOnTwoDisks`.

@@ -13,3 +13,4 @@ The removal commands count every address of their key that no remaining node has
 **Cost.** A mirror that has both moved and lost its disk needs `declare-lost`. A removal can name a relay that needs a node which was removed earlier.
 
 **Tests.** `mirrors::commands::start_takes_no_other_node_of_a_group_for_its_removed_mirror`, and the testers' three reproductions.
+The mirror model fails without `Condition::MovedMirrorHoldsCopy`.

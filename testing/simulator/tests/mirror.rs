@@ -18,6 +18,7 @@ fn removing_any_condition_gives_a_violation() {
         Condition::FenceBeforeRestore,
         Condition::BarrierRoundTrip,
         Condition::KeepCompletedParts,
+        Condition::KeepDamagedSegment,
         Condition::AnswersBeforeMissing,
     ];
     let conditions = Condition::value_variants().iter();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use vireo_protocol::mirror::MirrorRegister;
+use vireo_protocol::mirror::{MirrorAddress, MirrorRegister, Segment, SegmentSummary};
 
 use crate::{Coverage, SegmentCopy, Trim};
 
@@ -40,6 +40,24 @@ pub fn has_intact_copy(register: &MirrorRegister, mut copies: Vec<SegmentCopy>) 
     copies.retain(|copy| !copy.is_damaged);
     let segment = register.segments.last();
     segment.is_some_and(|segment| Coverage::compute_for_mirror(&copies, segment).is_complete)
+}
+
+/// Returns whether the `summaries` of `node` show data of a segment that names `mirror` and not `node`.
+/// An empty segment proves nothing, because a switch opens it on more candidates than it registers.
+pub fn holds_copy(
+    summaries: &[SegmentSummary],
+    node: &MirrorAddress,
+    register: &MirrorRegister,
+    mirror: &MirrorAddress,
+) -> bool {
+    let has_data = |summary: &SegmentSummary| summary.tail.is_some() || !summary.parts.is_empty();
+    let lists_mirror =
+        |segment: &Segment, address| segment.mirrors.iter().any(|item| &item.address == address);
+    register.segments.iter().any(|segment| {
+        lists_mirror(segment, mirror)
+            && !lists_mirror(segment, node)
+            && summaries.iter().any(|summary| summary.id == segment.id && has_data(summary))
+    })
 }
 
 /// Returns the parts among one mirror's `copies` that interrupted backfills have left.

@@ -21,7 +21,9 @@ pub use catalog::{BlockLayout, Catalog, Change, FileEffect, FileExtent, SegmentK
 pub use cipher::{ChainKey, Cipher, IntegrityError, Record, RecordDecoder};
 pub use coverage::{Coverage, LogRange, Part, PartLabel, SegmentCopy, Trim};
 pub use export_seal::ExportSeal;
-pub use former_copy::{FormerCopy, has_intact_copy, list_abandoned_parts, list_replaced_damage};
+pub use former_copy::{
+    FormerCopy, has_intact_copy, holds_copy, list_abandoned_parts, list_replaced_damage,
+};
 pub use lost_segments::{StoredCopy, find_lost_segment};
 pub use mask_key::MaskKey;
 pub use mirror::Mirror;

@@ -4,7 +4,8 @@
 //! is the registered one.
 
 use futures_util::future::select_ok;
-use vireo_protocol::mirror::{MirrorAddress, MirrorKind, MirrorRegister, MirrorRequest, Segment};
+use vireo_mirror_rules::holds_copy;
+use vireo_protocol::mirror::{MirrorAddress, MirrorKind, MirrorRegister, MirrorRequest};
 
 use crate::MirrorSource;
 use crate::client::{Connection, MirrorError};
@@ -24,7 +25,12 @@ impl MirrorSource {
             let mut connection = self.connect(&node).await?;
             let is_registered = node == *mirror
                 || node.kind == MirrorKind::Standalone
-                || holds_copy(&mut connection, &node, register, mirror).await?;
+                || holds_copy(
+                    &connection.fetch_segments(MirrorRequest::ListSegments).await?,
+                    &node,
+                    register,
+                    mirror,
+                );
             is_registered.then_some(connection).ok_or(MirrorError::UnexpectedResponse)
         };
         let nodes = successors.into_iter().chain([mirror.clone()]);
@@ -46,25 +52,6 @@ impl MirrorSource {
         let addresses = addresses.into_iter().filter(|_| has_moved);
         addresses.map(|address| MirrorAddress { address, ..*mirror }).collect()
     }
-}
-
-/// Returns whether `node` has data of a segment that names `mirror` and not `node`. An empty segment
-/// proves nothing, because a switch opens it on more candidates than it registers.
-async fn holds_copy(
-    connection: &mut Connection,
-    node: &MirrorAddress,
-    register: &MirrorRegister,
-    mirror: &MirrorAddress,
-) -> Result<bool, MirrorError> {
-    let mut summaries = connection.fetch_segments(MirrorRequest::ListSegments).await?;
-    summaries.retain(|summary| summary.tail.is_some() || !summary.parts.is_empty());
-    let lists_mirror =
-        |segment: &Segment, address| segment.mirrors.iter().any(|item| &item.address == address);
-    Ok(register.segments.iter().any(|segment| {
-        lists_mirror(segment, mirror)
-            && !lists_mirror(segment, node)
-            && summaries.iter().any(|summary| summary.id == segment.id)
-    }))
 }
 
 const NOT_FOUND: &str = "it is unreachable, and no reachable node with its key holds its copy";

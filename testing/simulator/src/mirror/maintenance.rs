@@ -2,6 +2,7 @@
 
 use vireo_mirror_rules::{
     Coverage, FormerCopy, Mirror, PartLabel, apply_operation, list_abandoned_parts,
+    list_replaced_damage,
 };
 use vireo_protocol::encode;
 use vireo_protocol::mirror::{LogPosition, MirrorOperation, SegmentHandle, SegmentId, StoredPart};
@@ -17,7 +18,8 @@ impl World {
         let segment = register.segments.last()?;
         let mirror = get_node_index(&segment.mirrors[slot]);
         let handle = create_handle(segment, &segment.mirrors[slot]);
-        let copies = self.list_copies(&register, [mirror]);
+        let mut copies = self.list_copies(&register, [mirror]);
+        copies.retain(|copy| !copy.is_damaged);
         let coverage = Coverage::compute_for_mirror(&copies, segment);
         let range = match (is_partial, coverage.next_key.is_empty()) {
             (false, _) => ALL_KEYS,
@@ -31,7 +33,14 @@ impl World {
             upload_part(&mut self.mirrors[mirror].rules, handle, &label)?;
         }
         let mut copies = self.list_copies(&register, [mirror]);
-        let mut trims = Coverage::compute_for_mirror(&copies, segment).list_trims(&copies);
+        if self.lacks(Condition::KeepDamagedSegment) {
+            let parts = copies.iter_mut().flat_map(|copy| &mut copy.parts);
+            parts.for_each(|part| part.label.end_key = None);
+        }
+        let mut trims = list_replaced_damage(&register, &copies);
+        let mut copies = self.list_copies(&register, [mirror]);
+        copies.retain(|copy| !copy.is_damaged);
+        trims.extend(Coverage::compute_for_mirror(&copies, segment).list_trims(&copies));
         if self.lacks(Condition::KeepCompletedParts) {
             let parts = copies.iter_mut().flat_map(|copy| &mut copy.parts);
             parts.for_each(|part| _ = part.label.end_key.get_or_insert(vec![u8::MAX]));

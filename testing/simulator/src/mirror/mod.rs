@@ -79,6 +79,8 @@ pub enum Condition {
     StopWhenSuperseded,
     /// A start seals the mirrors that it reads.
     Seal,
+    /// Another node stands for a mirror that may have moved only if it holds that mirror's copy.
+    MovedMirrorHoldsCopy,
     /// A start seals a mirror of every quorum.
     SealQuorum,
     /// A mirror that has lost the segment counts as sealed only once all others have answered.
@@ -101,6 +103,8 @@ pub enum Condition {
     BackfillBeforeRelease,
     /// Parts before a gap in the log stay if they once completed a copy.
     KeepCompletedParts,
+    /// A damaged segment loses only what newer parts replace.
+    KeepDamagedSegment,
     /// A mirror deletes a segment only once the register has reached its epoch.
     DeleteAfterDecision,
     /// An exporter trusts the tail of one mirror only if that has not restarted.
@@ -294,6 +298,72 @@ mod tests {
             &[Crash { machine }, RollBack { disk: Disk::Relay, is_erased: true }],
         ];
         assert_condition_is_needed(Condition::KeepCompletedParts, &actions.concat());
+    }
+
+    #[test]
+    fn damaged_segment_stays_during_its_replacement() {
+        let (machine, slot) = (0, 0);
+        let find_violation = |without| {
+            let mut world = World::new(MirrorBounds { without, ..WALK_BOUNDS });
+            let actions = [
+                Write { machine, is_barrier: false },
+                SyncLocal { machine },
+                Crash { machine },
+                Start { machine },
+                Seal { machine, slot },
+                Adopt { machine, mirrors: 1, copies_checkpoint: true },
+                DeliverProposal { segment: 1 },
+                ReadRegister { machine, is_stale: false },
+            ];
+            actions.into_iter().for_each(|action| world.apply_action(action));
+            // The damaged bytes are none that a restore needs.
+            let key = (world::RELAY, world.get_last_segment().id);
+            assert!(world.mirrors[0].rules.mark_damaged(key));
+            let actions = [
+                Switch { machine, mirrors: 1 },
+                DeliverProposal { segment: 2 },
+                ReadRegister { machine, is_stale: false },
+                Backfill { machine, slot, is_partial: true },
+                Crash { machine },
+                RollBack { disk: Disk::Relay, is_erased: true },
+            ];
+            actions.into_iter().for_each(|action| world.apply_action(action));
+            world.violation
+        };
+        assert_eq!(find_violation(None), None);
+        assert!(find_violation(Some(Condition::KeepDamagedSegment)).is_some());
+    }
+
+    #[test]
+    fn start_may_omit_a_slow_mirror_once_a_quorum_has_the_base() {
+        let check_start = |without| {
+            let mut world = World::new(MirrorBounds {
+                mirror_count: 2,
+                segment_mirror_count: 2,
+                entry_count: 2,
+                segment_count: 1,
+                mirror_restart_count: 1,
+                snapshot_count: 0,
+                store_fault_count: 0,
+                catch_up: false,
+                without,
+                ..WALK_BOUNDS
+            });
+            let machine = 0;
+            let actions = [
+                Write { machine, is_barrier: false },
+                SyncLocal { machine },
+                Crash { machine },
+                Start { machine },
+                Seal { machine, slot: 0 },
+                Seal { machine, slot: 1 },
+                Adopt { machine, mirrors: 0b10, copies_checkpoint: false },
+            ];
+            actions.into_iter().for_each(|action| world.apply_action(action));
+            check_behaviors(world)
+        };
+        check_start(None).unwrap_or_else(|trace| panic!("{trace}"));
+        check_start(Some(Condition::BaseOnTwoDisks)).unwrap_err();
     }
 
     /// The other checks allow one faulty disk at a time. This one searches from a state with two.

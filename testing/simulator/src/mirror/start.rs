@@ -1,6 +1,8 @@
 //! Performs the steps that the production [`Startup`] chooses.
 
-use vireo_mirror_rules::{Adoption, LocalLog, LocalState, StartStep, Startup, apply_operation};
+use vireo_mirror_rules::{
+    Adoption, LocalLog, LocalState, StartStep, Startup, apply_operation, holds_copy,
+};
 use vireo_protocol::mirror::{LogPosition, MirrorOperation, SegmentHandle, SegmentId};
 
 use super::Condition;
@@ -53,9 +55,10 @@ impl World {
     pub fn seal_mirror(&mut self, machine: usize, slot: usize) -> Option<()> {
         let is_sealing = !self.lacks(Condition::Seal);
         let counts_missing = self.lacks(Condition::AnswersBeforeMissing);
+        let node_index = self.find_copy_holder(machine, slot)?;
         let Process::Starting(startup) = &mut self.machines[machine].process else { return None };
         let segment = startup.register().segments.last()?;
-        let rules = &mut self.mirrors[get_node_index(segment.mirrors.get(slot)?)].rules;
+        let rules = &mut self.mirrors[node_index].rules;
         if is_sealing {
             rules.seal_segments(RELAY, segment.epoch);
         }
@@ -65,6 +68,22 @@ impl World {
             false => startup.handle_sealed(slot, &summaries),
         }
         Some(())
+    }
+
+    /// Returns the node that a start takes for a mirror, if all others claim its key and answer first.
+    fn find_copy_holder(&self, machine: usize, slot: usize) -> Option<usize> {
+        let Process::Starting(startup) = &self.machines[machine].process else { return None };
+        let mirror = startup.register().segments.last()?.mirrors.get(slot)?;
+        let mut others = self.list_mirrors(!(1 << get_node_index(mirror))).into_iter();
+        let holder = others.find(|node| {
+            let summaries = self.mirrors[get_node_index(node)].rules.catalog().list_segments(RELAY);
+            let mut address = node.address.clone();
+            if self.lacks(Condition::MovedMirrorHoldsCopy) {
+                address.address = "unregistered".to_owned();
+            }
+            holds_copy(&summaries, &address, startup.register(), &mirror.address)
+        });
+        Some(get_node_index(holder.as_ref().unwrap_or(mirror)))
     }
 
     /// The operator's `declare-lost`, for the awaited mirrors whose disks have lost the last segment.
