@@ -16,7 +16,7 @@ use vireo_protocol::mirror::{
 
 use crate::client::{Connection, MirrorError};
 use crate::link::Link;
-use crate::quota::{CopyUsage, RefreshSchedule};
+use crate::quota::{CopyUsage, RefreshSchedule, can_grow_parts};
 use crate::transfer::{PlannedRead, plan_full_reads};
 use crate::{MirrorSource, run_blocking};
 
@@ -187,7 +187,10 @@ impl Backfill<'_> {
         // Parts of a checkpoint that cannot be completed would take the room that deletions need.
         let (part_bytes, log_bytes) = coverage.sum_needed_bytes(&copies);
         let growth_bytes = statistics.disk_bytes.saturating_sub(part_bytes).min(log_bytes);
-        let has_room = !(1..growth_bytes).contains(&offer.available_bytes);
+        let has_room = can_grow_parts(&offer, growth_bytes);
+        if !has_room {
+            self.refresh_schedule = RefreshSchedule::default();
+        }
         let refresh = Refresh::plan(&coverage, &copies, store_bytes, min_log_index)
             .filter(|_| has_room && checkpoint_index > coverage.checkpoint_index);
         // A lagging mirror cannot use a part that is ahead of its log.

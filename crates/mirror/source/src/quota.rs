@@ -111,6 +111,13 @@ impl MirrorSource {
     }
 }
 
+/// Returns whether the parts can grow by `growth_bytes` before any log is trimmed. A mirror keeps a 32nd
+/// of the copy for commits, and a draining one accepts parts although it offers nothing.
+pub(crate) fn can_grow_parts(offer: &MirrorOffer, growth_bytes: u64) -> bool {
+    let needed_bytes = growth_bytes + offer.stored_bytes.saturating_add(growth_bytes) / 32;
+    offer.available_bytes == 0 || needed_bytes <= offer.available_bytes
+}
+
 /// Returns the room for the commits in flight, for reads and deletions, and for two parts.
 pub(crate) fn compute_reserve(offer: &MirrorOffer) -> u64 {
     let capacity = offer.stored_bytes.saturating_add(offer.available_bytes);
