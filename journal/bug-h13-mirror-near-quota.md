@@ -11,7 +11,13 @@ A relay that can save nothing and has found no mirror accepts one with room for 
 
 **Cost.** On such a mirror, new messages can wait as near any quota.
 
-**Still open.** A mirror whose quota falls below what it stores accepts no commit. I did not try that part.
+**The lowered quota.** A mirror whose quota fell below what it stored accepted no commit, so nobody could read or delete anything. A smaller relay that grew on the same mirror could take the
+last room too. Each source now keeps a *headroom*: the room that it was once offered, up to half of a small copy or a quarter of a large one. It is part of the ordinary offer, and is below the
+reserve at which a relay defers new messages. A file records the last limit, because each restart of the mirror would otherwise give a hostile source more.
 
-**Test.** `mirrors::placement::store_above_half_of_the_only_quota_is_copied_again_after_damage_or_an_erasure`. The mirror model has no damaged copies; the deletion uses
-`Coverage::list_trims`, which `coverage_model.rs` checks.
+The first version hung in its test. The relay filled the headroom with a checkpoint that could not fit, and then paused for four times the time that this had waited. It now starts none that cannot fit.
+
+**Cost of that.** A mirror can exceed a lowered quota by the headroom. Lease renewals use it up slowly if no user deletes anything, and it does not exist on a volume that is really full.
+
+**Tests.** `mirrors::placement::relay_whose_quota_falls_below_its_copy_…`, the unit tests of `headroom.rs` and `quota.rs`, and
+`mirrors::placement::store_above_half_of_the_only_quota_is_copied_again_after_damage_or_an_erasure`. The mirror model fails without `Condition::KeepDamagedSegment`.

@@ -14,6 +14,18 @@ I rejected the upload that a start uses for a full register. It begins again aft
 
 **Test.** `mirrors::restore::store_that_was_written_without_a_mirror_serves_only_once_it_has_a_copy`.
 
-**During the copy to a new mirror, and after a mirror drops a damaged tail: unchanged.** By reading, both need two faults. A mirror that was only left keeps
-its copy until the new one is complete, and the commands now [say so](bug-l3-mirror-released-during-copy.md). If its disk is lost or damaged, one of two copies is gone, and no rule
-can make the next appear at once. `mirror.count = 2` with `mirror.quorum = 2` covers that. The same holds after a rollback of the directory has lost the register.
+**While a lost copy is replaced: fixed if the loss is known.** After a mirror had returned with an erased disk, the relay confirmed commits in a new segment at once. Those records cannot be restored without
+the older data, so a message that was saved *after* the loss was on one disk. The same held after damage, a dropped tail, `declare-lost`, and a directory rollback that lost the register.
+
+A segment that follows a start, a closed connection or damage now confirms nothing until the listed mirrors have listed their segments. If all answer and no intact copy results, commits wait
+until the backfill is complete. An answer stays valid if its mirror then falls silent.
+
+I considered deferring only new messages, as near a quota. That lets through the submit that was already waiting when the mirror returned, which is the likeliest one.
+
+**Cost.** After such a loss the relay serves nothing, reads included, for the time of the copy. Each start takes one more connection to its mirror. The wait is skipped where it could never end: if the
+store is damaged too, or the quota refuses the copy.
+
+**Tests.** `mirrors::switching::message_that_is_saved_after_the_erasure_of_the_only_mirror_can_be_restored`. The mirror model fails without `Condition::CopyBeforeConfirmation`.
+
+**Not changed: a mirror that does not answer.** The relay cannot tell a destroyed machine from a restarting one. Waiting in that case would stop every relay for each outage of its mirror, against the promise
+that commits resume on the next one, which `restarted_mirror_gets_only_the_missed_commits_…` tests. It would not save the older messages either. `mirror.count = 2` covers the loss of two disks.
