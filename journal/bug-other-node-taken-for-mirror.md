@@ -14,3 +14,5 @@ The removal commands count every address of their key that no remaining node has
 
 **Tests.** `mirrors::commands::start_takes_no_other_node_of_a_group_for_its_removed_mirror`, and the testers' three reproductions.
 The mirror model fails without `Condition::MovedMirrorHoldsCopy`.
+Adding that showed a fault in the rule itself: a node that `ReleaseFormerMirrors` has removed from a segment still has its data, and stood for the mirror that remained.
+A node now also needs the mirror's last segment, and records up to a base no longer count.

@@ -43,21 +43,30 @@ pub fn has_intact_copy(register: &MirrorRegister, mut copies: Vec<SegmentCopy>) 
 }
 
 /// Returns whether the `summaries` of `node` show data of a segment that names `mirror` and not `node`.
-/// An empty segment proves nothing, because a switch opens it on more candidates than it registers.
+///
+/// An empty segment or its base proves nothing, because more candidates get those than are registered.
+/// The node must also have the mirror's last segment, because a released one keeps the earlier ones.
 pub fn holds_copy(
     summaries: &[SegmentSummary],
     node: &MirrorAddress,
     register: &MirrorRegister,
     mirror: &MirrorAddress,
 ) -> bool {
-    let has_data = |summary: &SegmentSummary| summary.tail.is_some() || !summary.parts.is_empty();
+    let find_summary = |segment: &Segment| summaries.iter().find(|item| item.id == segment.id);
+    let has_data = |segment: &Segment| {
+        find_summary(segment).is_some_and(|summary| {
+            summary.tail.is_some_and(|tail| tail.index > segment.base.index)
+                || !summary.parts.is_empty()
+        })
+    };
     let lists_mirror =
         |segment: &Segment, address| segment.mirrors.iter().any(|item| &item.address == address);
-    register.segments.iter().any(|segment| {
-        lists_mirror(segment, mirror)
-            && !lists_mirror(segment, node)
-            && summaries.iter().any(|summary| summary.id == segment.id && has_data(summary))
-    })
+    let mut segments = register.segments.iter().filter(|segment| lists_mirror(segment, mirror));
+    segments
+        .clone()
+        .next_back()
+        .is_some_and(|last| find_summary(last).is_some() && !lists_mirror(last, node))
+        && segments.any(|segment| !lists_mirror(segment, node) && has_data(segment))
 }
 
 /// Returns the parts among one mirror's `copies` that interrupted backfills have left.
