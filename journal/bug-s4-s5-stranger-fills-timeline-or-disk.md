@@ -16,6 +16,8 @@
 
 **Fix.** `recipient/shares.rs`. A share is a fraction of what is left, so no count of the senders is needed. The only answer is `RetryLater`, so no message is dropped.
 
+The first version let entries that all devices had read hold a sender's share of the disk for their retention, as its tester (a model) noticed. A deferral now trims them.
+
 **Cost.** A timeline can exceed `max_timeline_bytes` by a quarter. One timeline gets at most a third of a relay's free space from heavy remote senders.
 
 **What remains.** Accounts are free: by calculation, about 120 of them use up the strangers' half of the default reserve. Contacts then still get through. A relay's own accounts, which its operator admits,

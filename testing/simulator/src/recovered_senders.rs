@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use vireo_core::{Input, LinkState};
 use vireo_protocol::MessageStatus::{Delivered, Expired, Pending, Unknown};
-use vireo_protocol::{ErrorCode, ExpiryReason, FlowReply, MessageKey, PeerMessage, Verdict};
+use vireo_protocol::{
+    AccountRequest, ErrorCode, ExpiryReason, FlowId, FlowReply, MessageKey, PeerMessage, Submit,
+    Verdict,
+};
 
-use crate::fixtures::{START_TIME, create_relay_id};
+use crate::fixtures::{START_TIME, create_device_id, create_envelope, create_relay_id};
 use crate::relay_pair::{ACCOUNTS, DELIVERY_WINDOW, RelayPair};
 
 #[test]
@@ -62,6 +65,20 @@ fn overdue_retry_of_a_delivered_key_is_too_old() {
     pair.run_for(2 * DELIVERY_WINDOW);
     pair.submit_key(sender, recipient, create_key(1000));
     assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyTooOld);
+}
+
+/// The library detects a restored profile with this query.
+#[test]
+fn submit_after_an_impossible_key_reveals_the_last_key_within_the_recovery_bound() {
+    let (mut pair, [sender, recipient, _]) = (recover_after_delivery(), ACCOUNTS);
+    pair.submit_key(sender, recipient, create_key(1002));
+    let flow = FlowId { sender, device: create_device_id(0), recipient };
+    for key in [create_key(1001), MessageKey::new(START_TIME - DELIVERY_WINDOW, [0; 10])] {
+        let envelope = create_envelope(flow, key, 0);
+        let submit = Submit { envelope, after: Some(MessageKey::MAX), incarnation: 2 };
+        pair.send_request(sender, 0, AccountRequest::Submit(submit));
+        assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyOutOfOrder);
+    }
 }
 
 #[test]

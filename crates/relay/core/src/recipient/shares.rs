@@ -3,6 +3,8 @@
 //! A share is a fraction of what is left, so the heaviest senders are deferred first and always
 //! leave space for the others. A deferred message stays in its sender's outbox.
 
+use std::time::Duration;
+
 use vireo_protocol::Envelope;
 use vireo_state::ScanLimit;
 
@@ -14,12 +16,17 @@ use crate::store::{Page, Table};
 impl IncomingFlow<'_, '_> {
     /// Returns whether the timeline and the disk have space for `envelope`.
     pub(super) fn has_share(&mut self, envelope: &Envelope) -> Result<bool> {
-        let shares = [self.compute_timeline_share()?, self.compute_disk_share(envelope)];
-        match shares.into_iter().flatten().min() {
-            None => Ok(true),
-            Some(0) => Ok(false),
-            Some(share_bytes) => self.is_sender_below(share_bytes),
+        let disk_share = self.compute_disk_share(envelope);
+        let has_share = match self.compute_timeline_share()?.into_iter().chain(disk_share).min() {
+            None => true,
+            Some(0) => false,
+            Some(share_bytes) => self.is_sender_below(share_bytes)?,
+        };
+        if !has_share && disk_share.is_some() {
+            // The retention of entries that all devices have read must not defer new ones.
+            self.account.schedule_trim(Duration::ZERO)?;
         }
+        Ok(has_share)
     }
 
     /// Returns none below the quota. Beyond it lies a reserve, of which only contacts use the second half.

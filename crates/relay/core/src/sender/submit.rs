@@ -40,9 +40,12 @@ impl Scheduler {
             account.transaction.record_rule(Rule::SubmitRepeated);
             return Ok(AccountResponse::Saved(account.derive_status(key, record)));
         }
-        // 3.
+        // 3. A submit that can never be saved is no retry: a device uses it to query `last_key`.
+        let may_be_retry = after != Some(MessageKey::MAX);
         if key <= account.header.key_floor
-            || (account.transaction.is_overdue(key) && key <= account.read_recovery_bound()?)
+            || (may_be_retry
+                && account.transaction.is_overdue(key)
+                && key <= account.read_recovery_bound()?)
         {
             return account.refuse_submit(key, Refusal::TooOld);
         }
@@ -54,7 +57,7 @@ impl Scheduler {
         let mut outbox = Outbox::open(account, envelope.message.flow)?;
         let last_key = outbox.flow.last_key;
         if key <= last_key {
-            let refusal = match key <= outbox.account.read_recovery_bound()? {
+            let refusal = match may_be_retry && key <= outbox.account.read_recovery_bound()? {
                 true => Refusal::BeforeRecovery { last_key },
                 false => Refusal::OutOfOrder { last_key },
             };
