@@ -15,7 +15,11 @@ alone can move by 10 within the allowed skew.
 
 **Cost.** After a pause that the monotonic clock does not count, submits wait: 40 s for 8 hours.
 
-**Still open.** A wrong step that outlasts the delay, or during which the relay starts, does the same damage as before. The relay has no
-third clock to tell it from a correction.
+**Second fix.** Even a correct step is no time that a message has waited. For one delivery window after an accepted step, expiry, collection and the idle time of devices
+subtract it. Suspending expiry for the size of the step would not do: the messages behind it would still be early. After a real pause, expiry is late by that pause.
 
-**Test.** `clock::tests::step_of_both_clocks_is_trusted_only_after_it_has_lasted` in `vireo-lease`.
+**Still open.** A restart forgets the step, because it cannot be told from downtime. A device that sends during an accepted, wrong step still gets `key_in_future` afterwards.
+I rejected a directory that ignores steps of its own clock: one paused virtual machine would then stop every relay's submits.
+
+**Tests.** `step_of_both_clocks_is_trusted_only_after_it_has_lasted` and `accepted_step_delays_expiry_for_one_delivery_window` in `vireo-lease`, and
+`forward_step_of_a_trusted_clock_does_not_shorten_the_delivery_window` in the simulator.

@@ -233,6 +233,20 @@ fn untrusted_clock_does_not_delay_a_retirement() {
     assert_eq!(relay.work.count_rule(Rule::FlowRetired), 1);
 }
 
+#[test]
+fn forward_step_of_a_trusted_clock_does_not_shorten_the_delivery_window() {
+    let mut relay = ScriptedRelay::new(WEEK, 1, 1);
+    relay.set_link_states(LinkState::Connecting);
+    relay.submit_message(0, 0, Duration::ZERO);
+    let runtime = &mut relay.node.runtime;
+    (runtime.now, runtime.expiry_delay) = (runtime.now + 400 * DAY, 400 * DAY);
+    relay.run_steps(6, DAY);
+    assert_eq!(relay.work.count_rule(Rule::ResolvedExpired), 0);
+    relay.node.runtime.expiry_delay = Duration::ZERO;
+    relay.run_steps(1, DAY);
+    assert_eq!(relay.work.count_rule(Rule::ResolvedExpired), 1);
+}
+
 /// One relay whose directory and peers answer at once.
 struct ScriptedRelay {
     node: Node,

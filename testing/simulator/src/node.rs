@@ -106,6 +106,7 @@ impl Node {
             now: START_TIME,
             uptime: Duration::ZERO,
             is_clock_trusted: true,
+            expiry_delay: Duration::ZERO,
             has_lease: true,
             has_disk_space: true,
             free_bytes: u64::MAX,

@@ -138,6 +138,9 @@ pub struct RuntimeStatus {
     /// False if the wall clock is over 5 minutes from the directory's, or has just stepped with
     /// it. This suspends submits, expiry and collection.
     pub is_clock_trusted: bool,
+    /// How far `now` has recently stepped forward. That time may not have passed, so it does not
+    /// count toward a message's deadline or a device's idle time.
+    pub expiry_delay: Duration,
     /// False if the relay's lease has ended. No account is served without it. A renewal counts only
     /// after the claims that it carried have been handled.
     pub has_lease: bool,
@@ -153,6 +156,11 @@ pub struct RuntimeStatus {
 }
 
 impl RuntimeStatus {
+    /// Returns the time up to which deadlines have passed.
+    pub(crate) fn get_expiry_time(&self) -> Timestamp {
+        self.now - self.expiry_delay
+    }
+
     /// Returns the status of an exporter's partitions. Without a lease they answer no device, transmit
     /// nothing, and let nothing expire.
     pub fn for_export(now: Timestamp, uptime: Duration) -> Self {
@@ -160,6 +168,7 @@ impl RuntimeStatus {
             now,
             uptime,
             is_clock_trusted: false,
+            expiry_delay: Duration::ZERO,
             has_lease: false,
             has_disk_space: true,
             free_bytes: u64::MAX,

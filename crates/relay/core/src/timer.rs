@@ -284,7 +284,10 @@ fn get_delay_until(runtime: &RuntimeStatus, kind: TimerKind, due_at: Timestamp) 
     if due_at == Timestamp::MAX || is_suspended {
         return Duration::MAX;
     }
-    let delay = due_at.duration_since(runtime.now);
+    let delay = due_at.duration_since(match kind {
+        TimerKind::Expiry | TimerKind::FlowExpiry | TimerKind::Collect => runtime.get_expiry_time(),
+        _ => runtime.now,
+    });
     // Only deadlines are set far ahead, so another long delay means that the clock stepped back.
     if !kind.is_deadline() && delay > MAX_RETRY_DELAY { Duration::ZERO } else { delay }
 }

@@ -115,7 +115,7 @@ impl Transaction<'_> {
     /// Returns whether `key` is past its deadline by a trusted clock.
     pub fn is_overdue(&self, key: MessageKey) -> bool {
         self.runtime.is_clock_trusted
-            && key.deadline(self.config.delivery_window) <= self.runtime.now
+            && key.deadline(self.config.delivery_window) <= self.runtime.get_expiry_time()
     }
 
     /// Returns whether `key` is further ahead of a trusted clock than devices may be.

@@ -19,6 +19,10 @@ pub struct LeaseClock {
     agreed_offset_ms: AtomicU64,
     /// The uptime from which a step of both clocks is accepted; 0 if there is no such step.
     step_accepted_at_ms: AtomicU64,
+    /// The lowest `agreed_offset_ms` before the steps of the last delivery window.
+    expiry_offset_ms: AtomicU64,
+    /// The uptime one delivery window after the last accepted step.
+    expiry_delay_end_ms: AtomicU64,
 }
 
 impl LeaseClock {
@@ -31,6 +35,8 @@ impl LeaseClock {
             directory_offset_ms: offset_ms.into(),
             agreed_offset_ms: AtomicU64::new(0),
             step_accepted_at_ms: AtomicU64::new(0),
+            expiry_offset_ms: AtomicU64::new(0),
+            expiry_delay_end_ms: AtomicU64::new(0),
         }
     }
 
@@ -71,6 +77,7 @@ impl LeaseClock {
         &self,
         request_uptime_ms: u64,
         time: Timestamp,
+        delivery_window_ms: u64,
         host: &impl Host,
     ) {
         let uptime_ms = host.read_uptime_ms();
@@ -90,16 +97,31 @@ impl LeaseClock {
                 accepted_at_ms = uptime_ms + delay.as_millis() as u64;
             }
             if uptime_ms < accepted_at_ms {
-                return self.step_accepted_at_ms.store(accepted_at_ms, Ordering::Relaxed);
+                return self.step_accepted_at_ms.store(accepted_at_ms, Ordering::SeqCst);
             }
+            let delay_ms = self.get_expiry_delay(host).as_millis() as u64;
+            let agreed_ms = self.agreed_offset_ms.load(Ordering::SeqCst);
+            self.expiry_offset_ms.store(agreed_ms.wrapping_sub(delay_ms), Ordering::SeqCst);
+            self.expiry_delay_end_ms.store(uptime_ms + delivery_window_ms, Ordering::SeqCst);
         }
-        self.agreed_offset_ms.store(offset_ms, Ordering::Relaxed);
+        self.agreed_offset_ms.store(offset_ms, Ordering::SeqCst);
+    }
+
+    /// Returns how far the trusted time has stepped forward, until every message from before the step
+    /// has had its delivery window. Call it after reading the time.
+    pub fn get_expiry_delay(&self, host: &impl Host) -> Duration {
+        if host.read_uptime_ms() >= self.expiry_delay_end_ms.load(Ordering::SeqCst) {
+            return Duration::ZERO;
+        }
+        let agreed_ms = self.agreed_offset_ms.load(Ordering::SeqCst);
+        let step_ms = agreed_ms.wrapping_sub(self.expiry_offset_ms.load(Ordering::SeqCst));
+        Duration::from_millis(step_ms.cast_signed().max(0).cast_unsigned())
     }
 
     /// Returns how far the directory's clock has stepped since the last agreement, if that is too
     /// far for a wall clock that has not stepped to agree with both values.
     fn get_directory_step(&self) -> Option<Duration> {
-        let agreed_ms = self.agreed_offset_ms.load(Ordering::Relaxed);
+        let agreed_ms = self.agreed_offset_ms.load(Ordering::SeqCst);
         let step = get_distance(self.directory_offset_ms.load(Ordering::Relaxed), agreed_ms);
         (agreed_ms != 0 && step > 2 * MAX_CLOCK_SKEW).then_some(step)
     }
@@ -170,10 +192,39 @@ mod tests {
             (1140, 400, 400),
         ] {
             let host = SteppedHost { uptime_s, step_days };
-            clock.set_directory_time(host.read_uptime_ms(), host.read_wall_clock(), &host);
+            clock.set_directory_time(host.read_uptime_ms(), host.read_wall_clock(), 0, &host);
             let expected = SteppedHost { uptime_s, step_days: expected_days }.read_wall_clock();
             assert_eq!(clock.estimate_time(&host), Some(expected), "uptime_s is {uptime_s}");
             assert_eq!(clock.is_synchronized(&host), step_days == expected_days);
+        }
+    }
+
+    #[test]
+    fn accepted_step_delays_expiry_for_one_delivery_window() {
+        let clock = LeaseClock::new(&SteppedHost { uptime_s: 0, step_days: 0 });
+        let window_ms = 10_000_000;
+        for (uptime_s, step_days, expected_days) in [
+            (0, 1, 0),
+            (1, 9, 0),
+            (1000, 9, 8),
+            (1001, 20, 8),
+            (2000, 20, 19),
+            (2001, 0, 19),
+            (3000, 0, 0),
+            (3001, 5, 0),
+            (4000, 5, 5),
+            (13_999, 5, 5),
+            (14_000, 5, 0),
+        ] {
+            let host = SteppedHost { uptime_s, step_days };
+            clock.set_directory_time(
+                host.read_uptime_ms(),
+                host.read_wall_clock(),
+                window_ms,
+                &host,
+            );
+            let expected = Duration::from_hours(24 * expected_days);
+            assert_eq!(clock.get_expiry_delay(&host), expected, "uptime_s is {uptime_s}");
         }
     }
 

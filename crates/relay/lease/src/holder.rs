@@ -114,7 +114,7 @@ impl LeaseHolder {
         if local_ms != directory_ms && !clock.has_held_lease() {
             return Err(LeaseError::DeliveryWindow { local_ms, directory_ms });
         }
-        clock.set_directory_time(request.uptime_ms, renewal.time, host);
+        clock.set_directory_time(request.uptime_ms, renewal.time, local_ms, host);
         self.handle_withdrawn_boots(renewal.withdrawn_boot_ids);
         let Some(stored) = renewal.receipt else { return Ok(RenewalAction::Wait) };
         let evidence = match self.is_rollback_evidence(&stored, source, host)? {

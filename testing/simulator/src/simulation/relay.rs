@@ -173,6 +173,7 @@ impl Simulation {
             now: host.read_wall_clock(),
             uptime: self.time,
             is_clock_trusted: self.relays[index].lease.clock.is_synchronized(&host),
+            expiry_delay: self.relays[index].lease.clock.get_expiry_delay(&host),
             has_lease: self.has_lease(index),
             has_disk_space: !self.has_fault(FaultKind::FullDisk, index),
             free_bytes: u64::MAX,

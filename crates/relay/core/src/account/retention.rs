@@ -117,7 +117,9 @@ impl AccountTransaction<'_> {
         for device in self.transaction.read_devices(self.storage)?.iter_active() {
             let cursor = self.transaction.read_or_default(&self.storage.cursor_key(device.id))?;
             read_by_any = read_by_any.max(cursor.acknowledged_position);
-            if self.transaction.runtime.now < cursor.last_active_at + DEVICE_IDLE_TIMEOUT {
+            if self.transaction.runtime.get_expiry_time()
+                < cursor.last_active_at + DEVICE_IDLE_TIMEOUT
+            {
                 read_by_active = read_by_active.min(cursor.acknowledged_position);
             }
         }

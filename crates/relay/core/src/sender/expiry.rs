@@ -239,7 +239,10 @@ impl Outbox<'_, '_> {
 
     fn get_highest_overdue_key(&self) -> MessageKey {
         let transaction = &self.account.transaction;
-        MessageKey::new(transaction.runtime.now - transaction.config.delivery_window, [0xff; 10])
+        MessageKey::new(
+            transaction.runtime.get_expiry_time() - transaction.config.delivery_window,
+            [0xff; 10],
+        )
     }
 }
 

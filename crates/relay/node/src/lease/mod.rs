@@ -187,6 +187,11 @@ impl Lease {
         self.0.clock.estimate_time(&self.0.host)
     }
 
+    /// See [`LeaseClock::get_expiry_delay`].
+    pub fn get_expiry_delay(&self) -> Duration {
+        self.0.clock.get_expiry_delay(&self.0.host)
+    }
+
     /// Returns how far the wall clock is ahead of the directory's.
     pub fn get_clock_lead(&self) -> Duration {
         self.0.clock.get_clock_lead(&self.0.host)

@@ -108,6 +108,7 @@ impl Role for ServingRole {
             now: relay.lease.estimate_time().unwrap_or_else(Timestamp::now),
             uptime,
             is_clock_trusted: relay.lease.is_clock_synchronized(),
+            expiry_delay: relay.lease.get_expiry_delay(),
             has_lease: self.has_lease,
             has_disk_space: relay.has_disk_space.load(Relaxed)
                 && relay.mirroring.source.as_ref().is_none_or(|source| source.has_room()),
