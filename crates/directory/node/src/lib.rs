@@ -8,6 +8,7 @@ mod config;
 mod connections;
 mod device_connections;
 mod history_check;
+mod impairment;
 mod key_replacement;
 mod leader;
 mod member_keys;

@@ -10,6 +10,7 @@ pub(crate) struct Metrics {
     pub lookups: Counter,
     pub register_operations: Counter,
     pub lease_renewals: Counter,
+    pub relay_requests: Counter,
     pub restored_routes: Counter,
     pub refused_connections: Counter,
     pub connections: Gauge,
@@ -24,6 +25,7 @@ impl Metrics {
             ("lookups", "Accounts whose route was requested", &self.lookups),
             ("register_operations", "Requested register operations", &self.register_operations),
             ("lease_renewals", "Requested lease renewals", &self.lease_renewals),
+            ("relay_requests", "Requests and probes from relays", &self.relay_requests),
             ("restored_routes", "Lost routes that relays have returned", &self.restored_routes),
             ("refused_connections", "Connections over the limit", &self.refused_connections),
         ];

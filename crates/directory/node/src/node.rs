@@ -63,6 +63,7 @@ pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result
         () = shutdown.cancelled() => Ok(()),
         error = service.replica.wait_for_failure() => Err(error.into()),
         error = service.follow_terms() => Err(error.into()),
+        never = service.report_impairment() => match never {},
         never = service.monitor_silence() => match never {},
         never = service.monitor_repair() => match never {},
         never = service.monitor_history() => match never {},

@@ -114,6 +114,7 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let connection = service.connections.add_connection();
     let caller = Caller { relay: RelayId(accepted.peer_key), connection: connection.id };
+    let is_relay = service.read_applied_record(caller.relay).is_ok_and(|record| record.is_some());
     let get_status = || service.get_status().map(Response::GetStatus);
     let monitor = accepted.stream.get_ref().0.monitor().clone();
     let mut reporter = ProgressReporter::default();
@@ -137,6 +138,7 @@ async fn serve_connection(
                 let Some(RequestFrame { request_id, request }) = frame.transpose()? else {
                     return Ok(());
                 };
+                service.metrics.relay_requests.inc_by(is_relay.into());
                 // A probe measures the network, so it does not queue behind other requests.
                 if let Request::GetStatus(_) = request {
                     (request_id, get_status(), None)

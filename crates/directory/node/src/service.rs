@@ -481,7 +481,7 @@ impl Service {
             .await
     }
 
-    fn read_applied_record(&self, relay: RelayId) -> Result<Option<RelayRecord>, ApiError> {
+    pub fn read_applied_record(&self, relay: RelayId) -> Result<Option<RelayRecord>, ApiError> {
         queries::read_relay(&mut self.replica.database().reader(), relay)
             .map_err(convert_request_error)
     }

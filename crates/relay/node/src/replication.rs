@@ -17,12 +17,15 @@ use vireo_replication::{Replica, ReplicationConfig, ReplicationError, Status};
 pub(crate) async fn report_impairment(relay: Arc<Relay>) -> anyhow::Result<()> {
     loop {
         let lacks_lease = relay.lease.get_remaining_duration().is_zero();
+        let lacks_directory = relay.lease.get_last_error().is_some();
         // The most severe is first.
         let faults = [
             lacks_lease,
-            lacks_lease && relay.lease.get_last_error().is_some(),
+            lacks_lease && lacks_directory,
             !relay.lease.is_clock_synchronized(),
             !relay.has_disk_space.load(Relaxed),
+            // If the other nodes reach the directory, this one may have lost its public link.
+            lacks_directory,
         ];
         let level = faults.into_iter().fold(0, |level, has_fault| 2 * level + u8::from(has_fault));
         relay.replica.set_impairment(level);
