@@ -24,6 +24,7 @@ mod quotas;
 mod recovery;
 mod relay_setup;
 mod replication;
+mod restarts;
 mod restored_home;
 mod rollback;
 mod slow_links;

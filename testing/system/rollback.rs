@@ -543,7 +543,7 @@ pub fn configure_copy(node: &Node, data_directory: &Path) -> (PathBuf, [PortRese
 }
 
 /// Copies the data directory of a running node at one instant, like a virtual machine's snapshot.
-fn take_snapshot(node: &Node) -> PathBuf {
+pub fn take_snapshot(node: &Node) -> PathBuf {
     let snapshot = node.root_directory.join("snapshot");
     node.send_signal(Signal::STOP).unwrap();
     let status = Command::new("cp").arg("-a").args([&node.data_directory, &snapshot]).status();

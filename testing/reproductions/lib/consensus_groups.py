@@ -67,8 +67,9 @@ def grow_relay(first: Node, node_count: int = 3) -> list[Node]:
 
 
 def simulate_reboot(relay: Node) -> None:
-    """Removes the receipt that the machine keeps of a stopped relay, which would refuse its old disks."""
-    Path(f"/dev/shm/vireo-records-{os.geteuid()}/receipt-{relay.id}").unlink(missing_ok=True)
+    """Removes the restart records of a stopped relay, which would refuse its old disks."""
+    for path in Path(f"/dev/shm/vireo-records-{os.geteuid()}").glob(f"*-{relay.id}"):
+        path.unlink()
 
 
 def find_leader(nodes: list[Node], timeout_s: float = 30) -> Node:

@@ -7,7 +7,7 @@ use vireo_sim::{Condition, MirrorBounds, check_mirror_model, run_mirror_seed};
 #[test]
 fn seeded_walks_lose_nothing_and_return_to_service() {
     let failure =
-        (0..2000).into_par_iter().find_map_first(|seed| run_mirror_seed(seed, None).err());
+        (0..3000).into_par_iter().find_map_first(|seed| run_mirror_seed(seed, None).err());
     assert!(failure.is_none(), "{}", failure.unwrap());
 }
 
@@ -23,7 +23,9 @@ fn removing_any_condition_gives_a_violation() {
     ];
     let conditions = Condition::value_variants().iter();
     for &condition in conditions.filter(|item| !scripted.contains(item)) {
-        let has_violation = (0..2000).any(|seed| run_mirror_seed(seed, Some(condition)).is_err());
+        // Only the seeds from 2000 on have restart records.
+        let mut seeds = (0..2000).flat_map(|seed| [seed, seed + 2000]);
+        let has_violation = seeds.any(|seed| run_mirror_seed(seed, Some(condition)).is_err());
         assert!(has_violation, "no seed fails without {condition:?}");
     }
 }
@@ -41,6 +43,7 @@ fn exhaustive_search_finds_a_violation_only_without_a_condition() {
         fence_count: 1,
         store_fault_count: 0,
         takeover_count: 0,
+        resumption_count: 0,
         catch_up: false,
         without: None,
     };

@@ -167,6 +167,22 @@ impl DescriptorCache {
         Ok(self.get_cached(relay))
     }
 
+    /// Returns all cached descriptors.
+    pub fn list_descriptors(&self) -> Vec<Signed<RelayDescriptor>> {
+        self.descriptors.read().values().cloned().collect()
+    }
+
+    /// Adds the verified `descriptors` of an earlier process, unless newer records are known.
+    pub fn add_descriptors(&self, descriptors: Vec<Signed<RelayDescriptor>>) {
+        for descriptor in descriptors {
+            let (relay, admission, descriptor) =
+                (descriptor.relay, Admission::Admitted, Some(descriptor));
+            let record =
+                RelayRecord { relay, admission, descriptor, is_closing: false, exporter: None };
+            self.apply_record(record, None);
+        }
+    }
+
     /// Reads every descriptor from the directory.
     pub async fn load_all(&self) -> Result<(), DirectoryError> {
         let request_time = Instant::now();

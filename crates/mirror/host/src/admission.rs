@@ -104,6 +104,7 @@ impl Service {
                 client.registration = Some(Registration { is_admitted, epoch, read_at });
                 if !is_admitted {
                     client.connections.iter().for_each(CancellationToken::cancel);
+                    self.disk.borrow_mut().rules.close_segments(relay);
                 }
             }
         });

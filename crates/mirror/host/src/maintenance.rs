@@ -18,6 +18,7 @@ pub(crate) async fn run_maintenance(service: &Service) -> anyhow::Result<Infalli
     tokio::select! {
         result = maintain_files(service) => result,
         never = poll_registers(service) => Ok(never),
+        never = seal_resumed_segments(service) => Ok(never),
         never = check_files(service) => Ok(never),
         never = record_silent_tails(service) => Ok(never),
     }
@@ -85,6 +86,18 @@ async fn poll_registers(service: &Service) -> Infallible {
             }
         }
     }
+}
+
+/// Waits until the directory answers, so that the sources can switch to segments of this boot.
+async fn seal_resumed_segments(service: &Service) -> Infallible {
+    let find_source = || service.disk.borrow().rules.find_resumed_source();
+    while let Some(source) = find_source() {
+        match service.read_register(source, Consistency::Linearizable).await {
+            Some(_) => service.disk.borrow_mut().rules.seal_resumed_segments(),
+            None => sleep(MIN_REGISTER_INTERVAL).await,
+        }
+    }
+    std::future::pending().await
 }
 
 /// Reads every file again and again, so that damage is found before a restore needs the file.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use vireo_protocol::RelayId;
 use vireo_protocol::mirror::{
     BlockHeader, MAX_SEGMENT_COUNT, MirrorRefusal, MirrorRegister, SegmentHandle, SegmentId,
@@ -18,11 +19,24 @@ use crate::{BlockLayout, Catalog, Change, FileEffect, SegmentKey};
 pub struct Mirror {
     boot_id: u64,
     catalog: Catalog,
-    /// One entry for each admitted relay at most. A restart seals everything, so it is not stored.
+    /// One entry for each admitted relay at most. A restart resumes no sealed segment, so it is not stored.
     sealed_epochs: BTreeMap<RelayId, u64>,
+    /// The handle of each stored segment that accepts writes. A *resumed* one has an earlier boot id.
+    open_handles: BTreeMap<SegmentKey, SegmentHandle>,
     /// The size of each source that has a file.
     source_bytes: BTreeMap<RelayId, u64>,
     changes: Vec<(SegmentKey, Change, FileEffect)>,
+}
+
+/// What a mirror keeps in its restart record about an unsealed segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OpenSegment {
+    /// The relay that writes it.
+    pub source: RelayId,
+    /// The handle that the relay presents.
+    pub handle: SegmentHandle,
+    /// The index and number of the last block. The log of a segment never forks.
+    pub last_block: Option<(u64, u32)>,
 }
 
 impl Mirror {
@@ -32,7 +46,14 @@ impl Mirror {
         for ((source, _), extent) in catalog.iterate_files().filter(|file| file.1.byte_count > 0) {
             *source_bytes.entry(source).or_default() += extent.byte_count;
         }
-        Self { boot_id, catalog, sealed_epochs: BTreeMap::new(), source_bytes, changes: Vec::new() }
+        Self {
+            boot_id,
+            catalog,
+            sealed_epochs: BTreeMap::new(),
+            open_handles: BTreeMap::new(),
+            source_bytes,
+            changes: Vec::new(),
+        }
     }
 
     /// Returns the id of this start.
@@ -62,10 +83,12 @@ impl Mirror {
         handle: SegmentHandle,
     ) -> Result<SegmentKey, MirrorRefusal> {
         let is_sealed = self.sealed_epochs.get(&source).is_some_and(|&epoch| handle.epoch <= epoch);
-        if is_sealed || handle.boot_id != self.boot_id {
+        let key = (source, handle.id);
+        if self.open_handles.get(&key) == Some(&handle) {
+            return Ok(key);
+        } else if is_sealed || handle.boot_id != self.boot_id {
             return Err(MirrorRefusal::Sealed);
         }
-        let key = (source, handle.id);
         let stored_epoch = self.catalog.get_epoch(key);
         if stored_epoch.is_none()
             && self.catalog.iterate_source(source).count() >= MAX_STORED_SEGMENT_COUNT
@@ -76,7 +99,50 @@ impl Mirror {
         if stored_epoch < Some(handle.epoch) {
             self.record_change(key, Change::Create { epoch: handle.epoch });
         }
+        self.open_handles.insert(key, handle);
         Ok(key)
+    }
+
+    /// Returns the content of the restart record. The caller stores it after its sync, and before
+    /// any answer.
+    pub fn list_open_segments(&self) -> impl Iterator<Item = OpenSegment> {
+        self.open_handles.iter().map(|(&key, &handle)| OpenSegment {
+            source: key.0,
+            handle,
+            last_block: self.get_last_block(key).expect("an open segment is stored"),
+        })
+    }
+
+    /// Accepts further writes to those `segments` of the previous process that the disk contains.
+    ///
+    /// This start has another boot id, so it is no witness of their tails in a takeover.
+    pub fn resume_segments(&mut self, segments: &[OpenSegment]) {
+        for &OpenSegment { source, handle, last_block } in segments {
+            if self.get_last_block((source, handle.id)) >= Some(last_block) {
+                self.open_handles.insert((source, handle.id), handle);
+            }
+        }
+    }
+
+    /// Returns the source of any resumed segment that is still open.
+    pub fn find_resumed_source(&self) -> Option<RelayId> {
+        let mut handles = self.open_handles.iter();
+        handles.find(|(_, handle)| handle.boot_id != self.boot_id).map(|(key, _)| key.0)
+    }
+
+    /// Makes the sources of the resumed segments switch to new ones.
+    pub fn seal_resumed_segments(&mut self) {
+        self.open_handles.retain(|_, handle| handle.boot_id == self.boot_id);
+    }
+
+    /// Keeps the next process from resuming the segments of `source`, unless it writes to them again.
+    pub fn close_segments(&mut self, source: RelayId) {
+        self.open_handles.retain(|key, _| key.0 != source);
+    }
+
+    /// Returns `None` unless the segment is stored.
+    fn get_last_block(&self, key: SegmentKey) -> Option<Option<(u64, u32)>> {
+        Some(self.catalog.segments.get(&key)?.last_block.map(|block| (block.index, block.number)))
     }
 
     /// Appends a block of `byte_count` bytes to the log. Returns false if the log already has it.
@@ -167,6 +233,7 @@ impl Mirror {
     pub fn seal_segments(&mut self, source: RelayId, epoch: u64) {
         let sealed_epoch = self.sealed_epochs.entry(source).or_default();
         *sealed_epoch = epoch.max(*sealed_epoch);
+        self.open_handles.retain(|key, handle| key.0 != source || handle.epoch > epoch);
     }
 
     /// Records that a file of the segment has changed or missing bytes. Returns whether that is new.
@@ -186,6 +253,7 @@ impl Mirror {
                 && register.segments.iter().all(|segment| segment.id != *id)
         });
         for id in segments.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.open_handles.remove(&(source, id));
             self.record_change((source, id), Change::Delete);
         }
     }

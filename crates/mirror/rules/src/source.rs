@@ -80,6 +80,25 @@ impl Source {
         }
     }
 
+    /// Continues the writer of the previous process, whose segment is the last of `register`.
+    ///
+    /// That process must have had no undecided proposal. `tail` must be the last record that it
+    /// sent, because another record with that index would be acknowledged as a duplicate. The local
+    /// disk and the segment's mirrors must have synced `tail`.
+    pub fn resume_segment(register: &MirrorRegister, tail: LogPosition) -> Option<Self> {
+        let segment = register.segments.last().filter(|segment| !segment.mirrors.is_empty())?;
+        let Segment { writer_id, ref mirrors, .. } = *segment;
+        let synced_sequences = vec![0; mirrors.len()];
+        Some(Self {
+            phase: Phase::Active { segment: segment.clone(), synced_sequences },
+            ..Self::new(
+                writer_id,
+                register.epoch,
+                Adoption { base: tail, mirrored: tail, writer_id },
+            )
+        })
+    }
+
     /// Returns the id of this start.
     pub fn writer_id(&self) -> u64 {
         self.writer_id

@@ -21,6 +21,7 @@ mod pipeline;
 mod placement;
 mod quota;
 mod restore;
+mod resumption;
 mod seal;
 mod serve;
 mod speed_test;
@@ -50,6 +51,7 @@ pub use crate::config::{MirrorConfig, StandaloneMirror};
 use crate::export::ExportAccess;
 pub use crate::export::restore_export;
 use crate::placement::Placement;
+use crate::resumption::WriterRecords;
 use crate::seal::AwaitedMirrors;
 use crate::status::Progress;
 pub use crate::status::{MirrorHealth, SourceState, SourceStatus};
@@ -59,6 +61,7 @@ pub struct MirrorSource {
     options: SourceOptions,
     identity: Identity,
     chain_key: ChainKey,
+    writer_records: Arc<WriterRecords>,
     placement: Mutex<Placement>,
     progress: Mutex<Progress>,
     /// Notifies its receivers when the operator declares a loss.
@@ -105,6 +108,8 @@ pub trait SourceNode: Sync {
     fn is_directory_restored(&self) -> bool;
     /// Keeps the relay from serving until it has committed the departures of a takeover.
     fn suspend_service(&self);
+    /// Continues the lease of the previous process, whose last commit ends the store. Returns whether it can.
+    fn resume_service(&self) -> bool;
     /// Lets the relay commit through `queue`, which the future may already do.
     fn start_term(&self, queue: &CommitQueue) -> impl Future<Output = anyhow::Result<()>> + Send;
     /// Announces that the queue is about to close.
@@ -144,6 +149,7 @@ impl MirrorSource {
         Arc::new(Self {
             identity: Identity::from_seed(&options.key.to_seed()),
             chain_key: ChainKey::derive(&options.key),
+            writer_records: Arc::new(WriterRecords::new(options.key.to_id())),
             placement: Mutex::new(Placement::new(&options.own_address, &options.config)),
             progress: Mutex::default(),
             awaited_mirrors: watch::Sender::default(),

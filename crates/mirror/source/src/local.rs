@@ -101,23 +101,10 @@ impl LocalStore {
         if start == tail {
             return Some(Vec::new());
         }
-        let is_expected = |records: &[Record]| {
-            records.first().map(Record::previous_position) == Some(start)
-                && records.last().map(Record::position) == Some(tail)
-        };
-        if !is_expected(&self.listed_records) {
-            let indexes = start.index + 1..tail.index + 1;
-            let payloads = CommitLog::find_payloads(&self.database, indexes, MAX_RECENT_BYTES)?;
-            let (head_length, mut position) = (add_head(&[], LocalLog::default()).len(), start);
-            let create_record = |payload: &Bytes| {
-                let payload = payload.slice(..payload.len().saturating_sub(head_length));
-                let record = chain_key.create_record(position, payload);
-                position = record.position();
-                record
-            };
-            self.listed_records = payloads.iter().map(create_record).collect();
+        if !spans_positions(&self.listed_records, start, tail) {
+            self.listed_records = read_records(&self.database, chain_key, start, tail)?;
         }
-        is_expected(&self.listed_records).then(|| self.listed_records.clone())
+        Some(self.listed_records.clone())
     }
 
     /// Returns the end of the hash chain, after starting one if the last commit is in none. Blocks.
@@ -163,6 +150,33 @@ impl LocalStore {
         self.log = CommitLog::open(&self.database);
         result.and(self.log.as_ref().map(drop).map_err(Clone::clone))
     }
+}
+
+/// Like [`LocalStore::list_records`], but always reads the log. Blocks.
+pub(crate) fn read_records(
+    database: &Database,
+    chain_key: &ChainKey,
+    start: LogPosition,
+    tail: LogPosition,
+) -> Option<Vec<Record>> {
+    if start.index >= tail.index {
+        return (start == tail).then(Vec::new);
+    }
+    let payloads =
+        CommitLog::find_payloads(database, start.index + 1..tail.index + 1, MAX_RECENT_BYTES)?;
+    let (head_length, mut position) = (add_head(&[], LocalLog::default()).len(), start);
+    let records = Vec::from_iter(payloads.iter().map(|payload| {
+        let payload = payload.slice(..payload.len().saturating_sub(head_length));
+        let record = chain_key.create_record(position, payload);
+        position = record.position();
+        record
+    }));
+    spans_positions(&records, start, tail).then_some(records)
+}
+
+fn spans_positions(records: &[Record], start: LogPosition, tail: LogPosition) -> bool {
+    records.first().map(Record::previous_position) == Some(start)
+        && records.last().map(Record::position) == Some(tail)
 }
 
 /// Returns the batch `payload` followed by the write of the head.

@@ -14,6 +14,7 @@ use vireo_protocol::mirror::{FRAME_BLOCK_BYTES, LogPosition, SegmentId};
 use vireo_storage::{CommitError, CommitLog, CommitQueue, Database, Group, StoreError};
 
 use crate::local::add_head;
+use crate::resumption::WriterRecords;
 
 pub(crate) struct Pipeline {
     pub queue: CommitQueue,
@@ -67,8 +68,10 @@ impl Pipeline {
         log: CommitLog,
         rules: Source,
         chain_key: ChainKey,
+        records: Arc<WriterRecords>,
     ) -> Result<PipelineThreads, StoreError> {
         let head = LocalLog { tail: rules.confirmed_position(), writer_id: rules.writer_id() };
+        records.store_tail(head);
         let pipeline = Arc::new(Self {
             queue: CommitQueue::new(database),
             entry_added: watch::Sender::new(()),
@@ -88,7 +91,7 @@ impl Pipeline {
         let mut threads = PipelineThreads { pipeline: pipeline.clone(), threads: Vec::new() };
         threads.threads.push(database.spawn_thread("commit-log", {
             let pipeline = pipeline.clone();
-            move || pipeline.close_on_error(pipeline.write_log(log, &chain_key, head))
+            move || pipeline.close_on_error(pipeline.write_log(log, &chain_key, &records, head))
         })?);
         threads.threads.push(database.spawn_thread("commit-apply", move || {
             let result = pipeline.close_on_error(pipeline.apply_groups());
@@ -179,6 +182,7 @@ impl Pipeline {
         &self,
         mut log: CommitLog,
         chain_key: &ChainKey,
+        records: &WriterRecords,
         mut head: LocalLog,
     ) -> Result<(), StoreError> {
         while let Some(group) = self.queue.take_group() {
@@ -191,6 +195,9 @@ impl Pipeline {
             let mut state = self.state.lock();
             if state.is_closed {
                 break;
+            }
+            if commit.is_some() {
+                records.store_tail(head);
             }
             let sequence = state.rules.add_entry(head.tail);
             let entry = Entry { record, added_at: Instant::now() };

@@ -62,7 +62,13 @@ impl MirrorSource {
     ) -> Result<(), SourceError> {
         let Writer { rules, register, mirrors } = writer;
         let database = self.options.database.clone();
-        let threads = Pipeline::start(&database, log, rules, self.chain_key.clone())?;
+        let threads = Pipeline::start(
+            &database,
+            log,
+            rules,
+            self.chain_key.clone(),
+            self.writer_records.clone(),
+        )?;
         let queue = threads.pipeline.queue.clone();
         let listings = self.list_declared_losses().into_iter().map(|mirror| (mirror, Vec::new()));
         let mut supervisor = Supervisor {
@@ -95,6 +101,9 @@ impl MirrorSource {
             never = self.maintain_fallback_exporters() => match never {},
         };
         node.end_term();
+        if !stop.is_cancelled() {
+            self.writer_records.store_register(None);
+        }
         if result.is_ok() {
             let (sender, closed) = tokio::sync::oneshot::channel();
             queue.create_writer().commit_with(Urgency::Immediate, move |_| {
@@ -102,7 +111,8 @@ impl MirrorSource {
                 let _ = sender.send(());
             });
             let close_segment = async {
-                let _ = closed.await;
+                // An unanswered proposal would keep the next process from resuming this segment.
+                let _ = tokio::join!(closed, self.call_directory(MirrorOperation::Read));
                 supervisor.append_segment(Vec::new()).await
             };
             // Without this segment, the next start only has to seal the mirrors first.
@@ -173,6 +183,7 @@ impl Supervisor<'_> {
             is_needed.then(|| rules.propose_segment(id, segment_mirrors, quorum))?
         });
         let Some(segment) = segment else { return Ok(()) };
+        self.source.writer_records.store_register(None);
         let operation = self.source.create_append(segment, false);
         let register = self.apply_operation(operation).await?;
         if self.pipeline.update_rules(|rules| rules.handle_register(&register))
@@ -205,6 +216,7 @@ impl Supervisor<'_> {
         self.pipeline.update_rules(|rules| rules.set_copy_missing(is_copy_missing));
         self.first_needed_epoch =
             self.first_needed_epoch.max(compute_first_needed_epoch(&previous_links));
+        source.writer_records.store_register(Some(register.clone()));
         let synced_sequence = mirrors
             .first()
             .map_or(0, |first| self.pipeline.start_segment(first.handle.id, mirrors.len()));

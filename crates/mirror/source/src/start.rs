@@ -84,7 +84,10 @@ impl MirrorSource {
         node: &impl SourceNode,
     ) -> Result<(Writer, CommitLog), SourceError> {
         let mut start = Start::open(self, node).await?;
-        let writer = start.repeat_attempts().await?;
+        let writer = match self.resume_writer(&start.store, node).await? {
+            Some(writer) => writer,
+            None => start.repeat_attempts().await?,
+        };
         start.store.run_blocking(|store| store.database.remove_damaged_files()).await?;
         // Each term commits, so this holds until the first term with a mirror, across restarts.
         let awaits_first_copy = !start.has_replaced_old_register

@@ -67,6 +67,29 @@ impl LeaseClock {
         self.lease_end_ms.store(grant.end_uptime_ms, Ordering::Release);
     }
 
+    pub(crate) fn load_fields(&self) -> [u64; 7] {
+        self.list_fields().map(|field| field.load(Ordering::SeqCst))
+    }
+
+    pub(crate) fn store_fields(&self, values: [u64; 7]) {
+        for (field, value) in self.list_fields().into_iter().zip(values) {
+            field.store(value, Ordering::SeqCst);
+        }
+    }
+
+    /// The lease is last, because it lets other threads use the rest.
+    fn list_fields(&self) -> [&AtomicU64; 7] {
+        [
+            &self.directory_offset_ms,
+            &self.agreed_offset_ms,
+            &self.step_accepted_at_ms,
+            &self.expiry_offset_ms,
+            &self.expiry_delay_end_ms,
+            &self.lease_boot_id,
+            &self.lease_end_ms,
+        ]
+    }
+
     /// Gives up the lease at once.
     pub fn end_lease(&self) {
         self.lease_end_ms.store(0, Ordering::Release);

@@ -31,10 +31,19 @@ impl History {
         check_owner(state, relay)?;
         let random_id = random_value % MAX_JSON_INTEGER;
         let boot_id = raft_term.map_or(random_id, |term| insert_raft_term(random_id, term));
-        let last_index = HEAD.read(state)?.map(|head| head.receipt.durable_index);
+        let last_index = read_last_receipt(state)?.map(|receipt| receipt.durable_index);
         let durable_index = last_index.map_or(1, start_next_second);
         let head = Head { receipt: Receipt { relay, boot_id, durable_index }, spans_terms: false };
         EVIDENCE.delete(state);
+        let history = Self { head, next_second_ms: 0 };
+        history.write_head(state);
+        Ok(history)
+    }
+
+    /// Continues the last boot, after [`crate::LeaseHolder::resume_lease`] has succeeded. The directory
+    /// knows that boot, so it accepts the later receipts that peers report.
+    pub fn continue_boot(state: &mut impl State) -> Result<Self, ReadError> {
+        let head = HEAD.read(state)?.expect("a resumed lease belongs to a stored boot");
         let history = Self { head, next_second_ms: 0 };
         history.write_head(state);
         Ok(history)
@@ -80,6 +89,10 @@ pub(crate) fn is_current_boot(
 ) -> Result<bool, ReadError> {
     let head = HEAD.read(source)?.filter(|head| head.receipt.boot_id == boot_id);
     Ok(head.is_some_and(|head| head.spans_terms || insert_raft_term(boot_id, raft_term) == boot_id))
+}
+
+pub(crate) fn read_last_receipt(source: &mut impl RowSource) -> Result<Option<Receipt>, ReadError> {
+    Ok(HEAD.read(source)?.map(|head| head.receipt))
 }
 
 fn insert_raft_term(boot_id: u64, raft_term: u64) -> u64 {

@@ -9,7 +9,7 @@ use crate::{Host, LeaseClock, LeaseError, LocalReceipt};
 
 /// The renewal state of one process. It reads the history from durable state only.
 pub struct LeaseHolder {
-    delivery_window_ms: u64,
+    pub(crate) delivery_window_ms: u64,
     /// The directory's receipt of an earlier boot, which the next request replaces.
     expected_receipt: Option<Receipt>,
     /// The uptime at which a renewal of this term first reported a running copy.

@@ -9,6 +9,7 @@ mod clock;
 mod error;
 mod history;
 mod holder;
+mod resumption;
 #[cfg(test)]
 mod tests;
 mod withdrawal;
@@ -17,6 +18,7 @@ pub use clock::LeaseClock;
 pub use error::LeaseError;
 pub use history::{History, LocalReceipt, check_owner, contains_receipt, record_evidence};
 pub use holder::{LeaseGrant, LeaseHolder, RenewalAction, RenewalRequest};
+pub use resumption::SavedLease;
 use vireo_protocol::{Receipt, Signed, Timestamp};
 
 /// The clocks and the identity of the node.

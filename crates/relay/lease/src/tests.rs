@@ -98,6 +98,31 @@ fn clock_is_unsynchronized_beyond_five_minutes_in_either_direction() {
     }
 }
 
+#[test]
+fn lease_is_resumed_only_before_its_end_and_with_its_boot_and_delivery_window() {
+    let resume_lease = |change: fn(&mut TestRelay)| {
+        let mut previous = TestRelay::start();
+        previous.holder.handle_withdrawn_boots(vec![9]);
+        previous.clock.extend_lease(LeaseGrant { end_uptime_ms: 1000, boot_id: RECEIPT.boot_id });
+        let mut relay = TestRelay::start();
+        change(&mut relay);
+        let TestRelay { mut state, mut holder, clock, host, .. } = relay;
+        holder.resume_lease(previous.holder.save_lease(&previous.clock), &mut state, &clock, &host);
+        (clock.get_remaining_lease(&host), holder.withdrawn_boot_ids)
+    };
+    let expected = (Duration::from_millis(600), vec![9]);
+    assert_eq!(resume_lease(|relay| relay.host.uptime_ms = 400), expected);
+    let changes: [fn(&mut TestRelay); 4] = [
+        |relay| relay.host.uptime_ms = 1000,
+        |relay| relay.holder = LeaseHolder::new(1),
+        |relay| _ = History::start_boot(&mut relay.state, RECEIPT.relay, None, 6),
+        |relay| _ = record_evidence(&mut relay.state, Receipt { boot_id: 6, ..RECEIPT }),
+    ];
+    for change in changes {
+        assert_eq!(resume_lease(change), (Duration::ZERO, Vec::new()));
+    }
+}
+
 struct TestRelay {
     state: MemoryState,
     history: History,

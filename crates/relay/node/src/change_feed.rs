@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use vireo_directory_client::ChangeFeed;
 use vireo_mirror_host::track_directory_addresses;
-use vireo_protocol::RelayId;
 use vireo_protocol::directory::Change;
+use vireo_protocol::{RelayDescriptor, RelayId, Signed};
+use vireo_storage::RestartRecord;
 
 use crate::Relay;
 
@@ -70,8 +71,12 @@ impl Relay {
     }
 
     async fn refresh_descriptors(&self, changed_relays: &ChangedRelays) -> Infallible {
+        let mut record = self.open_descriptor_record();
+        // An earlier process may not have heard of a revocation.
+        record.store_value(&self.descriptors.list_descriptors());
         self.reload_descriptors().await;
         loop {
+            record.store_value(&self.descriptors.list_descriptors());
             tokio::select! {
                 () = changed_relays.id_added.notified() => {}
                 () = changed_relays.gap_found.notified() => self.reload_descriptors().await,
@@ -81,6 +86,17 @@ impl Relay {
                 self.refresh_descriptor(id).await;
             }
         }
+    }
+
+    /// Lets a process that continues the previous one reach its peers without the directory.
+    pub(crate) fn load_recorded_descriptors(&self) {
+        if let Some((_, descriptors)) = self.open_descriptor_record().read_value() {
+            self.descriptors.add_descriptors(descriptors);
+        }
+    }
+
+    fn open_descriptor_record(&self) -> RestartRecord<Vec<Signed<RelayDescriptor>>> {
+        RestartRecord::new(format!("descriptors-{}", self.id))
     }
 
     async fn reload_descriptors(&self) {

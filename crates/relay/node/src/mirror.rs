@@ -244,6 +244,14 @@ impl SourceNode for MirroredRelay<'_> {
         self.relay.lease.start_suspension();
     }
 
+    fn resume_service(&self) -> bool {
+        let is_resumed = self.relay.lease.resume_lease();
+        if is_resumed {
+            self.relay.load_recorded_descriptors();
+        }
+        is_resumed
+    }
+
     async fn start_term(&self, queue: &CommitQueue) -> anyhow::Result<()> {
         Ok(self.log.start_term(queue).await?)
     }

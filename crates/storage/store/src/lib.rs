@@ -43,6 +43,8 @@ pub use files::{
 };
 pub use free_space::{SweepThreshold, compute_reserved_bytes};
 pub use log::{Log, LogReader, RecordLocation, SurplusSegments, enable_direct_io, sync_and_evict};
-pub use restart_record::{RecordTime, RestartRecord, UPTIME_CLOCK, remove_restart_records};
+pub use restart_record::{
+    MAX_RESUMPTION_DELAY, RecordTime, RestartRecord, UPTIME_CLOCK, remove_restart_records,
+};
 pub use store::Store;
 pub use writer::Writer;

@@ -4,7 +4,7 @@
 //! owner updates it before each acknowledgement. A record may be absent at any time.
 
 use std::fs::{self, DirBuilder, File};
-use std::io;
+use std::io::{self, Read};
 use std::marker::PhantomData;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -35,6 +35,18 @@ impl<T: Serialize + DeserializeOwned> RestartRecord<T> {
     /// Returns the last value that any process has stored.
     pub fn read_value(&self) -> Option<(RecordTime, T)> {
         decode_value(&fs::read(open_directory().ok()?.join(&self.name)).ok()?)
+    }
+
+    /// Removes the value of an owner that has ended, and returns it unless it is older than `max_age`.
+    /// At most one caller gets each value.
+    pub fn take_value(&self, max_age: Duration) -> Option<T> {
+        let path = open_directory().ok()?.join(&self.name);
+        let mut file = File::options().read(true).write(true).open(path).ok()?;
+        file.try_lock().ok()?;
+        let mut content = Vec::new();
+        file.read_to_end(&mut content).and(file.set_len(0)).ok()?;
+        let (time, value) = decode_value(&content)?;
+        (time.measure_age() <= max_age).then_some(value)
     }
 
     /// Replaces the value. After the first call, the writes of any earlier owner have no effect.
@@ -149,6 +161,9 @@ pub const UPTIME_CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 pub const UPTIME_CLOCK: ClockId = ClockId::Monotonic;
 
+/// For this long, a process that has ended counts as paused, and its successor may continue for it.
+pub const MAX_RESUMPTION_DELAY: Duration = Duration::from_mins(1);
+
 const MEMORY_FILE_SYSTEM: &str = "/dev/shm";
 const RETENTION: Duration = Duration::from_hours(7 * 24);
 
@@ -173,6 +188,22 @@ mod tests {
         assert_eq!(read_value().unwrap(), "second");
         remove_restart_records(&name).unwrap();
         assert_eq!(read_value(), None);
+    }
+
+    #[test]
+    fn value_is_taken_once_and_only_soon_after_its_owner_has_ended() {
+        let name = format!("test-{:016x}", rand::random::<u64>());
+        let create_record = || RestartRecord::<u8>::new(name.clone());
+        for (max_age, expected) in [(Duration::MAX, Some(1)), (Duration::ZERO, None)] {
+            let mut owner = create_record();
+            owner.store_value(&1);
+            assert_eq!(create_record().take_value(Duration::MAX), None);
+            // Another test's child process can briefly share the descriptor, and so the lock.
+            owner.file.unwrap().unwrap().unlock().unwrap();
+            assert_eq!(create_record().take_value(max_age), expected);
+            assert_eq!(create_record().take_value(Duration::MAX), None);
+        }
+        remove_restart_records(&name).unwrap();
     }
 
     #[test]

@@ -47,6 +47,13 @@ pub(super) enum Action {
     Start {
         machine: usize,
     },
+    Resume {
+        machine: usize,
+    },
+    /// The directory answers a restarted mirror, or the mirror has rebooted.
+    SealResumed {
+        mirror: usize,
+    },
     Seal {
         machine: usize,
         slot: usize,
@@ -127,6 +134,8 @@ impl Action {
             Self::DamageStore | Self::CommitUnmirrored => (23, 1),
             Self::Backfill { .. } => (24, 4),
             Self::CatchUp { .. } => (25, 1),
+            Self::Resume { .. } => (26, 32),
+            Self::SealResumed { .. } => (27, 1),
         }
     }
 }
@@ -164,6 +173,8 @@ impl World {
         for mirror in 0..self.mirrors.len() {
             actions
                 .extend([false, true].map(|is_stale| Action::DeleteUnlisted { mirror, is_stale }));
+            let resumed_source = self.mirrors[mirror].rules.find_resumed_source();
+            actions.extend(resumed_source.map(|_| Action::SealResumed { mirror }));
             if self.bounds.mirror_restart_count > 0 {
                 actions.push(Action::RestartMirror { mirror });
                 disks.push(Disk::Mirror(mirror));
@@ -182,6 +193,8 @@ impl World {
             .filter(|set| set.count_ones() == u32::from(self.bounds.segment_mirror_count));
         match &self.machines[machine].process {
             Process::Down => {
+                let previous_writer = self.machines[machine].previous_writer.as_ref();
+                actions.extend(previous_writer.map(|_| Action::Resume { machine }));
                 return actions.extend(has_segments.then_some(Action::Start { machine }));
             }
             Process::Starting(_) => _ = self.add_start_actions(machine, mirror_sets, actions),
@@ -274,7 +287,9 @@ impl World {
             Action::ReadRegister { machine, is_stale } => {
                 self.handle_register(machine, self.read_register(is_stale))?
             }
-            Action::Crash { machine } => self.machines[machine].process = Process::Down,
+            Action::Crash { machine } => self.crash_process(machine),
+            Action::Resume { machine } => self.resume_writer(machine)?,
+            Action::SealResumed { mirror } => self.mirrors[mirror].rules.seal_resumed_segments(),
             Action::Start { machine } => self.start_process(machine)?,
             Action::Seal { machine, slot } => self.seal_mirror(machine, slot)?,
             Action::Restore { machine, is_partial } => self.restore_store(machine, is_partial)?,
@@ -459,7 +474,9 @@ impl World {
         self.bounds.mirror_restart_count -= 1;
         let boot_id =
             self.mirrors[mirror].rules.boot_id() + u64::from(!self.lacks(Condition::MirrorBootId));
+        let open_segments = self.list_open_segments(mirror);
         self.mirrors[mirror].rules = Mirror::new(boot_id, catalog);
+        self.mirrors[mirror].rules.resume_segments(&open_segments);
     }
 
     fn roll_back_disk(&mut self, disk: Disk, is_erased: bool) -> Option<()> {

@@ -95,7 +95,7 @@ impl World {
                     Action::Write { is_barrier, .. } => round % 4 == 0 && !is_barrier,
                     Action::Switch { mirrors: set, .. } => is_timeout && set == mirrors,
                     Action::Crash { .. } => is_timeout && is_starting,
-                    Action::Start { machine } => machine == owner,
+                    Action::Start { machine } | Action::Resume { machine } => machine == owner,
                     Action::RestartMirror { .. }
                     | Action::TakeSnapshot(_)
                     | Action::TakeOver

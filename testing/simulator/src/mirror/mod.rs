@@ -8,6 +8,7 @@ mod actions;
 mod checks;
 mod export;
 mod maintenance;
+mod resumption;
 mod start;
 mod world;
 
@@ -51,6 +52,9 @@ pub struct MirrorBounds {
     /// Takeovers, before which mirrors can record their tails.
     #[arg(long, default_value_t = 0)]
     pub takeover_count: u8,
+    /// Starts that continue a segment from a restart record. While any remain, mirrors do so too.
+    #[arg(long, default_value_t = 0)]
+    pub resumption_count: u8,
     /// Also lets former mirrors catch up, and backfills stop halfway.
     #[arg(long)]
     pub catch_up: bool,
@@ -113,6 +117,16 @@ pub enum Condition {
     SealBeforeRecord,
     /// A mirror that has restarted records no tail.
     RecordBeforeRestart,
+    /// A writer is resumed only from the last record that it sent.
+    ResumeAtSentTail,
+    /// A writer is resumed only once its mirrors have that record.
+    ResumeAfterCopy,
+    /// A writer with an undecided proposal is not resumed.
+    NoResumptionAfterProposal,
+    /// A mirror resumes a segment only if its disk has the recorded tail.
+    ResumeWithCurrentDisk,
+    /// A mirror resumes no segment that it has sealed, as it would from an expired record.
+    ResumeOnlyUnsealed,
 }
 
 /// Runs the walk of `seed` under faults, then ends the faults and checks that service returns.
@@ -125,6 +139,7 @@ pub fn run_mirror_seed(seed: u64, without: Option<Condition>) -> Result<(), Stri
         segment_mirror_count,
         quorum: random.random_range(1..=segment_mirror_count),
         takeover_count: if seed % 4 == 3 { 3 } else { 0 },
+        resumption_count: if seed % 4000 >= 2000 { 20 } else { 0 },
         without,
         ..WALK_BOUNDS
     });
@@ -215,6 +230,7 @@ const WALK_BOUNDS: MirrorBounds = MirrorBounds {
     fence_count: 40,
     store_fault_count: 10,
     takeover_count: 0,
+    resumption_count: 0,
     catch_up: true,
     without: None,
 };

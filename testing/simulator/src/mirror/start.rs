@@ -49,6 +49,7 @@ impl World {
         }
         let startup = Startup::new(register, self.lacks(Condition::FenceBeforeRestore));
         self.machines[machine].process = Process::Starting(startup);
+        self.machines[machine].previous_writer = None;
         Some(())
     }
 

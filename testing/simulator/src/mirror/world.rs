@@ -54,6 +54,8 @@ pub(super) struct MirrorNode {
 pub(super) struct Machine {
     pub disk: LocalDisk,
     pub process: Process,
+    /// Present from a crash until the next start.
+    pub previous_writer: Option<Writer>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

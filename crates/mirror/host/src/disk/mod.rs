@@ -9,12 +9,14 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use vireo_mirror_rules::{Catalog, Change, Cipher, FileEffect, FileExtent, Mirror, SegmentKey};
+use vireo_mirror_rules::{
+    Catalog, Change, Cipher, FileEffect, FileExtent, Mirror, OpenSegment, SegmentKey,
+};
 use vireo_protocol::mirror::{Block, MirrorRefusal, SegmentHandle, SegmentId};
-use vireo_protocol::{Blob, RelayId, SecretKey, decode, encode};
+use vireo_protocol::{Blob, Digest, RelayId, SecretKey, decode, encode};
 use vireo_storage::{
-    DirectoryLock, Log, StoreError, create_directory, list_numbered_entries, read_checked_file,
-    remove_durably, write_checked_file,
+    DirectoryLock, Log, MAX_RESUMPTION_DELAY, RestartRecord, StoreError, create_directory,
+    list_numbered_entries, read_checked_file, remove_durably, write_checked_file,
 };
 
 use crate::block_file::{BlockReader, FILE_PREFIX, encode_block, get_file_path};
@@ -38,6 +40,7 @@ pub(crate) struct Disk {
     has_old_format: bool,
     /// After a failed write, `rules` is ahead of the disk, so nothing more may be answered.
     failure: Option<StoreError>,
+    restart_record: RestartRecord<Vec<OpenSegment>>,
     _lock: DirectoryLock,
 }
 
@@ -100,6 +103,10 @@ impl Disk {
                 ignore_full_disk(remove_durably(&get_file_path(directory, file)))?;
             }
         }
+        // The nodes of a group share their key.
+        let path = Digest::compute(&[directory.canonicalize()?.as_os_str().as_encoded_bytes()]);
+        let path_id = u64::from_le_bytes(*path.0.first_chunk().expect("a digest has 32 bytes"));
+        let record_name = format!("mirror-{path_id:x}-{}", key.to_id::<RelayId>());
         let mut disk = Self {
             rules: Mirror::new(rand::random(), catalog),
             sync_count: 0,
@@ -112,9 +119,13 @@ impl Disk {
             direct: DirectWriter::new(directory),
             has_old_format: version < FORMAT_VERSION,
             failure: None,
+            restart_record: RestartRecord::new(record_name),
             _lock: lock,
         };
         recover_blocks(directory, &mut disk.rules)?;
+        let segments = disk.restart_record.take_value(MAX_RESUMPTION_DELAY);
+        disk.rules.resume_segments(&segments.unwrap_or_default());
+        disk.store_restart_record();
         if !has_catalog {
             disk.prepare_catalog()?.save()?;
         }
@@ -145,13 +156,22 @@ impl Disk {
     ///
     /// On a full disk, changes that only remove data stay pending, so that reads continue.
     pub fn sync(&mut self) -> Result<(), StoreError> {
-        self.sync_journal(Priority::Deferred)
+        self.sync_journal(Priority::Deferred)?;
+        self.store_restart_record();
+        Ok(())
+    }
+
+    fn store_restart_record(&mut self) {
+        self.restart_record.store_value(&self.rules.list_open_segments().collect());
     }
 
     /// Like [`Self::sync`], and also writes the pending changes, which bounds the search of a start.
     pub fn update_journal(&mut self) -> Result<(), StoreError> {
         self.direct.remove_deleted_segments(self.rules.catalog());
-        self.sync_journal(Priority::IfSpaceAllows)
+        self.sync_journal(Priority::IfSpaceAllows)?;
+        // The record of an idle mirror would otherwise expire.
+        self.store_restart_record();
+        Ok(())
     }
 
     /// Returns the number of syncs for commits since the last call.

@@ -42,7 +42,7 @@ fn stored_bytes_are_unchanged() {
 }
 
 #[test]
-fn synced_blocks_outlast_a_restart_which_seals_their_segment() {
+fn synced_blocks_outlast_a_reboot_which_seals_their_segment() {
     let (directory, key) = (tempfile::tempdir().unwrap(), SecretKey::generate());
     let mut disk = Disk::open(directory.path(), &key).unwrap();
     let handle = SegmentHandle { id: SegmentId(1), epoch: 1, boot_id: disk.rules.boot_id() };
@@ -58,6 +58,7 @@ fn synced_blocks_outlast_a_restart_which_seals_their_segment() {
     disk.sync().unwrap();
     disk.append_blocks(SOURCE, handle, &blocks[2..]).unwrap().unwrap();
     drop(disk);
+    vireo_storage::remove_restart_records(&key.to_id::<RelayId>().to_string()).unwrap();
 
     let error = Disk::open(directory.path(), &SecretKey::generate()).err().unwrap();
     assert!(error.to_string().contains("another key_file"), "{error}");
@@ -66,6 +67,24 @@ fn synced_blocks_outlast_a_restart_which_seals_their_segment() {
     let mut reader = disk.open_reader(extent).unwrap();
     assert_eq!(reader.read_blocks().unwrap(), blocks[..2]);
     assert_eq!(disk.append_blocks(SOURCE, handle, &blocks), Ok(Err(MirrorRefusal::Sealed)));
+}
+
+#[test]
+fn restart_resumes_a_segment_unless_it_was_sealed_or_closed() {
+    let append_after_restart = |change: fn(&mut Mirror)| {
+        let (directory, key) = (tempfile::tempdir().unwrap(), SecretKey::generate());
+        let mut disk = Disk::open(directory.path(), &key).unwrap();
+        let handle = SegmentHandle { id: SegmentId(1), epoch: 1, boot_id: disk.rules.boot_id() };
+        disk.append_blocks(SOURCE, handle, &[]).unwrap().unwrap();
+        change(&mut disk.rules);
+        disk.sync().unwrap();
+        drop(disk);
+        Disk::open(directory.path(), &key).unwrap().append_blocks(SOURCE, handle, &[]).unwrap()
+    };
+    assert_eq!(append_after_restart(|_| {}), Ok(()));
+    let expected = Err(MirrorRefusal::Sealed);
+    assert_eq!(append_after_restart(|rules| rules.seal_segments(SOURCE, 1)), expected);
+    assert_eq!(append_after_restart(|rules| rules.close_segments(SOURCE)), expected);
 }
 
 #[test]

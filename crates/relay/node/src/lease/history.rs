@@ -1,6 +1,6 @@
 //! Commits the history of receipts, and the directory's addresses, during one term.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -71,6 +71,7 @@ impl Lease {
                 let _ = reply.send(receipt);
             }
             self.0.receipt.send_replace(Some(receipt));
+            self.save_lease();
             if self.is_valid() {
                 self.save_directory_addresses(&mut writer)?;
                 if self.0.holder.read().raise_withdrawal_floor(&mut writer, receipt.boot_id)? {
@@ -113,8 +114,10 @@ impl Lease {
     fn start_history(&self, term: &Term) -> Result<(), LeaseError> {
         let mut writer = term.commit_queue().create_writer();
         let relay = self.0.host.key.to_id();
-        let mut history =
-            History::start_boot(&mut writer, relay, term.raft_term(), rand::random())?;
+        let mut history = match self.0.continues_boot.swap(false, SeqCst) {
+            true => History::continue_boot(&mut writer)?,
+            false => History::start_boot(&mut writer, relay, term.raft_term(), rand::random())?,
+        };
         let (host, clock) = (self.0.host.clone(), self.0.clock.clone());
         let durable_receipt = self.0.durable_receipt.clone();
         let record = Arc::new(Mutex::new(host.open_receipt_record()));

@@ -4,10 +4,11 @@ mod error;
 mod history;
 mod host;
 mod renewal;
+mod resumption;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -24,6 +25,7 @@ use vireo_state::ReadError;
 use self::error::LeaseTaskError;
 use self::history::{DurableReceipt, ReceiptRequest};
 use self::host::LeaseHost;
+use self::resumption::LeaseRecord;
 
 /// The lease of this process. Clones share it.
 #[derive(Clone)]
@@ -36,6 +38,9 @@ struct Shared {
     holder: RwLock<LeaseHolder>,
     clock: Arc<LeaseClock>,
     durable_receipt: Arc<RwLock<Option<DurableReceipt>>>,
+    record: Mutex<LeaseRecord>,
+    /// Whether the next term continues the boot of the previous process.
+    continues_boot: AtomicBool,
     extended: Notify,
     /// The newest receipt, sent once in each renewal interval while this node commits.
     receipt: watch::Sender<Option<Signed<Receipt>>>,
@@ -67,6 +72,8 @@ impl Lease {
             holder: RwLock::new(holder.with_local_receipt(local_receipt)),
             clock: Arc::new(LeaseClock::new(&host)),
             durable_receipt: Arc::default(),
+            record: Mutex::new(LeaseRecord::open(host.key.to_id())),
+            continues_boot: AtomicBool::new(false),
             host,
             directory,
             replica,
@@ -99,6 +106,7 @@ impl Lease {
             let result = async { self.run_term(&term?, &record_claims).await };
             if let Err(error) = result.await {
                 self.0.clock.end_lease();
+                self.save_lease();
                 let LeaseTaskError::Lease(LeaseError::Rollback(evidence)) = error else {
                     return error;
                 };
@@ -131,6 +139,7 @@ impl Lease {
     /// Makes the lease invalid until [`Self::end_suspension`], whatever a delayed renewal grants.
     pub fn start_suspension(&self) {
         self.0.suspension.store(rand::random_range(1..=u64::MAX), SeqCst);
+        self.save_lease();
     }
 
     /// Returns the id of the current suspension.
@@ -261,6 +270,7 @@ impl Lease {
     /// Keeps earlier evidence instead, if there is any. The refused witness presents `evidence` again.
     fn add_evidence(&self, evidence: Receipt) {
         self.0.pending_evidence.send_modify(|pending| _ = pending.get_or_insert(evidence));
+        self.save_lease();
     }
 
     fn clear_pending_evidence(&self) {

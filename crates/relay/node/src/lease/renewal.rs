@@ -25,8 +25,11 @@ impl Lease {
                 RenewalAction::RenewNow => receipts.mark_changed(),
                 RenewalAction::ConfirmRollback(evidence) => self.add_evidence(evidence),
                 RenewalAction::Accept { claims, grant } => {
+                    // A claim to an unreadable account is in this process's memory only.
+                    self.set_resumable(claims.is_empty() && grant.is_some());
                     if claims.is_empty() || record_claims(claims).await {
                         self.extend_lease(grant);
+                        self.save_lease();
                     }
                 }
             }
