@@ -111,8 +111,10 @@ impl Client {
     async fn send_approval(&self, code: &LinkCode, share_account_key: bool) -> Result<Saved> {
         let context = &self.context;
         let account_key = context.get_account_key()?;
-        code.validate(context.account, context.session.wait_for_relay_time().await?)?;
-        if context.fetch_account().await?.closed {
+        let now = context.session.wait_for_relay_time().await?;
+        code.validate(context.account, now)?;
+        let info = context.fetch_account().await?;
+        if info.closed {
             let detail = format!(
                 "{} has been closed, and cannot send a new device its keys",
                 context.account
@@ -121,11 +123,13 @@ impl Client {
         }
         // The approval advances this flow's key, which the outbox's check for a restore must read first.
         self.wait_until_sealed(context.account).await?;
-        let pending = code.clone();
+        let (pending, is_listed) = (code.clone(), info.devices.record.is_active(code.device.id));
+        let account_seed = share_account_key.then(|| account_key.to_seed());
         let store = move |database: &_| {
-            PendingApprovals::add_approval(database, pending, share_account_key)
+            let state = load_link_state(database, account_seed, now)?;
+            PendingApprovals::add_approval(database, pending, state, is_listed)
         };
-        context.profile.write(store).await?;
+        let state = context.profile.write(store).await?;
         let devices =
             add_device(&context.federation, &context.session, account_key, code.device).await?;
         let sender = loop {
@@ -135,10 +139,9 @@ impl Client {
             }
         };
         let code = code.clone();
-        let account_seed = share_account_key.then(|| account_key.to_seed());
         let last_row_id = context.profile.write(move |database| {
             store_device_list(database, &devices)?;
-            seal_inherited_state(database, &sender, &code, account_seed)
+            seal_inherited_state(database, &sender, &code, &state)
         });
         self.wait_for_row(last_row_id.await?).await
     }
@@ -214,17 +217,23 @@ impl LinkRequest {
     }
 }
 
-/// Seals this device's state for the device of `code`, and returns the last outbox row.
+pub(crate) type LinkState = (InheritedState, InheritedRepairs);
+
+pub(crate) fn load_link_state(
+    database: &Connection,
+    account_seed: Option<[u8; 32]>,
+    now: Timestamp,
+) -> Result<LinkState> {
+    Ok((InheritedState::load(database, account_seed, now)?, InheritedRepairs::load(database)?))
+}
+
+/// Seals an encoded [`LinkState`] for the device of `code`, and returns the last outbox row.
 pub(crate) fn seal_inherited_state(
     database: &Connection,
     sender: &Sender,
     code: &LinkCode,
-    account_seed: Option<[u8; 32]>,
+    state: &[u8],
 ) -> Result<RowId> {
-    let state = encode(&(
-        InheritedState::load(database, account_seed, sender.now)?,
-        InheritedRepairs::load(database)?,
-    ));
     let device = code.device.id;
     add_copy_target(database, device)?;
     PendingApprovals::remove_approval(database, device)?;
@@ -266,7 +275,7 @@ pub(crate) fn open_inherited_state(
     }
     opener.store_changes()?;
     // An approving device of an earlier release sends only its keys.
-    let (state, repairs): (InheritedState, InheritedRepairs) = decode(&bytes)
+    let (state, repairs): LinkState = decode(&bytes)
         .or_else(|_| decode(&bytes).map(|state| (state, InheritedRepairs::default())))
         .map_err(|error| create_error(error.to_string()))?;
     AddedAt(parts.first().map_or(now, |part| part.key.timestamp().min(now))).store(database)?;

@@ -4,40 +4,46 @@ use std::time::Duration;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountInfo, DeviceId};
+use vireo_protocol::{AccountInfo, DeviceId, encode};
 
 use crate::client::Context;
-use crate::link::seal_inherited_state;
+use crate::link::{LinkState, seal_inherited_state};
 use crate::profile::properties::Property;
 use crate::{LinkCode, Result};
 
-/// Each approved code, and whether its device gets the account key.
+/// Each approved code, and the state for its device from before the home listed it.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct PendingApprovals(Vec<(LinkCode, bool)>);
+pub(crate) struct PendingApprovals(Vec<(LinkCode, LinkState)>);
 
 impl Property for PendingApprovals {
     const NAME: &'static str = "pending_approvals";
 }
 
 impl PendingApprovals {
+    /// Returns the encoded state: that of an earlier approval if the device `is_listed`, because the
+    /// inbox may have advanced since.
     pub fn add_approval(
         database: &Connection,
         code: LinkCode,
-        share_account_key: bool,
-    ) -> Result<()> {
-        let mut pending = Self::load_without(database, code.device.id)?;
-        pending.0.push((code, share_account_key));
-        pending.store(database)
+        mut state: LinkState,
+        is_listed: bool,
+    ) -> Result<Vec<u8>> {
+        let mut pending = Self::load(database)?.unwrap_or_default();
+        let earlier =
+            pending.0.extract_if(.., |(other, _)| other.device.id == code.device.id).last();
+        if let Some((_, mut earlier)) = earlier.filter(|_| is_listed) {
+            earlier.0.account_seed = state.0.account_seed;
+            state = earlier;
+        }
+        let bytes = encode(&state);
+        pending.0.push((code, state));
+        pending.store(database).map(|()| bytes)
     }
 
     pub fn remove_approval(database: &Connection, device: DeviceId) -> Result<()> {
-        Self::load_without(database, device)?.store(database)
-    }
-
-    fn load_without(database: &Connection, device: DeviceId) -> Result<Self> {
         let mut pending = Self::load(database)?.unwrap_or_default();
         pending.0.retain(|(code, _)| code.device.id != device);
-        Ok(pending)
+        pending.store(database)
     }
 }
 
@@ -48,7 +54,7 @@ impl Context {
         let Some(sender) = self.get_sender().filter(|_| !pending.0.is_empty()) else {
             return Ok(());
         };
-        let (list, account_seed) = (info.devices.record.clone(), self.get_account_key()?.to_seed());
+        let list = info.devices.record.clone();
         let finish = self.profile.write(move |database| {
             // An approval advances this flow's key, which the outbox's check for a restore must read first.
             let sql = "SELECT 1 FROM outbox_queued CROSS JOIN outbox USING (id)
@@ -56,13 +62,11 @@ impl Context {
             if database.prepare_cached(sql)?.exists([sender.account.0])? {
                 return Ok(());
             }
-            for (code, share_account_key) in PendingApprovals::load(database)?.unwrap_or_default().0
-            {
+            for (code, state) in PendingApprovals::load(database)?.unwrap_or_default().0 {
                 if sender.now > code.expires_at + APPROVAL_TIMEOUT {
                     PendingApprovals::remove_approval(database, code.device.id)?;
                 } else if list.is_active(code.device.id) {
-                    let account_seed = share_account_key.then_some(account_seed);
-                    seal_inherited_state(database, &sender, &code, account_seed)?;
+                    seal_inherited_state(database, &sender, &code, &encode(&state))?;
                 }
             }
             Ok(())

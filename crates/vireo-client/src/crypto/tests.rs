@@ -15,7 +15,7 @@ use super::prekeys::{
 use super::ratchets::{Run, delete_obsolete_keys};
 use super::sealer::Sealer;
 use crate::devices::MAX_REVOKED_DEVICES;
-use crate::link::{open_inherited_state, seal_inherited_state};
+use crate::link::{load_link_state, open_inherited_state, seal_inherited_state};
 use crate::profile::device_lists::load_own_device_list;
 use crate::repair::read_ranges::take_receipts;
 use crate::test_device::{FEDERATION, TestDevice};
@@ -42,7 +42,14 @@ impl TestDevice {
         list.devices.push(linked.identity.to_device());
         self.set_devices(list.version + 1, list.devices);
         let code = LinkCode::create(&linked.database, &linked.identity, Timestamp(0)).unwrap();
-        seal_inherited_state(&self.database, &self.to_sender(), &code, None).unwrap();
+        let state = load_link_state(&self.database, None, self.to_sender().now).unwrap();
+        seal_inherited_state(
+            &self.database,
+            &self.to_sender(),
+            &code,
+            &vireo_protocol::encode(&state),
+        )
+        .unwrap();
         let parts = self.take_sealed_messages();
         assert_eq!(
             open_inherited_state(&linked.database, linked.to_recipient(), &parts, Timestamp::now()),

@@ -261,7 +261,12 @@ pub(crate) fn delete_obsolete_records(database: &Connection, now: Timestamp) -> 
                AND id < coalesce((SELECT min(id) FROM sent WHERE NOT is_deleted), 1 << 62)
                AND (recipient, message_id) NOT IN (SELECT recipient, message_id FROM offers)";
     database.execute_cached(sql, [oldest_key.0])?;
-    database.execute_cached("DELETE FROM early_failures WHERE key < ?", [oldest_key.0])?;
+    // The copy of such a message may still arrive, so its forgotten failure counts as a gap.
+    let sql = "DELETE FROM early_failures WHERE key < ? RETURNING key";
+    for (Encoded(key),) in database.query_rows::<(Encoded<MessageKey>,)>(sql, [oldest_key.0])? {
+        let sql = "UPDATE last_gap SET stored_at = max(stored_at, ?)";
+        database.execute_cached(sql, [key.timestamp().0])?;
+    }
     Ok(())
 }
 
