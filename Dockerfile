@@ -5,12 +5,10 @@ RUN cargo build --release --locked --package vireo
 
 FROM debian:bookworm-slim
 RUN apt-get update \
-    && apt-get install --yes --no-install-recommends ca-certificates libcap2-bin \
+    && apt-get install --yes --no-install-recommends ca-certificates \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --create-home --home-dir /var/lib/vireo vireo
 COPY --from=build /source/target/release/vireo /usr/local/bin/vireo
-# With --network host, an unprivileged user cannot otherwise bind port 443.
-RUN setcap cap_net_bind_service=+ep /usr/local/bin/vireo
 USER vireo
 WORKDIR /var/lib/vireo
 VOLUME /var/lib/vireo

@@ -9,9 +9,13 @@ push services refuse the topic, the missing body or TLS 1.3; and Windows lists t
 **Cause.** Nothing had been checked against those services.
 
 **Fix.** Wake-ups obey `Retry-After`, have a valid topic, accept TLS 1.2, carry an encrypted body if the endpoint has the subscription's
-keys, and log their failures. ACME retries back off from 15 s to an hour. Windows also trusts Mozilla's roots. The image and the examples
+keys, and log their failures. ACME retries back off from 15 s to an hour. Windows also trusts Mozilla's roots. The examples
 are corrected. Docker, nginx, Windows and real push and ACME services were not run.
 
 **Cost.** After repeated ACME failures, a repair takes up to an hour to show, or a restart.
 
 **Test.** `operator-push-ignores-retry-after`, `test_web_push.py`, and `failed_orders_stay_below_the_limit_of_five_an_hour`.
+
+**Regressions.** The tester of this fix (a model) found two. The wait for `Retry-After` also delayed a new endpoint, and now ends for one
+(`operator-retry-after-blocks-new-push-endpoint`). A file capability for port 443 made the image fail under `--cap-drop ALL`, so the manual
+names the host's setting instead.

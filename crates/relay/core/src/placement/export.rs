@@ -82,9 +82,12 @@ impl Export {
         self.pull.route.account
     }
 
-    /// Returns whether the destination is still fetching the chunks of the scan.
+    /// Returns whether the destination is still fetching the chunks of the scan. One that refuses
+    /// the account fetches the first chunk after each offer.
     pub fn is_advancing(&self, uptime: Duration) -> bool {
-        self.cursor.is_some() && uptime <= self.pulled_at + IDLE_TIMEOUT
+        self.pull.chunk_index > 0
+            && self.cursor.is_some()
+            && uptime <= self.pulled_at + IDLE_TIMEOUT
     }
 
     pub fn mark_dirty(&mut self, key: Bytes) {

@@ -48,6 +48,10 @@ impl WakeUpQueue {
         true
     }
 
+    fn has_other_endpoint(&self, caller: Caller, endpoint: &str) -> bool {
+        matches!(self.state.lock().devices.get(&caller), Some(Some(next)) if next.endpoint != endpoint)
+    }
+
     /// Returns the pending request of `caller`. If there is none, its task must end.
     fn take_request(&self, caller: Caller) -> Option<PushSubscription> {
         let devices = &mut self.state.lock().devices;
@@ -104,7 +108,7 @@ async fn wake_device(
     warnings: Arc<DefaultDirectRateLimiter>,
 ) {
     let sessions = service.backend.sessions();
-    while let Some(subscription) = sessions.wake_ups.take_request(caller) {
+    'requests: while let Some(subscription) = sessions.wake_ups.take_request(caller) {
         if service.expired_endpoints.contains(caller, &subscription.endpoint) {
             continue;
         }
@@ -135,7 +139,12 @@ async fn wake_device(
                 sleep(WAKE_UP_INTERVAL).await;
                 break;
             };
-            sleep(retry_after.max(WAKE_UP_INTERVAL)).await;
+            for _ in 0..retry_after.as_secs().div_ceil(WAKE_UP_INTERVAL.as_secs()).max(1) {
+                sleep(WAKE_UP_INTERVAL).await;
+                if sessions.wake_ups.has_other_endpoint(caller, &subscription.endpoint) {
+                    continue 'requests;
+                }
+            }
         }
     }
 }
