@@ -110,10 +110,11 @@ fn decode_entry(
         message_index: (purpose == Purpose::Message)
             .then(|| convert_length_to_index(ciphertext.len() - TAG_BYTES)),
         is_resend: original_key.is_some(),
-        has_token: token.is_some(),
+        has_token: token.is_some_and(|token| token != INVALID_TOKEN),
         addressees: addressees.collect(),
     })
 }
 
 const HEADER_DEVICE: DeviceId = DeviceId([0; 32]);
+const INVALID_TOKEN: [u8; 16] = [0; 16];
 const TAG_BYTES: usize = 16;

@@ -235,7 +235,7 @@ pub(crate) fn seal_inherited_state(
     state: &[u8],
 ) -> Result<RowId> {
     let device = code.device.id;
-    add_copy_target(database, device)?;
+    add_copy_target(database, sender.account, device)?;
     PendingApprovals::remove_approval(database, device)?;
     let mut sealer = Sealer::new(database, sender)?;
     // A repeated approval goes on in the first one's session, because the prekey is used once.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{DeviceId, MessageKey, Timestamp};
+use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
 use crate::crypto::opener::Recipient;
 use crate::crypto::payload::Notice;
@@ -14,7 +14,9 @@ use crate::device_changes::list_active_ids;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::queue_notice;
 use crate::profile::properties::Property;
+use crate::profile::sent::{MAX_RESEND_AGE, load_status};
 use crate::profile::sql::Statements;
+use crate::repair::Repairs;
 use crate::{EntryKind, Result};
 
 /// When this device was imported or linked, on the home's clock.
@@ -43,29 +45,48 @@ pub(crate) fn report_omitted_copies(database: &Connection, own: Recipient) -> Re
         return Ok(());
     }
     let devices = Vec::from_iter(&active - &known);
-    let sql = "SELECT key FROM sent WHERE device IS NULL AND recipient != ?
-               AND NOT EXISTS (SELECT 1 FROM unsaved WHERE id = sent.id) ORDER BY key DESC LIMIT 1";
-    if !devices.is_empty()
-        && let Some(key) = database.query_value(sql, [own.account.0])?
-    {
-        queue_notice(database, own.account, Notice::CopiesOmitted { devices, key })?;
+    if !devices.is_empty() {
+        queue_omission(database, own.account, devices)?;
     }
     CopyTargets(active).store(database)
 }
 
 /// Records that `device`, whose link this transaction approves, needs no report.
-pub(crate) fn add_copy_target(database: &Connection, device: DeviceId) -> Result<()> {
+pub(crate) fn add_copy_target(
+    database: &Connection,
+    account: AccountId,
+    device: DeviceId,
+) -> Result<()> {
     let Some(mut targets) = CopyTargets::load(database)? else { return Ok(()) };
+    // An earlier backup of this profile finds no copies of what it has sent as the only device.
+    if targets.0.len() == 1 {
+        queue_omission(database, account, Vec::new())?;
+    }
     targets.0.insert(device);
     targets.store(database)
 }
 
-/// Returns the entry for the report that `device` has not copied its messages up to `key` to this one.
+/// Returns the entry for the report that `device` has not copied its messages up to `key` to `targets`.
 pub(crate) fn create_omission_entry(
-    database: &Connection,
+    Repairs { database, own, now }: Repairs<'_>,
     device: DeviceId,
+    targets: &[DeviceId],
     key: MessageKey,
 ) -> Result<EntryKind> {
-    let is_missing = AddedAt::load(database)?.is_none_or(|added_at| added_at.0 <= key.timestamp());
+    let is_missing = if device == own.device {
+        // A profile that has not been restored keeps the row of a message for `MAX_RESEND_AGE`.
+        targets.contains(&own.device)
+            || now < key.timestamp() + MAX_RESEND_AGE && load_status(database, key)?.is_none()
+    } else {
+        targets.contains(&own.device)
+            && AddedAt::load(database)?.is_none_or(|added_at| added_at.0 <= key.timestamp())
+    };
     Ok(if is_missing { EntryKind::SentMessagesMissing { device, key } } else { EntryKind::Control })
+}
+
+fn queue_omission(database: &Connection, account: AccountId, devices: Vec<DeviceId>) -> Result<()> {
+    let sql = "SELECT key FROM sent WHERE device IS NULL AND recipient != ?
+               AND NOT EXISTS (SELECT 1 FROM unsaved WHERE id = sent.id) ORDER BY key DESC LIMIT 1";
+    let Some(key) = database.query_value(sql, [account.0])? else { return Ok(()) };
+    queue_notice(database, account, Notice::CopiesOmitted { devices, key })
 }

@@ -24,7 +24,7 @@ pub(super) async fn list_texts(client: &Client, contact: AccountId) -> Vec<Strin
 }
 
 /// Counts the entries that report missing messages of `sender`.
-async fn count_gaps(client: &Client, sender: DeviceId) -> usize {
+pub(super) async fn count_gaps(client: &Client, sender: DeviceId) -> usize {
     let is_gap = |kind: &EntryKind| matches!(kind, EntryKind::SentMessagesMissing { device, .. } if *device == sender);
     read_entries(client).await.into_iter().filter(is_gap).count()
 }

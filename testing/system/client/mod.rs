@@ -19,6 +19,7 @@ mod recovered_devices;
 mod relay_time;
 mod repair;
 mod restore_check;
+mod restored_sender;
 
 use std::path::PathBuf;
 

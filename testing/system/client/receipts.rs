@@ -2,6 +2,7 @@
 
 use vireo_client::{Client, EntryKind, RepairFailure, SentStatus};
 
+use super::conversation::count_gaps;
 use super::devices::link_device;
 use super::repair::{
     list_unreadable_keys, send_unreadable_text, start_conversation, wait_for_repair_failure,
@@ -47,8 +48,10 @@ async fn restored_profile_shows_no_processed_message_after_the_stored_cursor() {
     let bob = federation.open_client("bob backup").await;
     assert_eq!(list_failures(&bob).await, [RepairFailure::AlreadyRead; 2]);
     assert_conversation(&bob, &alice, "new order").await;
+    // The backup also lacks the orders that Bob has sent.
+    wait_until(async || count_gaps(&bob, bob.device()).await == 1).await;
     let entries = bob.read_history(Some(cursor)).await.unwrap();
-    assert_eq!(entries.len(), 1, "{entries:?}");
+    assert_eq!(entries.len(), 2, "{entries:?}");
     assert_eq!(list_statuses(&alice, &bob).await, [SentStatus::Delivered; 5]);
 }
 

@@ -94,7 +94,8 @@ async fn restored_recipient_gets_the_content_under_the_key_of_the_unreadable_ent
     let bob = send_unreadable_text(&federation, &alice, bob).await;
     wait_for_texts(&bob, &["before", "between", "lost"]).await;
     let mut entries = read_entries(&bob).await;
-    entries.retain(|kind| *kind != EntryKind::Control);
+    entries
+        .retain(|kind| !matches!(kind, EntryKind::Control | EntryKind::SentMessagesMissing { .. }));
     assert!(
         matches!(entries[2..], [EntryKind::Unreadable { key, .. }, EntryKind::Message { key: repaired, .. }] if key == repaired),
         "{entries:?}"

@@ -73,6 +73,11 @@ pub fn get_standby_policy() -> AccountCall<Option<Signed<StandbyPolicy>>> {
     }
 }
 
+/// [`AccountRequest::GetHighestKey`].
+pub fn get_highest_key() -> AccountCall<MessageKey> {
+    Call { request: AccountRequest::GetHighestKey, parse_response: Response::into_highest_key }
+}
+
 /// A `request` that is answered with `Done`.
 pub fn update_account(request: AccountRequest) -> AccountCall<()> {
     Call { request, parse_response: Response::into_done }
@@ -158,6 +163,9 @@ define_parsers! {
     }
     into_standby_policy -> Option<Signed<StandbyPolicy>> {
         "StandbyPolicy", Self::Account(AccountResponse::StandbyPolicy(policy)) => policy
+    }
+    into_highest_key -> MessageKey {
+        "HighestKey", Self::Account(AccountResponse::HighestKey(key)) => key
     }
     into_keys -> KeyBundle { "Keys", Self::Account(AccountResponse::Keys(bundle)) => bundle }
     into_relays -> Vec<Signed<RelayDescriptor>> { "Relays", Self::Relays(relays) => relays }

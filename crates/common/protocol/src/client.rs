@@ -48,6 +48,8 @@ pub enum AccountRequest {
     /// Until the next recovery, a device that is added cannot read the entries that any device has
     /// acknowledged by then. Answered with `Done`.
     HideHistory,
+    /// Answered with `HighestKey`.
+    GetHighestKey,
 }
 
 impl Verify for AccountRequest {
@@ -70,6 +72,7 @@ impl Verify for AccountRequest {
             | Self::GetSettings(_)
             | Self::GetStandbyPolicy
             | Self::HideHistory
+            | Self::GetHighestKey
             | Self::CloseAccount => {}
         }
     }
@@ -201,6 +204,8 @@ pub enum AccountResponse {
     Settings(SettingsPage),
     /// The last stored standby policy, which may be for another route version.
     StandbyPolicy(Option<Signed<StandbyPolicy>>),
+    /// The highest key that any device has saved in this incarnation, or the all-zero key.
+    HighestKey(MessageKey),
 }
 
 /// An account as one of its devices sees it.

@@ -42,6 +42,12 @@ impl Message {
             && matches!(&self.ciphertext[..], [3, rest @ ..] if rest.starts_with(&sender.0))
     }
 
+    /// Returns whether this is a notice between libraries, which no application gets as a message: its
+    /// ciphertext starts with the byte 2 and the sender's id.
+    pub fn is_notice(&self) -> bool {
+        matches!(&self.ciphertext[..], [2, rest @ ..] if rest.starts_with(&self.flow.sender.0))
+    }
+
     /// Returns the content digest, which is the message's leaf in a Merkle tree.
     pub fn compute_digest(&self) -> Digest {
         let FlowId { sender, device, recipient } = self.flow;

@@ -43,7 +43,9 @@ impl Payload {
     /// Returns `None` for a message of a client that does not repair.
     pub fn decode_header(&self) -> Option<Header> {
         let wrapped = self.wrapped_keys.last().filter(|wrapped| wrapped.device == HEADER_DEVICE)?;
-        decode(&wrapped.message).ok()
+        let mut header: Header = decode(&wrapped.message).ok()?;
+        header.token.take_if(|token| *token == RepairToken::INVALID);
+        Some(header)
     }
 
     /// Returns the end of the key that the sender had last assigned in this flow; `None` if the
@@ -191,6 +193,10 @@ impl MessageId {
 pub(crate) struct RepairToken([u8; 16]);
 
 impl RepairToken {
+    /// Stands for no token in a message that is encrypted for no device. A client that does not report
+    /// such a message requests it instead, and reports the failure of that repair.
+    pub const INVALID: Self = Self([0; 16]);
+
     pub fn derive(device_seed: &[u8; 32], id: MessageId) -> Self {
         let digest = Digest::compute(&[b"vireo/repair-token/1", device_seed, &id.0]);
         Self(std::array::from_fn(|index| digest.0[index]))

@@ -221,8 +221,12 @@ impl<'a> Sealer<'a> {
             self.add_extension(Extension::TransientSessions(transient_tags));
         }
         let fallback_key = self.fallback_key;
-        let token =
-            has_token.then(|| RepairToken::derive(&self.sender.device_key.to_seed(), message_id));
+        let is_withheld =
+            purpose == Purpose::Message && original_key.is_none() && devices.is_empty();
+        let token = match has_token {
+            true => Some(RepairToken::derive(&self.sender.device_key.to_seed(), message_id)),
+            false => is_withheld.then_some(RepairToken::INVALID),
+        };
         let header = Header { id: message_id, original_key, fallback_key, token };
         let previous_key = match self.flow_keys.insert(recipient, key) {
             Some(previous_key) => previous_key,

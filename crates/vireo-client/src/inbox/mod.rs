@@ -6,6 +6,7 @@ mod pages;
 pub(crate) mod positions;
 pub(crate) mod reader;
 mod replay;
+pub(crate) mod resend_log;
 mod scan;
 
 use std::sync::Arc;
@@ -105,6 +106,7 @@ async fn receive_entries(
             context.fetch_account().await?;
             context.read_former_homes(Trigger::Recovery).await?;
         }
+        context.find_replayed_requests(&items).await?;
         let now = context.session.wait_for_relay_time().await?;
         let (replay, location) = (replay.clone(), context.get_location());
         let store = move |database: &Connection| {

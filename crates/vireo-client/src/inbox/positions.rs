@@ -1,7 +1,10 @@
 //! Checks of the positions and signatures of the entries that a home returns.
 
-use vireo_protocol::{Cursor, Event, FederationId, InvalidSignature, TimelineEntry, verify_batch};
+use vireo_protocol::{
+    Cursor, Envelope, Event, FederationId, InvalidSignature, TimelineEntry, decode, verify_batch,
+};
 
+use crate::crypto::payload::{Notice, Payload};
 use crate::session::Push;
 use crate::{Error, Result};
 
@@ -19,6 +22,17 @@ impl Item {
             Self::Entry(entry, _) => entry.incarnation,
             Self::Dropped { last, .. } => last.incarnation,
         }
+    }
+
+    /// Returns the notice in this entry, whether or not its signature is valid.
+    pub fn decode_notice(&self) -> Option<(Cursor, &Envelope, Notice)> {
+        let Self::Entry(TimelineEntry { incarnation, position, ref event, .. }, _) = *self else {
+            return None;
+        };
+        let Event::Message(envelope) = event else { return None };
+        let message = Some(&envelope.message).filter(|message| message.is_notice())?;
+        let notice = decode::<Payload>(&message.ciphertext).ok()?.decode_notice().ok()?;
+        Some((Cursor { incarnation, position }, envelope, notice))
     }
 }
 

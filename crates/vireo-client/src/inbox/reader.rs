@@ -422,7 +422,10 @@ impl<'a> EntryReader<'a> {
         }
         let repairs = self.to_repairs();
         match *notice {
-            Notice::RepairRequest { original, token, .. } if is_request => {
+            Notice::RepairRequest { original, token, .. }
+                if is_request
+                    && !repairs.is_replayed_request(peer, original.id, self.cursor)? =>
+            {
                 repairs.answer_request(peer, original, token)
             }
             Notice::CopyRequest { key, .. }

@@ -5,13 +5,13 @@
 
 use std::collections::BTreeSet;
 
-use vireo_protocol::{Cursor, Event, TimelineEntry, Verify, decode};
+use vireo_protocol::{Cursor, Verify};
 
 use super::pages::PageReader;
 use super::positions::Item;
 use crate::Result;
 use crate::client::Context;
-use crate::crypto::payload::{Notice, Payload, Purpose};
+use crate::crypto::payload::Notice;
 use crate::profile::history::load_cursor;
 
 pub(crate) struct Replay {
@@ -41,12 +41,9 @@ impl Replay {
         let (own, mut unshown) = (context.to_recipient(), BTreeSet::new());
         let (mut pages, mut cursor) = (PageReader::new(context), stored);
         while let Some(items) = pages.read_page(&mut cursor).await? {
-            for item in items {
-                if let Item::Entry(TimelineEntry { event: Event::Message(envelope), .. }, _) = item
+            for (_, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
+                if let Notice::Unshown { cursors } = notice
                     && envelope.message.flow.device == own.device
-                    && let Ok(payload) = decode::<Payload>(&envelope.message.ciphertext)
-                    && payload.purpose == Purpose::Notice
-                    && let Ok(Notice::Unshown { cursors }) = payload.decode_notice()
                     && envelope.verify(own.federation).is_ok()
                 {
                     unshown.extend(cursors);

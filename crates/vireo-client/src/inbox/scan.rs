@@ -28,6 +28,7 @@ impl Context {
         while has_sent && !self.review.is_inbox_started.load(Ordering::Relaxed) {
             let mut cursor = self.profile.read(load_scan_start).await?;
             let Some(items) = pages.read_page(&mut cursor).await? else { break };
+            self.find_replayed_requests(&items).await?;
             let (own, now) = (self.to_recipient(), self.session.wait_for_relay_time().await?);
             has_requests |=
                 self.profile.write(move |database| scan_items(database, own, items, now)).await?;

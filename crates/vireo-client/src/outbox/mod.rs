@@ -6,6 +6,7 @@
 mod budget;
 mod causal_order;
 mod future_keys;
+mod gap_check;
 mod incarnation;
 pub(crate) mod listing;
 pub(crate) mod priority_semaphore;
@@ -29,6 +30,7 @@ use vireo_protocol::{
 };
 
 use self::budget::{Budget, compute_cost};
+use self::gap_check::check_for_gap;
 use self::restore_check::CheckResult;
 use self::sealing::KeyState;
 use self::transaction::{Input, Output, run_transaction};
@@ -63,6 +65,7 @@ enum Completion {
     /// The first attempt of a required fetch, which continues.
     FailedAttempt(AccountId),
     RestoreCheck(CheckResult),
+    GapCheck,
 }
 
 struct Outbox {
@@ -73,6 +76,7 @@ struct Outbox {
     /// The recipients of the running fetches, except required ones with a failed attempt.
     expected_fetches: HashSet<AccountId>,
     running_check_count: usize,
+    has_logged_in: bool,
     /// Bounded by `budget` and `MAX_CONCURRENT_FETCHES`.
     completions: mpsc::UnboundedSender<Completion>,
     /// Answers that the profile does not have yet.
@@ -101,6 +105,7 @@ pub(crate) async fn run_outbox(
         fetches: JoinSet::new(),
         expected_fetches: HashSet::new(),
         running_check_count: 0,
+        has_logged_in: false,
         completions: completion_sender,
         results: Vec::new(),
         submitted_through: MessageKey::MIN,
@@ -124,7 +129,7 @@ pub(crate) async fn run_outbox(
                         outbox.has_backlog || outbox.has_waiter(*id)
                     }
                     Completion::Submit { result, .. } => matches!(result, Err(Error::Refused(_))),
-                    Completion::Fetch(..) | Completion::RestoreCheck(_) => true,
+                    Completion::Fetch(..) | Completion::RestoreCheck(_) | Completion::GapCheck => true,
                     Completion::FailedAttempt(_) => false,
                 };
                 outbox.handle_completion(completion);
@@ -185,6 +190,10 @@ impl Outbox {
                 self.running_check_count -= 1;
                 self.keys.lock().restore_checks.store_result(result);
             }
+            Completion::GapCheck => {
+                self.running_check_count -= 1;
+                self.keys.lock().is_checking_for_gap = false;
+            }
             Completion::FailedAttempt(account) => {
                 self.expected_fetches.remove(&account);
             }
@@ -207,7 +216,14 @@ impl Outbox {
                 Instant::now() + POLL_INTERVAL + POLL_DELAY_PER_ROW * polled_rows.len() as u32;
         }
         let now = self.context.session.state().borrow().get_relay_time();
-        let route = self.verify_login_route();
+        let login = self.context.session.state().borrow().login.clone();
+        if let Some(login) = &login
+            && !std::mem::replace(&mut self.has_logged_in, true)
+            && login.devices.iter_active().count() == 1
+        {
+            self.start_gap_check();
+        }
+        let route = login.and_then(|login| self.verify_login_route(login.route));
         let incarnation = route.map(|route| route.incarnation);
         let input = Input {
             own: self.context.to_recipient(),
@@ -254,8 +270,17 @@ impl Outbox {
         Ok(())
     }
 
-    fn verify_login_route(&mut self) -> Option<CommittedRoute> {
-        let route = self.context.session.state().borrow().login.as_ref()?.route;
+    fn start_gap_check(&mut self) {
+        let (context, completions) = (self.context.clone(), self.completions.clone());
+        self.running_check_count += 1;
+        self.keys.lock().is_checking_for_gap = true;
+        self.fetches.spawn(async move {
+            check_for_gap(&context).await;
+            let _ = completions.send(Completion::GapCheck);
+        });
+    }
+
+    fn verify_login_route(&mut self, route: CommittedRoute) -> Option<CommittedRoute> {
         if self.verified_route != Some(route) {
             self.verified_route = self.context.federation.verify_record(route).ok();
         }

@@ -35,6 +35,8 @@ use crate::{RepairFailure, Result, SentStatus};
 #[derive(Default)]
 pub(super) struct KeyState {
     pub restore_checks: RestoreChecks,
+    /// While it is set, keys are fetched and no row is sealed.
+    pub is_checking_for_gap: bool,
     pub fetching: HashSet<AccountId>,
     /// Fetched and not yet used.
     pub fetched: HashMap<AccountId, FetchedKeys>,
@@ -66,6 +68,9 @@ pub(super) fn seal_queued_rows(
     let mut recipients = table::list_queued_recipients(database)?;
     keys.fetched.retain(|recipient, _| recipients.binary_search(recipient).is_ok());
     recipients.retain(|recipient| !keys.fetching.contains(recipient));
+    if keys.is_checking_for_gap {
+        recipients.retain(|recipient| !keys.fetched.contains_key(recipient));
+    }
     if recipients.is_empty() {
         return Ok(());
     }
@@ -168,6 +173,9 @@ impl Batch<'_> {
                     missing.extend(select_devices(&active.claimed, &row));
                     return Ok((cost, Some(self.create_fetch(account, &missing, is_optional)?)));
                 }
+            }
+            if self.keys.is_checking_for_gap {
+                break;
             }
             if last_id == 0 {
                 let receipts = take_receipts(self.database, account)?;

@@ -80,7 +80,11 @@ pub(crate) fn insert_draft_with_id(
                         return Ok(Ok(id));
                     }
                 }
-                message_id = derive_message_id(database, &[&expected, key.as_bytes()].concat())?
+                message_id = derive_message_id(database, &[&expected, key.as_bytes()].concat())?;
+                // A restored profile may have this message's id, without its content.
+                let sql =
+                    "DELETE FROM sent WHERE message_id = ? AND is_orphaned AND device IS NULL";
+                database.execute_cached(sql, [message_id.0])?;
             }
         }
     }

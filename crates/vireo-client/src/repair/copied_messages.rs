@@ -10,7 +10,7 @@ use super::Repairs;
 use crate::crypto::payload::{MessageId, Notice};
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::queue_notice;
-use crate::profile::sent::{SentRecord, find_key, raise_status};
+use crate::profile::sent::{SentRecord, raise_status};
 use crate::profile::sql::Statements;
 use crate::{EntryKind, RepairFailure, Result, SentStatus};
 
@@ -44,7 +44,9 @@ impl Repairs<'_> {
         let (database, account) = (self.database, self.own.account);
         let mut unstored = Vec::new();
         for &id in ids {
-            if find_key(database, recipient, id)?.is_none() && !self.is_queued(recipient, id)? {
+            if self.is_unknown_message(recipient, id)?
+                || self.load_forgotten_message(recipient, id)?.is_some()
+            {
                 unstored.push(id);
             }
         }

@@ -59,10 +59,8 @@ impl Repairs<'_> {
             Notice::Replayed { ids, .. } => {
                 self.handle_replayed_messages(sender, &ids).map(|()| EntryKind::Control)
             }
-            Notice::CopiesOmitted { devices, key }
-                if is_own_account && devices.contains(&self.own.device) =>
-            {
-                create_omission_entry(self.database, sender.device, key)
+            Notice::CopiesOmitted { devices, key } if is_own_account => {
+                create_omission_entry(self, sender.device, &devices, key)
             }
             Notice::Resent { recipient, device, keys } if is_own_account => {
                 Ok(EntryKind::Resent { recipient, device, keys })

@@ -8,6 +8,7 @@ mod ambiguous_replays;
 mod closure;
 mod copied_messages;
 pub(crate) mod failures;
+pub(crate) mod forgotten_messages;
 pub(crate) mod inherited;
 mod offered_messages;
 mod offers;

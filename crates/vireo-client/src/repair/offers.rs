@@ -155,7 +155,10 @@ impl Repairs<'_> {
         if !self.list_readers(recipient, original.id)?.is_empty() {
             return Ok(());
         }
-        let reason = RepairFailure::Unconfirmed;
+        let reason = match self.load_forgotten_message(recipient, original.id)? {
+            Some(_) => RepairFailure::NotStored,
+            None => RepairFailure::Unconfirmed,
+        };
         queue_failure_report(self.database, self.own.account, recipient, original, reason)
     }
 

@@ -17,6 +17,7 @@ use super::requester::list_senders;
 use crate::Result;
 use crate::client::Context;
 use crate::crypto::prekeys::{SuspectPrekeys, create_prekey_upload, raise_upload_sequence};
+use crate::inbox::resend_log::ResendLog;
 use crate::key_fetch::{KeyFetch, fetch_keys};
 use crate::profile::device_lists::{
     has_recent_refresh_failure, record_refresh_failure, store_device_list,
@@ -32,6 +33,7 @@ pub(crate) struct Review {
     pub resend_wakeup: Notify,
     /// Whether the inbox answers requests, so that no scan is needed.
     pub is_inbox_started: AtomicBool,
+    pub resend_log: Mutex<ResendLog>,
     /// Held during a review of sent messages, so that a closing client waits for it.
     pub(super) sent_review: Mutex<()>,
     /// Whether this client has replaced the prekeys. A profile is not restored while it is open, so

@@ -249,6 +249,11 @@ impl DeviceSession {
         self.retry_call(call::get_account().into()).await
     }
 
+    /// Gets the highest message key that the account has saved in its current incarnation.
+    pub(crate) async fn get_highest_key(&self) -> Result<MessageKey> {
+        self.retry_call(call::get_highest_key().into()).await
+    }
+
     /// Gets one page of the account's settings.
     pub async fn get_settings(&self, query: SettingsQuery) -> Result<SettingsPage> {
         self.retry_call(call::get_settings(query).into()).await

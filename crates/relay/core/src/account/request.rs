@@ -62,6 +62,9 @@ pub(crate) fn handle_request(
                 account.get_message_status(key).map(AccountResponse::Status)
             }
             AccountRequest::HideHistory => account.hide_history(),
+            AccountRequest::GetHighestKey => {
+                Ok(AccountResponse::HighestKey(account.header.highest_key))
+            }
             AccountRequest::ReadTimeline(read) => account.read_timeline(device, read),
             AccountRequest::Acknowledge(cursor) => account.acknowledge_entries(device, cursor),
             AccountRequest::GetAccount => account.describe_account(device),

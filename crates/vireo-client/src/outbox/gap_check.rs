@@ -1,0 +1,54 @@
+//! Reports that an account's only device has forgotten envelopes, because its profile was restored.
+//!
+//! With other devices, it would find its own copies in the timeline. Without them, every saved key of
+//! the account is its own, so the home's highest key exceeds the profile's only after a restore.
+
+use rusqlite::Connection;
+use serde::{Deserialize, Serialize};
+use vireo_protocol::MessageKey;
+
+use crate::client::Context;
+use crate::crypto::opener::Recipient;
+use crate::crypto::payload::Notice;
+use crate::profile::outbox::queue_notice;
+use crate::profile::properties::Property;
+use crate::{Error, Result};
+
+/// The home's highest key at the last report.
+#[derive(Serialize, Deserialize)]
+struct ReportedKey(MessageKey);
+
+impl Property for ReportedKey {
+    const NAME: &'static str = "reported_highest_key";
+}
+
+/// Must end before the process seals a row, whose key would hide the gap.
+pub(super) async fn check_for_gap(context: &Context) {
+    let own = context.to_recipient();
+    let attempt = || async {
+        let key = context.session.get_highest_key().await?;
+        if context.profile.read(move |database| is_unknown_key(database, key)).await? {
+            context.profile.write(move |database| report_gap(database, own, key)).await?;
+        }
+        Ok(())
+    };
+    let should_retry = |error: &Error| matches!(error, Error::Profile(_));
+    // A relay of an earlier release refuses the request.
+    if let Err(error) = context.federation.options().retry_request(attempt, should_retry).await {
+        tracing::debug!(%error, "cannot compare the profile's last key with the home's");
+    }
+}
+
+fn is_unknown_key(database: &Connection, key: MessageKey) -> Result<bool> {
+    let reported_key = ReportedKey::load(database)?.map(|reported| reported.0);
+    Ok(key > MessageKey::load(database)?.unwrap_or_default() && Some(key) != reported_key)
+}
+
+fn report_gap(database: &Connection, own: Recipient, key: MessageKey) -> Result<()> {
+    // Another process may have reported it.
+    if !is_unknown_key(database, key)? {
+        return Ok(());
+    }
+    ReportedKey(key).store(database)?;
+    queue_notice(database, own.account, Notice::CopiesOmitted { devices: vec![own.device], key })
+}

@@ -1,0 +1,91 @@
+//! A sender that is restored to before a message reports what it has lost, and nothing else.
+
+use vireo_client::{Client, RepairFailure};
+
+use super::conversation::count_gaps;
+use super::devices::{import_device, link_device};
+use super::receipts::list_failures;
+use super::repair::{start_conversation, wait_for_repair_failure, wait_for_texts};
+use super::{read_entries, send_text};
+use crate::support::{TestFederation, wait_until};
+
+/// Returns once the timeline has every notice that `client` has queued for its own account.
+async fn flush_own_notices(client: &Client) {
+    send_text(client, client.account(), "follows the notices").await;
+}
+
+#[tokio::test]
+async fn replayed_request_is_reported_only_if_its_resend_was_not_saved() {
+    for is_saved in [true, false] {
+        let federation = TestFederation::start(1).await;
+        let (alice, phone) = tokio::join!(
+            federation.create_client("alice", 0),
+            federation.create_client("phone", 0)
+        );
+        let tablet = link_device(&federation, &alice, "tablet", false).await;
+        federation.back_up_profile("alice", "alice backup");
+        send_text(&alice, phone.account(), "text").await;
+        let sql = format!(
+            "CREATE TRIGGER discard BEFORE INSERT ON outbox_queued WHEN NOT {is_saved}
+             AND new.content = CAST('text' AS BLOB) BEGIN SELECT raise(IGNORE); END"
+        );
+        federation.edit_profile("alice", &sql);
+        let laptop = import_device(&federation, &phone, "laptop").await;
+        read_entries(&laptop).await;
+        let is_resend = |kind: &_| matches!(kind, vireo_client::EntryKind::Resent { .. });
+        wait_until(async || read_entries(&alice).await.iter().any(is_resend)).await;
+        if is_saved {
+            wait_for_texts(&laptop, &["text"]).await;
+        }
+        drop(alice);
+
+        let alice = federation.open_client("alice backup").await;
+        read_entries(&alice).await;
+        if is_saved {
+            send_text(&alice, laptop.account(), "follows the offer").await;
+            read_entries(&laptop).await;
+            send_text(&laptop, alice.account(), "follows the answer").await;
+            assert_eq!(list_failures(&alice).await, []);
+            flush_own_notices(&alice).await;
+            assert_eq!(list_failures(&tablet).await, []);
+        } else {
+            for client in [&alice, &tablet, &laptop] {
+                assert_eq!(wait_for_repair_failure(client).await.1, RepairFailure::NotStored);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_device_reports_its_forgotten_messages_once() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    federation.back_up_profile("alice", "alice backup");
+    send_text(&alice, bob.account(), "forgotten").await;
+    drop(alice);
+    for (name, expected) in [("alice", 0), ("alice backup", 1), ("alice backup", 1)] {
+        let alice = federation.open_client(name).await;
+        // This key exceeds the forgotten one.
+        send_text(&alice, bob.account(), "later").await;
+        flush_own_notices(&alice).await;
+        assert_eq!(count_gaps(&alice, alice.device()).await, expected, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn former_only_device_reports_what_it_had_sent_before_a_link() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    federation.back_up_profile("alice", "alice backup");
+    send_text(&alice, bob.account(), "forgotten").await;
+    // An outcome that is stored after the link would be copied.
+    alice.refresh_outcomes().await.unwrap();
+    let laptop = link_device(&federation, &alice, "laptop", false).await;
+    flush_own_notices(&alice).await;
+    for client in [&alice, &laptop] {
+        assert_eq!(count_gaps(client, alice.device()).await, 0);
+    }
+    drop(alice);
+    let alice = federation.open_client("alice backup").await;
+    assert_eq!(count_gaps(&alice, alice.device()).await, 1);
+}
