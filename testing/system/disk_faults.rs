@@ -143,6 +143,17 @@ async fn flipped_bit_in_a_stored_message_is_reported_and_does_not_affect_the_oth
     assert_eq!(bob.read_page(0).await.unwrap().entries.first(), timeline.first());
     assert_eq!(bob.read_page(2).await.unwrap().entries, timeline[2..3]);
     bob.deliver_text(alice.id, "still served").await;
+
+    // A subscription waits at the damaged entry, on a connection that stays usable.
+    let mut state = bob.session.state().clone();
+    let login = state.borrow().login.clone().unwrap();
+    let _pushes = bob.session.subscribe(vireo_protocol::Cursor { incarnation: 1, position: 3 }, 1);
+    let refusal = state.wait_for(|state| {
+        state.last_error.as_ref().is_some_and(|error| error.is_refusal(ErrorCode::DataDamaged))
+    });
+    drop(tokio::time::timeout(TIMEOUT, refusal).await.unwrap());
+    bob.deliver_text(alice.id, "on the same connection").await;
+    assert!(std::sync::Arc::ptr_eq(&login, &bob.session.wait_for_login().await.unwrap()));
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
+use vireo_protocol::limits::MAX_LISTED_DEVICES;
 use vireo_protocol::{AccountId, AccountInfo, Cursor, DeviceId, DeviceList, Signed};
 
 use crate::client::Context;
@@ -41,6 +42,11 @@ impl Context {
 
 /// Makes the stored list the one against which changes are reported, unless there is one.
 pub(crate) fn initialize_reports(database: &Connection, account: AccountId) -> Result<()> {
+    if KnownRemovals::load(database)?.is_none() {
+        let list = load_device_list(database, account)?;
+        KnownRemovals(list.iter().flat_map(|list| iter_revoked_ids(list)).collect())
+            .store(database)?;
+    }
     Reported::load_or_create(database, account).map(drop)
 }
 
@@ -65,6 +71,10 @@ pub(crate) fn apply_changes(
     mut removed: Vec<DeviceId>,
 ) -> Result<EntryKind> {
     let mut devices = Reported::load_or_create(database, account)?.devices;
+    let mut known = KnownRemovals::load(database)?.unwrap_or_default();
+    // Each device that has missed both changes of another reports them.
+    added.retain(|device| !(removed.contains(device) && known.0.contains(device)));
+    known.add_devices(database, &removed)?;
     added.retain(|device| devices.insert(*device));
     removed.retain(|device| devices.remove(device));
     Reported { devices, queued_version: None }.store(database)?;
@@ -78,17 +88,26 @@ pub(crate) fn list_active_ids(list: &DeviceList) -> BTreeSet<DeviceId> {
     list.iter_active().map(|device| device.id).collect()
 }
 
-/// Returns whether `list` differs from `previous`.
+fn iter_revoked_ids(list: &DeviceList) -> impl Iterator<Item = DeviceId> {
+    list.devices.iter().filter(|device| device.revoked).map(|device| device.id)
+}
+
+/// Returns whether `list` differs from `previous`, or has a revoked device that the history lacks.
 fn queue_changes(
     database: &Connection,
     previous: &BTreeSet<DeviceId>,
     list: &DeviceList,
 ) -> Result<bool> {
     let active = list_active_ids(list);
-    if active == *previous {
+    let known = KnownRemovals::load(database)?;
+    let missed = Vec::from_iter(iter_revoked_ids(list).filter(|device| {
+        !previous.contains(device) && known.as_ref().is_some_and(|known| !known.0.contains(device))
+    }));
+    if active == *previous && missed.is_empty() {
         return Ok(false);
     }
-    let (added, removed) = (Vec::from_iter(&active - previous), Vec::from_iter(previous - &active));
+    let [added, removed] = [&active - previous, previous - &active]
+        .map(|devices| devices.into_iter().chain(missed.clone()).collect());
     queue_notice(database, list.account, Notice::DevicesChanged { added, removed })?;
     let reported = Reported::load_or_create(database, list.account)?;
     Reported { queued_version: Some(list.version), ..reported }.store(database)?;
@@ -117,5 +136,22 @@ impl Reported {
             .unwrap_or_default();
         let reported = Self { devices, queued_version: None };
         reported.store(database).map(|()| reported)
+    }
+}
+
+/// The devices whose removal is in the history or precedes it, oldest first.
+#[derive(Default, Serialize, Deserialize)]
+struct KnownRemovals(Vec<DeviceId>);
+
+impl Property for KnownRemovals {
+    const NAME: &'static str = "known_removals";
+}
+
+impl KnownRemovals {
+    fn add_devices(&mut self, database: &Connection, devices: &[DeviceId]) -> Result<()> {
+        self.0.retain(|device| !devices.contains(device));
+        self.0.extend(devices);
+        self.0.drain(..self.0.len().saturating_sub(2 * MAX_LISTED_DEVICES));
+        self.store(database)
     }
 }

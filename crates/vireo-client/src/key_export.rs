@@ -68,11 +68,14 @@ impl Client {
         let cursor =
             Cursor { incarnation: info.route.incarnation, position: info.acknowledged_position };
         let added_at = AddedAt(session.wait_for_relay_time().await?);
-        let store = profile.profile.write(move |database| {
-            added_at.store(database)?;
-            store_cursor(database, cursor)
-        });
-        store.await?;
+        // An interrupted call may have listed the device, and later messages are encrypted for it.
+        if !info.devices.is_active(profile.identity.to_device().id) {
+            let store = profile.profile.write(move |database| {
+                added_at.store(database)?;
+                store_cursor(database, cursor)
+            });
+            store.await?;
+        }
         let devices =
             add_device(&federation, &session, &account_key, profile.identity.to_device()).await?;
         profile

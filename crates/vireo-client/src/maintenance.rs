@@ -18,6 +18,7 @@ use crate::crypto::prekeys::{create_prekey_upload, raise_upload_sequence};
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::delete_finished_rows;
 use crate::profile::properties::{Location, Property, store_committed_route};
+use crate::settings::StoredSettings;
 
 impl Context {
     /// Maintains the account after each login and periodically.
@@ -97,8 +98,11 @@ impl Context {
     pub async fn fetch_account(&self) -> Result<AccountInfo> {
         let info = self.session.get_account().await?;
         let devices = verify_account(&self.federation, self.account, &info)?;
-        let route = info.route;
+        let (route, is_closed) = (info.route, info.closed);
         let store = self.profile.write(move |database| {
+            if is_closed {
+                StoredSettings::store_closure(database)?;
+            }
             store_committed_route(database, route)?;
             store_device_list(database, &devices)
         });

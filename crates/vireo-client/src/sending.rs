@@ -22,7 +22,7 @@ pub struct Draft {
     pub content: Bytes,
     /// Any string. Sending again from this profile with the same key and content returns the
     /// original result and sends nothing; other content is refused with `key_conflict`.
-    /// `KEY`, `KEY/RECIPIENT` and `KEY/RECIPIENT/0` with equal content name the same message.
+    /// `KEY`, `KEY/RECIPIENT` and `KEY/RECIPIENT/0` for one recipient name the same message.
     pub idempotency_key: Option<String>,
 }
 

@@ -48,7 +48,7 @@ impl Client {
     /// Closes the account permanently, which needs the account key. Messages to it expire with the
     /// reason `account_closed`.
     ///
-    /// It first reads the timeline, because a closed account can neither request nor report a message
+    /// It first reads the timeline, because a closed account gets no resend of a message
     /// that this device cannot decrypt.
     pub async fn close_account(&self) -> Result<()> {
         self.context.get_account_key()?;
@@ -156,6 +156,15 @@ impl From<AccountSettings> for StoredSettings {
 impl StoredSettings {
     pub fn load_or_default(database: &Connection) -> Result<Self> {
         Ok(Self::load(database)?.unwrap_or_default())
+    }
+
+    pub fn store_closure(database: &Connection) -> Result<()> {
+        let mut stored = Self::load_or_default(database)?;
+        if std::mem::replace(&mut stored.settings.closed, true) {
+            Ok(())
+        } else {
+            stored.store(database)
+        }
     }
 
     /// Gets the home's settings, of which it sends only the pages that differ from this copy.

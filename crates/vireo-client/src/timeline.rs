@@ -8,7 +8,7 @@ use vireo_protocol::{AccountRequest, Cursor};
 use crate::entry::START_CURSOR;
 use crate::former_homes::Trigger;
 use crate::inbox::Inbox;
-use crate::profile::history::{delete_entries, load_cursor, load_entries};
+use crate::profile::history::{delete_entries, delete_first_entries, load_cursor, load_entries};
 use crate::{Client, Entry, Error, Result};
 
 /// Every entry after a cursor, once and in order: first the stored ones, then new ones.
@@ -106,9 +106,21 @@ impl Client {
     /// Deletes the stored entries up to `through` permanently, and returns their number.
     ///
     /// Also deletes the messages that were sent before that entry arrived. A cursor beyond the last
-    /// stored entry deletes all sent messages.
+    /// stored entry deletes all sent messages. On a nearly full disk, it takes several transactions.
     pub async fn delete_history(&self, through: Cursor) -> Result<usize> {
-        self.context.profile.erase(move |database| delete_entries(database, through)).await
+        let (profile, mut entry_count, mut has_rest) = (&self.context.profile, 0, true);
+        while has_rest {
+            let byte_count = profile.get_database_bytes().await?;
+            let capacity = profile.measure_capacity(byte_count).await?;
+            if capacity >= byte_count {
+                break;
+            }
+            let delete = move |database: &_| delete_first_entries(database, through, capacity);
+            let part_count;
+            (part_count, has_rest) = profile.erase_part(delete).await?;
+            entry_count += part_count;
+        }
+        Ok(entry_count + profile.erase(move |database| delete_entries(database, through)).await?)
     }
 
     fn start_inbox(&self) -> watch::Receiver<Option<Result<Cursor>>> {

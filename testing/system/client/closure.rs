@@ -1,7 +1,7 @@
-//! A closed account can send no notice, and still loses no message without a report.
+//! A closed account gets no resend, and still loses no message without a report.
 
 use vireo_client::session::{DeviceConfig, DeviceSession};
-use vireo_client::{Client, RepairFailure};
+use vireo_client::{Client, Draft, RepairFailure};
 use vireo_protocol::AccountRequest;
 
 use super::conversation::list_texts;
@@ -45,6 +45,21 @@ async fn closure_reports_an_unreadable_message_to_both_accounts() {
     assert_eq!(list_failures(&laptop).await, [RepairFailure::Undeliverable]);
     let alice = federation.open_client("alice").await;
     assert_eq!(wait_for_repair_failure(&alice).await.1, RepairFailure::Undeliverable);
+}
+
+#[tokio::test]
+async fn other_device_reports_its_unreadable_message_after_the_closure() {
+    let federation = TestFederation::start(2).await;
+    let (alice, phone) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("phone", 1));
+    send_text(&alice, phone.account(), "unread").await;
+    let laptop = import_device(&federation, &phone, "laptop").await;
+    apply_timeout(phone.close_account()).await.unwrap();
+    for client in [&laptop, &alice] {
+        assert_eq!(wait_for_repair_failure(client).await.1, RepairFailure::Undeliverable);
+    }
+    let refusal = apply_timeout(laptop.send(Draft::new(laptop.account(), "text"))).await;
+    assert_eq!(refusal.unwrap_err().to_code(), "account_closed");
 }
 
 #[tokio::test]

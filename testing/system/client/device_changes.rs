@@ -3,7 +3,7 @@
 use vireo_client::{Client, DeviceId, EntryKind};
 use vireo_protocol::{AccountRequest, Device, SecretKey};
 
-use super::read_entries;
+use super::{read_entries, send_text};
 use crate::support::{TestFederation, apply_timeout, wait_until};
 
 /// Waits until the entries for changes, as added and removed devices, are exactly `expected`.
@@ -58,4 +58,21 @@ async fn change_by_a_program_that_sends_no_notice_is_reported() {
         .await
         .unwrap();
     wait_for_changes(&phone, &[(&[added.id], &[])]).await;
+}
+
+#[tokio::test]
+async fn device_that_is_added_and_revoked_without_notices_is_reported_once() {
+    let federation = TestFederation::start(1).await;
+    let phone = federation.create_client("phone", 0).await;
+    let mut list = phone.get_account().await.unwrap().devices.record;
+    let id = SecretKey::generate().to_id();
+    list.devices.push(Device { id, revoked: true, ..list.devices[0] });
+    list.version += 2;
+    let list = federation.load_account_key("phone").sign(federation.client.id(), list);
+    let session = federation.start_device_session("phone");
+    session.update_account(AccountRequest::SetDevices(list)).await.unwrap();
+    for _ in 0..2 {
+        wait_for_changes(&phone, &[(&[id], &[id])]).await;
+        send_text(&phone, phone.account(), "follows any further notice").await;
+    }
 }

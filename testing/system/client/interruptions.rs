@@ -6,6 +6,7 @@ use tokio::sync::Notify;
 use vireo_client::{Client, Draft, PlacementStatus, ProgressCallback};
 use vireo_faults::Fault;
 
+use super::repair::{start_conversation, wait_for_texts};
 use super::{assert_conversation, read_texts, send_text};
 use crate::support::{TestFederation, apply_timeout, wait_until};
 
@@ -143,16 +144,22 @@ async fn result_is_stored_before_send_returns() {
     }
 }
 
-#[tokio::test]
-async fn creation_that_fails_while_it_publishes_prekeys_can_be_repeated() {
-    let federation = TestFederation::start(1).await;
-    let (path, url) = (federation.get_profile_path("bob"), &federation.get_relay(0).url);
+/// Creates an empty profile that cannot publish prekeys until its trigger `fail` is dropped.
+async fn create_failing_profile(federation: &TestFederation, name: &str) {
+    let path = federation.get_profile_path(name);
     // Opening an empty file creates the tables.
     std::fs::create_dir(&path).unwrap();
     std::fs::write(path.join("profile.sqlite"), "").unwrap();
     assert!(Client::open(&path).await.is_err());
     let sql = "CREATE TRIGGER fail BEFORE UPDATE ON olm_accounts BEGIN SELECT raise(ABORT, 'killed'); END";
-    federation.edit_profile("bob", sql);
+    federation.edit_profile(name, sql);
+}
+
+#[tokio::test]
+async fn creation_that_fails_while_it_publishes_prekeys_can_be_repeated() {
+    let federation = TestFederation::start(1).await;
+    let (path, url) = (federation.get_profile_path("bob"), &federation.get_relay(0).url);
+    create_failing_profile(&federation, "bob").await;
     let create_account = async || {
         apply_timeout(Client::create(&path, url, None, &drop))
             .await
@@ -163,4 +170,20 @@ async fn creation_that_fails_while_it_publishes_prekeys_can_be_repeated() {
     federation.edit_profile("bob", "DROP TRIGGER fail");
     assert_eq!(create_account().await, None);
     assert_eq!(create_account().await.unwrap(), "account_exists");
+}
+
+#[tokio::test]
+async fn repeated_import_keeps_the_messages_since_the_device_was_listed() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let (path, export) =
+        (federation.get_profile_path("laptop"), bob.export_key("p").await.unwrap());
+    create_failing_profile(&federation, "laptop").await;
+    assert!(apply_timeout(Client::import_key(&path, &export, "p")).await.is_err());
+    assert_eq!(bob.list_devices().await.unwrap().len(), 2);
+    assert_conversation(&bob, &alice, "between").await;
+
+    federation.edit_profile("laptop", "DROP TRIGGER fail");
+    let laptop = apply_timeout(Client::import_key(&path, &export, "p")).await.unwrap();
+    wait_for_texts(&laptop, &["between"]).await;
 }

@@ -137,7 +137,7 @@ impl Liveness {
         (delay * PINGS_PER_EXCHANGE).min(MAX_TRANSIT_TIME)
     }
 
-    fn get_round_trip(&self) -> Duration {
+    pub fn get_round_trip(&self) -> Duration {
         self.close_timer.get_round_trip().get_smoothed()
     }
 

@@ -276,6 +276,8 @@ fn receipt_is_presented_on_each_connection_until_the_peer_has_checked_it() {
         link.handle_timeout(now);
         link.handle_close(id);
         assert!(link.poll_timeout().is_some(), "no dial is due at {now:?}");
+        let reported = link.list_unpresented_receipts().into_iter().map(LinkFrame::Receipt);
+        assert!(reported.eq([lost_receipt.clone(), new_receipt.clone()]), "at {now:?}");
     }
 }
 

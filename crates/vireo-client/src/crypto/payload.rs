@@ -2,6 +2,7 @@
 
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
     AccountId, ApiError, Blob, Cursor, DeviceId, DeviceList, Digest, EncryptionKey, MessageKey,
     Signed, decode, encode,
@@ -113,7 +114,7 @@ pub(crate) struct Header {
 impl Header {
     /// `key` is that of the header's envelope.
     pub fn to_original(self, key: MessageKey) -> Original {
-        Original { id: self.id, key: self.original_key.unwrap_or(key) }
+        Original { id: self.id, key: self.original_key.unwrap_or(key) }.replace_future_key(key)
     }
 
     pub fn to_wrapped_key(self, previous_key: MessageKey) -> WrappedKey {
@@ -208,6 +209,16 @@ impl RepairToken {
 pub(crate) struct Original {
     pub id: MessageId,
     pub key: MessageKey,
+}
+
+impl Original {
+    /// Uses the key of the envelope that names this message if the message claims to be later. No relay
+    /// has checked its key, which would otherwise keep it the newest of its conversation.
+    pub fn replace_future_key(self, envelope_key: MessageKey) -> Self {
+        // After a recovery, the key may have led a home's clock that led the next home's.
+        let is_future = self.key.timestamp() > envelope_key.timestamp() + 3 * MAX_CLOCK_SKEW;
+        Self { key: if is_future { envelope_key } else { self.key }, ..self }
+    }
 }
 
 /// A signed message between libraries. It is not encrypted, so that it needs no working session.

@@ -1,5 +1,6 @@
 //! The task that checks, decrypts and stores the entries that the home pushes.
 
+mod capacity;
 pub(crate) mod deferred;
 mod flows;
 mod pages;
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::{Cursor, TimelineEntry, Timestamp};
 
+use self::capacity::take_storable_items;
 use self::deferred::repeat_placeholders;
 use self::positions::{Item, check_positions, verify_signatures};
 use self::reader::EntryReader;
@@ -89,14 +91,18 @@ async fn receive_entries(
         .ready_chunks(MAX_VERIFYING_BATCHES);
     let mut collect_at = Instant::now();
     let mut incarnation = cursor.incarnation;
+    let mut unstored = Vec::new();
     loop {
-        let verified = tokio::select! {
-            verified = batches.next() => verified.ok_or(Error::Closed)?,
-            error = context.session.wait_for_login_refusal() => return Err(error),
-        };
+        if unstored.is_empty() {
+            let verified = tokio::select! {
+                verified = batches.next() => verified.ok_or(Error::Closed)?,
+                error = context.session.wait_for_login_refusal() => return Err(error),
+            };
+            unstored
+                .extend(verified.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten());
+        }
         let is_collecting = collect_at <= Instant::now();
-        let items: Vec<_> =
-            verified.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+        let items = take_storable_items(&context.profile, &mut unstored).await?;
         if is_collecting && !items.is_empty() {
             collect_at = Instant::now() + COLLECTION_INTERVAL;
         }

@@ -173,7 +173,7 @@ impl<'a> EntryReader<'a> {
                 apply_changes(self.database, peer.account, vec![device], Vec::new())?;
                 Ok(EntryKind::DeviceLinked { device })
             }
-            Purpose::Notice => self.open_notice(peer, &payload),
+            Purpose::Notice => self.open_notice(peer, message.key, &payload),
             Purpose::Copies => {
                 let content = self.opener.decrypt_content(message, &payload, identity_key);
                 self.open_copies(peer, message.key, &payload, content)
@@ -394,8 +394,16 @@ impl<'a> EntryReader<'a> {
         Ok(false)
     }
 
-    fn open_notice(&mut self, peer: Peer, payload: &Payload) -> Result<EntryKind, OpenError> {
-        let notice = payload.decode_notice().map_err(create_unreadable_error)?;
+    fn open_notice(
+        &mut self,
+        peer: Peer,
+        key: MessageKey,
+        payload: &Payload,
+    ) -> Result<EntryKind, OpenError> {
+        let mut notice = payload.decode_notice().map_err(create_unreadable_error)?;
+        if let Notice::Offer { originals, .. } = &mut notice {
+            originals.iter_mut().for_each(|original| *original = original.replace_future_key(key));
+        }
         if !self.is_scanned {
             self.answer_notice(peer, &notice)?;
         }

@@ -80,8 +80,16 @@ pub(super) fn seal_queued_rows(
     let sealer = Sealer::new(database, sender)?;
     anchor.cursor = anchor.cursor.max(load_cursor(database)?);
     let deleted_rows = DeletedRows::load(database)?.unwrap_or_default();
-    let mut batch =
-        Batch { database, sender, sealer, keys, anchor, deleted_rows, has_erased: false };
+    let mut batch = Batch {
+        database,
+        sender,
+        sealer,
+        keys,
+        anchor,
+        deleted_rows,
+        has_erased: false,
+        absent_recipient: None,
+    };
     let mut free_bytes = budget.get_free_bytes().min(MAX_BATCH_BYTES);
     for (index, &recipient) in recipients.iter().enumerate() {
         let share = free_bytes.div_ceil(recipients.len() - index);
@@ -108,6 +116,8 @@ struct Batch<'a> {
     deleted_rows: DeletedRows,
     /// Whether one of `deleted_rows` has left the queue.
     has_erased: bool,
+    /// The last recipient that its fetch has found unregistered or closed.
+    absent_recipient: Option<AccountId>,
 }
 
 /// A recipient's active devices.
@@ -250,9 +260,12 @@ impl Batch<'_> {
         if let Some(Job::Resend { original, device }) = job {
             let requester = Peer { account: recipient, device };
             store_resend_key(self.database, requester, original.id, key, incarnation)?;
-            // The requester has been revoked since its request.
+            // The requester has been revoked since its request, or its account is closed.
             if devices.is_empty() {
-                let reason = RepairFailure::NotPermitted;
+                let reason = match self.absent_recipient == Some(recipient) {
+                    true => RepairFailure::Undeliverable,
+                    false => RepairFailure::NotPermitted,
+                };
                 queue_failure_report(self.database, account, recipient, original, reason)?;
             }
         }
@@ -298,6 +311,7 @@ impl Batch<'_> {
             _ => {}
         }
         let fetched = fetched.unwrap_or_default();
+        self.absent_recipient = fetched.is_absent.then_some(account);
         let has_failed = has_recent_refresh_failure(database, account, now)?;
         let devices = match load_active_devices(database, account)? {
             // The home reports the message as expired. If the account registers first, its device

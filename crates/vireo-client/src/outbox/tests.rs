@@ -1,7 +1,7 @@
 //! Transactions of the outbox around a recovery, on an in-memory profile.
 
 use vireo_protocol::{
-    CommittedRoute, Cursor, MessageKey, MessageStatus, RelayId, Route, Timestamp,
+    CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus, RelayId, Route, Timestamp,
 };
 
 use super::sealing::KeyState;
@@ -15,7 +15,7 @@ use crate::key_fetch::FetchedKeys;
 use crate::outcomes::Outcome;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::history::{delete_entries, insert_entry, store_cursor};
-use crate::profile::outbox::{Job, queue_notice};
+use crate::profile::outbox::{Job, insert_draft, queue_notice};
 use crate::profile::sent::{list_pending_messages, load_record, load_status, raise_status};
 use crate::profile::sql::{Encoded, Statements};
 use crate::repair::Repairs;
@@ -174,5 +174,23 @@ fn process_at_a_former_home_neither_seals_nor_submits() {
         assert_eq!((output.newer_route, output.sealed.len()), (newer_route, submitted_count));
         let sql = "SELECT count(*) FROM outbox_sealed";
         assert_eq!(database.query_rows::<(u32,)>(sql, []).unwrap(), [(sealed_count,)]);
+    }
+}
+
+#[test]
+fn alias_of_an_idempotency_key_conflicts_only_for_the_same_recipient() {
+    let [bob, carol] = [1, 2].map(|byte| AccountId([byte; 32]));
+    for (first_key, second_key) in
+        [("key", &*format!("key/{bob}/0")), (&format!("key/{bob}"), "key")]
+    {
+        let device = TestDevice::generate();
+        let insert = |recipient, text: &'static str, key: &str| {
+            let draft = Draft::new(recipient, text).with_key(key);
+            insert_draft(&device.database, &draft).unwrap().map_err(|error| error.code)
+        };
+        assert_eq!(insert(bob, "text", first_key), Ok(1));
+        assert_eq!(insert(bob, "text", second_key), Ok(1));
+        assert_eq!(insert(bob, "other", second_key), Err(ErrorCode::KeyConflict));
+        assert_eq!(insert(carol, "other", &format!("key/{carol}")), Ok(2));
     }
 }

@@ -40,6 +40,19 @@ impl Profile {
         Ok(value)
     }
 
+    /// Runs one part of a deletion for which the disk has no space as a whole, and returns its space.
+    pub async fn erase_part<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let write = self.write(|database| {
+            let value = operation(database)?;
+            shrink_file(database).map(|()| value)
+        });
+        let value = write.await?;
+        self.wait_for_empty_log().await.map(|()| value)
+    }
+
     /// Like [`Self::write`]. If `has_erased` holds for the result, the deleted rows leave the files
     /// within `TRUNCATION_INTERVAL`, or when the profile is next opened.
     pub async fn write_with_deferred_erasure<T: Send + 'static>(
@@ -190,7 +203,7 @@ fn shrink_file(database: &Connection) -> Result<()> {
 
 /// Empties the write-ahead log, which holds earlier versions of pages. Returns `false` if another
 /// connection uses it.
-fn truncate_log(connection: &Connection) -> Result<bool> {
+pub(super) fn truncate_log(connection: &Connection) -> Result<bool> {
     // A checkpoint that waits for a reader blocks the writers of all processes.
     connection.busy_timeout(Duration::ZERO)?;
     let sql = "PRAGMA wal_checkpoint(TRUNCATE)";

@@ -51,6 +51,23 @@ pub(super) fn create_and_lock_files(
     Ok(ProfileLock(lock))
 }
 
+/// A file system that reports no size counts as unlimited.
+#[cfg(unix)]
+pub(super) fn get_available_bytes(directory: &Path) -> io::Result<u64> {
+    let status = rustix::fs::statvfs(directory)?;
+    Ok(if status.f_blocks == 0 {
+        u64::MAX
+    } else {
+        status.f_bavail.saturating_mul(status.f_frsize)
+    })
+}
+
+/// No space is reserved on Windows.
+#[cfg(windows)]
+pub(super) fn get_available_bytes(_directory: &Path) -> io::Result<u64> {
+    Ok(u64::MAX)
+}
+
 /// Creates an empty file that only its owner can read.
 pub(super) fn create_private_file(path: &Path) -> io::Result<()> {
     let mut options = File::options();

@@ -34,5 +34,8 @@ DELETE FROM resend_quotas WHERE length(account) = 0;
 -- The cursor and the time of the entry in its archive; NULL if format 5 has deferred it.
 ALTER TABLE deferred_entries ADD COLUMN origin BLOB;
 
+-- Set for a row with an idempotency key, unless format 5 has queued it.
+ALTER TABLE outbox ADD COLUMN keyed_recipient BLOB;
+
 -- Lists the sessions with a peer in their order of use.
 CREATE INDEX olm_sessions_peer ON olm_sessions (owner, peer);

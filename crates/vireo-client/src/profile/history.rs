@@ -5,6 +5,7 @@ use vireo_protocol::{Cursor, Timestamp};
 
 use super::dropped_outcomes::record_entry;
 use super::sent::delete_records;
+use super::space::ROW_BYTES;
 use super::sql::{Encoded, Statements};
 use super::unsaved_erasure::DeletedRows;
 use crate::entry::START_CURSOR;
@@ -74,7 +75,33 @@ pub(crate) fn delete_entries(database: &Connection, through: Cursor) -> Result<u
     if through > load_cursor(database)? {
         DeletedRows::add_queued_rows(database, true)?;
     }
-    delete_records(database, through, find_append_time(database, through)?)?;
+    delete_records(database, through, find_append_time(database, through)?, &mut { u64::MAX })?;
+    delete_rows(database, through)
+}
+
+/// Deletes about `budget_bytes` of what [`delete_entries`] deletes, and at least one message. Returns the
+/// number of deleted entries, and whether the budget has left anything.
+pub(crate) fn delete_first_entries(
+    database: &Connection,
+    through: Cursor,
+    budget_bytes: u64,
+) -> Result<(usize, bool)> {
+    let (mut budget_bytes, mut entry_count) = (budget_bytes.max(1), 0);
+    // The entry at `through` selects the sent messages, so they go first.
+    delete_records(database, through, find_append_time(database, through)?, &mut budget_bytes)?;
+    let sql = "SELECT incarnation, position, length(entry) FROM history
+               WHERE (incarnation, position) <= (?, ?) ORDER BY incarnation, position LIMIT 1";
+    while budget_bytes > 0
+        && let Some((incarnation, position, length)) =
+            database.query_rows::<(_, _, u64)>(sql, convert_to_parameters(through))?.pop()
+    {
+        entry_count += delete_rows(database, Cursor { incarnation, position })?;
+        budget_bytes = budget_bytes.saturating_sub(length + ROW_BYTES);
+    }
+    Ok((entry_count, budget_bytes == 0))
+}
+
+fn delete_rows(database: &Connection, through: Cursor) -> Result<usize> {
     let sql = "DELETE FROM history_senders WHERE (incarnation, position) <= (?, ?)";
     database.execute_cached(sql, convert_to_parameters(through))?;
     let sql = "DELETE FROM history WHERE (incarnation, position) <= (?, ?)";

@@ -20,6 +20,7 @@ pub(crate) mod outbox;
 pub(crate) mod properties;
 pub(crate) mod scan_cursor;
 pub(crate) mod sent;
+pub(crate) mod space;
 pub(crate) mod sql;
 pub(crate) mod unsaved_erasure;
 

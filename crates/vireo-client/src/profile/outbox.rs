@@ -66,30 +66,35 @@ pub(crate) fn insert_draft_with_id(
     let mut digest = None;
     if let Some(key) = &draft.idempotency_key {
         let expected = *digest.insert(Digest::compute(&[&draft.recipient.0, &draft.content]).0);
-        let sql = "SELECT id, digest FROM outbox WHERE idempotency_key = ?";
-        match database.query_rows::<(RowId, [u8; 32])>(sql, [key])?.pop() {
-            Some((id, stored)) if stored == expected => return Ok(Ok(id)),
-            Some(_) => {
-                let detail = format!("key {key:?} was used with another recipient or content");
-                return Ok(Err(ApiError::new(ErrorCode::KeyConflict, detail)));
-            }
-            None => {
-                for alias in list_key_aliases(key, draft.recipient) {
-                    let row = database.query_rows::<(RowId, [u8; 32])>(sql, [alias])?.pop();
-                    if let Some((id, _)) = row.filter(|(_, stored)| *stored == expected) {
-                        return Ok(Ok(id));
-                    }
-                }
-                message_id = derive_message_id(database, &[&expected, key.as_bytes()].concat())?;
-                // A restored profile may have this message's id, without its content.
-                let sql =
-                    "DELETE FROM sent WHERE message_id = ? AND is_orphaned AND device IS NULL";
-                database.execute_cached(sql, [message_id.0])?;
-            }
+        // An alias that was used for another recipient names another message.
+        let sql = "SELECT id, digest FROM outbox WHERE idempotency_key = ?1
+                   AND (?1 = ?2 OR digest = ?3 OR keyed_recipient = ?4)";
+        let mut rows = Vec::new();
+        let mut aliases = list_key_aliases(key, draft.recipient);
+        // Format 5 may have a message for each alias.
+        aliases.sort_by_key(|alias| alias != key);
+        for alias in aliases {
+            rows.extend(
+                database.query_rows::<(RowId, [u8; 32])>(
+                    sql,
+                    (alias, key, expected, draft.recipient.0),
+                )?,
+            );
         }
+        if let Some(&(id, _)) = rows.iter().find(|(_, stored)| *stored == expected) {
+            return Ok(Ok(id));
+        } else if !rows.is_empty() {
+            let detail = format!("key {key:?} was used with another recipient or content");
+            return Ok(Err(ApiError::new(ErrorCode::KeyConflict, detail)));
+        }
+        message_id = derive_message_id(database, &[&expected, key.as_bytes()].concat())?;
+        // A restored profile may have this message's id, without its content.
+        let sql = "DELETE FROM sent WHERE message_id = ? AND is_orphaned AND device IS NULL";
+        database.execute_cached(sql, [message_id.0])?;
     }
-    let sql = "INSERT INTO outbox (idempotency_key, digest) VALUES (?, ?)";
-    database.execute_cached(sql, (&draft.idempotency_key, digest))?;
+    let sql = "INSERT INTO outbox (idempotency_key, digest, keyed_recipient) VALUES (?, ?, ?)";
+    let recipient = digest.map(|_| draft.recipient.0);
+    database.execute_cached(sql, (&draft.idempotency_key, digest, recipient))?;
     let id = database.last_insert_rowid();
     insert_queued_row(database, id, draft.recipient, message_id, &draft.content)?;
     Ok(Ok(id))

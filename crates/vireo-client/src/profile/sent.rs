@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, Blob, Cursor, DeviceId, MessageKey, Timestamp};
 
 use super::dropped_outcomes::take_early_failure;
+use super::space::ROW_BYTES;
 use super::sql::{Encoded, Statements};
 use super::unsaved_erasure::DeletedRows;
 use crate::crypto::payload::MessageId;
@@ -212,21 +213,26 @@ pub(crate) fn list_unreported_failures(
 }
 
 /// Deletes the messages that were sent before the entry at `through` was appended, at `appended_at`.
+/// Stops once their content has used up `budget_bytes`.
 pub(crate) fn delete_records(
     database: &Connection,
     through: Cursor,
     appended_at: Timestamp,
+    budget_bytes: &mut u64,
 ) -> Result<()> {
     // Anchors increase with `id` among this device's messages, and among the copies.
     for is_own in [true, false] {
-        let sql = "SELECT id, incarnation, position, sent_after FROM sent INDEXED BY sent_retained
+        let sql = "SELECT id, incarnation, position, sent_after, coalesce(length(content), 0)
+                   FROM sent INDEXED BY sent_retained LEFT JOIN sent_contents USING (id)
                    WHERE NOT is_deleted AND (device IS NULL) = ? ORDER BY id LIMIT 1";
-        while let Some((id, incarnation, position, sent_after)) =
-            database.query_rows::<(i64, _, _, _)>(sql, [is_own])?.pop()
+        while *budget_bytes > 0
+            && let Some((id, incarnation, position, sent_after, length)) =
+                database.query_rows::<(i64, _, _, _, u64)>(sql, [is_own])?.pop()
             && (Cursor { incarnation, position }) < through
             && Timestamp(sent_after) <= appended_at
         {
             database.execute_cached("UPDATE sent SET is_deleted = 1 WHERE id = ?", [id])?;
+            *budget_bytes = budget_bytes.saturating_sub(length + ROW_BYTES);
         }
     }
     erase_deleted_records(database).map(drop)

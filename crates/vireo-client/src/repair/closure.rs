@@ -1,4 +1,4 @@
-//! Ends the pending repairs before the account is closed, after which it can send no notice.
+//! Ends the pending repairs before the account is closed, after which it gets no resend.
 
 use std::time::Duration;
 

@@ -214,7 +214,7 @@ impl Repairs<'_> {
                 continue;
             } else if !is_active(repair.sender.device) {
                 self.end_repair(repair, RepairFailure::SenderGone)?;
-            } else if settings.blocked_senders.contains(&sender) {
+            } else if settings.closed || settings.blocked_senders.contains(&sender) {
                 self.end_repair(repair, RepairFailure::Undeliverable)?;
             } else if has_attempts && (is_stale || repair.list_version != list_version) {
                 self.send_request(repair)?;

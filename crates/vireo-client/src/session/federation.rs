@@ -82,6 +82,7 @@ impl Federation {
                 "{url} belongs to {actual}, and the account belongs to {expected}"
             )));
         }
+        self.add_directory_addresses(&info.federation.directory_addresses);
         self.add_descriptor(info.descriptor)
     }
 
@@ -100,7 +101,7 @@ impl Federation {
         &self.0.info
     }
 
-    /// Adds the directory nodes that a home names, which may have replaced all known ones.
+    /// Adds the directory nodes that a relay names, which may have replaced all known ones.
     pub(super) fn add_directory_addresses(&self, addresses: &[String]) {
         self.0.directory.add_addresses(addresses);
     }

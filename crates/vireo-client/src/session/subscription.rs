@@ -1,6 +1,7 @@
 //! A subscription that resumes from its last forwarded entry.
 
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use vireo_protocol::call::UnexpectedResponse;
 use vireo_protocol::{Cursor, Request, Response, TimelineEntry};
 
@@ -13,6 +14,8 @@ pub(super) struct Subscription {
     cursor: Cursor,
     sender: mpsc::Sender<Push>,
     phase: Phase,
+    /// Set after a refusal, until the next request.
+    pub retry_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,15 +29,16 @@ enum Phase {
 
 impl Subscription {
     pub fn new(cursor: Cursor, sender: mpsc::Sender<Push>) -> Self {
-        Self { cursor, sender, phase: Phase::Suspended }
+        Self { cursor, sender, phase: Phase::Suspended, retry_at: None }
     }
 
     pub fn suspend(&mut self) {
         self.phase = Phase::Suspended;
     }
 
-    pub fn poll_transmit(&mut self, socket: &mut Socket) {
-        if self.phase == Phase::Suspended && !self.is_full() {
+    pub fn poll_transmit(&mut self, socket: &mut Socket, now: Instant) {
+        self.retry_at.take_if(|time| *time <= now);
+        if self.phase == Phase::Suspended && !self.is_full() && self.retry_at.is_none() {
             self.phase = Phase::Requested(socket.enqueue_request(Request::Subscribe(self.cursor)));
         }
     }

@@ -34,7 +34,7 @@ impl IncomingFlow<'_, '_> {
             let reason = self.record.refusal_reason.unwrap_or(ExpiryReason::Deadline);
             return Ok(self.record_verdict(Rule::DeliverCancelled, Verdict::Expired(reason)));
         }
-        let refusal_reason = self.find_refusal_reason()?;
+        let refusal_reason = self.find_refusal_reason(envelope)?;
         let may_follow_expired_key = refusal_reason.is_some();
         #[cfg(feature = "mutants")]
         let may_follow_expired_key = may_follow_expired_key
@@ -104,13 +104,13 @@ impl IncomingFlow<'_, '_> {
         self.record_verdict(Rule::CancelAccepted, Verdict::Cancelled { delivered_through })
     }
 
-    fn find_refusal_reason(&mut self) -> Result<Option<ExpiryReason>> {
-        if self.account.header.is_closed {
+    fn find_refusal_reason(&mut self, envelope: &Envelope) -> Result<Option<ExpiryReason>> {
+        // An account's devices coordinate through its messages to itself.
+        let is_own = self.id.sender == self.id.recipient;
+        if self.account.header.is_closed && !(is_own && envelope.message.is_notice()) {
             return Ok(Some(ExpiryReason::AccountClosed));
         }
-        // An account's devices coordinate through its messages to itself.
-        let is_blocked = self.id.sender != self.id.recipient
-            && self.account.is_sender_blocked(self.id.sender)?;
+        let is_blocked = !is_own && self.account.is_sender_blocked(self.id.sender)?;
         Ok(is_blocked.then_some(ExpiryReason::SenderBlocked))
     }
 }

@@ -2,8 +2,8 @@
 
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{
-    AccountId, AccountResponse, ApiError, DeviceId, Envelope, ErrorCode, MessageKey, MessageStatus,
-    Submit,
+    AccountId, AccountResponse, ApiError, DeviceId, Envelope, ErrorCode, Message, MessageKey,
+    MessageStatus, Submit,
 };
 
 use super::outbox::Outbox;
@@ -73,7 +73,7 @@ impl Scheduler {
             return account.refuse_submit(key, Refusal::AfterNotSaved(after));
         }
         // 7.
-        if let Some(refusal) = account.check_capacity()? {
+        if let Some(refusal) = account.check_capacity(&envelope.message)? {
             return account.refuse_submit(key, refusal);
         }
         // 8.
@@ -165,10 +165,11 @@ impl AccountTransaction<'_> {
         }
     }
 
-    fn check_capacity(&mut self) -> Result<Option<Refusal>> {
+    fn check_capacity(&mut self, message: &Message) -> Result<Option<Refusal>> {
         let Transaction { config, runtime, .. } = self.transaction;
         let max_total_bytes = config.max_timeline_bytes.saturating_add(config.max_outbox_bytes);
-        Ok(if self.header.is_closed {
+        // The devices of a closed account still report the messages that they cannot read.
+        Ok(if self.header.is_closed && !message.is_notice() {
             Some(Refusal::AccountClosed)
         } else if !runtime.is_clock_trusted {
             Some(Refusal::ClockUntrusted)

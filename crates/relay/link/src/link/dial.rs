@@ -85,9 +85,7 @@ impl Link {
         self.connection =
             Some(Connection::new(id, now, is_preferred, round_trip, self.initial_window_bytes));
         self.unchecked_receipt = self.unchecked_receipt.or(self.peer_receipt);
-        let newer_receipt =
-            self.peer_receipt.filter(|_| self.peer_receipt != self.unchecked_receipt);
-        for receipt in self.unchecked_receipt.into_iter().chain(newer_receipt) {
+        for receipt in self.iter_receipts() {
             self.queue.push_frame(LinkFrame::Receipt(receipt), 0, true);
         }
         self.queue.push_barrier(LinkFrame::Ping);
@@ -141,11 +139,17 @@ impl Link {
         self.events.push_back(LinkEvent::Closed(connection.id));
     }
 
-    /// Returns the peer's last receipt, while that may be the only evidence of a commit and cannot be
-    /// presented to the peer.
-    pub fn get_unpresented_receipt(&self) -> Option<Signed<Receipt>> {
+    /// Returns the peer's oldest unchecked receipt and its last one, while either may be the only
+    /// evidence of a commit and cannot be presented to the peer.
+    pub fn list_unpresented_receipts(&self) -> Vec<Signed<Receipt>> {
         let is_unpresented = self.connection.is_none() && self.witnessed_at.is_some();
-        self.unchecked_receipt.or(self.peer_receipt).filter(|_| is_unpresented)
+        self.iter_receipts().filter(|_| is_unpresented).collect()
+    }
+
+    fn iter_receipts(&self) -> impl Iterator<Item = Signed<Receipt>> + use<> {
+        let newer_receipt =
+            self.peer_receipt.filter(|_| self.peer_receipt != self.unchecked_receipt);
+        self.unchecked_receipt.into_iter().chain(newer_receipt)
     }
 
     /// Stops dialing to present the receipt of a peer that never serves again, and forgets the failed

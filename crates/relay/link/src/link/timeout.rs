@@ -20,6 +20,11 @@ impl Link {
         connection.map_or(Duration::ZERO, |connection| connection.liveness.get_transit_time(now))
     }
 
+    /// Returns the smoothed round trip of the connection, if there is one.
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        Some(self.connection.as_ref()?.liveness.get_round_trip())
+    }
+
     /// Returns when [`Self::handle_timeout`] next has work.
     pub fn poll_timeout(&self) -> Option<Duration> {
         let deadlines = self.connection.iter().flat_map(|connection| {

@@ -82,22 +82,10 @@ impl Leader {
         query: KeyQuery,
     ) -> Result<KeyBundle, ApiError> {
         let peer = self.links.get_peer(home);
-        let (sender, mut receiver) = oneshot::channel();
-        let request_id = peer.key_requests.add_request(sender)?;
-        self.send_frame(home, LinkFrame::KeyRequest(request_id, query));
-        let sent_at = Instant::now();
-        let get_deadline = || sent_at + KEY_REQUEST_TIMEOUT + peer.get_transit_time();
-        let response = loop {
-            match timeout_at(get_deadline(), &mut receiver).await {
-                Ok(response) => break response.ok(),
-                Err(_) if get_deadline() <= Instant::now() => break None,
-                Err(_) => {}
-            }
-        };
-        peer.key_requests.is_failing.store(response.is_none(), Relaxed);
-        response.unwrap_or_else(|| {
-            Err(ApiError::new(ErrorCode::Unavailable, "the peer did not answer"))
-        })
+        let send_request = |id| self.send_frame(home, LinkFrame::KeyRequest(id, query));
+        // Unlike the transit time, this does not grow while the peer is silent.
+        let round_trip = peer.read_link(|link, _| link.get_round_trip()).unwrap_or(DIAL_DURATION);
+        peer.key_requests.run_request(send_request, round_trip, || peer.get_transit_time()).await
     }
 }
 
@@ -107,12 +95,14 @@ pub(super) struct KeyRequests {
     requests: Mutex<PendingRequests<KeyReply>>,
     /// Whether the last query that ended got no answer.
     is_failing: AtomicBool,
+    answered_at: Mutex<Option<Instant>>,
 }
 
 type KeyReply = oneshot::Sender<Result<KeyBundle, ApiError>>;
 
 impl KeyRequests {
     pub fn complete_request(&self, request_id: u64, result: Result<KeyBundle, ApiError>) {
+        *self.answered_at.lock() = Some(Instant::now());
         // The requester may have timed out.
         if let Some(sender) = self.requests.lock().remove(request_id) {
             let _ = sender.send(result);
@@ -123,7 +113,41 @@ impl KeyRequests {
         self.requests.lock().drain().for_each(drop);
     }
 
-    fn add_request(&self, sender: KeyReply) -> Result<u64, ApiError> {
+    async fn run_request(
+        &self,
+        send_request: impl FnOnce(u64),
+        round_trip: Duration,
+        get_transit_time: impl Fn() -> Duration,
+    ) -> Result<KeyBundle, ApiError> {
+        let (sender, mut receiver) = oneshot::channel();
+        let (request_id, waiting_count) = self.add_request(sender)?;
+        send_request(request_id);
+        let sent_at = Instant::now();
+        let get_deadline = || {
+            let mut deadline = sent_at + KEY_REQUEST_TIMEOUT + get_transit_time();
+            if waiting_count >= MAX_SILENT_KEY_REQUESTS {
+                let progressed_at =
+                    self.answered_at.lock().map_or(sent_at, |time| time.max(sent_at));
+                deadline = deadline.min(progressed_at + SILENCE_TIMEOUT + round_trip);
+            }
+            deadline
+        };
+        let response = loop {
+            match timeout_at(get_deadline(), &mut receiver).await {
+                Ok(response) => break response.ok(),
+                Err(_) if get_deadline() <= Instant::now() => break None,
+                Err(_) => {}
+            }
+        };
+        self.requests.lock().remove(request_id);
+        self.is_failing.store(response.is_none(), Relaxed);
+        response.unwrap_or_else(|| {
+            Err(ApiError::new(ErrorCode::Unavailable, "the peer did not answer"))
+        })
+    }
+
+    /// Returns the request's id, and the number of earlier requests that wait.
+    fn add_request(&self, sender: KeyReply) -> Result<(u64, usize), ApiError> {
         let max_count =
             if self.is_failing.load(Relaxed) { MAX_KEY_PROBES } else { MAX_KEY_REQUESTS };
         let mut requests = self.requests.lock();
@@ -134,7 +158,8 @@ impl KeyRequests {
             let detail = "too many key queries wait for the peer";
             return Err(ApiError::new(ErrorCode::Overloaded, detail));
         }
-        Ok(requests.insert(sender))
+        let waiting_count = requests.len();
+        Ok((requests.insert(sender), waiting_count))
     }
 }
 
@@ -143,3 +168,49 @@ const MAX_KEY_REQUESTS: usize = 1024;
 /// of a device's connection, which its queries for other relays need.
 const MAX_KEY_PROBES: usize = 2;
 const KEY_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// Further queries fail, and open the circuit breaker, once the peer has answered none for
+/// `SILENCE_TIMEOUT`.
+const MAX_SILENT_KEY_REQUESTS: usize = 16;
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Stands for the round trip to a peer without a connection.
+const DIAL_DURATION: Duration = Duration::from_secs(1);
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Starts 96 queries, and returns how long each took and its error code.
+    async fn run_requests(requests: &KeyRequests) -> Vec<(Duration, ErrorCode)> {
+        let started_at = Instant::now();
+        join_all((0..96).map(async |_| {
+            let error =
+                requests.run_request(drop, Duration::ZERO, || Duration::ZERO).await.unwrap_err();
+            (started_at.elapsed(), error.code)
+        }))
+        .await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_peer_holds_only_a_few_queries_for_the_whole_timeout() {
+        let results = run_requests(&KeyRequests::default()).await;
+        let (first, rest) = results.split_at(MAX_SILENT_KEY_REQUESTS);
+        assert!(first.iter().all(|(duration, _)| *duration == KEY_REQUEST_TIMEOUT), "{first:?}");
+        assert!(rest.iter().all(|(duration, _)| *duration == SILENCE_TIMEOUT), "{rest:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queries_wait_while_the_peer_answers_others() {
+        let requests = KeyRequests::default();
+        let answer_others = async {
+            for _ in 0..16 {
+                sleep(SILENCE_TIMEOUT / 2).await;
+                requests.complete_request(u64::MAX, Err(ApiError::new(ErrorCode::NotFound, "")));
+            }
+        };
+        let (results, ()) = tokio::join!(run_requests(&requests), answer_others);
+        assert_eq!(results, [(KEY_REQUEST_TIMEOUT, ErrorCode::Unavailable); 96]);
+    }
+}

@@ -19,21 +19,18 @@ impl Leader {
         let mut reported_receipts = HashMap::new();
         loop {
             sleep(REPORT_INTERVAL).await;
-            for peer in self.links.list_peers() {
-                if let Some(receipt) = peer.read_link(|link, _| link.get_unpresented_receipt())
-                    && reported_receipts.get(&peer.id) != Some(&receipt.record)
-                {
-                    if self
-                        .relay
-                        .directory
-                        .execute_request(ReportPeerReceipt(receipt))
-                        .await
-                        .is_err()
-                    {
-                        break;
-                    }
-                    reported_receipts.insert(peer.id, receipt.record);
+            'peers: for peer in self.links.list_peers() {
+                let receipts = peer.read_link(|link, _| link.list_unpresented_receipts());
+                if receipts.is_empty() || reported_receipts.get(&peer.id) == Some(&receipts) {
+                    continue;
                 }
+                for &receipt in &receipts {
+                    let report = self.relay.directory.execute_request(ReportPeerReceipt(receipt));
+                    if report.await.is_err() {
+                        break 'peers;
+                    }
+                }
+                reported_receipts.insert(peer.id, receipts);
             }
         }
     }

@@ -5,6 +5,9 @@ use vireo_protocol::encode;
 
 use super::*;
 use crate::crypto::payload::{MAX_NOTICE_IDS, Payload, Purpose};
+use crate::crypto::sealer::{Label, Sealer};
+use crate::inbox::reader::EntryReader;
+use crate::test_device::TestDevice;
 
 impl Fixture {
     fn generate_stranger(&self) -> Peer {
@@ -166,5 +169,33 @@ fn invalid_device_list_is_neither_used_nor_kept() {
     for list in [&valid, &invalid] {
         store_device_list(&fixture.database, list).unwrap();
         assert_eq!(load_device_list(&fixture.database, account), Ok(Some(valid.clone())));
+    }
+}
+
+#[test]
+fn resend_cannot_claim_a_future_key_in_its_header_or_in_an_offer() {
+    for is_offered in [false, true] {
+        let (stranger, device) = (TestDevice::generate(), TestDevice::generate());
+        device.open_message(&stranger.seal_message(&device, "starts the session")).unwrap();
+        let (sender, account) = (stranger.to_sender(), device.identity.account);
+        let (id, key, listed) =
+            (MessageId::generate(), MessageKey::MAX, device.identity.to_device());
+        let mut sealer = Sealer::new(&stranger.database, &sender).unwrap();
+        let originals = Vec::from_iter(is_offered.then_some(Original { id, key }));
+        let offer = encode(&Notice::Offer { devices: vec![listed.id], originals });
+        sealer.encrypt_row(1, account, &[], Purpose::Notice, &offer).unwrap();
+        let label =
+            Label { purpose: Purpose::Message, id, original_key: Some(key), has_token: false };
+        let expected = sealer.encrypt_row(2, account, &[listed], label, b"text").unwrap();
+        sealer.store_changes().unwrap();
+
+        let mut reader = EntryReader::new(&device.database, device.to_recipient()).unwrap();
+        let messages = stranger.take_sealed_messages();
+        assert_eq!(reader.open_message(&messages[0]).ok(), Some(EntryKind::Control));
+        let entry = reader.open_message(&messages[1]).ok();
+        assert!(
+            matches!(entry, Some(EntryKind::Message { key, .. }) if key == expected),
+            "{entry:?}"
+        );
     }
 }

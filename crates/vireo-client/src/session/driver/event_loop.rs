@@ -130,6 +130,10 @@ impl Driver {
             ),
             (self.submits.get_resume_time(), Timeout::Retry),
             (self.notifications.get_deadline(), Timeout::Retry),
+            (
+                self.subscription.as_ref().and_then(|subscription| subscription.retry_at),
+                Timeout::Retry,
+            ),
         ];
         deadlines.into_iter().filter_map(|(time, timeout)| Some((time?, timeout))).min()
     }
@@ -145,7 +149,7 @@ enum Timeout {
     Response,
     /// An unread subscription delays a response: discard its entries and read on.
     ReadStall,
-    /// Refused or paused submits, or an acknowledgement, are due.
+    /// Refused or paused submits, a refused subscription, or an acknowledgement, are due.
     Retry,
 }
 

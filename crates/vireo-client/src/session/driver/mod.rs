@@ -131,7 +131,7 @@ impl Driver {
             socket.enqueue_request(request)
         });
         if let Some(subscription) = &mut self.subscription {
-            subscription.poll_transmit(socket);
+            subscription.poll_transmit(socket, now);
         }
         if self.clock_refresh_at <= now && self.unanswered_clock_request.is_none() {
             self.clock_refresh_at = now + CLOCK_REFRESH_INTERVAL;
@@ -219,7 +219,15 @@ impl Driver {
             {
                 subscription.report_timeline_end(login.route.incarnation, login.last_position);
             }
-            subscription.handle_response(result?)?;
+            match result {
+                // Another connection would read the same data, and this one still serves other requests.
+                Err(error) if error.is_refusal(ErrorCode::DataDamaged) => {
+                    subscription.suspend();
+                    subscription.retry_at = Some(now + DAMAGE_RETRY_DELAY);
+                    self.connector.state.send_modify(|state| state.last_error = Some(error));
+                }
+                result => subscription.handle_response(result?)?,
+            }
         }
         Ok(())
     }
@@ -242,4 +250,5 @@ impl Driver {
     }
 }
 
+const DAMAGE_RETRY_DELAY: Duration = Duration::from_secs(2);
 const CLOCK_REFRESH_INTERVAL: Duration = Duration::from_mins(10);
