@@ -6,4 +6,7 @@
 
 **Fix.** It also takes them from the destination of a recovery or move. The nodes are still pinned to the federation's key.
 
-**Test.** `operator-recover-after-directory-replacement`.
+The same tester then showed that a device which stayed connected during the replacement never learned the new nodes, and could not follow a takeover. When a directory node is
+removed, a relay now closes its sessions, 500 each second, so that each device gets a new hello. Polling was rejected: it costs all the time, and would not help released clients.
+
+**Test.** `operator-recover-after-directory-replacement` and `operator-connected-device-misses-directory-nodes`.

@@ -181,6 +181,7 @@ impl Client {
         tasks.spawn(context.clone().run_sent_reviews());
         tasks.spawn(context.clone().run_maintenance());
         tasks.spawn(context.clone().run_route_checks());
+        tasks.spawn(context.clone().run_device_records());
         Ok(Self { context, outbox, inbox: Arc::default(), _tasks: Arc::new(tasks) })
     }
 }

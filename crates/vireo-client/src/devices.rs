@@ -7,7 +7,7 @@ use vireo_protocol::{
 use crate::account::verify_account;
 use crate::client::Context;
 use crate::device_changes::{list_active_ids, report_own_change};
-use crate::profile::device_lists::remove_reinstated_devices;
+use crate::profile::device_lists::{load_own_device_list, remove_reinstated_devices};
 use crate::session::{DeviceSession, Federation};
 use crate::{Client, Error, Result};
 
@@ -18,13 +18,25 @@ impl Client {
     }
 
     /// Revokes another device: the home refuses its logins, and senders stop encrypting for it.
+    ///
+    /// If the directory does not record that for a recovery within 30 s, the call fails although the
+    /// home has revoked the device.
     pub async fn revoke_device(&self, device: DeviceId) -> Result<()> {
         if device == self.device() {
             return Err(Error::InvalidArgument(format!(
                 "{device} is this device; revoke it from another device, or close the account"
             )));
         }
-        self.context.revoke_device(device).await
+        let (context, account) = (&self.context, self.context.account);
+        context.revoke_device(device).await?;
+        context.record_devices().await?;
+        // A recovery that was pending has replaced the list meanwhile.
+        let list = context.profile.read(move |database| load_own_device_list(database, account));
+        if list.await?.is_active(device) {
+            context.revoke_device(device).await?;
+            context.record_devices().await?;
+        }
+        Ok(())
     }
 }
 

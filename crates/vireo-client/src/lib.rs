@@ -45,6 +45,7 @@ mod outbox;
 mod outcomes;
 mod pending_approvals;
 mod profile;
+mod recorded_devices;
 mod recovery;
 mod repair;
 mod route_check;

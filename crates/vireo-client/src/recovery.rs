@@ -30,7 +30,8 @@ impl Client {
     /// Claims the account for the relay at `relay_url` without the cooperation of its home.
     ///
     /// It keeps the devices and settings that the old home has or, if that does not answer within
-    /// 5 s, those that this profile last knew. Check them with [`Client::list_devices`].
+    /// 5 s, those that this profile last knew, without the devices whose removal the directory has
+    /// recorded. Check them with [`Client::list_devices`].
     ///
     /// If the old home is down, the new one waits for it or for its takeover, and then *moves* the
     /// account, which loses nothing and keeps the incarnation. If neither happens before the
@@ -56,6 +57,7 @@ impl Client {
         let route = claim.submit(relay_url, invite, on_progress).await?;
         context.session.update_route(route);
         context.maintain_account().await?;
+        context.record_recovered_devices().await?;
         context.read_former_homes(Trigger::Recovery).await?;
         Ok(route)
     }
@@ -89,13 +91,18 @@ impl Client {
         drop(session);
         let previous =
             profile.profile.read(move |database| load_device_list(database, account)).await?;
-        profile
+        let client = profile
             .complete_and_report(
                 Location::new(&federation, home, RouteRank::default()),
                 previous.as_deref(),
                 devices,
             )
-            .await
+            .await?;
+        // The profile is complete, so this call cannot be repeated. The client repeats the request.
+        if let Err(error) = client.context.record_devices().await {
+            tracing::warn!(%error, "the directory has not recorded the new device list yet");
+        }
+        Ok(client)
     }
 }
 
@@ -150,7 +157,7 @@ impl Claim<'_> {
         }
         let devices = match self.sole_device {
             Some(device) => vec![device],
-            None => self.collect_devices(account).await?,
+            None => self.collect_devices(account, on_progress).await?,
         };
         let route = current.recover_at(destination);
         let devices =
@@ -278,9 +285,18 @@ impl Claim<'_> {
         Ok((settings, has_answered))
     }
 
-    /// Returns the profile's list, without any device that is known to be reinstated.
-    async fn collect_devices(&self, account: AccountId) -> Result<Vec<Device>> {
-        let list = self.profile.read(move |database| {
+    /// Returns the newer of the profile's list and the directory's, without any device that is known
+    /// to be reinstated.
+    async fn collect_devices(
+        &self,
+        account: AccountId,
+        on_progress: ProgressCallback<'_>,
+    ) -> Result<Vec<Device>> {
+        let attempt = || self.federation.fetch_recorded_devices(account);
+        let recorded =
+            self.federation.options().retry_request(attempt, report_retries(on_progress)).await?;
+        let list = self.profile.write(move |database| {
+            recorded.iter().try_for_each(|list| store_device_list(database, list))?;
             let mut list = load_own_device_list(database, account)?.record;
             remove_reinstated_devices(database, &mut list)?;
             Ok(list)

@@ -49,17 +49,17 @@ impl Client {
     /// reason `account_closed`.
     ///
     /// It first reads the timeline, because a closed account gets no resend of a message
-    /// that this device cannot decrypt.
+    /// that this device cannot decrypt. If the directory does not record the closure within 30 s, the
+    /// call fails although the home has closed the account.
     pub async fn close_account(&self) -> Result<()> {
-        self.context.get_account_key()?;
+        let (federation, account_key) = (&self.context.federation, self.context.get_account_key()?);
         if let Err(error) = self.finish_repairs().await {
             tracing::warn!(%error, "cannot read the timeline before the closure");
         }
         self.context
             .change_settings(AccountRequest::CloseAccount, |stored| stored.settings.closed = true)
             .await?;
-        self.context.record_closure().await;
-        Ok(())
+        self.context.record_at_directory(federation.sign_closure(account_key)).await
     }
 }
 
@@ -92,7 +92,7 @@ impl Context {
         Ok(())
     }
 
-    /// Makes one attempt, because a closure must work without the directory. Each login repeats it.
+    /// Makes one attempt, in case the directory has lost the closure. Each login repeats it.
     async fn record_closure(&self) {
         if let Some(account_key) = &self.account_key
             && let Err(error) = self.federation.record_closure(account_key).await

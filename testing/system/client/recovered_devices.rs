@@ -58,12 +58,23 @@ async fn device_leaves_a_former_home_that_still_accepts_its_logins() {
 }
 
 /// Creates an account on relay 1 whose closed profile `phone` misses a revocation. Returns the
-/// revoking device and the revoked one, which both have the account key.
-async fn revoke_while_phone_is_offline(federation: &TestFederation) -> (Client, Client) {
+/// revoking device and the revoked one, which both have the account key. Unless `is_recorded`, the
+/// directory does not learn of it.
+async fn revoke_while_phone_is_offline(
+    federation: &TestFederation,
+    is_recorded: bool,
+) -> (Client, Client) {
     let phone = federation.create_client("phone", 1).await;
     let laptop = link_device(federation, &phone, "laptop", true).await;
     let revoked = link_device(federation, &phone, "revoked", true).await;
     phone.close().await.unwrap();
+    if !is_recorded {
+        let version = laptop.get_account().await.unwrap().devices.version + 1;
+        let path = federation.get_profile_path("laptop").join("profile.sqlite");
+        let sql = "REPLACE INTO properties VALUES ('recorded_device_list', ?)";
+        let value = encode(&(version, Timestamp::now()));
+        rusqlite::Connection::open(path).unwrap().execute(sql, [value]).unwrap();
+    }
     apply_timeout(laptop.revoke_device(revoked.device())).await.unwrap();
     (laptop, revoked)
 }
@@ -71,7 +82,7 @@ async fn revoke_while_phone_is_offline(federation: &TestFederation) -> (Client, 
 #[tokio::test]
 async fn recovery_keeps_and_shows_the_devices_that_the_old_home_lists() {
     let federation = TestFederation::start(2).await;
-    let (laptop, revoked) = revoke_while_phone_is_offline(&federation).await;
+    let (laptop, revoked) = revoke_while_phone_is_offline(&federation, false).await;
     let tablet = link_device(&federation, &laptop, "tablet", false).await;
     let laptop_id = laptop.device();
     laptop.close().await.unwrap();
@@ -111,7 +122,7 @@ async fn recovery_with_a_short_timeout_places_its_claim_while_the_old_home_is_pa
 async fn revocation_that_a_recovery_undoes_holds_for_senders_and_is_repeated() {
     let federation = TestFederation::start(2).await;
     let alice = federation.create_client("alice", 0).await;
-    let (laptop, revoked) = revoke_while_phone_is_offline(&federation).await;
+    let (laptop, revoked) = revoke_while_phone_is_offline(&federation, false).await;
     assert_conversation(&laptop, &alice, "carries the revocation").await;
     drop((laptop, revoked));
     destroy_home(&federation).await;
@@ -136,4 +147,36 @@ async fn revocation_that_a_recovery_undoes_holds_for_senders_and_is_repeated() {
     let _laptop = open_client("laptop").await;
     wait_until(async || !phone.get_account().await.unwrap().devices.is_active(revoked.device()))
         .await;
+}
+
+#[tokio::test]
+async fn revocation_outlasts_its_home_and_the_revoking_device() {
+    let federation = TestFederation::start(2).await;
+    let (laptop, _) = revoke_while_phone_is_offline(&federation, true).await;
+    let laptop_id = laptop.device();
+    drop(laptop);
+    destroy_home(&federation).await;
+
+    let url = &federation.get_relay(0).url;
+    let revoked = federation.open_client("revoked").await;
+    let error = apply_timeout(revoked.recover_at(url, None, &drop)).await.unwrap_err();
+    assert!(error.to_string().contains("has been revoked"), "{error}");
+    let phone = federation.open_client("phone").await;
+    apply_timeout(phone.recover_at(url, None, &drop)).await.unwrap();
+    let list = apply_timeout(phone.get_account()).await.unwrap().devices;
+    assert!(list.iter_active().map(|device| device.id).eq([phone.device(), laptop_id]), "{list:?}");
+}
+
+#[tokio::test]
+async fn device_that_a_key_has_replaced_cannot_recover_from_a_lost_home() {
+    let federation = TestFederation::start(2).await;
+    let export = federation.create_client("phone", 0).await.export_key("p").await.unwrap();
+    let (path, url) = (federation.get_profile_path("laptop"), &federation.get_relay(1).url);
+    apply_timeout(Client::recover_from_key(path, &export, "p", url, None, &drop)).await.unwrap();
+    destroy_home(&federation).await;
+
+    let phone = federation.open_client("phone").await;
+    let recovery = phone.recover_at(&federation.get_relay(0).url, None, &drop);
+    let error = apply_timeout(recovery).await.unwrap_err();
+    assert!(error.to_string().contains("replaced"), "{error}");
 }

@@ -65,6 +65,8 @@ pub enum RequestError {
          not needed, repeat this command with --discard-accounts"
     )]
     Unreported(RelayId),
+    #[error("the account has recorded another device list within the last second")]
+    DeviceListTooFrequent,
     #[error(transparent)]
     LimitExceeded(ApiError),
     #[error(transparent)]
@@ -86,6 +88,7 @@ impl From<RequestError> for ApiError {
         let code = match error {
             RequestError::NotAdmitted(_) | RequestError::Closing(_) => ErrorCode::NotAdmitted,
             RequestError::Decommissioned(_) => ErrorCode::Unauthorized,
+            RequestError::DeviceListTooFrequent => ErrorCode::RateLimited,
             RequestError::UnknownRelay(_) => ErrorCode::NotFound,
             RequestError::InvalidSegment(_)
             | RequestError::RelayRunning(_)

@@ -7,6 +7,7 @@
 mod claim_delay;
 mod closing;
 mod closures;
+mod device_lists;
 mod error;
 mod export_holds;
 mod exporters;
@@ -34,6 +35,7 @@ mod wait_reasons;
 mod witnesses;
 
 pub use closures::read_closure;
+pub use device_lists::read_device_list;
 pub use error::RequestError;
 pub use history::{is_rollback_evidence, read_receipt};
 pub use leader::{Caller, Config, ConnectionId, Host, Leader, Transaction};

@@ -7,14 +7,17 @@ use vireo_protocol::directory::{Admission, Change, RelayRecord, RepairStage, Rep
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::takeover::{Deposit, ExportOffer, Takeover, TakeoverId};
 use vireo_protocol::{
-    AccountClosure, AccountId, CommittedRoute, Receipt, Register, RelayDescriptor, RelayId, Route,
-    Signed,
+    AccountClosure, AccountId, CommittedRoute, DeviceList, Receipt, Register, RelayDescriptor,
+    RelayId, Route, Signed, Timestamp,
 };
 use vireo_state::prefixes::directory as prefixes;
 use vireo_state::{Key, ReadError, RowSource};
 
 pub(crate) const REGISTERS: Key<RegisterRow> = Key::new(prefixes::REGISTERS);
 pub(crate) const CLOSURES: Key<Signed<AccountClosure>> = Key::new(prefixes::CLOSURES);
+/// Each with the time at which it was stored.
+pub(crate) const DEVICE_LISTS: Key<(Signed<DeviceList>, Timestamp)> =
+    Key::new(prefixes::DEVICE_LISTS);
 pub(crate) const RELAYS: Key<RelayRow> = Key::new(prefixes::RELAYS);
 pub(crate) const CLOSING_RELAYS: Key<u32> = Key::new(prefixes::CLOSING_RELAYS);
 pub(crate) const RELAY_COUNT: Key<usize> = Key::new(prefixes::RELAY_COUNT);

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use vireo_directory_core::{
-    Caller, RequestError, Transaction, prepare_operations, queries, read_closure,
+    Caller, RequestError, Transaction, prepare_operations, queries, read_closure, read_device_list,
 };
 use vireo_protocol::directory::*;
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::{
-    AccountClosure, ApiError, CommittedRoute, ErrorCode, RelayDescriptor, RelayId, SecretKey,
-    Signed, Timestamp, Verify,
+    AccountClosure, ApiError, CommittedRoute, DeviceList, ErrorCode, RelayDescriptor, RelayId,
+    SecretKey, Signed, Timestamp, Verify,
 };
 use vireo_replication::{Member, Replica, ReplicationError, Role};
 use vireo_storage::{Reader, Urgency};
@@ -132,6 +132,8 @@ impl Service {
             ReadRoutes => read_routes,
             RecordClosure => record_closure,
             ReadClosure => read_closure,
+            RecordDeviceList => record_device_list,
+            ReadDeviceList => read_device_list,
             ReadRelay => read_relay,
             ListRelays => list_relays,
             ReadChanges => read_changes,
@@ -250,6 +252,33 @@ impl Service {
     ) -> Result<Option<Signed<AccountClosure>>, ApiError> {
         let mut reader = self.open_reader(Consistency::Linearizable).await?;
         read_closure(&mut reader, account).map_err(convert_request_error)
+    }
+
+    async fn record_device_list(
+        &self,
+        _: Caller,
+        RecordDeviceList(list): RecordDeviceList,
+    ) -> Result<Option<Signed<DeviceList>>, ApiError> {
+        ApiError::check_limit(
+            "device count",
+            list.devices.len(),
+            RecordDeviceList::MAX_DEVICE_COUNT,
+        )?;
+        let list =
+            list.verify(self.key.to_id()).map_err(|error| convert_request_error(error.into()))?;
+        self.run_on_leader(Urgency::Immediate, move |transaction| {
+            transaction.record_device_list(list)
+        })
+        .await
+    }
+
+    async fn read_device_list(
+        &self,
+        _: Caller,
+        ReadDeviceList(account): ReadDeviceList,
+    ) -> Result<Option<Signed<DeviceList>>, ApiError> {
+        let mut reader = self.open_reader(Consistency::Linearizable).await?;
+        read_device_list(&mut reader, account).map_err(convert_request_error)
     }
 
     async fn read_relay(

@@ -34,8 +34,23 @@ impl Relay {
         match tokio::join!(
             self.read_changes(feed, &changed_relays),
             self.refresh_descriptors(&changed_relays),
+            self.announce_directory_nodes(),
             track_directory_addresses(&self.directory, &self.config.federation_file)
         ) {}
+    }
+
+    /// Makes the devices connect again when a directory node is removed, because they learn the nodes
+    /// only from a hello.
+    async fn announce_directory_nodes(&self) -> Infallible {
+        let mut previous = self.directory.get_federation().directory_addresses;
+        loop {
+            tokio::time::sleep(MEMBERSHIP_CHECK_INTERVAL).await;
+            let current = self.directory.get_federation().directory_addresses;
+            if previous.iter().any(|address| !current.contains(address)) {
+                self.sessions.close_all_gradually().await;
+            }
+            previous = current;
+        }
     }
 
     async fn read_changes(
@@ -126,3 +141,4 @@ impl Relay {
 }
 
 const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_secs(5);
+const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(250);

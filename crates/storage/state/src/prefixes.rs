@@ -134,6 +134,8 @@ pub mod directory {
         /// By relay id: the boots of its stale copies.
         WITHDRAWN_BOOTS = Queues, *b"w";
         /// By account id.
+        DEVICE_LISTS = Records, *b"y";
+        /// By account id.
         CLOSURES = Records, *b"z";
     }
 }

@@ -9,7 +9,9 @@ use quick_cache::sync::Cache;
 use tokio::time::timeout;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::call::{self, Call};
-use vireo_protocol::directory::{ReadClaimDelay, ReadClosure, RecordClosure, RestoreRoutes};
+use vireo_protocol::directory::{
+    ReadClaimDelay, ReadClosure, ReadDeviceList, RecordClosure, RestoreRoutes,
+};
 use vireo_protocol::{
     AccountClosure, AccountId, CommittedRoute, DeviceList, FederationId, FederationInfo,
     RelayDescriptor, RelayId, SecretKey, Signed, Timestamp, Verify,
@@ -153,10 +155,22 @@ impl Federation {
         self.call_directory(request).await.map(Duration::from_millis)
     }
 
-    /// Tells the directory that the account of `account_key` is closed.
+    /// Asks the directory for the last device list that `account` has recorded.
+    pub(crate) async fn fetch_recorded_devices(
+        &self,
+        account: AccountId,
+    ) -> Result<Option<Signed<DeviceList>>> {
+        let list = self.call_directory(self.0.directory.execute_request(ReadDeviceList(account)));
+        list.await?.map(|list| self.verify_device_list(account, list)).transpose()
+    }
+
+    pub(crate) fn sign_closure(&self, account_key: &SecretKey) -> RecordClosure {
+        RecordClosure(account_key.sign(self.id(), AccountClosure { account: account_key.to_id() }))
+    }
+
+    /// Tells the directory, in one attempt, that the account of `account_key` is closed.
     pub(crate) async fn record_closure(&self, account_key: &SecretKey) -> Result<()> {
-        let closure = account_key.sign(self.id(), AccountClosure { account: account_key.to_id() });
-        self.call_directory(self.0.directory.execute_request(RecordClosure(closure))).await
+        self.call_directory(self.0.directory.execute_request(self.sign_closure(account_key))).await
     }
 
     /// Asks the directory whether `account` has signed its closure.
@@ -167,7 +181,7 @@ impl Federation {
             .map_or(Ok(false), |closure| Ok(self.verify_record(closure)?.account == account))
     }
 
-    async fn call_directory<T>(
+    pub(crate) async fn call_directory<T>(
         &self,
         request: impl Future<Output = Result<T, impl ToString>>,
     ) -> Result<T> {

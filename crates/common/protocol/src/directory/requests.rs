@@ -10,8 +10,8 @@ use super::{
 use crate::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
 use crate::takeover::*;
 use crate::{
-    AccountClosure, AccountId, CommittedRoute, Receipt, RegisterOperation, RelayDescriptor,
-    RelayId, Signed,
+    AccountClosure, AccountId, CommittedRoute, DeviceList, Receipt, RegisterOperation,
+    RelayDescriptor, RelayId, Signed,
 };
 
 /// A request with the type of its response.
@@ -110,6 +110,8 @@ define_requests! {
     ConfirmHistory -> (),
     ReplaceMemberKey -> Vec<String>,
     UpdateMemberKey -> (),
+    RecordDeviceList -> Option<Signed<DeviceList>>,
+    ReadDeviceList -> Option<Signed<DeviceList>>,
 }
 
 impl Request {
@@ -155,6 +157,20 @@ pub struct RecordClosure(pub Signed<AccountClosure>);
 /// From any client: reads the stored closure of an account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadClosure(pub AccountId);
+
+/// From any client: stores the device list of a registered account if its version is the highest, at
+/// most once a second. Returns the list that was stored before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordDeviceList(pub Signed<DeviceList>);
+
+impl RecordDeviceList {
+    /// Exceeds the 32 active and 16 revoked devices that the library lists.
+    pub const MAX_DEVICE_COUNT: usize = 64;
+}
+
+/// From any client: reads the stored device list of an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadDeviceList(pub AccountId);
 
 /// From any client: reads the status of the answering node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

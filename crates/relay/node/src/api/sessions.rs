@@ -65,6 +65,21 @@ impl Sessions {
         }
     }
 
+    /// Closes the sessions that are now logged in, 500 each second.
+    pub(crate) async fn close_all_gradually(&self) {
+        let mut sessions = Vec::new();
+        for entry in self.by_account.iter() {
+            sessions.extend(entry.iter().map(|(_, session)| Arc::downgrade(session)));
+        }
+        for chunk in sessions.chunks(50) {
+            chunk
+                .iter()
+                .filter_map(|session| session.upgrade())
+                .for_each(|session| session.close(None));
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    }
+
     /// Returns the number of open connections, logged in or not.
     pub fn count_connections(&self) -> u64 {
         self.metrics.connections.get().unsigned_abs()

@@ -184,6 +184,7 @@ fn resend_cannot_claim_a_future_key_in_its_header_or_in_an_offer() {
         let originals = Vec::from_iter(is_offered.then_some(Original { id, key }));
         let offer = encode(&Notice::Offer { devices: vec![listed.id], originals });
         sealer.encrypt_row(1, account, &[], Purpose::Notice, &offer).unwrap();
+        assert_eq!(sealer.select_sessions(account, &[listed]), Ok(Vec::new()));
         let label =
             Label { purpose: Purpose::Message, id, original_key: Some(key), has_token: false };
         let expected = sealer.encrypt_row(2, account, &[listed], label, b"text").unwrap();
