@@ -3,11 +3,12 @@
 import copy
 import json
 import shutil
+import subprocess
 import tempfile
 import urllib.request
 from pathlib import Path
 
-from .cluster import Account, Cluster, Record, wait_until
+from .cluster import Account, Cluster, Record, get_binary, wait_until
 from .conditions import SlowLink, export_key, is_node_ready, set_advertised_ports, start_command
 
 __all__ = [
@@ -74,6 +75,19 @@ def read_conversation(device: Account, contact: Account) -> list[tuple[str, str]
 
 def read_entries(device: Account) -> list[Record]:
     return [entry for entry in device.run_command("timeline") if entry["kind"] != "control"]
+
+
+def destroy_relay(cluster: Cluster, relay_index: int) -> None:
+    """Ends a relay permanently, so that a recovery from it commits at once."""
+    cluster.kill_node(relay_index)
+    options = ["--yes", "--discard-accounts", "--config", cluster.get_node(relay_index)["config"]]
+    command = [get_binary("vireo"), "relay", "decommission", *options]
+    # The command is refused until the other relays have replaced this mirror.
+    wait_until(
+        lambda: subprocess.run(command, check=False, timeout=60).returncode == 0,
+        60,
+        f"decommissioning of relay {relay_index}",
+    )
 
 
 def get_metric(cluster: Cluster, name: str) -> float:
