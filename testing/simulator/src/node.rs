@@ -9,6 +9,7 @@ use vireo_core::{
     RuntimeStatus, TrafficClass,
 };
 use vireo_link::{CreditUser, Link};
+use vireo_protocol::directory::UnreportedRelays;
 use vireo_protocol::{
     AccountId, AccountRequest, AccountResponse, ApiError, DeviceId, Envelope, FlowOperation,
     InvalidSignature, PeerMessage, RelayId, Release, Route, RouteRank, Signed, Verified,
@@ -50,6 +51,7 @@ pub struct SharedState {
     pub protocol_version: u32,
     pub claim_delay: Duration,
     pub clock_lead: Duration,
+    pub unreported_relays: UnreportedRelays,
     pub mutant: Option<Mutant>,
     pub reachability: Reachability,
     random_counter: u64,
@@ -122,6 +124,7 @@ impl Node {
             protocol_version: vireo_protocol::PROTOCOL_VERSION,
             claim_delay: Duration::ZERO,
             clock_lead: Duration::ZERO,
+            unreported_relays: UnreportedRelays::default(),
             links: BTreeMap::new(),
             mutant,
             random_counter: 0,
@@ -367,6 +370,10 @@ impl Host for NodeHost<'_> {
 
     fn get_claim_delay(&mut self, _home: RelayId) -> Option<Duration> {
         Some(self.shared.claim_delay)
+    }
+
+    fn may_lack_move(&mut self, fence_epoch: u64, destination: Option<RelayId>) -> bool {
+        self.shared.unreported_relays.may_lack_move(fence_epoch, destination)
     }
 
     fn get_clock_lead(&mut self) -> Duration {

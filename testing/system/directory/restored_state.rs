@@ -14,6 +14,15 @@ use crate::support::{TestFederation, apply_timeout, run_cli, stop_node, wait_unt
 
 #[tokio::test]
 async fn repeated_export_waits_for_the_skipped_destination() {
+    repeat_export(false).await;
+}
+
+#[tokio::test]
+async fn repeated_export_does_not_replace_the_account_of_a_lost_destination() {
+    repeat_export(true).await;
+}
+
+async fn repeat_export(is_destination_lost: bool) {
     let federation = TestFederation::start_with(3, |spec| {
         spec.cluster.directory_voter_count = 1;
         spec.cluster.relays[2].config_overrides = toml::toml! { mirror_host.max_relay_count = 0 };
@@ -49,6 +58,14 @@ async fn repeated_export_waits_for_the_skipped_destination() {
     let config = destination.nodes[0].config_path.to_str().unwrap();
     let output = run_cli(&["relay", "decommission", "--yes", "--config", config], "").await;
     assert!(output.expect_error("failed").contains("may have accounts"));
+    if is_destination_lost {
+        let id = destination.id.to_string();
+        let command = ["declare-lost", &id, "--with-mirrors", "--discard-accounts", "--yes"];
+        wait_until(async || run_command(node, &command).await.is_success).await;
+        wait_until(async || read_takeover().await["phase"] == "complete").await;
+        assert_eq!(federation.look_up_route(recipient.id).await.unwrap().home, destination.id);
+        return;
+    }
     destination.nodes[0].start().unwrap();
     wait_until(async || read_takeover().await["phase"] == "complete").await;
     assert_eq!(recipient.read_texts().await, ["before", "after"]);

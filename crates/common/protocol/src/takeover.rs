@@ -7,6 +7,8 @@ use crate::{Blob, Receipt, RegisterOperation, RelayId, Signable, Signed};
 
 /// A repair of the directory raises each [`Takeover::epoch`] to a multiple of this.
 pub const REPAIR_EPOCH_STEP: u32 = 1024;
+/// It also raises it to at least this many times the generation, which leaves room for 4,095 repairs.
+pub const EPOCHS_PER_GENERATION: u64 = 1 << 20;
 /// Maximum number of offers in a [`SetFallbackExporters`].
 pub const MAX_FALLBACK_EXPORTER_COUNT: usize = 3;
 /// Maximum length of [`ExportOffer::encrypted_mask_key`].

@@ -67,6 +67,12 @@ pub enum RequestError {
     Unreported(RelayId),
     #[error("the account has recorded another device list within the last second")]
     DeviceListTooFrequent,
+    #[error(
+        "the directory was restored, and {0} may have newer copies of this relay's accounts. This \
+         relay gets no lease until that one has started with a current release, is taken over, or \
+         is declared lost with `vireo directory declare-lost --with-mirrors`"
+    )]
+    ReturnHeld(RelayId),
     #[error(transparent)]
     LimitExceeded(ApiError),
     #[error(transparent)]
@@ -94,6 +100,7 @@ impl From<RequestError> for ApiError {
             | RequestError::RelayRunning(_)
             | RequestError::TakenOver(_)
             | RequestError::Unreported(_)
+            | RequestError::ReturnHeld(_)
             | RequestError::NotTakenOver(_)
             | RequestError::NotExporter(_)
             | RequestError::NotSilent(_)

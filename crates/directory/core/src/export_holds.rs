@@ -1,13 +1,15 @@
-//! After a repair, an export waits until the routes of all other relays are restored.
+//! After a repair, a store that accounts may have left is neither exported nor served until the
+//! routes of all other relays are restored.
 //!
-//! An exporter keeps no record of the accounts that it has released. Only their destinations know
-//! the routes, so an export without their reports would replace an account with its older copy.
+//! The destinations may be the only relays that know those routes, so without their reports an older
+//! copy would replace an account.
 
 use vireo_protocol::RelayId;
+use vireo_protocol::directory::{MAX_LISTED_RELAY_COUNT, UnreportedRelays};
 use vireo_protocol::takeover::{Takeover, TakeoverPhase};
 use vireo_state::ReadError;
 
-use crate::rows::{EXPORT_HOLDS, ExportHold, RELAYS, RelayRow};
+use crate::rows::{EXPORT_HOLDS, ExportHold, RELAYS, RelayRow, UNKNOWN_DEPARTURES};
 use crate::{RequestError, Transaction};
 
 impl Transaction<'_> {
@@ -18,7 +20,7 @@ impl Transaction<'_> {
         if matches!(key.read(self.state)?, None | Some(ExportHold::Released)) {
             return Ok(true);
         }
-        let missing_relay = self.find_unreported_relay(takeover.relay)?;
+        let missing_relay = self.list_unreported_relays(takeover.relay)?.relays.pop();
         takeover.wait_reason = missing_relay.map(|relay| {
             format!(
                 "the directory was restored, and {relay} may have newer copies of the accounts. The \
@@ -47,13 +49,48 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    fn find_unreported_relay(&mut self, excluded: RelayId) -> Result<Option<RelayId>, ReadError> {
+    /// Sets whether an account may have left `relay` by a recovery or an export that it has not
+    /// learned of. The snapshots keep that across a restore.
+    pub(crate) fn set_unknown_departures(
+        &mut self,
+        relay: RelayId,
+        is_set: bool,
+    ) -> Result<(), ReadError> {
+        let key = UNKNOWN_DEPARTURES.join(&relay.0);
+        match (key.read(self.state)?, is_set) {
+            (None, true) => key.write(self.state, &()),
+            (Some(()), false) => key.delete(self.state),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns why `relay` cannot end its return from a repair.
+    pub(crate) fn find_return_blocker(
+        &mut self,
+        relay: RelayId,
+    ) -> Result<Option<RequestError>, ReadError> {
+        if UNKNOWN_DEPARTURES.join(&relay.0).read(self.state)?.is_none()
+            || EXPORT_HOLDS.join(&relay.0).read(self.state)?.is_none()
+        {
+            return Ok(None);
+        }
+        Ok(self.list_unreported_relays(relay)?.relays.pop().map(RequestError::ReturnHeld))
+    }
+
+    /// Returns the relays other than `caller` whose routes the registers may lack.
+    pub fn list_unreported_relays(
+        &mut self,
+        caller: RelayId,
+    ) -> Result<UnreportedRelays, ReadError> {
+        let mut relays = Vec::new();
         for row in self.list_relay_rows()? {
-            if row.relay != excluded && self.may_have_unreported_routes(&row)? {
-                return Ok(Some(row.relay));
+            if row.relay != caller && self.may_have_unreported_routes(&row)? {
+                relays.push(row.relay);
             }
         }
-        Ok(None)
+        relays.truncate(MAX_LISTED_RELAY_COUNT);
+        Ok(UnreportedRelays { epoch: self.read_takeover(caller)?.epoch, relays })
     }
 
     /// Fails if the registers may lack accounts of `relay`, so that their count proves nothing.

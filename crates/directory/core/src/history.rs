@@ -48,6 +48,12 @@ impl Transaction<'_> {
         // A leader of an earlier release updates no snapshot.
         for row in self.list_relay_rows()? {
             self.update_snapshot(row.relay)?;
+            // It also forgets, at a change of exporter, whether accounts have left from the base.
+            if CONFIRMED_TERM.read(self.state)?.is_none()
+                && self.read_takeover(row.relay)?.base.is_some()
+            {
+                EXPORT_HOLDS.join(&row.relay.0).write(self.state, &ExportHold::Unreported);
+            }
         }
         Ok(())
     }
@@ -136,6 +142,7 @@ impl WriteTracker<'_> {
             parse_id(key, EXPORT_CONSENTS),
             parse_id(key, FALLBACK_EXPORTERS),
             parse_id(key, POLICY_EXPORTS),
+            parse_id(key, UNKNOWN_DEPARTURES),
         ];
         self.relays.extend(ids.into_iter().flatten().map(RelayId));
     }

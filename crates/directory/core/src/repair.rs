@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use vireo_protocol::directory::{
-    Admission, Change, GENERATION_SHIFT, MAX_RELAY_COUNT, RelaySnapshot, RepairStage, RepairStatus,
-    ReportId, Request,
+    Admission, Change, GENERATION_SHIFT, MAX_LISTED_RELAY_COUNT, MAX_RELAY_COUNT, RelaySnapshot,
+    RepairStage, RepairStatus, ReportId, Request,
 };
-use vireo_protocol::takeover::{REPAIR_EPOCH_STEP, TakeoverPhase};
+use vireo_protocol::takeover::{EPOCHS_PER_GENERATION, REPAIR_EPOCH_STEP, TakeoverPhase};
 use vireo_protocol::{CommittedRoute, Register, RelayId, Signed, Verified};
 use vireo_state::{ReadError, RowSource, ScanLimit};
 
@@ -62,7 +62,9 @@ impl Transaction<'_> {
         &mut self,
         snapshots: &Verified<Vec<Signed<RelaySnapshot>>>,
     ) -> Result<(), RequestError> {
-        if read_head(self.state)?.repair_stage == Some(RepairStage::Snapshots) {
+        let head = read_head(self.state)?;
+        if head.repair_stage == Some(RepairStage::Snapshots) && !snapshots.is_empty() {
+            EVIDENCE_GENERATION.write(self.state, &head.get_generation());
             snapshots.iter().try_for_each(|snapshot| self.merge_snapshot(snapshot))?;
         }
         Ok(())
@@ -118,7 +120,9 @@ impl Transaction<'_> {
     pub fn advance_repair(&mut self) -> Result<(), RequestError> {
         let Some(report) = read_repair(self.state)? else { return Ok(()) };
         let (missing_relays, has_report) = self.list_missing_relays(report)?;
-        // Relays that were admitted after the backup are unknown until one of them reports.
+        // Relays that were admitted after the backup are unknown until a snapshot names them.
+        let has_report =
+            has_report && EVIDENCE_GENERATION.read(self.state)? == Some(report.generation);
         let has_waited = self.host.read_term_clock() >= RELAY_CONTACT_TIMEOUT;
         if missing_relays.is_empty()
             && (report.stage == RepairStage::Routes || (has_report && has_waited))
@@ -195,7 +199,7 @@ impl Transaction<'_> {
     }
 
     /// A route that no home has learned of would take the account from a relay that serves it. So
-    /// any other caller, such as a device, restores a route only if no relay can serve `current`.
+    /// any other caller, such as a device, restores a route only if no other relay can serve `current`.
     fn can_report_late(
         &mut self,
         caller: RelayId,
@@ -203,6 +207,7 @@ impl Transaction<'_> {
         current: Option<CommittedRoute>,
     ) -> Result<bool, ReadError> {
         let is_unserved = match current {
+            Some(current) if current.home == caller => true,
             Some(current) => self.get_admission(current.home)? == Some(Admission::Decommissioned),
             None => true,
         };
@@ -218,6 +223,11 @@ impl Transaction<'_> {
     /// whose commit the destination had not learned of.
     fn start_repair_epoch(&mut self, relay: RelayId) -> Result<(), ReadError> {
         let mut takeover = self.read_takeover(relay)?;
+        if takeover.exporter.is_some()
+            || (takeover.phase == TakeoverPhase::Returning && !takeover.follows_repair())
+        {
+            self.set_unknown_departures(relay, true)?;
+        }
         // Both bounds exceed the epochs that were in use without being in a reported snapshot.
         let generation_epoch = read_head(self.state)?.get_generation() * EPOCHS_PER_GENERATION;
         let next_epoch = (takeover.epoch / REPAIR_EPOCH_STEP + 2).saturating_mul(REPAIR_EPOCH_STEP);
@@ -247,8 +257,3 @@ impl Transaction<'_> {
         self.append_change(Change::Relay(relay))
     }
 }
-
-/// Half of a frame.
-pub(crate) const MAX_LISTED_RELAY_COUNT: usize = 16_384;
-/// Leaves room for 4,095 repairs.
-const EPOCHS_PER_GENERATION: u64 = 1 << 20;

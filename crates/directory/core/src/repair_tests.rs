@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use vireo_protocol::directory::{
-    Admission, DirectoryEvidence, ReceiptUpdate, RelaySnapshot, RepairStage, ReportRollback,
+    Admission, DirectoryEvidence, ReceiptUpdate, RelaySnapshot, RepairStage, ReportId,
+    ReportRollback,
 };
 use vireo_protocol::mirror::MirrorOperation;
 use vireo_protocol::takeover::ExportOffer;
 use vireo_protocol::takeover::TakeoverPhase;
-use vireo_protocol::{CommittedRoute, Receipt, RelayDescriptor, Route, SecretKey, Signed, Verify};
+use vireo_protocol::{
+    CommittedRoute, Receipt, RegisterOperation, RelayDescriptor, Route, SecretKey, Signed, Verify,
+};
 use vireo_state::{Keyspace, MemoryState};
 
 use crate::rows::{EXPORT_CONSENTS, FALLBACK_EXPORTERS, POLICY_EXPORTS, PolicyExport};
@@ -87,7 +90,7 @@ fn skipped_relay_restores_only_its_own_routes_and_only_until_it_has_reported() {
     directory.run_request(|transaction| transaction.finish_return(former_home, epoch));
 
     let route = first_route.move_to(skipped);
-    assert_eq!(restore_route(&mut directory, former_home, route), 0);
+    assert_eq!(restore_route(&mut directory, create_caller(2).relay, route), 0);
     assert_eq!(read_takeover(&mut directory).phase, TakeoverPhase::Inactive);
     assert_eq!(restore_route(&mut directory, skipped, route), 1);
     assert_eq!(read_takeover(&mut directory).phase, TakeoverPhase::Returning);
@@ -303,6 +306,79 @@ fn unknown_caller_starts_a_repair_only_if_no_relay_has_started() {
     directory.store_receipt(1, 1);
     assert_eq!(directory.begin_transaction().may_start_repair(unknown), Ok(false));
     assert_eq!(directory.begin_transaction().may_start_repair(create_caller(1).relay), Ok(true));
+}
+
+#[test]
+fn former_home_restores_the_route_that_has_left_it_also_after_the_repair() {
+    let mut directory = TestDirectory::with_relays();
+    let [former_home, new_home] = [0, 1].map(|index| create_caller(index).relay);
+    let (key, account_key) = (create_federation_key(), create_key(20));
+    let route = Route::new(account_key.to_id(), former_home);
+    let routes = [route, route.move_to(new_home)]
+        .map(|route| CommittedRoute::sign(account_key.sign(key.to_id(), route), &key));
+    let routes = routes.to_vec().verify(key.to_id()).unwrap();
+    directory.run_request(|transaction| transaction.start_term(Some(2), true));
+    directory.skip_reports();
+    assert_eq!(
+        directory.run_request(|transaction| transaction.restore_routes(former_home, &routes)),
+        2
+    );
+}
+
+#[test]
+fn home_that_has_missed_a_lost_recovery_returns_only_after_the_report_of_a_skipped_relay() {
+    for has_acknowledged in [false, true] {
+        let mut directory = TestDirectory::with_relays();
+        let ([skipped, home], key) = ([0, 1].map(create_caller), create_federation_key());
+        let route = Route::new(create_key(20).to_id(), home.relay);
+        let sign_route = |route| create_key(20).sign(key.to_id(), route);
+        let apply = |directory: &mut TestDirectory, caller: Caller, operations: &[_]| {
+            let operations = prepare_operations(&key, operations.to_vec());
+            directory
+                .run_request(|transaction| transaction.apply_operations(caller.relay, operations));
+        };
+        directory.store_receipt(1, 1);
+        apply(&mut directory, home, &[RegisterOperation::Create(sign_route(route))]);
+        let backup = directory.state.clone();
+        let claim = RegisterOperation::Claim(sign_route(route.recover_at(skipped.relay)));
+        apply(&mut directory, skipped, &[claim; 2]);
+        if has_acknowledged {
+            let operation =
+                RegisterOperation::AcknowledgeClaim { account: route.account, version: 2 };
+            apply(&mut directory, home, &[operation]);
+        }
+        directory.run_request(|transaction| transaction.renew_lease(home, None));
+        let evidence = directory.read_evidence();
+
+        directory.restore_backup(backup);
+        directory.present_evidence(&evidence);
+        directory.skip_reports();
+        let mut transaction = directory.begin_transaction();
+        let epoch = transaction.read_takeover(home.relay).unwrap().epoch;
+        let expected = (!has_acknowledged).then_some(RequestError::ReturnHeld(skipped.relay));
+        assert_eq!(transaction.finish_return(home.relay, epoch).err(), expected);
+        let report = ReportId { generation: 1, stage: RepairStage::Routes };
+        transaction.finish_report(skipped.relay, report).unwrap();
+        transaction.finish_return(home.relay, epoch).unwrap();
+        assert!(transaction.renew_lease(home, None).unwrap().lease_ms.is_some());
+    }
+}
+
+#[test]
+fn reports_without_any_snapshot_do_not_end_the_first_stage() {
+    let mut directory = TestDirectory::with_relays();
+    let evidence = directory.read_evidence();
+    directory.run_request(|transaction| transaction.start_term(Some(2), true));
+    directory.host.term_clock = Duration::from_hours(1);
+    let report = read_repair(&mut directory.state).unwrap().unwrap();
+    for relay in [0, 1].map(|index| create_caller(index).relay) {
+        directory.run_request(|transaction| transaction.finish_report(relay, report));
+    }
+    for expected in [RepairStage::Snapshots, RepairStage::Routes] {
+        directory.run_request(|transaction| transaction.advance_repair());
+        assert_eq!(read_repair(&mut directory.state).unwrap().unwrap().stage, expected);
+        directory.present_evidence(&evidence);
+    }
 }
 
 /// A failure means that existing directories, and the snapshots that relays hold, need a migration.

@@ -30,9 +30,18 @@ pub fn read_snapshots(
     let convert_row = |(_, SnapshotRow { relay, sequence, content })| {
         let extension = SNAPSHOT_EXTENSIONS.join(&relay.0).read(source)?.unwrap_or_default();
         let content = encode(&(content, extension)).into();
-        Ok(RelaySnapshot { federation, relay, sequence, content })
+        Ok::<_, ReadError>(RelaySnapshot { federation, relay, sequence, content })
     };
-    rows.into_iter().map(convert_row).collect()
+    let (mut page, mut byte_count) = (Vec::new(), 0);
+    for snapshot in rows.into_iter().map(convert_row) {
+        let snapshot = snapshot?;
+        byte_count += snapshot.content.len();
+        page.push(snapshot);
+        if byte_count >= SNAPSHOT_PAGE_BYTES {
+            break;
+        }
+    }
+    Ok(page)
 }
 
 /// Returns the sequence number of the snapshot of `relay`, or 0 if it has none.
@@ -104,6 +113,10 @@ impl Transaction<'_> {
         key.write(self.state, &presented);
         EXPORT_CONSENTS.join(&relay.0).write(self.state, &presented.export_consents);
         FALLBACK_EXPORTERS.join(&relay.0).write(self.state, &presented.fallback_exporters);
+        match presented.has_unknown_departures {
+            true => UNKNOWN_DEPARTURES.join(&relay.0).write(self.state, &()),
+            false => UNKNOWN_DEPARTURES.join(&relay.0).delete(self.state),
+        }
         match presented.policy_export {
             Some(export) => POLICY_EXPORTS.join(&relay.0).write(self.state, &export),
             None => POLICY_EXPORTS.join(&relay.0).delete(self.state),
@@ -126,6 +139,7 @@ impl Transaction<'_> {
             descriptor: RELAYS.join(&relay.0).read(self.state)?.and_then(|row| row.descriptor),
             export_consents: EXPORT_CONSENTS.join(&relay.0).read(self.state)?.unwrap_or_default(),
             fallback_exporters: self.read_fallback_exporters(relay)?,
+            has_unknown_departures: UNKNOWN_DEPARTURES.join(&relay.0).read(self.state)?.is_some(),
             policy_export: POLICY_EXPORTS.join(&relay.0).read(self.state)?,
         };
         let has_changed = extension != previous

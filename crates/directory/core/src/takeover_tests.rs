@@ -266,6 +266,23 @@ fn loss_of_a_mirror_clears_the_base_only_before_any_export() {
 }
 
 #[test]
+fn loss_of_a_mirror_keeps_a_base_that_an_earlier_release_has_stored() {
+    for is_upgrade in [false, true] {
+        let (mut directory, home) = (TestDirectory::with_mirror(), get_id(HOME));
+        directory.run_for(15, &[DESTINATION]);
+        let (mut transaction, base) = (directory.begin_transaction(), LogPosition::default());
+        let id = transaction.read_takeover(home).unwrap().to_id();
+        transaction.report_export(get_id(DESTINATION), id, ExportProgress::Sealed(base)).unwrap();
+        if !is_upgrade {
+            transaction.confirm_term(1);
+        }
+        transaction.start_term(None, false).unwrap();
+        transaction.declare_loss(home, Loss::Mirror(String::new())).unwrap();
+        assert_eq!(transaction.read_takeover(home).unwrap().base, is_upgrade.then_some(base));
+    }
+}
+
+#[test]
 fn fallback_exporter_is_chosen_unless_all_mirrors_are_admitted_relays() {
     for (kind, admission, expected) in [
         (MirrorKind::Directory, Admission::Admitted, Some(get_id(9))),

@@ -158,6 +158,7 @@ impl Transaction<'_> {
         self.authorize_relay(caller)?;
         let takeover = self.read_takeover(caller)?;
         if (takeover.phase, takeover.epoch) == (TakeoverPhase::Returning, epoch) {
+            self.find_return_blocker(caller)?.map_or(Ok(()), Err)?;
             self.write_takeover(&Takeover { phase: TakeoverPhase::Inactive, ..takeover });
             EXPORT_HOLDS.join(&caller.0).delete(self.state);
         }

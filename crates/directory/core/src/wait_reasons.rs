@@ -17,7 +17,7 @@ impl Transaction<'_> {
             Some(exporter) => {
                 (!self.can_export(exporter)?).then_some(RequestError::ExporterNotRunning(exporter))
             }
-            None if takeover.silence_ms == 0 => None,
+            None if takeover.silence_ms == 0 => self.find_return_blocker(relay)?,
             None if self.compute_takeover_delay(&takeover, Duration::ZERO)?.is_none() => {
                 Some(RequestError::NotExportable(relay))
             }

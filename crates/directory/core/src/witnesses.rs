@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use vireo_protocol::RelayId;
-use vireo_protocol::directory::Admission;
+use vireo_protocol::directory::{Admission, MAX_LISTED_RELAY_COUNT};
 use vireo_state::{ReadError, RowSource};
 
-use crate::repair::MAX_LISTED_RELAY_COUNT;
 use crate::rows::{CONFIRMED_TERM, RECEIPTS, SILENT_RELAYS};
 use crate::{RELAY_CONTACT_TIMEOUT, RequestError, Transaction};
 

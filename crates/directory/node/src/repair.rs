@@ -275,6 +275,18 @@ impl Service {
         .await
     }
 
+    pub async fn list_unreported_relays(
+        &self,
+        caller: Caller,
+        _: ListUnreportedRelays,
+    ) -> Result<UnreportedRelays, ApiError> {
+        self.run_on_leader(Immediate, move |transaction| {
+            transaction.authorize_relay(caller.relay)?;
+            Ok(transaction.list_unreported_relays(caller.relay)?)
+        })
+        .await
+    }
+
     pub async fn read_repair_status(
         &self,
         caller: Caller,

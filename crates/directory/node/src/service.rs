@@ -167,6 +167,7 @@ impl Service {
             ReadReceipts => read_receipts,
             RestoreReceipts => restore_receipts,
             RestoreRoutes => restore_routes,
+            ListUnreportedRelays => list_unreported_relays,
             FinishReport => finish_report,
             ReadRepair => read_repair_status,
             SkipReports => skip_reports,

@@ -160,7 +160,7 @@ impl StateMachines {
             }
             PeerMessage::RouteUpdate(route) => {
                 transfers.with_placement(transaction, route.account, |handler, entry| {
-                    handler.handle_route_update(entry, route)
+                    handler.handle_route_update(entry, peer, route)
                 })
             }
         }

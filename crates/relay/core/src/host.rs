@@ -40,6 +40,12 @@ pub trait Host {
         Some(Duration::ZERO)
     }
 
+    /// Returns whether a repair of the directory may have left a register with `fence_epoch` without
+    /// a committed move to `destination`, or to any relay if that is unknown.
+    fn may_lack_move(&mut self, _fence_epoch: u64, _destination: Option<RelayId>) -> bool {
+        false
+    }
+
     /// Returns how far the wall clock is ahead of the directory's.
     fn get_clock_lead(&mut self) -> Duration {
         Duration::ZERO

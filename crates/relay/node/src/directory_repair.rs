@@ -11,11 +11,12 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use vireo_core::{AdminQuery, SLOT_COUNT, read_stored_routes};
-use vireo_directory_client::{DirectoryClient, Witness};
+use vireo_directory_client::{DirectoryClient, DirectoryError, Witness};
 use vireo_protocol::directory::*;
-use vireo_protocol::{Blob, CommittedRoute, FederationId, Signed, Verify, encode};
+use vireo_protocol::{Blob, CommittedRoute, FederationId, RelayId, Signed, Verify, encode};
 use vireo_storage::{StoreError, read_checked_file, write_checked_file};
 
 use crate::Relay;
@@ -28,6 +29,9 @@ pub(crate) struct EvidenceStore {
     receipt_page: Mutex<Option<Signed<ReceiptPage>>>,
     /// The content of the files; locked while they are written.
     saved: Mutex<(DirectoryEvidence, Option<Signed<ReceiptPage>>)>,
+    unreported_relays: Mutex<UnreportedRelays>,
+    /// Notified when a fence waits for a newer value of `unreported_relays`.
+    fence_held: Notify,
 }
 
 impl EvidenceStore {
@@ -46,6 +50,8 @@ impl EvidenceStore {
             data_directory: data_directory.to_owned(),
             receipt_page: Mutex::new(receipt_page.clone()),
             saved: Mutex::new((evidence, receipt_page)),
+            unreported_relays: Mutex::default(),
+            fence_held: Notify::new(),
         })
     }
 
@@ -59,7 +65,16 @@ impl EvidenceStore {
 
     /// Returns whether the directory has ever started a repair.
     pub fn has_seen_repair(&self) -> bool {
-        self.witness.get_evidence().receipt.is_some_and(|receipt| receipt.get_generation() > 0)
+        self.witness.get_receipt().is_some_and(|receipt| receipt.get_generation() > 0)
+    }
+
+    /// See [`vireo_core::Host::may_lack_move`].
+    pub fn may_lack_move(&self, fence_epoch: u64, destination: Option<RelayId>) -> bool {
+        let may_lack_move = self.unreported_relays.lock().may_lack_move(fence_epoch, destination);
+        if may_lack_move {
+            self.fence_held.notify_one();
+        }
+        may_lack_move
     }
 
     /// The receipt is first, so that it covers the snapshots after any crash.
@@ -117,6 +132,18 @@ impl Relay {
             never = save_evidence => never,
             never = self.witness_receipts() => never,
             never = self.send_reports() => never,
+            never = self.refresh_unreported_relays() => never,
+        }
+    }
+
+    async fn refresh_unreported_relays(&self) -> ! {
+        loop {
+            self.evidence.fence_held.notified().await;
+            // After a failure, the fence's next retry asks again.
+            if let Ok(relays) = self.directory.execute_request(ListUnreportedRelays).await {
+                *self.evidence.unreported_relays.lock() = relays;
+            }
+            sleep(REPORT_RETRY_DELAY).await;
         }
     }
 
@@ -162,7 +189,10 @@ impl Relay {
     async fn send_report(&self, report: ReportId) -> anyhow::Result<()> {
         match report.stage {
             RepairStage::Snapshots => self.report_snapshots().await?,
-            RepairStage::Routes => self.report_own_routes().await?,
+            RepairStage::Routes => {
+                self.report_own_routes().await?;
+                self.report_exported_routes(report.generation).await?
+            }
         }
         Ok(self.directory.execute_request(FinishReport(report)).await?)
     }
@@ -245,12 +275,15 @@ async fn report_partition(
     }
 }
 
-async fn send_routes(routes: &[CommittedRoute], directory: &DirectoryClient) -> anyhow::Result<()> {
+pub(crate) async fn send_routes(
+    routes: &[CommittedRoute],
+    directory: &DirectoryClient,
+) -> Result<(), DirectoryError> {
     let mut calls = Vec::new();
     for chunk in routes.chunks(MAX_RESTORED_ROUTE_COUNT) {
         calls.push(directory.execute_request(RestoreRoutes(chunk.to_vec())));
     }
-    Ok(try_join_all(calls).await.map(drop)?)
+    try_join_all(calls).await.map(drop)
 }
 
 const RECEIPT_PAGE_FILE_NAME: &str = "relay-receipts";

@@ -127,6 +127,10 @@ pub mod directory {
         EXPORT_HOLDS = Queues, *b"O";
         /// By relay id: the last report that it has finished for a repair.
         REPORTS = Queues, *b"o";
+        /// By relay id, while an account may have left it without its knowledge.
+        UNKNOWN_DEPARTURES = Queues, *b"u";
+        /// One row: the generation of the last repair that has received a snapshot.
+        EVIDENCE_GENERATION = Queues, *b"G";
         /// By relay id, while others renew their leases and it does not.
         SILENT_RELAYS = Queues, *b"q";
         /// One row: the last Raft term whose leader knew that no decision is lost.

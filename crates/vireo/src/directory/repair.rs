@@ -46,6 +46,11 @@ impl Administrator {
             &json!({ "stage": report.stage, "missing_relays": missing_relays }),
             text,
         )?;
+        if missing_relays.is_empty() {
+            self.output.print_note(
+                "The backup may lack relays, so the repair waits for one that has kept its disk.",
+            );
+        }
         self.output.print_note(
             "Each running relay reports by itself. Ask the others' operators to start them, or \
              continue without them with `--skip-missing --yes`; see docs/directory-repair.md.",

@@ -250,10 +250,7 @@ impl World {
         if !self.lacks(TakeoverCondition::CommitDepartures) {
             self.commit_departures(0);
         }
-        self.is_suspended = false;
-        self.run_transaction(|transaction| {
-            transaction.finish_return(takeover.relay, takeover.epoch)
-        })
+        self.request_return(0, takeover.epoch)
     }
 
     pub fn commit_departures(&mut self, index: usize) {

@@ -8,6 +8,7 @@ mod actions;
 mod checks;
 mod disk_copies;
 mod repair;
+mod skipped_home;
 mod stopped_destination;
 mod world;
 

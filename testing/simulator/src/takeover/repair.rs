@@ -52,6 +52,14 @@ pub enum RepairCondition {
     WaitForMajority,
     /// Those get a receipt of that start.
     RecordStart,
+    /// A relay that was taken over gets no lease before the report of a skipped relay.
+    HoldReturns,
+    /// A fence from before a repair waits for the report of its destination.
+    HoldFences,
+    /// Only the destination's route ends a fence without a read of the register.
+    ConfirmRouteUpdates,
+    /// An exporter reports where the accounts went.
+    ReportExportedRoutes,
 }
 
 /// Runs the walk of `seed`, completes any repair, and checks that every account is served with all
@@ -78,6 +86,7 @@ pub fn run_repair_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
     let result = result.and_then(|()| world.complete_repair());
     result.and_then(|()| world.check_liveness()).map_err(|error| format!("{trace:?}\n{error}"))?;
     super::stopped_destination::run_seed(seed, without)?;
+    super::skipped_home::run_seed(seed, without)?;
     super::disk_copies::run_seed(seed, without)
 }
 
@@ -259,12 +268,12 @@ impl World {
         self.run_transaction(|transaction| transaction.restore_snapshots(&snapshots));
     }
 
-    fn restore_routes(&mut self, index: usize, routes: Vec<CommittedRoute>) {
+    pub(super) fn restore_routes(&mut self, index: usize, routes: Vec<CommittedRoute>) {
         let (relay, routes) = (create_relay_id(index), Verified::assume(routes));
         self.run_transaction(|transaction| transaction.restore_routes(relay, &routes));
     }
 
-    fn list_routes(&mut self, index: usize) -> Vec<CommittedRoute> {
+    pub(super) fn list_routes(&mut self, index: usize) -> Vec<CommittedRoute> {
         let input = Input::Admin { request_id: 0, query: AdminQuery::ListRoutes { after: None } };
         match self.nodes[index].run_query(&input).pop() {
             Some(Output::AdminReply { result: Ok(response), .. }) => {
@@ -308,8 +317,31 @@ impl World {
                 self.run_node(index, Some(Input::Register { account, register }));
             }
         }
+        self.request_return(index, takeover.epoch)
+    }
+
+    pub(super) fn request_return(&mut self, index: usize, epoch: u32) -> Option<()> {
+        if self.omits(RepairCondition::HoldReturns) {
+            self.finish_late_report(2);
+        }
+        // The hostile relay delays a return only until it reports or is declared lost.
+        self.finish_late_report(HOSTILE);
+        self.run_transaction(|transaction| {
+            transaction.finish_return(create_relay_id(index), epoch)
+        })?;
         self.is_suspended &= index != 0;
-        self.run_transaction(|transaction| transaction.finish_return(relay, takeover.epoch))
+        Some(())
+    }
+
+    pub(super) fn refresh_unreported_relays(&mut self, index: usize) {
+        let relay = create_relay_id(index % RELAY_COUNT);
+        let answer =
+            self.run_transaction(|transaction| Ok(transaction.list_unreported_relays(relay)?));
+        let mut answer = answer.expect(READABLE);
+        answer.relays.retain(|&relay| {
+            get_relay_index(relay) != HOSTILE && !self.omits(RepairCondition::HoldFences)
+        });
+        self.nodes[index].shared.unreported_relays = answer;
     }
 
     fn change_admission(&mut self) -> Option<()> {

@@ -61,7 +61,7 @@ pub(super) fn run_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
 
 impl World {
     /// Lets the export run for a random time, with messages.
-    fn run_takeover(&mut self) -> Result<(), String> {
+    pub(super) fn run_takeover(&mut self) -> Result<(), String> {
         self.nodes.truncate(RELAY_COUNT);
         for _ in 0..self.random.random_range(4..16) {
             self.advance_time();

@@ -214,6 +214,9 @@ impl World {
             }
             Packet::Answer { node, term, mut input, receipt } if term == self.terms[node] => {
                 receipt.inspect(|&receipt| self.receive_receipt(node, receipt));
+                if receipt.is_some_and(|receipt| receipt.get_generation() > 0) {
+                    self.refresh_unreported_relays(node);
+                }
                 if let Input::Register { register: Some(register), .. } = &mut input
                     && register.route.home == create_relay_id(0)
                     && (1..RELAY_COUNT).contains(&node)

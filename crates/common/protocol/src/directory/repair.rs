@@ -9,6 +9,8 @@ use crate::{Blob, CommittedRoute, FederationId, Receipt, RelayId, Signable, Sign
 
 /// Maximum number of routes in one [`RestoreRoutes`], which fits the request size of any client.
 pub const MAX_RESTORED_ROUTE_COUNT: usize = 256;
+/// Maximum number of relay ids in an answer: half of a frame.
+pub const MAX_LISTED_RELAY_COUNT: usize = 16_384;
 /// A page of snapshots ends with the one that reaches this size.
 pub const SNAPSHOT_PAGE_BYTES: usize = 32 << 10;
 /// A sequence number holds its generation above this many bits.
@@ -171,6 +173,29 @@ pub struct RestoreRoutes(pub Vec<CommittedRoute>);
 /// From a relay that has sent all of a report since it was requested.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinishReport(pub ReportId);
+
+/// From a relay: lists the other relays that a repair has skipped, and that have not reported since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListUnreportedRelays;
+
+/// The answer to [`ListUnreportedRelays`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UnreportedRelays {
+    /// The caller's takeover epoch, which each late report of one of its accounts raises.
+    pub epoch: u32,
+    /// At most [`MAX_LISTED_RELAY_COUNT`].
+    pub relays: Vec<RelayId>,
+}
+
+impl UnreportedRelays {
+    /// Returns whether a register of the caller with `fence_epoch` may lack a move to `destination`,
+    /// or to any relay if that is unknown.
+    pub fn may_lack_move(&self, fence_epoch: u64, destination: Option<RelayId>) -> bool {
+        fence_epoch >> 32 != u64::from(self.epoch)
+            || self.relays.len() >= MAX_LISTED_RELAY_COUNT
+            || self.relays.iter().any(|&relay| destination.is_none_or(|id| id == relay))
+    }
+}
 
 /// From an administrator: reads the progress of the repair, if there is one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -112,6 +112,7 @@ define_requests! {
     UpdateMemberKey -> (),
     RecordDeviceList -> Option<Signed<DeviceList>>,
     ReadDeviceList -> Option<Signed<DeviceList>>,
+    ListUnreportedRelays -> UnreportedRelays,
 }
 
 impl Request {

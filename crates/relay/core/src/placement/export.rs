@@ -234,6 +234,12 @@ impl PlacementHandler<'_> {
         self.send_chunk(hosting)
     }
 
+    /// Returns the relay that may hold a release, unless a restart has lost the export.
+    pub(super) fn get_fence_destination(&self) -> Option<RelayId> {
+        let export = self.export.as_ref().filter(|export| export.fenced_at.is_some());
+        export.map(|export| export.pull.route.home)
+    }
+
     /// A fence whose export a restart has lost counts as timed out.
     pub(super) fn is_fence_timed_out(&self) -> bool {
         let fenced_at = self.export.as_ref().and_then(|export| export.fenced_at);

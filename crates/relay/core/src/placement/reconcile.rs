@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use vireo_protocol::takeover::EPOCHS_PER_GENERATION;
 use vireo_protocol::{
-    ApiError, CommittedRoute, ErrorCode, PeerMessage, Register, RegisterOperation, Release, Route,
-    RouteRank,
+    ApiError, CommittedRoute, ErrorCode, PeerMessage, Register, RegisterOperation, RelayId,
+    Release, Route, RouteRank,
 };
 
 use super::PlacementHandler;
@@ -57,16 +58,22 @@ impl PlacementHandler<'_> {
         Ok(())
     }
 
-    /// A committed route proves that the register once held it, which ends a fence without a read.
+    /// Only the destination ends a fence without a read. Another relay's route may be one that a
+    /// restore of the directory has lost, and that no home has the data for.
     pub fn handle_route_update(
         &mut self,
         mut entry: AccountEntry,
+        peer: RelayId,
         route: CommittedRoute,
     ) -> Result {
         self.transaction.host.update_route(route.route);
         if entry.hosting.is_some_and(|hosting| {
             hosting.fence_epoch.is_some() && route.rank() > hosting.route.rank()
         }) {
+            if self.get_fence_destination() != Some(peer) || route.home != peer {
+                self.send_operation(RegisterOperation::Read(route.account));
+                return Ok(());
+            }
             self.reconcile_hosting(&mut entry, &Register::new(route))?;
             self.save_entry(&mut entry);
             self.answer_waiters(&entry, false);
@@ -232,7 +239,10 @@ impl PlacementHandler<'_> {
         } else if route.route == hosting.route.route {
             match hosting.fence_epoch {
                 Some(fence_epoch) if register.fence_epoch > fence_epoch => {
-                    self.unfence_account(entry)
+                    let (epoch, destination) = (register.fence_epoch, self.get_fence_destination());
+                    let is_undecided = get_generation(epoch) > get_generation(fence_epoch)
+                        && self.transaction.host.may_lack_move(epoch, destination);
+                    if is_undecided { Ok(()) } else { self.unfence_account(entry) }
                 }
                 // An exporter's release would also be valid for an account that it hosts itself.
                 None if route.home == self.transaction.config.relay => {
@@ -406,6 +416,11 @@ impl PlacementHandler<'_> {
         self.discard_import(pending.storage.take());
         pending.stage = Stage::Copy;
     }
+}
+
+/// Returns the number of the directory's last repair before `fence_epoch`.
+fn get_generation(fence_epoch: u64) -> u64 {
+    (fence_epoch >> 32) / EPOCHS_PER_GENERATION
 }
 
 fn is_void(release: &Release, register: &Register) -> bool {

@@ -39,6 +39,10 @@ impl Host for ServingRole {
         self.leader.get_claim_delay(home)
     }
 
+    fn may_lack_move(&mut self, fence_epoch: u64, destination: Option<RelayId>) -> bool {
+        self.leader.relay.evidence.may_lack_move(fence_epoch, destination)
+    }
+
     fn get_clock_lead(&mut self) -> Duration {
         self.leader.relay.lease.get_clock_lead()
     }

@@ -13,7 +13,9 @@ use tokio::time::{Instant, sleep};
 use vireo_core::Input;
 use vireo_mirror_source::{MirrorConfig, SourceOptions, restore_export};
 use vireo_protocol::PeerMessage;
-use vireo_protocol::takeover::{ExportProgress, ReadExport, ReportExport, TakeoverId};
+use vireo_protocol::takeover::{
+    EPOCHS_PER_GENERATION, ExportProgress, ReadExport, ReportExport, TakeoverId,
+};
 use vireo_replication::{Replica, ReplicaOptions};
 use vireo_storage::Database;
 
@@ -146,6 +148,8 @@ impl Leader {
         partitions: &Arc<ExportPartitions>,
     ) -> anyhow::Result<()> {
         let (host, directory) = (&**partitions, &self.relay.directory);
+        let generation = u64::from(id.epoch) / EPOCHS_PER_GENERATION;
+        let save_routes = || self.relay.save_exported_routes(id.relay, generation, host);
         if self.relay.evidence.has_seen_repair() {
             report_routes(host, directory).await?;
         }
@@ -174,9 +178,17 @@ impl Leader {
         };
         // A recovery does not involve the exporter, which finds it only by comparing routes.
         let find_recoveries = async {
+            let mut saved_count = None;
             loop {
                 sleep(scan_interval).await;
                 let _ = commit_departures(host, id.relay, directory, Input::Departure).await;
+                // The last call below reports a failure.
+                if let Ok(statistics) = host.collect_statistics().await
+                    && saved_count != Some(statistics.account_count)
+                    && save_routes().await.is_ok()
+                {
+                    saved_count = Some(statistics.account_count);
+                }
             }
         };
         let set_count = |progress: DrainProgress| {
@@ -188,6 +200,7 @@ impl Leader {
             () = report_counts => unreachable!("the sender outlives the receiver"),
             () = find_recoveries => {}
         }
+        save_routes().await?;
         self.report_progress(id, ExportProgress::Complete).await
     }
 

@@ -3,15 +3,19 @@
 
 mod departures;
 mod export;
+mod exported_routes;
 mod partition;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use vireo_core::Input;
-use vireo_protocol::RelayId;
+use vireo_directory_client::DirectoryError;
 use vireo_protocol::takeover::{FinishReturn, Takeover, TakeoverPhase};
+use vireo_protocol::{ErrorCode, RelayId};
 use vireo_state::{Key, prefixes};
 use vireo_storage::Urgency;
 
@@ -65,10 +69,17 @@ impl Leader {
                 takeover => {
                     let epoch = takeover.as_ref().map(|takeover| takeover.epoch);
                     if epoch > finished_epoch || relay.lease.get_suspension().is_some() {
+                        let start_time = Instant::now();
                         match self.finish_return(takeover.as_deref()).await {
                             Ok(()) => finished_epoch = epoch,
                             Err(error) => {
-                                tracing::warn!("cannot return from the takeover yet: {error:#}")
+                                tracing::warn!("cannot return from the takeover yet: {error:#}");
+                                // A refusal can last for days, and each attempt reads all accounts.
+                                if let Some(DirectoryError::Refused(error)) = error.downcast_ref()
+                                    && error.code == ErrorCode::InvalidRequest
+                                {
+                                    sleep((start_time.elapsed() * 20).min(MAX_RETURN_DELAY)).await;
+                                }
                             }
                         }
                     }
@@ -88,15 +99,17 @@ impl Leader {
         let departed_count =
             commit_departures(&LeaderDrainHost(self), relay.id, &relay.directory, create_input)
                 .await?;
-        if let Some(suspension) = suspension {
-            relay.lease.end_suspension(suspension);
-        }
         if let Some(&Takeover { epoch, .. }) = takeover {
             relay.directory.execute_request(FinishReturn { epoch }).await?;
+        }
+        // The directory may refuse the return, and the earlier lease may still be valid.
+        if let Some(suspension) = suspension {
+            relay.lease.end_suspension(suspension);
         }
         tracing::warn!(departed_count, "{cause}; the relay serves the remaining accounts");
         Ok(())
     }
 }
 
+const MAX_RETURN_DELAY: Duration = Duration::from_secs(20);
 const BLOCKLIST: Key<Vec<RelayId>> = Key::new(prefixes::relay::BLOCKLIST);
