@@ -45,9 +45,12 @@ impl World {
             self.disconnect_relay();
         } else {
             self.restart_relay(0);
+            self.send_report(0);
             self.finish_return();
             self.nodes.truncate(RELAY_COUNT);
         }
+        // If a repair has skipped relay 0, the others may have waited for its routes.
+        (1..RELAY_COUNT).for_each(|index| _ = self.compare_accounts(index));
         for second in 0..RECOVERY_SECONDS {
             self.advance_time();
             if has_vanished && second % 5 == 0 {
@@ -78,7 +81,9 @@ impl World {
         let route = self.read_register(account).route.route;
         let home = get_relay_index(route.home);
         if !self.can_serve(home) || self.nodes[home].get_served_route(account) != Some(route) {
-            return Err(format!("the home does not serve {route:?}"));
+            let summaries =
+                Vec::from_iter(self.nodes.iter_mut().map(|node| node.summarize_account(account)));
+            return Err(format!("the home does not serve {route:?}; the nodes have {summaries:?}"));
         }
         for index in usize::from(self.is_sealed)..self.nodes.len() {
             if let Some(summary) = self.nodes[index].summarize_account(account)

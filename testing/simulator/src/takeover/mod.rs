@@ -7,6 +7,8 @@
 mod actions;
 mod checks;
 mod disk_copies;
+mod elections;
+mod lost_rows;
 mod repair;
 mod skipped_home;
 mod stopped_destination;
@@ -45,6 +47,10 @@ pub enum TakeoverCondition {
     LivenessReport,
     /// A recovery from a silent home waits for its return or its export.
     ClaimDelay,
+    /// A new leader continues the wait of a claim.
+    ContinueClaimWait,
+    /// That wait counts no time twice.
+    CountTimeOnce,
 }
 
 /// Runs the walk of `seed` under faults, then ends the faults and checks that every account is
@@ -65,7 +71,8 @@ pub fn run_takeover_seed(seed: u64, without: Option<TakeoverCondition>) -> Resul
     });
     result
         .and_then(|()| world.check_liveness())
-        .map_err(|violation| format!("{trace:?}\n{violation}"))
+        .map_err(|violation| format!("{trace:?}\n{violation}"))?;
+    elections::run_seed(seed, without)
 }
 
 const WALK_STEP_COUNT: usize = 1500;
@@ -97,6 +104,35 @@ mod tests {
         }
         let route = world.read_register(account).route.route;
         assert_eq!(world.nodes[2].get_served_route(account), Some(route));
+    }
+
+    #[test]
+    fn home_that_has_recorded_a_lost_claim_lets_the_next_recovery_commit_at_once() {
+        for new_home in [0, 1] {
+            let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
+            let route = world.read_register(create_account_id(0)).route;
+            let request_recovery = |world: &mut World, index| {
+                let placement = create_initial_placement(route.recover_at(create_relay_id(index)));
+                world.run_node(
+                    index,
+                    Some(Input::Place { request_id: 0, placement, settings: None }),
+                );
+                world.deliver_all_packets();
+                world.advance_time();
+            };
+            world.repair.backups.push(world.directory_state.clone());
+            request_recovery(&mut world, 2);
+            world.stopped_relay = Some(2);
+            world.restore_and_repair(&[]);
+            assert_eq!(world.nodes[0].get_served_route(route.account), None);
+            request_recovery(&mut world, new_home);
+            for _ in 0..2 {
+                world.advance_time();
+                world.deliver_all_packets();
+            }
+            let served = world.nodes[new_home].get_served_route(route.account);
+            assert_eq!(served, Some(route.recover_at(create_relay_id(new_home))));
+        }
     }
 
     #[test]

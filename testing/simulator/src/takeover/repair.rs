@@ -60,6 +60,14 @@ pub enum RepairCondition {
     ConfirmRouteUpdates,
     /// An exporter reports where the accounts went.
     ReportExportedRoutes,
+    /// A stage waits for a revoked relay.
+    WaitForRevoked,
+    /// A forced bootstrap starts a repair also if the store names no group.
+    RepairAfterBootstrap,
+    /// Another client's late route replaces none that a relay can serve.
+    KeepServedRoutes,
+    /// Snapshots cover descriptors and consents.
+    ReportExtensions,
 }
 
 /// Runs the walk of `seed`, completes any repair, and checks that every account is served with all
@@ -87,6 +95,7 @@ pub fn run_repair_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
     result.and_then(|()| world.check_liveness()).map_err(|error| format!("{trace:?}\n{error}"))?;
     super::stopped_destination::run_seed(seed, without)?;
     super::skipped_home::run_seed(seed, without)?;
+    super::lost_rows::run_seed(seed, without)?;
     super::disk_copies::run_seed(seed, without)
 }
 
@@ -341,7 +350,9 @@ impl World {
         answer.relays.retain(|&relay| {
             get_relay_index(relay) != HOSTILE && !self.omits(RepairCondition::HoldFences)
         });
-        self.nodes[index].shared.unreported_relays = answer;
+        if let Some(node) = self.nodes.get_mut(index) {
+            node.shared.unreported_relays = answer;
+        }
     }
 
     fn change_admission(&mut self) -> Option<()> {

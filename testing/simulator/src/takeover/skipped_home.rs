@@ -43,7 +43,8 @@ impl World {
         self.run_takeover()?;
         // The exporter's record may lack the last moves, which only a lost destination makes final.
         let is_lost = self.nodes.len() > EXPORT && self.random.random();
-        let routes = if is_lost { self.list_routes(EXPORT) } else { Vec::new() };
+        let is_recorded = is_lost && !self.omits(RepairCondition::ReportExportedRoutes);
+        let routes = if is_recorded { self.list_routes(EXPORT) } else { Vec::new() };
         self.nodes.truncate(RELAY_COUNT);
         self.stopped_relay = Some(NEW_HOME);
         self.restore_and_repair(&routes);
@@ -68,7 +69,7 @@ impl World {
     }
 
     /// Returns before any relay has the directory's answer.
-    fn commit_move(&mut self) -> CommittedRoute {
+    pub(super) fn commit_move(&mut self) -> CommittedRoute {
         let account = create_account_id(0);
         let input = self.create_placement(account, NEW_HOME);
         self.run_node(NEW_HOME, Some(input));
@@ -84,7 +85,7 @@ impl World {
     }
 
     /// Forces a bootstrap from the backup, and skips the relays that are not running.
-    fn restore_and_repair(&mut self, exported_routes: &[CommittedRoute]) {
+    pub(super) fn restore_and_repair(&mut self, exported_routes: &[CommittedRoute]) {
         self.packets.clear();
         self.restart_directory(self.repair.backups[0].clone());
         self.run_transaction(|transaction| transaction.start_term(Some(1), true));
@@ -127,4 +128,4 @@ impl World {
     }
 }
 
-const NEW_HOME: usize = 2;
+pub(super) const NEW_HOME: usize = 2;

@@ -64,7 +64,7 @@ pub(super) struct World {
     pub directory_state: MemoryState,
     without: Option<TakeoverCondition>,
     leader: Leader,
-    term_start_time: Duration,
+    pub term_start_time: Duration,
 }
 
 #[derive(Clone, Debug)]
