@@ -299,16 +299,6 @@ fn start_waits_for_a_majority_of_the_relays_that_were_renewing_and_have_a_receip
 }
 
 #[test]
-fn unknown_caller_starts_a_repair_only_if_no_relay_has_started() {
-    let (mut directory, unknown) = (TestDirectory::with_relays(), create_caller(2).relay);
-    directory.leader.config.open_admission = false;
-    assert_eq!(directory.begin_transaction().may_start_repair(unknown), Ok(true));
-    directory.store_receipt(1, 1);
-    assert_eq!(directory.begin_transaction().may_start_repair(unknown), Ok(false));
-    assert_eq!(directory.begin_transaction().may_start_repair(create_caller(1).relay), Ok(true));
-}
-
-#[test]
 fn former_home_restores_the_route_that_has_left_it_also_after_the_repair() {
     let mut directory = TestDirectory::with_relays();
     let [former_home, new_home] = [0, 1].map(|index| create_caller(index).relay);

@@ -104,13 +104,6 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Returns whether a receipt of `caller` counts. A removed node can still sign one.
-    pub fn may_start_repair(&mut self, caller: RelayId) -> Result<bool, ReadError> {
-        Ok(self.leader.config.open_admission
-            || self.get_admission(caller)?.is_some()
-            || self.list_started_relays()?.is_empty())
-    }
-
     fn list_started_relays(&mut self) -> Result<Vec<RelayId>, ReadError> {
         let mut relays = Vec::new();
         for row in self.list_relay_rows()? {

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -26,8 +25,6 @@ use crate::service::{Service, convert_request_error, create_unavailable_error, r
 /// each relay that the directory has admitted.
 #[derive(Default)]
 pub(crate) struct Witnesses {
-    /// When this process began its first check of the history.
-    check_time: OnceLock<Instant>,
     /// The time of each relay's last lease renewal, and the highest snapshot that it then held.
     renewals: Mutex<HashMap<RelayId, (Instant, u64)>>,
     signed_snapshots: Mutex<HashMap<RelayId, Signed<RelaySnapshot>>>,
@@ -57,7 +54,6 @@ impl Service {
         let Ok(result) = leader.run_transaction(Immediate, start).await else { return Ok(false) };
         let convert_error = |error| ReplicationError::Failed(convert_request_error(error).detail);
         if let Some(check) = result.map_err(convert_error)? {
-            self.witnesses.check_time.get_or_init(Instant::now);
             self.begin_history_check(check);
         }
         Ok(true)
@@ -125,16 +121,8 @@ impl Service {
             && self.read_applied(|reader| is_rollback_evidence(reader, &receipt))?
         {
             let receipt = receipt.verify(federation)?;
-            let check_time = self.witnesses.check_time.get();
-            let is_recent_start =
-                check_time.is_some_and(|time| time.elapsed() < OPEN_CHECK_DURATION);
-            let check_receipt = move |transaction: &mut Transaction| match is_recent_start
-                || transaction.may_start_repair(caller.relay)?
-            {
-                true => transaction.check_receipt(&receipt),
-                false => Err(RequestError::NotAdmitted(caller.relay)),
-            };
-            self.run_on_leader(Immediate, check_receipt).await?;
+            self.run_on_leader(Immediate, move |transaction| transaction.check_receipt(&receipt))
+                .await?;
         }
         self.record_witness_request(caller.relay, checked.receipt.is_some());
         let is_renewal = matches!(request, Request::RenewLease(_));
@@ -340,7 +328,5 @@ impl Service {
 }
 
 const FORCED_BOOTSTRAP_FILE_NAME: &str = "forced-bootstrap";
-/// For this long after a start of all nodes, a relay that their disks lack can start a repair too.
-const OPEN_CHECK_DURATION: Duration = Duration::from_secs(10);
 const MONITOR_INTERVAL: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
