@@ -76,6 +76,11 @@ async fn start_of_all_nodes_waits_for_a_majority_of_the_relays_or_the_operator()
     let options = ClientOptions { timeout: Duration::from_secs(1), ..ClientOptions::default() };
     let reader = DirectoryClient::new(federation.cluster().federation().clone(), options);
     assert!(reader.list_relays().await.is_err());
+    let request = encode(&Request::from(RenewLease(None))).into();
+    let request = CheckedRequest { receipt: None, snapshot_sequence: 0, request };
+    let erased =
+        MockRelay::with_key(federation.cluster().federation(), federation.get_relay(0).key.clone());
+    assert_eq!(erased.client.execute_request(request).await.unwrap().receipt, None);
     run_command(node, &["repair", "--confirm-current", "--yes"]).await.expect_success();
     assert_eq!(federation.look_up_route(account.id).await, Some(account.route()));
 }

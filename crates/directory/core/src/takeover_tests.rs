@@ -283,6 +283,16 @@ fn loss_of_a_mirror_keeps_a_base_that_an_earlier_release_has_stored() {
 }
 
 #[test]
+fn silent_relay_in_the_store_of_an_earlier_release_is_no_witness() {
+    let mut directory = TestDirectory::with_mirror();
+    for expected in [true, false] {
+        let check = directory.begin_transaction().start_history_check().unwrap();
+        assert_eq!(check.list_missing_witnesses().contains(&get_id(HOME)), expected);
+        assert_eq!(directory.run_for(4, &[DESTINATION]), TakeoverPhase::Inactive);
+    }
+}
+
+#[test]
 fn fallback_exporter_is_chosen_unless_all_mirrors_are_admitted_relays() {
     for (kind, admission, expected) in [
         (MirrorKind::Directory, Admission::Admitted, Some(get_id(9))),

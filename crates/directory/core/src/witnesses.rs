@@ -28,7 +28,7 @@ struct CheckedRelay {
 
 impl HistoryCheck {
     /// Records a request of `relay`, after [`Transaction::check_receipt`]. A relay without a
-    /// receipt has lost its disk or keeps no evidence, so it counts for neither side.
+    /// receipt has lost its disk, so it counts for neither side.
     pub fn record_request(&mut self, relay: RelayId, has_receipt: bool) {
         if let Some(relay) = self.0.get_mut(&relay) {
             relay.has_receipt = relay.has_receipt.max(Some(has_receipt));
@@ -65,10 +65,14 @@ pub fn read_confirmed_term(source: &mut impl RowSource) -> Result<Option<u64>, R
 impl Transaction<'_> {
     /// Begins the check of a leader that does not know whether the history is complete.
     pub fn start_history_check(&mut self) -> Result<HistoryCheck, RequestError> {
+        // An earlier release has recorded only the silence of mirrored relays.
+        let is_upgrade = CONFIRMED_TERM.read(self.state)?.is_none();
         let mut relays = BTreeMap::new();
         for relay in self.list_started_relays()? {
+            let takeover = self.read_takeover(relay)?;
             let is_witness = SILENT_RELAYS.join(&relay.0).read(self.state)?.is_none()
-                && self.read_takeover(relay)?.exporter.is_none();
+                && takeover.exporter.is_none()
+                && !(is_upgrade && takeover.silence_ms > 0);
             relays.insert(relay, CheckedRelay { is_witness, has_receipt: None });
         }
         self.record_decision()?;
@@ -80,8 +84,11 @@ impl Transaction<'_> {
         CONFIRMED_TERM.write(self.state, &term);
     }
 
-    /// Makes the relays that renew their leases the witnesses. Call it once a second.
-    pub fn update_witnesses(&mut self) -> Result<(), RequestError> {
+    /// Makes the relays that renew and keep evidence the witnesses. Call it once a second.
+    pub fn update_witnesses(
+        &mut self,
+        keeps_evidence: impl Fn(RelayId) -> bool,
+    ) -> Result<(), RequestError> {
         let now = self.host.read_term_clock();
         // If no relay renews, it is the directory that is cut off or suspended.
         if !self.leader.renewal_times.keys().any(|&relay| self.is_renewing(relay)) {
@@ -90,7 +97,8 @@ impl Transaction<'_> {
         }
         for relay in self.list_started_relays()? {
             let key = SILENT_RELAYS.join(&relay.0);
-            let renewal_time = self.leader.renewal_times.get(&relay);
+            let renewal_time =
+                self.leader.renewal_times.get(&relay).filter(|_| keeps_evidence(relay));
             let has_renewed = renewal_time.is_some_and(|&time| now < time + WITNESS_TIMEOUT);
             match key.read(self.state)? {
                 Some(()) if has_renewed => key.delete(self.state),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use vireo_directory_core::{
-    Caller, HistoryCheck, RELAY_CONTACT_TIMEOUT, read_confirmed_term, read_repair,
+    Caller, HistoryCheck, RELAY_CONTACT_TIMEOUT, Transaction, read_confirmed_term, read_repair,
 };
 use vireo_protocol::directory::{ConfirmHistory, ListMissingWitnesses, RepairStage};
 use vireo_protocol::{ApiError, RelayId};
@@ -72,9 +72,12 @@ impl Service {
         let update_witnesses = async {
             loop {
                 sleep(WITNESS_UPDATE_INTERVAL).await;
+                let relays = self.witnesses.list_relays();
+                let update = move |transaction: &mut Transaction| {
+                    transaction.update_witnesses(|relay| relays.contains(&relay))
+                };
                 // It fails on a follower.
-                let _ =
-                    self.run_on_leader(Lazy, |transaction| transaction.update_witnesses()).await;
+                let _ = self.run_on_leader(Lazy, update).await;
             }
         };
         let share_confirmation = async {

@@ -1,6 +1,6 @@
 //! Checks the receipts that relays present, signs their evidence, and runs repairs and backups.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -28,6 +28,13 @@ pub(crate) struct Witnesses {
     /// The time of each relay's last lease renewal, and the highest snapshot that it then held.
     renewals: Mutex<HashMap<RelayId, (Instant, u64)>>,
     signed_snapshots: Mutex<HashMap<RelayId, Signed<RelaySnapshot>>>,
+}
+
+impl Witnesses {
+    /// Returns the relays that have renewed with evidence.
+    pub fn list_relays(&self) -> HashSet<RelayId> {
+        self.renewals.lock().keys().copied().collect()
+    }
 }
 
 /// Keeps the fact of a forced bootstrap beyond its request, which the replica deletes.
@@ -101,9 +108,10 @@ impl Service {
         }
         if request.needs_current_history() {
             self.get_leader()?;
-            // Only a relay of a release without evidence sends these unchecked.
+            // Only a relay of a release without evidence sends these unchecked. It is a witness only
+            // in the store of an earlier release, and must not make the majority impossible.
             if matches!(request, Request::RenewLease(_) | Request::MirrorOperation(_)) {
-                self.record_witness_request(caller.relay, false);
+                self.record_witness_request(caller.relay, true);
             }
             self.admit_request(&request).await?;
         }
@@ -149,7 +157,11 @@ impl Service {
             self.witnesses.renewals.lock().insert(caller.relay, (Instant::now(), after));
         }
         let receipt = self.read_applied(|reader| read_receipt(reader, federation))?;
-        let is_new = checked.receipt.is_none_or(|presented| *presented != receipt);
+        // A relay that has lost its receipt would count as a witness by presenting this one.
+        let is_new = match checked.receipt {
+            Some(presented) => *presented != receipt,
+            None => self.is_history_confirmed(),
+        };
         Ok(CheckedResponse {
             result: encode(&result).into(),
             receipt: is_new.then(|| self.key.sign(federation, receipt)),
