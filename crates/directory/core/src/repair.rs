@@ -57,13 +57,13 @@ pub fn read_requested_report(
 }
 
 impl Transaction<'_> {
-    /// Merges `snapshots` while the directory collects them.
+    /// Merges `snapshots` while the directory collects them. A relay with an empty disk sends none.
     pub fn restore_snapshots(
         &mut self,
         snapshots: &Verified<Vec<Signed<RelaySnapshot>>>,
     ) -> Result<(), RequestError> {
         let head = read_head(self.state)?;
-        if head.repair_stage == Some(RepairStage::Snapshots) && !snapshots.is_empty() {
+        if head.repair_stage == Some(RepairStage::Snapshots) {
             EVIDENCE_GENERATION.write(self.state, &head.get_generation());
             snapshots.iter().try_for_each(|snapshot| self.merge_snapshot(snapshot))?;
         }
@@ -120,7 +120,7 @@ impl Transaction<'_> {
     pub fn advance_repair(&mut self) -> Result<(), RequestError> {
         let Some(report) = read_repair(self.state)? else { return Ok(()) };
         let (missing_relays, has_report) = self.list_missing_relays(report)?;
-        // Relays that were admitted after the backup are unknown until a snapshot names them.
+        // Relays that were admitted after the backup are unknown until one with data reports.
         let has_report =
             has_report && EVIDENCE_GENERATION.read(self.state)? == Some(report.generation);
         let has_waited = self.host.read_term_clock() >= RELAY_CONTACT_TIMEOUT;

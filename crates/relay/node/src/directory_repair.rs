@@ -207,7 +207,10 @@ impl Relay {
                 byte_count = 0;
             }
         }
-        self.directory.execute_request(RestoreSnapshots(page)).await?;
+        // The stage ends only after this request, so a relay that has lost its disk omits it.
+        if !page.is_empty() || self.replica.database().applied_index() > 0 {
+            self.directory.execute_request(RestoreSnapshots(page)).await?;
+        }
         let receipt_page = self.evidence.receipt_page.lock().clone();
         if let Some(receipt_page) = receipt_page {
             self.directory.execute_request(RestoreReceipts(receipt_page)).await?;

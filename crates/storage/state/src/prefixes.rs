@@ -129,7 +129,7 @@ pub mod directory {
         REPORTS = Queues, *b"o";
         /// By relay id, while an account may have left it without its knowledge.
         UNKNOWN_DEPARTURES = Queues, *b"u";
-        /// One row: the generation of the last repair that has received a snapshot.
+        /// One row: the generation of the last repair to which a relay with data has reported.
         EVIDENCE_GENERATION = Queues, *b"G";
         /// By relay id, while others renew their leases and it does not.
         SILENT_RELAYS = Queues, *b"q";
