@@ -15,8 +15,14 @@ counted, so the wait is never too short. A repair discards the stored times.
 
 Cost: one small write for each repeated claim, and one row for each term with a claim.
 
-Still open from the same row: the limit of 64 archives at one relay, and a claim that a restore loses after its relay has vanished.
+Still open from the same row: the limit of 64 archives at one relay.
 
 ## Tests
 
-`elections_neither_restart_nor_shorten_the_wait_of_a_claim`. The simulator's campaigns run this rule with elections and check that one home serves; they have no mutant for it.
+`elections_neither_restart_nor_shorten_the_wait_of_a_claim`. The simulator finds a violation without `ContinueClaimWait` or `CountTimeOnce`.
+
+## A claim that a restore loses
+
+The old home keeps refusing the account, and that stays. It has acknowledged the claim, which may have committed, so serving again could make it a second home.
+Without the restore, the account would be at the vanished relay, and its user would have to recover again too.
+`home_that_has_recorded_a_lost_claim_lets_the_next_recovery_commit_at_once` shows that this takes seconds, at the old home or another.

@@ -15,7 +15,9 @@ fn restores_keep_one_home_every_message_and_each_revocation() {
 #[test]
 fn removing_any_condition_gives_a_violation() {
     for &condition in RepairCondition::value_variants() {
-        let has_violation = (0..2000).any(|seed| run_repair_seed(seed, Some(condition)).is_err());
+        let has_violation = (0..2000).any(|seed| {
+            run_repair_seed(seed, Some(condition)).is_err() && run_repair_seed(seed, None).is_ok()
+        });
         assert!(has_violation, "no seed fails without {condition:?}");
     }
 }
