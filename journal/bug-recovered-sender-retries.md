@@ -15,7 +15,8 @@ The home also confirms no `Retire` before the key is overdue by its own clock, o
 Resolving unprobed keys as `unknown` was suggested. Waiting gives the exact answer for new messages, and needs no weaker checker.
 
 The first version also answered the library's restore check, a submit that can never be saved, with `key_too_old`, so a restored profile went undetected. The tester of
-the fix (a model) found that by reading. Such a submit now ignores the bound.
+the fix (a model) found that by reading. Such a submit now ignores the bound. The same tester showed that the key still expired if the recipient was recovered
+after its deadline; it now becomes `unknown`.
 
 **Cost.** For 15 minutes after a recovery, a key that really is out of order gets `key_too_old` too. An account that an earlier release has recovered has only the bound that its probes report.
 

@@ -60,6 +60,17 @@ fn retry_of_a_delivered_key_does_not_expire_while_the_recipient_is_unreachable()
 }
 
 #[test]
+fn retry_of_a_delivered_key_does_not_expire_if_the_recipient_is_recovered_too() {
+    let (mut pair, [sender, recipient, _]) = (recover_after_delivery(), ACCOUNTS);
+    pair.nodes[1].shared.link_states.insert(create_relay_id(0), LinkState::Unreachable);
+    pair.submit_key(sender, recipient, create_key(1000));
+    pair.run_for(2 * DELIVERY_WINDOW);
+    pair.recover_account(recipient, 1);
+    pair.run_for(DELIVERY_WINDOW / 2);
+    assert_eq!(pair.get_status(sender, create_key(1000)), Unknown);
+}
+
+#[test]
 fn overdue_retry_of_a_delivered_key_is_too_old() {
     let (mut pair, [sender, recipient, _]) = (recover_after_delivery(), ACCOUNTS);
     pair.run_for(2 * DELIVERY_WINDOW);

@@ -60,19 +60,21 @@ fn heavy_sender_of_another_relay_is_deferred_before_the_disk_is_full() {
 }
 
 #[test]
-fn entries_that_all_devices_have_read_do_not_hold_a_share_of_the_disk() {
-    let mut pair = create_pair(|config| config.timeline_retention = Duration::from_hours(24));
-    let sender = register_remote_account(&mut pair, 10);
-    pair.nodes[0].runtime.free_bytes = 68 << 20;
-    let keys = send_messages(&mut pair, sender, 12, 250_000);
-    for device_index in 0..DEVICES_PER_ACCOUNT {
-        pair.run_for(Duration::from_secs(2));
+fn read_entries_hold_no_share_of_the_disk_and_stay_for_an_idle_device() {
+    for (reader_count, expected_first_position) in [(1, 1), (DEVICES_PER_ACCOUNT, 10)] {
+        let mut pair = create_pair(|config| config.timeline_retention = Duration::from_hours(24));
+        let sender = register_remote_account(&mut pair, 10);
+        pair.nodes[0].runtime.free_bytes = 68 << 20;
+        let keys = send_messages(&mut pair, sender, 12, 250_000);
         assert_eq!(pair.get_status(sender, keys[9]), Pending);
-        let cursor = Cursor { incarnation: 1, position: 9 };
-        pair.send_request(RECIPIENT, device_index, AccountRequest::Acknowledge(cursor));
+        for device_index in 0..reader_count {
+            let cursor = Cursor { incarnation: 1, position: 9 };
+            pair.send_request(RECIPIENT, device_index, AccountRequest::Acknowledge(cursor));
+        }
+        pair.run_for(Duration::from_secs(15));
+        assert_eq!(pair.get_status(sender, keys[11]), Delivered);
+        assert_eq!(pair.read_timeline(RECIPIENT).first_retained_position, expected_first_position);
     }
-    pair.run_for(Duration::from_secs(15));
-    assert_eq!(pair.get_status(sender, keys[11]), Delivered);
 }
 
 #[test]

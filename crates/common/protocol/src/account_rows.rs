@@ -173,6 +173,8 @@ pub struct Destination {
 pub struct IndexedMessage {
     /// The flow's `delivered_through` before this message. No key between the two was appended.
     pub previous_key: MessageKey,
+    /// The position of its entry.
+    pub position: u64,
     /// The size of the envelope.
     pub byte_count: u32,
 }

@@ -143,6 +143,11 @@ impl AccountTransaction<'_> {
         Ok(())
     }
 
+    /// Returns the highest position that any device has acknowledged.
+    pub fn get_read_position(&mut self) -> Result<u64> {
+        Ok(self.read_acknowledged_positions()?.0)
+    }
+
     /// Gives a discarded copy its final status, which the flow's `Delivered` verdict then keeps.
     fn record_discard(&mut self, key: MessageKey) -> Result {
         let row_key = self.storage.key_record_key(key);

@@ -12,11 +12,12 @@ use crate::damage::ignore_damage;
 use crate::store::{IndexedMessage, Page};
 
 impl IncomingFlow<'_, '_> {
-    /// Indexes an appended message. Call it before `delivered_through` is raised.
+    /// Indexes the message that was just appended. Call it before `delivered_through` is raised.
     pub(super) fn index_message(&mut self, envelope: &Envelope) {
         let row_key = self.account.storage.message_index_key(self.id, envelope.message.key);
         let row = IndexedMessage {
             previous_key: self.record.delivered_through,
+            position: self.account.header.last_position,
             byte_count: envelope.byte_count() as u32,
         };
         self.account.transaction.write_row(&row_key, &row);

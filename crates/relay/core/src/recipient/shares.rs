@@ -17,16 +17,42 @@ impl IncomingFlow<'_, '_> {
     /// Returns whether the timeline and the disk have space for `envelope`.
     pub(super) fn has_share(&mut self, envelope: &Envelope) -> Result<bool> {
         let disk_share = self.compute_disk_share(envelope);
-        let has_share = match self.compute_timeline_share()?.into_iter().chain(disk_share).min() {
-            None => true,
-            Some(0) => false,
-            Some(share_bytes) => self.is_sender_below(share_bytes)?,
+        let Some(share_bytes) = self.compute_timeline_share()?.into_iter().chain(disk_share).min()
+        else {
+            return Ok(true);
         };
-        if !has_share && disk_share.is_some() {
-            // The retention of entries that all devices have read must not defer new ones.
-            self.account.schedule_trim(Duration::ZERO)?;
+        if share_bytes > 0 && self.is_sender_below(share_bytes)? {
+            return Ok(true);
         }
-        Ok(has_share)
+        if disk_share.is_none() {
+            return Ok(false);
+        }
+        // Read entries must not defer new ones. Those that no device needs must not fill the disk.
+        self.account.schedule_trim(Duration::ZERO)?;
+        self.is_flow_read_within(share_bytes)
+    }
+
+    /// Returns whether a device has read a message of the flow that few others follow, with less
+    /// than `share_bytes`.
+    fn is_flow_read_within(&mut self, share_bytes: u64) -> Result<bool> {
+        let read_position = self.account.get_read_position()?;
+        let (mut key, mut byte_count) = (self.record.delivered_through, 0);
+        for _ in 0..MAX_SHARE_MESSAGES {
+            if byte_count >= share_bytes || read_position <= self.account.header.trimmed_position {
+                break;
+            }
+            let row_key = self.account.storage.message_index_key(self.id, key);
+            let Some(row) = ignore_damage(self.account.transaction.read_row(&row_key))?.flatten()
+            else {
+                break;
+            };
+            if row.position <= read_position {
+                return Ok(true);
+            }
+            key = row.previous_key;
+            byte_count += u64::from(row.byte_count);
+        }
+        Ok(false)
     }
 
     /// Returns none below the quota. Beyond it lies a reserve, of which only contacts use the second half.

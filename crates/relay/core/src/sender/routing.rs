@@ -49,6 +49,8 @@ impl Scheduler {
             has_unknown_messages = outbox
                 .find_pending_key(MessageKey::MIN)?
                 .is_some_and(|key| key <= transmitted_through);
+            // Only the earlier incarnation could have answered the probe for the overdue keys.
+            has_unknown_messages |= outbox.needs_probe() && outbox.resolve_unanswerable()? > 0;
         }
         // `transmitted_through` refers to the destination's incarnation, which must therefore stay
         // until later turns have resolved every message that was transmitted to it.

@@ -185,7 +185,7 @@ fn format_account_rows() -> Vec<String> {
         format_row(
             "message_index",
             storage.message_index_key(FLOW, keys[2]),
-            IndexedMessage { previous_key: keys[0], byte_count: 216 },
+            IndexedMessage { previous_key: keys[0], position: 7, byte_count: 216 },
         ),
         format_row("outbox", outbox.outbox_key(keys[2]), envelope.clone()),
         format_row(
