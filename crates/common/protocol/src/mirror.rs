@@ -151,6 +151,8 @@ pub enum MirrorOperation {
         /// The expected epoch.
         epoch: u64,
     },
+    /// Deposits the keys of listed segments that have none. Earlier releases omit the masked ones.
+    DepositKeys(Vec<(SegmentId, Blob)>),
 }
 
 /// The directory's answer to a [`MirrorOperation`].

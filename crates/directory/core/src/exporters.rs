@@ -6,6 +6,7 @@ use vireo_protocol::directory::Admission;
 use vireo_protocol::mirror::{MirrorKind, MirrorRegister, Segment};
 use vireo_protocol::takeover::{
     ExportOffer, MAX_ENCRYPTED_MASK_KEY_BYTES, MAX_FALLBACK_EXPORTER_COUNT, SetExportConsent,
+    TakeoverPhase,
 };
 use vireo_protocol::{RelayId, Signed, Verify};
 use vireo_state::ReadError;
@@ -14,20 +15,34 @@ use crate::rows::{DEPOSITS, EXPORT_CONSENTS, FALLBACK_EXPORTERS};
 use crate::{RequestError, Transaction};
 
 impl Transaction<'_> {
-    /// Stores the answer of `caller`, and drops those of relays that the register does not name.
+    /// Stores the answer of `caller`, and drops those of relays that are neither mirrors nor fallback
+    /// exporters. Replaces an exporter that declines.
     pub fn set_export_consent(
         &mut self,
         caller: RelayId,
         request: &SetExportConsent,
     ) -> Result<(), RequestError> {
         let register = self.read_mirrors(request.relay)?;
-        let mirrors: Vec<_> = register.segments.iter().flat_map(iterate_relay_mirrors).collect();
-        if mirrors.contains(&caller) {
+        let mut candidates: Vec<_> =
+            register.segments.iter().flat_map(iterate_relay_mirrors).collect();
+        candidates.extend(
+            self.read_fallback_exporters(request.relay)?.iter().map(|offer| offer.exporter),
+        );
+        if candidates.contains(&caller) {
             let key = EXPORT_CONSENTS.join(&request.relay.0);
             let mut consents = key.read(self.state)?.unwrap_or_default();
-            consents.retain(|mirror, _| mirrors.contains(mirror));
+            consents.retain(|relay, _| candidates.contains(relay));
             consents.insert(caller, request.has_consent);
             key.write(self.state, &consents);
+            let takeover = self.read_takeover(request.relay)?;
+            if !request.has_consent
+                && takeover.exporter == Some(caller)
+                && takeover.phase != TakeoverPhase::Complete
+                && let Some(replacement) = self.choose_exporter(request.relay, &register)?
+                && consents.get(&replacement) != Some(&false)
+            {
+                self.assign_exporter(takeover, register, replacement)?;
+            }
         }
         Ok(())
     }
@@ -81,13 +96,17 @@ impl Transaction<'_> {
         }
         let mut fallbacks = Vec::new();
         if lacks_mask_key || (mirror.is_none() && admitted_count < segment.mirrors.len()) {
+            let consents = EXPORT_CONSENTS.join(&relay.0).read(self.state)?.unwrap_or_default();
             for offer in offers {
                 if self.can_export(offer.exporter)? {
-                    fallbacks.push((self.is_closing(offer.exporter)?, offer.exporter));
+                    // One that has declined may have lifted its block since.
+                    let has_declined = consents.get(&offer.exporter) == Some(&false);
+                    fallbacks
+                        .push(((has_declined, self.is_closing(offer.exporter)?), offer.exporter));
                 }
             }
         }
-        let fallback = fallbacks.into_iter().min_by_key(|&(is_closing, _)| is_closing);
+        let fallback = fallbacks.into_iter().min_by_key(|&(rank, _)| rank);
         Ok(fallback.map(|(_, exporter)| exporter).or(mirror.filter(|_| !segment.has_masked_key())))
     }
 

@@ -18,6 +18,15 @@ impl Transaction<'_> {
         self.authorize_relay(caller.relay)?;
         let key = MIRROR_REGISTERS.join(&caller.relay.0);
         let mut register = key.read(self.state)?.unwrap_or_default();
+        if let MirrorOperation::DepositKeys(keys) = &operation {
+            let mut deposit = DEPOSITS.join(&caller.relay.0).read(self.state)?.unwrap_or_default();
+            for segment in &register.segments {
+                if deposit.keys.iter().all(|(id, _)| *id != segment.id) {
+                    deposit.keys.extend(keys.iter().find(|(id, _)| *id == segment.id).cloned());
+                }
+            }
+            DEPOSITS.join(&caller.relay.0).write(self.state, &deposit);
+        }
         let (previous_epoch, deposited_key) = (
             register.epoch,
             match &operation {

@@ -11,6 +11,7 @@ use vireo_protocol::takeover::{
 };
 use vireo_protocol::{Receipt, RelayId, Signature, Signed};
 
+use crate::rows::DEPOSITS;
 use crate::tests::{DESTINATION, HOME, TestDirectory, create_key};
 use crate::{Caller, ConnectionId, Leader, RequestError};
 
@@ -326,6 +327,30 @@ fn only_fallback_exporters_export_from_a_directory_node() {
         assert_eq!(directory.get_exporter(), Some(get_id(expected_seed)));
     }
     assert_eq!(directory.set_offers(&[]), Err(RequestError::TakenOver(home)));
+}
+
+#[test]
+fn exporter_that_declines_is_replaced_unless_all_have_declined() {
+    let mut directory = TestDirectory::with_claim();
+    directory.append_segment_of_kind(1, &[6], MirrorKind::Directory).unwrap();
+    directory.set_offers(&[8, 9]).unwrap();
+    directory.run_for(20, &[8, 9]);
+    for seed in [8, 9] {
+        directory.set_consent(seed, false);
+        assert_eq!(directory.get_exporter(), Some(get_id(9)));
+    }
+}
+
+#[test]
+fn later_deposit_adds_only_the_missing_keys_of_listed_segments() {
+    let (mut directory, key) = (TestDirectory::with_mirror(), DEPOSITS.join(&get_id(HOME).0));
+    key.delete(&mut directory.state);
+    directory.append_segment(2, 1).unwrap();
+    let keys = [1, 2, 3].map(|id| (SegmentId(id), vec![9].into()));
+    let operation = MirrorOperation::DepositKeys(keys.into());
+    directory.begin_transaction().apply_mirror_operation(create_caller(HOME), operation).unwrap();
+    let expected = [(SegmentId(2), vec![1].into()), (SegmentId(1), vec![9].into())];
+    assert_eq!(key.read(&mut directory.state).unwrap().unwrap().keys, expected);
 }
 
 #[test]

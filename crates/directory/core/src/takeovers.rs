@@ -254,7 +254,7 @@ impl Transaction<'_> {
     }
 
     /// The raised epoch of `register` keeps the relay from continuing on other mirrors.
-    fn assign_exporter(
+    pub(crate) fn assign_exporter(
         &mut self,
         previous: Takeover,
         mut register: MirrorRegister,

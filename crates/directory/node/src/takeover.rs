@@ -7,7 +7,9 @@ use tokio::time::sleep;
 use vireo_directory_core::{Caller, Transaction};
 use vireo_mirror_rules::Cipher;
 use vireo_protocol::directory::{MAX_OPERATION_COUNT, OperationResult, ReadClaimDelay};
-use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, SegmentId};
+use vireo_protocol::mirror::{
+    MAX_SEGMENT_COUNT, MirrorOperation, MirrorOperationResult, SegmentId,
+};
 use vireo_protocol::takeover::*;
 use vireo_protocol::{ApiError, Blob, ErrorCode, Signed};
 use vireo_storage::Urgency::{Immediate, Lazy};
@@ -42,7 +44,13 @@ impl Service {
         caller: Caller,
         mut operation: MirrorOperation,
     ) -> Result<MirrorOperationResult, ApiError> {
-        if let MirrorOperation::Append { key: Some(key), .. } = &mut operation {
+        let keys = match &mut operation {
+            MirrorOperation::Append { key, .. } => Vec::from_iter(key),
+            MirrorOperation::DepositKeys(keys) => keys.iter_mut().map(|(_, key)| key).collect(),
+            _ => Vec::new(),
+        };
+        ApiError::check_limit("key count", keys.len(), MAX_SEGMENT_COUNT)?;
+        for key in keys {
             ApiError::check_limit("key length", key.len(), 32)?;
             *key = self.derive_deposit_cipher().encrypt_value(key);
         }

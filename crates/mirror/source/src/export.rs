@@ -39,6 +39,10 @@ pub async fn restore_export(
     let ExportAssignment { takeover, register, .. } = assignment;
     let mut source = Arc::into_inner(MirrorSource::new(options)).expect("the source is not shared");
     let keys = source.unmask_keys(assignment).await?;
+    let lacks_key = register
+        .segments
+        .iter()
+        .any(|segment| segment.has_masked_key() && !keys.contains_key(&segment.id));
     source.export = Some(ExportAccess { relay: takeover.relay, own_socket, keys });
     let base = match takeover.base {
         Some(base) => base,
@@ -58,6 +62,11 @@ pub async fn restore_export(
         Err(RestoreError::Unreachable(failures)) => {
             Err(create_silence_error(&Vec::from_iter(failures.into_iter().map(|item| item.0))))
         }
+        // Without its key, a segment looks damaged.
+        Err(RestoreError::Read(..) | RestoreError::Incomplete(_)) if lacks_key => bail!(
+            "the exporter lacks the key of a segment that the copy may need. Start the relay, or name \
+             one of its fallback exporters with `vireo directory take-over --exporter`"
+        ),
         result => Ok(result?),
     }
 }
@@ -71,7 +80,7 @@ impl MirrorSource {
             .unwrap_or_else(|| Cipher::derive(&self.options.key, segment))
     }
 
-    /// Returns the deposited keys. Without an offer of this relay, the masked ones authenticate nothing.
+    /// Returns the deposited keys, without the masked ones unless this relay has made an offer.
     async fn unmask_keys(
         &self,
         ExportAssignment { takeover, register, deposit, .. }: &ExportAssignment,
@@ -81,9 +90,9 @@ impl MirrorSource {
         let offers = directory.execute_request(ReadFallbackExporters(takeover.relay)).await?;
         let mask_key =
             offers.iter().find_map(|offer| MaskKey::decrypt(&offer.encrypted_mask_key, own_key));
-        for segment in &register.segments {
-            if let Some((key, mask_key)) = keys.get_mut(&segment.id).zip(mask_key) {
-                *key = mask_key.apply_mask(segment, key);
+        for segment in register.segments.iter().filter(|segment| segment.has_masked_key()) {
+            if let Some((key, mask_key)) = keys.remove(&segment.id).zip(mask_key) {
+                keys.insert(segment.id, mask_key.apply_mask(segment, &key));
             }
         }
         Ok(keys)

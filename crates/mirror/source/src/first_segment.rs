@@ -7,7 +7,8 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 use vireo_mirror_rules::{Cipher, Record, RegisterOutcome, Source};
 use vireo_protocol::mirror::{
-    MAX_SEGMENT_COUNT, MirrorAddress, MirrorKind, MirrorRegister, SegmentId, SegmentMirror,
+    MAX_SEGMENT_COUNT, MirrorAddress, MirrorKind, MirrorOperation, MirrorRegister, SegmentId,
+    SegmentMirror,
 };
 use vireo_reliability::Backoff;
 
@@ -54,6 +55,11 @@ impl<'a> FirstSegment<'a> {
         let segment_mirrors = mirrors.iter().map(OpenMirror::to_segment_mirror).collect();
         let segment = rules.propose_segment(id, segment_mirrors, source.options.config.quorum);
         let segment = segment.expect("the base is copied, and nothing else is proposed");
+        let masked = register.segments.iter().filter(|segment| segment.has_masked_key());
+        let keys = Vec::from_iter(masked.map(|item| (item.id, source.derive_deposited_key(item))));
+        if !keys.is_empty() {
+            source.call_directory(MirrorOperation::DepositKeys(keys)).await?;
+        }
         let operation = source.create_append(segment, records.is_none());
         let register = source.call_directory(operation).await?.register;
         match rules.handle_register(&register) {

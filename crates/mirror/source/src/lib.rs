@@ -41,7 +41,7 @@ use tokio_util::sync::CancellationToken;
 use vireo_directory_client::{DescriptorCache, DirectoryClient, DirectoryError};
 use vireo_mirror_rules::{ChainKey, Cipher, MaskKey};
 use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, Segment};
-use vireo_protocol::{ErrorCode, Receipt, RelayId, SecretKey, Signed};
+use vireo_protocol::{Blob, ErrorCode, Receipt, RelayId, SecretKey, Signed};
 use vireo_reliability::Backoff;
 use vireo_storage::{CommitQueue, Database, StoreError};
 use vireo_transport::{DialPolicy, Identity};
@@ -198,9 +198,13 @@ impl MirrorSource {
     }
 
     /// A directory node must not hold both a segment and its key.
-    fn create_append(&self, segment: Segment, is_self_contained: bool) -> MirrorOperation {
+    fn derive_deposited_key(&self, segment: &Segment) -> Blob {
         let key = Cipher::derive(&self.options.key, segment.id).to_deposited_key();
-        let key = Some(MaskKey::derive(&self.options.key).apply_mask(&segment, &key));
+        MaskKey::derive(&self.options.key).apply_mask(segment, &key)
+    }
+
+    fn create_append(&self, segment: Segment, is_self_contained: bool) -> MirrorOperation {
+        let key = Some(self.derive_deposited_key(&segment));
         MirrorOperation::Append { segment, is_self_contained, key }
     }
 

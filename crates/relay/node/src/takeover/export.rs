@@ -14,7 +14,7 @@ use vireo_core::Input;
 use vireo_mirror_source::{MirrorConfig, SourceOptions, restore_export};
 use vireo_protocol::PeerMessage;
 use vireo_protocol::takeover::{
-    EPOCHS_PER_GENERATION, ExportProgress, ReadExport, ReportExport, TakeoverId,
+    EPOCHS_PER_GENERATION, ExportProgress, ReadExport, ReportExport, SetExportConsent, TakeoverId,
 };
 use vireo_replication::{Replica, ReplicaOptions};
 use vireo_storage::Database;
@@ -72,11 +72,14 @@ impl Leader {
     }
 
     async fn try_export(self: &Arc<Self>, id: TakeoverId) -> anyhow::Result<()> {
-        ensure!(
-            !self.relay.config.peers.blocklist.contains(&id.relay),
-            "the relay is in the exporter's peers.blocklist; name another with `vireo directory \
-             take-over --exporter`"
-        );
+        if self.relay.config.peers.blocklist.contains(&id.relay) {
+            let refusal = SetExportConsent { relay: id.relay, has_consent: false };
+            self.relay.directory.execute_request(refusal).await?;
+            bail!(
+                "the relay is in the exporter's peers.blocklist; name another with `vireo directory \
+                 take-over --exporter`"
+            );
+        }
         tokio::fs::create_dir_all(self.get_export_directory()).await?;
         let directory = TempDir::new_in(self.get_export_directory())?;
         let wait_for_full_disk = async {
