@@ -100,7 +100,7 @@ impl CopyMonitor {
             }
         });
         let was_missing =
-            std::mem::replace(&mut self.source.progress.lock().is_copy_missing, is_missing);
+            std::mem::replace(&mut self.source.progress.lock().status.is_copy_missing, is_missing);
         if is_missing && !was_missing {
             tracing::warn!("{COPY_MISSING}");
         }

@@ -120,7 +120,7 @@ impl MirrorSource {
         }
         supervisor.tasks.shutdown().await;
         self.progress.lock().links.clear();
-        self.progress.lock().is_copy_missing = false;
+        self.progress.lock().status.is_copy_missing = false;
         self.update_status(|status| status.state = SourceState::Starting);
         let close_store = move || {
             threads.join();

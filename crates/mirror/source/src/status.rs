@@ -21,13 +21,13 @@ pub enum SourceState {
     Restoring,
     /// It has data of which its register lists no copy, and is looking for a mirror with room.
     Unmirrored,
-    /// New commits are mirrored, and older data is being copied.
+    /// Older data is being copied.
     Copying,
     /// Every mirror holds a complete copy.
     Protected,
     /// One of several mirrors has failed, and the others confirm commits.
     Degraded,
-    /// Too few mirrors answer, or their copies are lost, so the relay confirms nothing.
+    /// Too few mirrors answer, so the relay confirms nothing.
     Stalled,
     /// The relay is shutting down, or has become a replication group.
     Stopped,
@@ -43,6 +43,9 @@ pub struct SourceStatus {
     /// Whether the store was written without a mirror, and does not serve until one has a complete copy.
     #[serde(default)]
     pub awaits_first_copy: bool,
+    /// Whether commits wait for the replacement of a copy that is known to be lost.
+    #[serde(default)]
+    pub is_copy_missing: bool,
     /// The mirrors of the current segment.
     pub mirrors: Vec<MirrorHealth>,
     /// `mirror.count`.
@@ -68,6 +71,7 @@ impl SourceStatus {
                 "the relay is asking the directory and its mirrors whether its data is current"
             }
             SourceState::Stalled => "the relay is replacing a mirror that has failed",
+            _ if self.is_copy_missing => COPY_MISSING,
             _ if self.awaits_first_copy => {
                 "the store was written without a mirror, and serves once one has a complete copy, or \
                  with mirror.enabled = false and mirror.discard_copies = true"
@@ -116,8 +120,6 @@ pub(crate) struct Progress {
     /// Without `mirrors`, and with `Copying` for as long as `links` decide the state.
     pub status: SourceStatus,
     pub links: Vec<Arc<Link>>,
-    /// Whether commits wait for the replacement of a copy that is known to be lost.
-    pub is_copy_missing: bool,
 }
 
 impl MirrorSource {
@@ -147,9 +149,8 @@ impl MirrorSource {
             let working_mirrors = status.mirrors.iter().filter(|mirror| mirror.error.is_none());
             if working_mirrors.count() < self.options.config.quorum {
                 status.state = SourceState::Stalled;
-            } else if self.progress.lock().is_copy_missing {
-                (status.state, status.wait_reason) =
-                    (SourceState::Stalled, Some(COPY_MISSING.into()));
+            } else if status.is_copy_missing {
+                status.wait_reason = Some(COPY_MISSING.into());
             } else if status.mirrors.iter().any(|mirror| mirror.error.is_some()) {
                 status.state = SourceState::Degraded;
             } else if status.mirrors.iter().all(|mirror| mirror.is_complete) {
@@ -170,7 +171,9 @@ impl MirrorSource {
                 "stalled",
                 "Whether the relay confirms nothing because it has no working mirror",
                 |status| {
-                    matches!(status.state, SourceState::Stalled | SourceState::Starting).into()
+                    (status.is_copy_missing
+                        || matches!(status.state, SourceState::Stalled | SourceState::Starting))
+                    .into()
                 },
             ),
             ("last_resort", "Whether a mirror of this relay is on a directory node", |status| {

@@ -94,7 +94,7 @@ impl Supervisor<'_> {
                 let excess_count = self.count_excess_switches(IMPROVEMENT_WINDOW);
                 let delay = IMPROVEMENT_BACKOFF.compute_delay(excess_count);
                 let Ok(_guard) = catch_up_lock.try_lock() else { continue };
-                let is_urgent = self.source.progress.lock().is_copy_missing;
+                let is_urgent = self.source.progress.lock().status.is_copy_missing;
                 if (is_urgent
                     || self.switch_times.front().is_none_or(|time| time.elapsed() >= delay))
                     && let Some(mirrors) = self.open_better_mirrors().await?
