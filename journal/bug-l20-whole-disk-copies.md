@@ -24,7 +24,8 @@ By reasoning, the same check covers a first node that serves alone from an old d
 
 The tester of this fix (a model) found two faults. An erased relay got the old disks' own receipt, and then counted by presenting it. And after an upgrade,
 long-dead relays were witnesses, while those of 3adfe4f could never count. Now no first receipt is issued during the check, and the stored silence
-of mirrored relays stands in for the missing record.
+of mirrored relays stands in for the missing record. The same tester showed that a quick rolling restart began a check, because a follower
+polled for the confirmation. It now reads that when it is elected (`rolling_restart_needs_no_relay`).
 
 Cost: if half of the relays are lost while the whole directory is down, it waits for `repair --confirm-current`. Two reproductions did that in their set-up.
 One now confirms, and the other starts its relays together.

@@ -86,6 +86,19 @@ async fn start_of_all_nodes_waits_for_a_majority_of_the_relays_or_the_operator()
 }
 
 #[tokio::test]
+async fn rolling_restart_needs_no_relay() {
+    let federation = TestFederation::start_without_mirrors(1).await;
+    let nodes = federation.cluster().directory_nodes();
+    federation.get_node(0).kill().await.unwrap();
+    for node in nodes.iter().cycle().take(6) {
+        stop_node(node).await;
+        node.start().unwrap();
+        node.wait_until_ready(TIMEOUT).await.unwrap();
+    }
+    wait_for_repair(&nodes[0], json!({ "stage": null, "missing_relays": [] })).await;
+}
+
+#[tokio::test]
 async fn backup_waits_for_a_stopped_relay_which_reports_after_it_was_skipped() {
     let federation =
         TestFederation::start_with(3, |spec| spec.cluster.directory_voter_count = 1).await;

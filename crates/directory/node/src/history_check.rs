@@ -18,6 +18,9 @@ use crate::service::{Service, create_unavailable_error};
 pub(crate) enum HistoryStatus {
     #[default]
     Unknown,
+    /// This node has caught up in the given Raft term, which a running leader held. If all nodes had
+    /// started again, that term was above every stored one.
+    Following(u64),
     /// This node has been elected at the given time.
     Checking(HistoryCheck, Instant),
     /// Final for this process, because Raft loses nothing while a node runs.
@@ -41,12 +44,18 @@ impl Service {
 
     pub fn is_history_confirmed(&self) -> bool {
         let mut status = self.history_status.lock();
-        if let HistoryStatus::Checking(check, start_time) = &*status
-            && check.is_complete(start_time.elapsed())
-        {
+        let is_confirmed = match &*status {
+            HistoryStatus::Unknown => false,
+            &HistoryStatus::Following(term) => {
+                self.read_applied(read_confirmed_term).is_ok_and(|stored| stored >= Some(term))
+            }
+            HistoryStatus::Checking(check, start_time) => check.is_complete(start_time.elapsed()),
+            HistoryStatus::Confirmed => true,
+        };
+        if is_confirmed {
             *status = HistoryStatus::Confirmed;
         }
-        matches!(*status, HistoryStatus::Confirmed)
+        is_confirmed
     }
 
     /// Fails once the running relays have had time to present their receipts, and are too few.
@@ -69,6 +78,10 @@ impl Service {
     pub async fn monitor_history(&self) -> Infallible {
         // An error means that the replica has stopped, and this node with it.
         let _ = self.replica.subscribe_status().wait_for(|status| status.is_ready).await;
+        let term = self.get_raft_term();
+        if let status @ HistoryStatus::Unknown = &mut *self.history_status.lock() {
+            *status = HistoryStatus::Following(term);
+        }
         let update_witnesses = async {
             loop {
                 sleep(WITNESS_UPDATE_INTERVAL).await;
@@ -118,9 +131,12 @@ impl Service {
         Ok(())
     }
 
-    /// A node that has caught up is in a term that a running leader holds, and no disk had stored.
+    pub fn get_raft_term(&self) -> u64 {
+        self.replica.subscribe_status().borrow().term
+    }
+
     async fn share_confirmation(&self) {
-        let term = self.replica.subscribe_status().borrow().term;
+        let term = self.get_raft_term();
         if self.read_applied(read_confirmed_term) == Ok(Some(term)) {
             *self.history_status.lock() = HistoryStatus::Confirmed;
         } else if self.is_history_confirmed() {

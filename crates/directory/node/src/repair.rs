@@ -51,9 +51,12 @@ impl Service {
         let group_id = self.replica.read_group_id()?;
         let path = self.config.data_directory.join(FORCED_BOOTSTRAP_FILE_NAME);
         let is_forced = read_checked_file(&path)?.unwrap_or(false);
-        let is_confirmed = self.is_history_confirmed();
+        let (is_confirmed, term) = (self.is_history_confirmed(), self.get_raft_term());
         let start = move |transaction: &mut Transaction| {
             let result = transaction.start_term(group_id, is_forced);
+            if is_confirmed {
+                transaction.confirm_term(term);
+            }
             Ok(result.and_then(|()| {
                 (!is_confirmed).then(|| transaction.start_history_check()).transpose()
             }))

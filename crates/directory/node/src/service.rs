@@ -500,7 +500,7 @@ impl Service {
         if !self.member_keys.is_accepted(caller.relay.0) {
             return Err(ApiError::new(
                 ErrorCode::Unauthorized,
-                "the request needs the member key; use the --config of a current node",
+                "the request needs the member key; repeat it with the --config of a current node",
             ));
         }
         Ok(())
