@@ -232,6 +232,20 @@ async fn running_client_learns_the_directory_nodes_from_its_home() {
 }
 
 #[tokio::test]
+async fn added_node_inherits_allow_private_addresses() {
+    let directory = tempfile::tempdir().unwrap();
+    let (root, path) = (directory.path(), directory.path().join("node-1/directory.toml"));
+    run_command(root, "init --node a.example --output-directory ROOT").await.expect_success();
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, format!("allow_private_addresses = true\n{text}")).unwrap();
+    let command =
+        "add-node --config ROOT/node-1/directory.toml --node b.example --output-directory ROOT/b";
+    run_command(root, command).await.expect_success();
+    let config = DirectoryConfig::load(&root.join("b/directory.toml")).unwrap();
+    assert_eq!(config.allow_private_addresses, Some(true));
+}
+
+#[tokio::test]
 async fn init_refuses_invalid_values_and_writes_nothing() {
     let directory = tempfile::tempdir().unwrap();
     for (arguments, expected) in [

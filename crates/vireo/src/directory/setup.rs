@@ -78,6 +78,7 @@ pub(super) fn create_federation(options: InitOptions, output: Output) -> Result<
         lease_duration,
         takeover_delay,
         open_admission: false,
+        allow_private_addresses: None,
         election_timeout: None,
         peers: nodes.iter().map(|node| node.format_address(REPLICATION_PORT_OFFSET)).collect(),
     };
@@ -126,6 +127,7 @@ pub(super) fn add_node(options: AddNodeOptions, output: Output) -> Result<()> {
         lease_duration: config.lease_duration,
         takeover_delay: config.takeover_delay,
         open_admission: config.open_admission,
+        allow_private_addresses: config.allow_private_addresses,
         election_timeout: config.replication.election_timeout,
         peers: config.replication.read_peers()?,
     };
@@ -160,6 +162,7 @@ struct SharedSettings {
     lease_duration: Duration,
     takeover_delay: Duration,
     open_admission: bool,
+    allow_private_addresses: Option<bool>,
     election_timeout: Option<Duration>,
     peers: BTreeSet<String>,
 }
@@ -171,6 +174,9 @@ impl SharedSettings {
             Some(timeout) => format!("election_timeout = \"{}\"", format_duration(timeout)),
             None => "# election_timeout = \"300ms\"".to_owned(),
         };
+        let private_setting = self
+            .allow_private_addresses
+            .map(|value| format!("allow_private_addresses = {value}\n"));
         let config = format!(
             include_str!("directory.toml.template"),
             listen = node.get_listen_address(0),
@@ -179,6 +185,7 @@ impl SharedSettings {
             lease_duration = format_duration(self.lease_duration),
             takeover_delay = format_duration(self.takeover_delay),
             open_admission = self.open_admission,
+            allow_private_addresses = private_setting.unwrap_or_default(),
             replication_listen = node.get_listen_address(REPLICATION_PORT_OFFSET),
             replication_address = node.format_address(REPLICATION_PORT_OFFSET),
             peers = Vec::from_iter(&self.peers),
