@@ -193,14 +193,7 @@ async fn removal_of_a_node_names_the_relays_that_it_mirrors() {
 
 #[tokio::test]
 async fn new_group_keeps_its_mirror_and_confirms_nothing_until_it_has_a_second_voter() {
-    // Relay 2 only provides the addresses of the second voter.
-    let federation = TestFederation::start_with(3, |spec| {
-        spec.cluster.relays[2].config_overrides = toml! {
-            mirror.enabled = false
-            mirror_host.max_relay_count = 0
-        };
-    })
-    .await;
+    let federation = start_with_spare_addresses().await;
     let nodes @ [node, second_node] = [0, 2].map(|index| federation.get_node(index));
     let mut messages = MessageLog::create(&federation).await;
     let single_node_config = fs::read(&node.config_path).unwrap();
@@ -235,6 +228,36 @@ async fn new_group_keeps_its_mirror_and_confirms_nothing_until_it_has_a_second_v
     enable_replication().await;
     messages.assert_complete().await;
     wait_until(async || list_block_files(federation.get_node(1)).is_empty()).await;
+}
+
+#[tokio::test]
+async fn new_group_returns_from_a_takeover_once_it_has_a_second_voter() {
+    let federation = start_with_spare_addresses().await;
+    let nodes @ [node, second_node] = [0, 2].map(|index| federation.get_node(index));
+    let mut messages = MessageLog::create(&federation).await;
+    find_mirror(&federation).await;
+    configure_replication(node, &nodes);
+    node.run_admin_command(&["replication", "enable"]).await.unwrap();
+    for node in nodes {
+        node.kill().await.unwrap();
+    }
+    start_takeover(&federation).await;
+    wait_for_takeover(&federation, |takeover| takeover["phase"] == "exporting").await;
+    fs::remove_dir_all(&second_node.data_directory).unwrap();
+    configure_replication(second_node, &nodes);
+    nodes.iter().for_each(|node| node.start().unwrap());
+    messages.assert_complete().await;
+}
+
+/// Relay 2 only provides the addresses of a second voter.
+async fn start_with_spare_addresses() -> TestFederation {
+    TestFederation::start_with(3, |spec| {
+        spec.cluster.relays[2].config_overrides = toml! {
+            mirror.enabled = false
+            mirror_host.max_relay_count = 0
+        };
+    })
+    .await
 }
 
 #[tokio::test]

@@ -18,7 +18,7 @@ use vireo_mirror_source::{
     MirrorSource, SourceError, SourceNode, SourceOptions, SourceState, SourceStatus,
     clear_register, has_mirror,
 };
-use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
+use vireo_protocol::mirror::{MirrorAddress, MirrorKind, MirrorOperation};
 use vireo_protocol::takeover::ReportLiveness;
 use vireo_protocol::{ApiError, ErrorCode, Receipt, SecretKey, Signed};
 use vireo_replication::{ExternalLog, Replica, ReplicaOptions, ReplicationError};
@@ -157,13 +157,36 @@ impl Relay {
         };
         if term.is_ok() {
             // The lease proves that this store is not older than the mirrors' copy.
-            self.lease.wait_until_valid().await;
+            tokio::select! {
+                () = self.lease.wait_until_valid() => {}
+                result = self.wait_for_group_takeover() => result?,
+            }
             clear_register(&self.directory)
                 .await
                 .map_err(|error| self.convert_source_error(error))?;
             self.replica.require_second_voter(false);
         }
         Ok(())
+    }
+
+    /// Returns once this relay is a group that is taken over, and has the data that a lease would
+    /// require. Only a change of its mirror register ends the takeover.
+    async fn wait_for_group_takeover(&self) -> anyhow::Result<()> {
+        let mut notices = self.lease.subscribe_takeovers();
+        loop {
+            notices.changed().await?;
+            let phase = notices.borrow_and_update().own.as_ref().map(|takeover| takeover.phase);
+            let is_replicated = self.replica.subscribe_status().borrow().is_replicated;
+            if is_replicated
+                && phase.is_some_and(|phase| phase.is_taken_over())
+                && let Ok(result) =
+                    self.directory.apply_mirror_operation(MirrorOperation::Read).await
+                && let Some(receipt) = result.receipt.filter(|_| !result.has_running_copy)
+                && self.lease.contains_last_receipts(&receipt)?
+            {
+                return Ok(());
+            }
+        }
     }
 
     /// Returns `None` unless commits wait for a mirror, or for the voter that replaces it.

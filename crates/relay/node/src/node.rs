@@ -193,7 +193,7 @@ impl Relay {
     fn describe_missing_lease(&self) -> String {
         if let Some(takeover) = &self.lease.subscribe_takeovers().borrow().own {
             return match takeover.phase.is_taken_over() {
-true => "the relay is taken over; it returns once it runs as a single node with `mirror.enabled = true`",
+true => "the relay is taken over; it returns once it runs as a group, or as a single node with `mirror.enabled = true`",
 false => "the relay is looking for accounts that have left, after a takeover or a directory repair",
 }.into();
         }
