@@ -142,8 +142,8 @@ impl Relay {
     async fn release_mirrors(&self) -> anyhow::Result<()> {
         let check_register = async {
             while self.config.mirror.enabled && has_mirror(&self.directory).await? {
-                // The node with the data renews no lease while it waits, and must not be taken over.
-                if self.replica.database().applied_index() > 0 {
+                // The voter renews no lease while it waits, and must not be taken over.
+                if self.replica.is_voter().await {
                     let _ = self.directory.execute_request(ReportLiveness).await;
                 }
                 tokio::time::sleep(REGISTER_POLL_INTERVAL).await;

@@ -162,6 +162,14 @@ impl Replica {
         self.send_to_leader(LeaderRequest::Remove { address: address.to_owned() }).await
     }
 
+    /// Returns whether the last membership in this node's log has it as a voter, even while it starts.
+    pub async fn is_voter(&self) -> bool {
+        let Some(Backend::Replicated(thread)) = &*self.0.backend.lock().await else { return false };
+        let report = thread.node.upgrade().and_then(|node| node.create_report());
+        report
+            .is_some_and(|report| report.membership.voter_ids().any(|id| id == report.key.node_id))
+    }
+
     /// Makes the voter at `address` the leader.
     pub async fn transfer_leadership(&self, address: &str) -> Result<(), ReplicationError> {
         self.send_to_leader(LeaderRequest::TransferLeadership { address: address.to_owned() }).await

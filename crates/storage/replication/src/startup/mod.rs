@@ -211,7 +211,8 @@ fn describe_retry(reason: RetryReason<String>, errors: BTreeMap<String, String>)
             format!(
                 "the group has no leader, so every voter must answer; start the missing nodes, \
                  delete removed ones from replication.peers, or force a bootstrap if they are \
-                 permanently lost; errors: {errors:?}"
+                 permanently lost. One that closes the connection is running, and refuses this \
+                 node's relay key or member key; errors: {errors:?}"
             )
         }
     }
