@@ -75,6 +75,8 @@ pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> 
     let new_relay: RelayId = read_key_file(&new_key_file)?.to_id();
     let result = client.decommission_relay(Some(new_relay)).await;
     result.with_context(|| {
+        // It is still empty, and harmless if it stays.
+        let _ = fs::remove_dir(replaced.get_path());
         format!(
             "cannot change to the new key {new_relay} yet; remove the cause and repeat the command"
         )
