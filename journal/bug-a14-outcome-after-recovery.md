@@ -8,14 +8,15 @@
 
 **Test.** `client::outbox::outcome_that_the_profile_has_stored_survives_a_recovery`.
 
-## Related wrong answers that remain
+## Related wrong answers
 
-A reader of the project's records (a model) listed these with it. None is fixed, and only the first was reproduced.
+A reader of the project's records (a model) listed these with it.
 
-| Wrong answer | Obstacle |
+| Wrong answer | State |
 |---|---|
-| A restored sender reports `not_stored` for a request that it had answered: `library-restored-sender-reports-shown-message` | Its `resent` notice does not prove that the resend was saved, so suppressing the report could hide a loss |
-| A recovery loses an unread message that no device of its sender has any more | No party has a record of it |
-| A restored reader shows a message again that it had not acknowledged | The backup and the home both lack that reading |
-| A recovery restores a lifted block, or reopens an account whose closure the directory lacks | The change was only at the lost home |
-| A device that is added and removed without notices leaves no entry | The home would have to append the entries |
+| A restored sender reports `not_stored` for a request that it had answered | [Fixed](bug-a14-replayed-request.md) |
+| A device that is added and removed without notices leaves no entry | [Fixed](bug-a14-missed-device.md) if it was revoked |
+| A recovery reopens an account whose closure the directory lacks | [Fixed](bug-s10-recovery-undoes-revocation.md) |
+| A recovery loses an unread message that no device of its sender has any more: `library-recovery-loses-message-of-replaced-sender` | Open. No remaining party knows both the message and its recipient |
+| A restored reader that has also lost its home shows a message again: `library-restored-reader-repeats-message` | Open. The backup, the new home and the sender are in the same state as if the message were unread, and then it must be shown |
+| A recovery restores a lifted block: `library-recovery-restores-lifted-block` | Open. Devices do not know the order of each other's changes, and a wrong guess would lift a block |

@@ -8,4 +8,4 @@
 
 **Cost.** 32 bytes for each key. A program that used one key for different content to one recipient, in `send` and in `send_to_many`, now gets the documented error. Keys that 1b487a5 has stored behave as before.
 
-**Test.** `outbox::tests::alias_of_an_idempotency_key_conflicts_only_for_the_same_recipient`.
+**Test.** `outbox::tests::alias_of_an_idempotency_key_conflicts_only_for_the_same_recipient`; `clients-key-accepts-other-content`, by the second clients tester (a model).

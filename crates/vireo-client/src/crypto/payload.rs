@@ -323,7 +323,10 @@ impl Notice {
     /// Returns whether `own_device` handles the notice even if it does not read its timeline.
     pub fn is_handled_by_scan(&self, own_device: DeviceId) -> bool {
         self.is_request_to(own_device)
-            || matches!(self, Self::OfferAnswer { .. } | Self::FirstRead { .. })
+            || matches!(
+                self,
+                Self::RepairRequest { .. } | Self::OfferAnswer { .. } | Self::FirstRead { .. }
+            )
     }
 }
 

@@ -436,6 +436,10 @@ impl<'a> EntryReader<'a> {
             {
                 repairs.answer_request(peer, original, token)
             }
+            // The requester and the sending device now report any failure.
+            Notice::RepairRequest { original, .. } if !is_request => {
+                repairs.delete_offer(peer.account, original.id)
+            }
             Notice::CopyRequest { key, .. }
                 if is_request && peer.account == self.recipient.account =>
             {

@@ -4,6 +4,7 @@
 //! lists the requested ones in its own timeline before it acknowledges them.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use vireo_protocol::{Cursor, Verify};
 
@@ -38,6 +39,7 @@ impl Replay {
         if acknowledged.position == 0 || acknowledged <= stored {
             return Ok(None);
         }
+        context.review.is_replaying.store(true, Ordering::SeqCst);
         let (own, mut unshown) = (context.to_recipient(), BTreeSet::new());
         let (mut pages, mut cursor) = (PageReader::new(context), stored);
         while let Some(items) = pages.read_page(&mut cursor).await? {

@@ -11,11 +11,12 @@ use vireo_protocol::{Cursor, Event, TimelineEntry, Timestamp};
 use super::pages::PageReader;
 use super::positions::{Item, verify_signatures};
 use super::reader::EntryReader;
-use crate::Result;
 use crate::client::Context;
+use crate::copies::update_status;
 use crate::crypto::opener::{OpenError, Recipient};
 use crate::profile::properties::Property;
 use crate::profile::scan_cursor::{Scanned, load_scan_start};
+use crate::{Result, SentStatus};
 
 impl Context {
     /// Answers the requests up to the end of the timeline, and returns whether there were any.
@@ -56,6 +57,10 @@ fn scan_items(
             continue;
         };
         let cursor = Cursor { incarnation, position };
+        // A later request must find that its message has expired.
+        if let Event::Expired { key, reason, .. } = event {
+            update_status(database, own, key, SentStatus::Expired(reason))?;
+        }
         if let (true, Event::Message(envelope), Ok(())) = (cursor > scanned, event, signature) {
             reader.advance_to(cursor, now);
             match reader.scan_message(&envelope.message) {

@@ -3,6 +3,7 @@
 //! The home's last key of a flow exceeds the profile's only if the profile is a restored backup.
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rusqlite::Connection;
@@ -24,8 +25,8 @@ use crate::{Error, Result};
 /// The checks of one process: at most one for each recipient of the rows that it has inherited.
 #[derive(Default)]
 pub(super) struct RestoreChecks {
-    /// The last outbox row and the history's cursor when the profile was opened.
-    start: Option<(RowId, Cursor)>,
+    /// The last outbox row when the profile was opened.
+    start: Option<RowId>,
     /// `None` until the home has answered.
     results: HashMap<AccountId, Option<CheckResult>>,
     unstarted: Vec<RestoreCheck>,
@@ -35,7 +36,6 @@ pub(super) struct RestoreChecks {
 pub(super) struct RestoreCheck {
     recipient: AccountId,
     flow_key: MessageKey,
-    cursor: Cursor,
 }
 
 /// A check, and whether the profile has been restored.
@@ -47,7 +47,7 @@ impl RestoreChecks {
         if self.start.is_none() {
             let sql = "SELECT id FROM outbox_queued ORDER BY id DESC LIMIT 1";
             let last_id = database.query_rows(sql, [])?.pop().map_or(0, |(id,)| id);
-            self.start = Some((last_id, load_cursor(database)?));
+            self.start = Some(last_id);
         }
         Ok(())
     }
@@ -58,7 +58,7 @@ impl RestoreChecks {
         database: &Connection,
         recipient: AccountId,
     ) -> Result<Option<QueuedRow>> {
-        let Some((last_id @ 1.., _)) = self.start else { return Ok(None) };
+        let Some(last_id @ 1..) = self.start else { return Ok(None) };
         let sql = "SELECT id FROM outbox_queued CROSS JOIN outbox USING (id)
                    WHERE recipient = ? AND id <= ? AND job IS NULL AND addressee_key IS NULL
                    ORDER BY id LIMIT 1";
@@ -74,7 +74,7 @@ impl RestoreChecks {
         recipient: AccountId,
         devices: &[Device],
     ) -> Result<bool> {
-        let Some((last_id, cursor)) = self.start else { return Ok(true) };
+        let Some(last_id) = self.start else { return Ok(true) };
         let flow_key = load_flow_key(database, recipient)?;
         match self.results.get(&recipient) {
             // Another process may have advanced the flow during the check.
@@ -95,7 +95,7 @@ impl RestoreChecks {
                     return Ok(true);
                 }
                 self.results.insert(recipient, None);
-                self.unstarted.push(RestoreCheck { recipient, flow_key, cursor });
+                self.unstarted.push(RestoreCheck { recipient, flow_key });
                 Ok(false)
             }
         }
@@ -126,9 +126,11 @@ impl RestoreCheck {
         // The home forgets older keys. Its cursor for this device then reveals most restores.
         let oldest_time = now - context.federation.info().delivery_window();
         let incarnation = login.route.incarnation;
+        let acknowledged = Cursor { incarnation, position: login.acknowledged_position };
         if (Timestamp(1)..oldest_time).contains(&self.flow_key.timestamp())
             && login.acknowledged_position > 0
-            && self.cursor < (Cursor { incarnation, position: login.acknowledged_position })
+            && (context.profile.read(load_cursor).await? < acknowledged
+                || context.review.is_replaying.load(Ordering::SeqCst))
         {
             return Ok(true);
         }

@@ -24,10 +24,6 @@ impl Repairs<'_> {
             Notice::RepairRequest { device, original, .. } if device == self.own.device => {
                 self.report_refusal(sender.account, original)
             }
-            // The requester and the sending device now report any failure.
-            Notice::RepairRequest { original, .. } => {
-                self.delete_offer(sender.account, original.id).map(|()| EntryKind::Control)
-            }
             Notice::NotStored { recipient, ids, is_requested } if is_own_account => {
                 self.mark_orphaned_copies(sender.device, recipient, &ids, is_requested)
             }

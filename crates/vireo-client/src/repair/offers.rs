@@ -76,6 +76,7 @@ impl Repairs<'_> {
         if !unoffered.is_empty() && self.has_quota(recipient)? {
             self.offer_messages(recipient, &unoffered)?;
         }
+        self.offer_to_addressee(Peer { account: recipient, device }, missing)?;
         self.fail_missing_offers(recipient)
     }
 
@@ -128,7 +129,7 @@ impl Repairs<'_> {
         Ok(())
     }
 
-    pub(super) fn delete_offer(self, recipient: AccountId, id: MessageId) -> Result<()> {
+    pub fn delete_offer(self, recipient: AccountId, id: MessageId) -> Result<()> {
         let sql = "DELETE FROM offers WHERE recipient = ? AND message_id = ?";
         self.database.execute_cached(sql, (recipient.0, id.0)).map(drop)
     }

@@ -1,5 +1,6 @@
 //! A message that may repeat an earlier envelope is encrypted only for that envelope's addressees.
-//! If it is new to one of them, the recipient's other devices get it too.
+//! If it is new to one of them, the recipient's other devices get it too. So does an addressee that
+//! the offer of a copy has omitted.
 
 use vireo_protocol::{AccountId, DeviceId};
 
@@ -49,6 +50,35 @@ impl Repairs<'_> {
         self.charge_quota(sender, 0)?;
         let reason = RepairFailure::Unconfirmed;
         queue_notice(self.database, sender, Notice::RepairAbandoned { original, reason })
+    }
+
+    /// Offers to `reader` those of the messages `ids` that were sent for it, and that have no open offer
+    /// because another device has shown them. Nothing is reported if it does not answer.
+    pub(super) fn offer_to_addressee(self, reader: Peer, ids: &[MessageId]) -> Result<()> {
+        let (Peer { account, device }, mut originals) = (reader, Vec::new());
+        if ids.is_empty() || !self.has_quota(account)? {
+            return Ok(());
+        }
+        let addressees = Addressees::load(self.database, account)?;
+        for &id in ids {
+            let mut rows = self.database.query_rows(
+                "SELECT key, coalesce(addressee_key, key) FROM sent CROSS JOIN sent_contents USING (id)
+                 WHERE message_id = ?1 AND recipient = ?2 AND device IS NULL AND status = x'01'
+                 AND NOT EXISTS (SELECT 1 FROM offers WHERE recipient = ?2 AND message_id = ?1)",
+                (id.0, account.0),
+            )?;
+            if let Some((Encoded(key), Encoded(addressee_key))) = rows.pop()
+                && addressees.list_devices(addressee_key, &[]).contains(&device)
+                && self.check_resend(reader, id, None)?.is_ok()
+            {
+                originals.push(Original { id, key });
+            }
+        }
+        if originals.is_empty() {
+            return Ok(());
+        }
+        self.charge_quota(account, size_of_val(&originals[..]))?;
+        queue_notice(self.database, account, Notice::Offer { devices: vec![device], originals })
     }
 
     /// Offers `id` to the devices that were listed, and omitted, when it was sealed. Their requests

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use rusqlite::Connection;
 use tokio::time::{sleep, timeout};
-use vireo_protocol::{AccountId, Cursor, Timestamp};
+use vireo_protocol::{AccountId, Cursor, MessageKey, Timestamp};
 use vireo_reliability::Backoff;
 
 use super::read_ranges::repeat_receipts;
@@ -19,6 +19,7 @@ use crate::devices::compute_incarnation;
 use crate::key_fetch::{FetchedKeys, fetch_device_list};
 use crate::profile::device_lists::{load_device_list, store_device_list};
 use crate::profile::outbox::repeat_notices;
+use crate::profile::properties::{Location, Property};
 use crate::profile::scan_cursor::load_scan_start;
 use crate::profile::sql::{Encoded, Statements};
 
@@ -59,7 +60,7 @@ impl Repairs<'_> {
             let incarnation = load_incarnation(self.database, account)?;
             if incarnation > last_incarnation {
                 // An account can claim any number of recoveries, so the review waits for its quota.
-                if !self.has_quota(account)? {
+                if !self.has_quota(account)? || self.has_unread_expiry(account)? {
                     continue;
                 }
                 self.offer_messages_since(account, Timestamp(checked_at) - MAX_RESEND_AGE)?;
@@ -79,6 +80,22 @@ impl Repairs<'_> {
             self.database.execute_cached(sql, (incarnation, account.0))?;
         }
         Ok(())
+    }
+
+    /// Returns whether a message to `account` is past its deadline, and this device has yet to learn
+    /// whether it has expired. An expired message must not be offered.
+    fn has_unread_expiry(self, account: AccountId) -> Result<bool> {
+        let Some(location) = Location::load(self.database)? else { return Ok(false) };
+        let oldest_key = MessageKey::new(self.now - location.federation.delivery_window(), [0; 10]);
+        let Cursor { incarnation, position } = load_scan_start(self.database)?;
+        let mut statement = self.database.prepare_cached(
+            "SELECT 1 FROM sent INDEXED BY sent_pending
+             WHERE status = x'00' AND recipient = ?1 AND key < ?2 AND device IS NULL
+             AND NOT EXISTS (SELECT 1 FROM unsaved WHERE id = sent.id)
+             UNION ALL SELECT 1 FROM dropped_outcomes CROSS JOIN sent USING (key)
+             WHERE (dropped_outcomes.incarnation, dropped_outcomes.position) > (?3, ?4) AND recipient = ?1",
+        )?;
+        Ok(statement.exists((account.0, oldest_key.0, incarnation, position))?)
     }
 
     /// Returns the recipients whose check is due, and schedules their next one.

@@ -10,7 +10,7 @@ use crate::crypto::ratchets::Peer;
 use crate::profile::addressees::Addressees;
 use crate::profile::outbox::{Copies, Job, find_job, queue_notice};
 use crate::profile::properties::{Identity, Property};
-use crate::profile::sent::{find_key, raise_status};
+use crate::profile::sent::{find_key, load_status, raise_status};
 use crate::profile::sql::{Encoded, Statements};
 use crate::{RepairFailure, Result, SentStatus};
 
@@ -34,7 +34,9 @@ impl Repairs<'_> {
             Err(reason) => {
                 self.queue_refusal(requester, original.id, reason)?;
                 self.report_unstored_messages(requester.account, &[original.id], true)?;
-                if let Some(key) = key.filter(|_| reason != RepairFailure::AlreadyRead) {
+                if let Some(key) = key.filter(|_| reason != RepairFailure::AlreadyRead)
+                    && !self.has_expired(key)?
+                {
                     update_status(self.database, self.own, key, SentStatus::Unreadable(reason))?;
                 }
             }
@@ -82,6 +84,10 @@ impl Repairs<'_> {
             self.charge_content_quota(account, queue_copies(self.database, account, copies)?)?;
         }
         Ok(())
+    }
+
+    fn has_expired(self, key: MessageKey) -> Result<bool> {
+        Ok(matches!(load_status(self.database, key)?, Some(SentStatus::Expired(_))))
     }
 
     fn queue_refusal(self, requester: Peer, id: MessageId, reason: RepairFailure) -> Result<()> {
@@ -138,7 +144,9 @@ impl Repairs<'_> {
             Err(RepairFailure::AlreadyRead)
         } else if !has_content {
             Err(RepairFailure::NotStored)
-        } else if !(is_addressee || has_token && addressees.is_active(device)) {
+        } else if !(is_addressee || has_token && addressees.is_active(device))
+            || self.has_expired(key)?
+        {
             Err(RepairFailure::NotPermitted)
         } else if self.now > key.timestamp() + MAX_RESEND_AGE {
             Err(RepairFailure::TooOld)

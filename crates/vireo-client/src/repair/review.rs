@@ -33,6 +33,8 @@ pub(crate) struct Review {
     pub resend_wakeup: Notify,
     /// Whether the inbox answers requests, so that no scan is needed.
     pub is_inbox_started: AtomicBool,
+    /// Whether the inbox has found the history behind its acknowledgement, before it stored an entry.
+    pub is_replaying: AtomicBool,
     pub resend_log: Mutex<ResendLog>,
     /// Held during a review of sent messages, so that a closing client waits for it.
     pub(super) sent_review: Mutex<()>,

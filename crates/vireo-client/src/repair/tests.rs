@@ -445,3 +445,30 @@ fn replay_repeats_only_a_resend_that_a_recovery_may_have_lost() {
         assert_eq!(repairs.is_resend_due(requester, original.id), Ok(is_repeated));
     }
 }
+
+#[test]
+fn expired_message_is_not_resent_and_keeps_its_status() {
+    let fixture = Fixture::new();
+    let (original, status) =
+        (fixture.store_message(1), SentStatus::Expired(crate::ExpiryReason::SenderBlocked));
+    fixture.database.execute_cached("UPDATE sent SET status = ?", [Encoded(status)]).unwrap();
+    let answer = fixture.send_request(Duration::ZERO, fixture.addressee, original, None);
+    assert_eq!(answer, Some(Err(RepairFailure::NotPermitted)));
+    assert_eq!(
+        crate::profile::sent::load_status(&fixture.database, original.key),
+        Ok(Some(status))
+    );
+}
+
+#[test]
+fn confirmed_message_is_offered_only_to_an_addressee_that_lacks_it() {
+    let fixture = Fixture::new();
+    let (original, repairs) = (fixture.store_message(1), fixture.to_repairs(Duration::ZERO));
+    repairs.handle_offer_answer(fixture.new_device, &[original.id], &[]).unwrap();
+    for device in [fixture.new_device, fixture.addressee] {
+        repairs.handle_offer_answer(device, &[], &[original.id]).unwrap();
+    }
+    assert!(
+        matches!(&fixture.take_jobs()[..], [Job::Notice(Notice::Offer { devices, .. })] if *devices == [fixture.addressee.device])
+    );
+}
