@@ -15,4 +15,6 @@ without content, like a deleted one, and is offered. A later request is refused 
 
 **Cost.** Such a request downloads the later entries a second time, once for each process. The report of an unsaved resend waits until the requester has read the offer.
 
+**Remains.** A request that the restored profile reads from the archive of a former home is still reported at once.
+
 **Test.** `client::restored_sender::replayed_request_is_reported_only_if_its_resend_was_not_saved`; `library-restored-sender-reports-shown-message`.

@@ -21,5 +21,6 @@
 **Cost.** 40,000 lost messages take five round trips between the devices instead of one. A sender that never got a reply has 50,000 requests a week instead of 100,000.
 
 **Remains.** About 400 accounts can exhaust the total of the accounts that this one has never written to. For a bot that answers everyone, 800 can exhaust the other.
+`many_strangers_cannot_stop_the_repair_for_a_new_contact` is expected to fail.
 
 **Test.** The module `repair::tests::hostile_notices`, and `format_5_tests` for the migration; `guards-stranger-exhausts-repair-quota`.

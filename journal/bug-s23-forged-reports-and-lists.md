@@ -10,7 +10,7 @@ if an earlier release stored it, used. Its message is still shown, because the s
 
 **Remains.** An account can still cause an entry for a key that the profile does not have, with itself as the recipient. A new or restored device
 must show such a report, because it is the only one that the sender gets, and has nothing to check it against. A proof would need the original
-envelope's signature in the notice, which offers do not carry.
+envelope's signature in the notice, which offers do not carry. `stranger_cannot_report_a_key_that_was_never_sent` is expected to fail.
 
 **Test.** `hostile_notices::only_its_recipient_can_report_the_key_of_a_stored_message` and `invalid_device_list_is_neither_used_nor_kept`;
 `leads-client-stranger-forges-repair-failed` and `leads-client-invalid-device-list-stalls-bot`.

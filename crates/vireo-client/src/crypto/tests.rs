@@ -136,6 +136,21 @@ fn linked_devices_read_messages_to_a_stale_device_list_until_inherited_keys_expi
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn revoked_device_cannot_decrypt_with_inherited_keys() {
+    let (alice, phone) = (TestDevice::generate(), TestDevice::generate());
+    let fallback_key = phone.publish_fallback_key(0, 0);
+    let revoked = phone.link_device();
+    let mut devices = [&phone, &revoked].map(|device| device.identity.to_device());
+    devices[1].revoked = true;
+    phone.set_devices(3, devices.to_vec());
+    // The home hands out a prekey from before the link, and gives the revoked device the envelope.
+    let message = alice.seal_with_prekeys(&[&phone], vec![fallback_key], "secret", 1).remove(0);
+    assert_eq!(phone.open_message(&message).unwrap(), "secret");
+    assert!(revoked.open_message(&message).is_err(), "known issue: the revoked device decrypts it");
+}
+
+#[test]
 fn repeated_reordered_and_misaddressed_messages_are_unreadable() {
     let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
     let messages = alice.seal_messages(&[&bob], "text", 2);

@@ -201,3 +201,28 @@ fn resend_cannot_claim_a_future_key_in_its_header_or_in_an_offer() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn stranger_cannot_report_a_key_that_was_never_sent() {
+    let fixture = Fixture::new();
+    let (original, reason) = (generate_originals(1)[0], RepairFailure::Unanswered);
+    let notice = Notice::RepairAbandoned { original, reason };
+    let entry =
+        fixture.to_repairs(Duration::ZERO).handle_notice(fixture.generate_stranger(), notice);
+    assert_eq!(entry.unwrap(), EntryKind::Control, "known issue: the claim becomes an entry");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn many_strangers_cannot_stop_the_repair_for_a_new_contact() {
+    let fixture = Fixture::new();
+    let repairs = fixture.to_repairs(Duration::ZERO);
+    for stranger in [(); 400].map(|()| fixture.generate_stranger().account) {
+        while repairs.has_quota(stranger).unwrap() {
+            repairs.charge_quota(stranger, MAX_NOTICE_IDS * size_of::<Original>()).unwrap();
+        }
+    }
+    repairs.start_repair(fixture.generate_stranger(), generate_originals(1)[0], None).unwrap();
+    assert_eq!(fixture.take_requests().len(), 1, "known issue: the weekly total is exhausted");
+}
