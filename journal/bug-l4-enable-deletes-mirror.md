@@ -20,5 +20,5 @@ which the conversion ends, as the tester of this fix (a model) showed. The comma
 **Cost.** A mirrored relay serves nothing from `enable` until a second voter has its snapshot. The documents now start the other nodes first.
 A group that an operator reduces to one voter with `remove` or `force-bootstrap` still serves from one disk, and `doctor` now warns of that.
 
-**Test.** `mirrors::commands::new_group_keeps_its_mirror_and_confirms_nothing_until_it_has_a_second_voter`. No model covers a conversion, and the
-decisions that the start-up models check are unchanged.
+**Test.** `mirrors::commands::new_group_keeps_its_mirror_and_confirms_nothing_until_it_has_a_second_voter`.
+`conversion_model.rs` checks the rule's predicate in a small model of the relay's steps, and catches two mutants: a learner that counts as a voter, and a restart that forgets the mirror.

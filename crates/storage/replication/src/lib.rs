@@ -6,6 +6,8 @@
 mod bootstrap;
 mod commit;
 mod config;
+#[cfg(test)]
+mod conversion_model;
 mod election;
 mod error;
 mod external_log;
