@@ -14,6 +14,9 @@ majority logged its barrier. The remaining voters therefore confirm that they ha
 My first design counted every empty entry as a barrier. A new leader appends two by itself, so a leader's graceful stop would have voided its own record. Those two are exempt,
 and a start takes its bound from the second of two barriers, which cannot be one of them. The unreleased record also omitted installed snapshots.
 
+The tester of this fix (a model) showed with `core-idle-voter-cannot-restart-with-voter-down` that the margin for the clocks' rates voided the record of an idle group within a minute.
+A node that hears a leader now rewrites it each second.
+
 **Cost.** One `pwrite` for each append, not measured, and one more request and commit at each start. The group still waits for the missing voter after a reboot,
 if both remaining voters restart together, if a start is interrupted after its first query, or if the other voter runs an earlier release.
 

@@ -16,6 +16,10 @@ requires it, whatever the data directory, so a restored backup, a reverted volum
 directory's receipt is of its boot, or of the boot that its lease came from. Otherwise the record of a withdrawn copy would refuse the newest store. It costs
 one `pwrite` for each group commit, which I did not measure. A rollback of a commit that nobody had seen is now refused too.
 
+The tester of this fix (a model) found two gaps. A process read the record only at its start, although it may then wait for the directory while the original commits. And only a
+leader wrote one, which my tests hid by sharing a machine. A start now reads it until its first lease, and followers record what they apply, which lags by up to one
+heartbeat. `core-copy-started-early-serves-on-same-machine` and `core-old-disks-of-group-serve-on-same-machines` show both.
+
 **Still open, after a reboot or on another machine.** An old copy answers until a witness connects if only a device, or a peer that reports late, has seen the
 lost commit, or if that is of a term that the directory has not heard of. A copy that lacks nothing can serve beside a paused original.
 

@@ -178,7 +178,7 @@ struct World {
     directory: Leader,
     directory_state: MemoryState,
     groups: [Group; 2],
-    /// The restart record that all processes share while `keeps_local_receipt` is set.
+    /// The restart record of every machine, as if each follower applied a commit at once.
     local_receipt: Option<LocalReceipt>,
     keeps_local_receipt: bool,
 }
@@ -329,7 +329,8 @@ impl World {
 
     fn create_process(&self, group: usize) -> Process {
         let applied = self.groups[group].store.clone();
-        let holder = LeaseHolder::new(0).with_local_receipt(self.local_receipt);
+        let mut holder = LeaseHolder::new(0);
+        holder.set_local_receipts(Vec::from_iter(self.local_receipt));
         Process { applied, holder, lease: LeaseClock::new(&self.clock) }
     }
 

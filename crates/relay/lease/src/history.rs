@@ -91,7 +91,8 @@ pub(crate) fn is_current_boot(
     Ok(head.is_some_and(|head| head.spans_terms || insert_raft_term(boot_id, raft_term) == boot_id))
 }
 
-pub(crate) fn read_last_receipt(source: &mut impl RowSource) -> Result<Option<Receipt>, ReadError> {
+/// Returns the receipt of the store's last commit.
+pub fn read_last_receipt(source: &mut impl RowSource) -> Result<Option<Receipt>, ReadError> {
     Ok(HEAD.read(source)?.map(|head| head.receipt))
 }
 
@@ -131,7 +132,7 @@ pub fn contains_receipt(source: &mut impl RowSource, receipt: &Receipt) -> Resul
     Ok(last_index.is_some_and(|last_index| receipt.durable_index <= last_index))
 }
 
-/// The last commit that a relay has served on one machine. It is kept outside the data directory.
+/// The last commit that a relay has served or applied on one machine.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LocalReceipt {
     /// The receipt of that commit.

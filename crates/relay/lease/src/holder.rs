@@ -14,8 +14,8 @@ pub struct LeaseHolder {
     expected_receipt: Option<Receipt>,
     /// The uptime at which a renewal of this term first reported a running copy.
     conflict_start_ms: Option<u64>,
-    /// What an earlier process has left on this machine.
-    local_receipt: Option<LocalReceipt>,
+    /// What other processes have left on this machine.
+    local_receipts: Vec<LocalReceipt>,
     /// Boots of stale copies, whose receipts prove nothing. The directory bounds their number.
     pub(crate) withdrawn_boot_ids: Vec<u64>,
 }
@@ -62,14 +62,14 @@ impl LeaseHolder {
             delivery_window_ms,
             expected_receipt: None,
             conflict_start_ms: None,
-            local_receipt: None,
+            local_receipts: Vec::new(),
             withdrawn_boot_ids: Vec::new(),
         }
     }
 
-    /// Requires the store to contain `local_receipt`, which may be later than the directory's.
-    pub fn with_local_receipt(self, local_receipt: Option<LocalReceipt>) -> Self {
-        Self { local_receipt, ..self }
+    /// Requires the store to contain `receipts`, which may be later than the directory's.
+    pub fn set_local_receipts(&mut self, receipts: Vec<LocalReceipt>) {
+        self.local_receipts = receipts;
     }
 
     /// Returns this machine's receipt if it continues the directory's `stored` one and the store lacks it.
@@ -78,10 +78,14 @@ impl LeaseHolder {
         stored: &Receipt,
         source: &mut impl RowSource,
     ) -> Result<Option<Receipt>, ReadError> {
-        match self.local_receipt.and_then(|local| local.get_required_receipt(stored)) {
-            Some(receipt) if self.lacks_receipt(&receipt, source)? => Ok(Some(receipt)),
-            _ => Ok(None),
+        for receipt in
+            self.local_receipts.iter().filter_map(|local| local.get_required_receipt(stored))
+        {
+            if self.lacks_receipt(&receipt, source)? {
+                return Ok(Some(receipt));
+            }
         }
+        Ok(None)
     }
 
     /// Discards the state of an earlier leadership term.

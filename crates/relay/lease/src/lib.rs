@@ -16,7 +16,9 @@ mod withdrawal;
 
 pub use clock::LeaseClock;
 pub use error::LeaseError;
-pub use history::{History, LocalReceipt, check_owner, contains_receipt, record_evidence};
+pub use history::{
+    History, LocalReceipt, check_owner, contains_receipt, read_last_receipt, record_evidence,
+};
 pub use holder::{LeaseGrant, LeaseHolder, RenewalAction, RenewalRequest};
 pub use resumption::SavedLease;
 use vireo_protocol::{Receipt, Signed, Timestamp};

@@ -91,7 +91,12 @@ impl Relay {
             federation: federation.id,
             mirroring: Mirroring::start(&config, &key, &replica, &directory, &descriptors)?,
             descriptors,
-            lease: Lease::new(key.clone(), directory.clone(), replica.clone()),
+            lease: Lease::new(
+                key.clone(),
+                directory.clone(),
+                replica.clone(),
+                config.peers.address.clone(),
+            ),
             last_claims: RwLock::default(),
             drain: Drain::default(),
             dialer: Dialer::new(Identity::from_seed(&key.to_seed()), config.peers.to_dial_policy()),

@@ -24,11 +24,11 @@ use crate::retention::{SnapshotActivity, run_purges};
 use crate::running::RunningNode;
 use crate::signals::Signals;
 use crate::startup::{
-    Confirmations, Progress, RecoveryBound, enable_elections, select_reported_log_id,
-    wait_for_recovery_bound,
+    Confirmations, Progress, RecoveryBound, enable_elections, refresh_record,
+    select_reported_log_id, wait_for_recovery_bound,
 };
 use crate::state_machine::StateMachine;
-use crate::status::publish_status;
+use crate::status::{publish_applied, publish_status};
 use crate::types::{NodeKey, Raft, Vote};
 use crate::{ReplicationConfig, ReplicationError};
 
@@ -133,6 +133,8 @@ impl Node {
         };
         let (never, ..) = tokio::try_join!(
             publish_status(self, running),
+            publish_applied(self, running),
+            refresh_record(self, running),
             record_voters(self),
             run_terms(self, running),
             run_early_elections(running),

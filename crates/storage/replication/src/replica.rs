@@ -151,6 +151,11 @@ impl Replica {
         self.0.signals.update_status(|status| status.requires_second_voter = is_required);
     }
 
+    /// Returns a receiver that is notified after this node has applied entries of the group's log.
+    pub fn subscribe_applied(&self) -> watch::Receiver<()> {
+        self.0.signals.applied.subscribe()
+    }
+
     /// Returns a receiver of the current status and its changes.
     pub fn subscribe_status(&self) -> watch::Receiver<Status> {
         self.0.signals.status.subscribe()

@@ -10,6 +10,8 @@ use crate::{ReplicationError, Status, Term};
 pub(crate) struct Signals {
     pub status: watch::Sender<Status>,
     pub term: watch::Sender<Option<Term>>,
+    /// Notified after entries of the Raft log are applied.
+    pub applied: watch::Sender<()>,
     /// See [`crate::Replica::set_impairment`].
     pub impairment: AtomicU8,
     /// Why the replica has stopped.

@@ -81,6 +81,18 @@ pub struct Member {
     pub service_addresses: Vec<String>,
 }
 
+pub(crate) async fn publish_applied(
+    node: &Node,
+    running: &RunningNode,
+) -> Result<Infallible, ReplicationError> {
+    let mut receiver = running.raft.metrics();
+    loop {
+        let last_applied = receiver.borrow_and_update().last_applied;
+        node.signals.applied.send_replace(());
+        running.wait_until(|metrics| metrics.last_applied != last_applied).await?;
+    }
+}
+
 pub(crate) async fn publish_status(
     node: &Node,
     running: &RunningNode,

@@ -120,7 +120,7 @@ impl Lease {
         };
         let (host, clock) = (self.0.host.clone(), self.0.clock.clone());
         let durable_receipt = self.0.durable_receipt.clone();
-        let record = Arc::new(Mutex::new(host.open_receipt_record()));
+        let record = Arc::new(Mutex::new(self.open_leader_record()));
         writer.prefix_groups(move |writer, has_other_writes| {
             let local_receipt = (has_other_writes && history.advance_index(writer, &clock, &host))
                 .then(|| LocalReceipt {

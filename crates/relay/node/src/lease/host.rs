@@ -1,9 +1,8 @@
 //! The node's clocks and identity, for the lease rules.
 
 use rustix::time::clock_gettime;
-use vireo_lease::LocalReceipt;
-use vireo_protocol::{FederationId, Receipt, RelayId, SecretKey, Signed, Timestamp, Verify};
-use vireo_storage::{RestartRecord, UPTIME_CLOCK};
+use vireo_protocol::{FederationId, Receipt, SecretKey, Signed, Timestamp, Verify};
+use vireo_storage::UPTIME_CLOCK;
 
 #[derive(Clone)]
 pub(super) struct LeaseHost {
@@ -12,11 +11,6 @@ pub(super) struct LeaseHost {
 }
 
 impl LeaseHost {
-    /// The record belongs to the relay, so it also covers a copy in another data directory.
-    pub fn open_receipt_record(&self) -> RestartRecord<LocalReceipt> {
-        RestartRecord::new(format!("receipt-{}", self.key.to_id::<RelayId>()))
-    }
-
     pub fn sign_receipt(&self, receipt: Receipt) -> Signed<Receipt> {
         self.key.sign(self.federation, receipt)
     }

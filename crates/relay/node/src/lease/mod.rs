@@ -3,6 +3,7 @@
 mod error;
 mod history;
 mod host;
+mod local_receipts;
 mod renewal;
 mod resumption;
 
@@ -15,12 +16,11 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
 use vireo_directory_client::{DirectoryClient, DirectoryError};
-use vireo_lease::{LeaseClock, LeaseError, LeaseHolder, contains_receipt};
+use vireo_lease::{LeaseClock, LeaseError, LeaseHolder};
 use vireo_protocol::directory::ReceiptUpdate;
 use vireo_protocol::takeover::TakeoverNotice;
 use vireo_protocol::{Receipt, Route, SecretKey, Signed};
 use vireo_replication::{Replica, Term};
-use vireo_state::ReadError;
 
 use self::error::LeaseTaskError;
 use self::history::{DurableReceipt, ReceiptRequest};
@@ -33,6 +33,8 @@ pub struct Lease(Arc<Shared>);
 
 struct Shared {
     host: LeaseHost,
+    /// Distinguishes the relay's nodes.
+    node_address: String,
     directory: DirectoryClient,
     replica: Replica,
     holder: RwLock<LeaseHolder>,
@@ -63,13 +65,17 @@ struct Shared {
 
 impl Lease {
     /// Creates a lease that is invalid until [`Self::run`] has renewed it.
-    pub fn new(key: SecretKey, directory: DirectoryClient, replica: Replica) -> Self {
+    pub fn new(
+        key: SecretKey,
+        directory: DirectoryClient,
+        replica: Replica,
+        node_address: String,
+    ) -> Self {
         let federation = directory.get_federation();
         let host = LeaseHost { key, federation: federation.id };
-        let local_receipt = host.open_receipt_record().read_value().map(|(_, receipt)| receipt);
-        let holder = LeaseHolder::new(federation.delivery_window_ms);
-        Self(Arc::new(Shared {
-            holder: RwLock::new(holder.with_local_receipt(local_receipt)),
+        let lease = Self(Arc::new(Shared {
+            node_address,
+            holder: RwLock::new(LeaseHolder::new(federation.delivery_window_ms)),
             clock: Arc::new(LeaseClock::new(&host)),
             durable_receipt: Arc::default(),
             record: Mutex::new(LeaseRecord::open(host.key.to_id())),
@@ -87,7 +93,9 @@ impl Lease {
             last_error: Mutex::new(None),
             takeovers: watch::Sender::default(),
             suspension: AtomicU64::new(0),
-        }))
+        }));
+        lease.load_local_receipts();
+        lease
     }
 
     /// Renews the lease, as leader or follower, until the node must stop.
@@ -101,6 +109,7 @@ impl Lease {
             let term = tokio::select! {
                 biased;
                 term = self.0.replica.wait_for_term() => term.map_err(LeaseTaskError::from),
+                Err(error) = self.record_applied_receipts() => Err(error.into()),
                 Err(error) = self.renew_as_follower() => Err(error.into()),
             };
             let result = async { self.run_term(&term?, &record_claims).await };
@@ -221,13 +230,6 @@ impl Lease {
             self.add_evidence(receipt.record);
         }
         !is_evidence
-    }
-
-    /// Returns whether the store contains the directory's `stored` receipt, and this machine's.
-    pub fn contains_last_receipts(&self, stored: &Receipt) -> Result<bool, ReadError> {
-        let mut reader = self.0.replica.database().reader();
-        Ok(contains_receipt(&mut reader, stored)?
-            && self.0.holder.read().find_local_evidence(stored, &mut reader)?.is_none())
     }
 
     /// Gives the directory a receipt for every commit so far, so that any older copy of the data

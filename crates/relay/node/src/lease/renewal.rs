@@ -98,6 +98,10 @@ impl Lease {
         self.record_renewal_error(result.as_ref().err());
         match result {
             Ok(renewal) => {
+                // A follower might never reach the newest receipt of a leader on its machine.
+                if request.update.is_some() {
+                    self.load_local_receipts();
+                }
                 self.0.descriptor_version.send_replace(renewal.descriptor_version);
                 self.0.takeovers.send_replace(renewal.takeovers.clone());
                 let mut reader = replica.database().reader();

@@ -4,13 +4,17 @@
 //! asked every voter for a report, or a majority of the voters would have logged its barrier.
 
 use std::collections::{BTreeSet, HashMap};
+use std::convert::Infallible;
 use std::io;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use super::Progress;
+use crate::ReplicationError;
 use crate::membership::MAX_MEMBER_COUNT;
 use crate::node::Node;
+use crate::running::RunningNode;
 use crate::types::LogId;
 
 /// The starts of other nodes that this process has observed, and their confirmations of its own.
@@ -58,5 +62,20 @@ pub(super) async fn request_confirmation(node: &Node, address: &str) -> io::Resu
     Ok(())
 }
 
+/// Keeps the age of an idle node's record, and so the margin for the clocks' rates, small.
+pub(crate) async fn refresh_record(
+    node: &Node,
+    running: &RunningNode,
+) -> Result<Infallible, ReplicationError> {
+    loop {
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+        // A process that has lost its address to another machine hears no leader.
+        if node.signals.status.borrow().leader.is_some() {
+            running.log.progress_record.add_progress(Progress { vote: None, last_log_id: None });
+        }
+    }
+}
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Twice the highest rate at which NTP adjusts a clock.
 const MAX_CLOCK_RATE_RATIO: f64 = 1.001;

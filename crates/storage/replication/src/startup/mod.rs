@@ -15,7 +15,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
 use self::confirmation::request_confirmation;
-pub(crate) use self::confirmation::{Confirmations, measure_time_without_start};
+pub(crate) use self::confirmation::{Confirmations, measure_time_without_start, refresh_record};
 pub(crate) use self::decision::select_reported_log_id;
 use self::decision::{Disk, MemberReport, Phase, RetryReason, decide_startup};
 use crate::bootstrap::{
