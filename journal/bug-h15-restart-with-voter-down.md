@@ -15,7 +15,8 @@ My first design counted every empty entry as a barrier. A new leader appends two
 and a start takes its bound from the second of two barriers, which cannot be one of them. The unreleased record also omitted installed snapshots.
 
 The tester of this fix (a model) showed with `core-idle-voter-cannot-restart-with-voter-down` that the margin for the clocks' rates voided the record of an idle group within a minute.
-A node that hears a leader now rewrites it each second.
+A node that hears a leader now rewrites it each second. With five voters, a start's own barrier could overtake its request for a confirmation
+(`core-own-barrier-voids-restart-record`), so those requests now come first, which delays the start by one timeout if a voter is silent.
 
 **Cost.** One `pwrite` for each append, not measured, and one more request and commit at each start. The group still waits for the missing voter after a reboot,
 if both remaining voters restart together, if a start is interrupted after its first query, or if the other voter runs an earlier release.

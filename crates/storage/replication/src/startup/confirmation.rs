@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 
 use super::Progress;
@@ -58,6 +59,18 @@ pub(super) async fn request_confirmation(node: &Node, address: &str) -> io::Resu
     let duration = node.connector.fetch_time_without_start(address, progress.last_log_id).await?;
     if duration >= Some(time.measure_age().mul_f64(MAX_CLOCK_RATE_RATIO)) {
         node.confirmations.addresses.lock().insert(address.to_owned());
+    }
+    Ok(())
+}
+
+/// Asks the voters before this start's own barrier can reach them. With up to three, a barrier that
+/// reaches a follower commits, so the start need not wait for a voter that is down.
+pub(super) async fn request_early_confirmations(node: &Node) -> Result<(), ReplicationError> {
+    let mut addresses = node.config.read_peers()?;
+    if addresses.len() > 3 {
+        addresses.remove(&node.config.address);
+        // The first round repeats a request that fails.
+        join_all(addresses.iter().map(|address| request_confirmation(node, address))).await;
     }
     Ok(())
 }

@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
-use self::confirmation::request_confirmation;
 pub(crate) use self::confirmation::{Confirmations, measure_time_without_start, refresh_record};
+use self::confirmation::{request_confirmation, request_early_confirmations};
 pub(crate) use self::decision::select_reported_log_id;
 use self::decision::{Disk, MemberReport, Phase, RetryReason, decide_startup};
 use crate::bootstrap::{
@@ -46,6 +46,7 @@ pub(crate) async fn open_data_directory(
 pub(crate) async fn wait_for_recovery_bound(
     node: &Node,
 ) -> Result<RecoveryBound, ReplicationError> {
+    request_early_confirmations(node).await?;
     let mut phase = Phase::Listening;
     retry_until_success(async || match run_round(node, &mut phase).await {
         Ok(result) => result.map(Ok),
