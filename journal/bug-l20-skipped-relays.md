@@ -21,6 +21,9 @@ of a returning relay, for which a fence now waits. The test now requires that th
 The operator tester (a model) found two related stalls. A skipped former home could not report a move; the stored home now may. And the empty report of a relay
 that had lost its disk ended stage 1 before a newer relay had arrived. Requiring a snapshot was my first fix, and stalled relays that were upgraded from 3adfe4f. A non-empty store counts too.
 
+A reader of this fix (a model) found that a skipped exporter's record was ignored, and that a claim after the repair held its home needlessly. A repeated export now
+first restores its routes to lost relays, whatever the record's age. Late routes to other relays stay refused, because those may have discarded the import.
+
 Still open: if the only relay that knew of a move or recovery is declared lost, the former home serves its copy without a `reset` entry, which needs the account's signature.
 A relay that has looked up a lost route delivers nothing to the account until that commits again.
 

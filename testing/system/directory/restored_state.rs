@@ -14,15 +14,15 @@ use crate::support::{TestFederation, apply_timeout, run_cli, stop_node, wait_unt
 
 #[tokio::test]
 async fn repeated_export_waits_for_the_skipped_destination() {
-    repeat_export(false).await;
+    repeat_export(false, false).await;
 }
 
 #[tokio::test]
 async fn repeated_export_does_not_replace_the_account_of_a_lost_destination() {
-    repeat_export(true).await;
+    tokio::join!(repeat_export(true, false), repeat_export(true, true));
 }
 
-async fn repeat_export(is_destination_lost: bool) {
+async fn repeat_export(is_destination_lost: bool, is_exporter_skipped: bool) {
     let federation = TestFederation::start_with(3, |spec| {
         spec.cluster.directory_voter_count = 1;
         spec.cluster.relays[2].config_overrides = toml::toml! { mirror_host.max_relay_count = 0 };
@@ -47,8 +47,18 @@ async fn repeat_export(is_destination_lost: bool) {
     sender.deliver_text(recipient.id, "after").await;
 
     stop_node(&destination.nodes[0]).await;
-    restore_backup(node).await;
-    skip_all_except(node, federation.get_relay(1).id).await;
+    if is_exporter_skipped {
+        let exporter = federation.get_node(1);
+        stop_node(exporter).await;
+        restore_backup(node).await;
+        run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
+        wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
+        exporter.start().unwrap();
+        wait_until(async || run_command(node, &["take-over", &id]).await.is_success).await;
+    } else {
+        restore_backup(node).await;
+        skip_all_except(node, federation.get_relay(1).id).await;
+    }
     wait_until(async || {
         let takeover = read_takeover().await;
         assert_eq!(takeover["phase"], "sealing");

@@ -9,6 +9,7 @@ use vireo_protocol::directory::{MAX_LISTED_RELAY_COUNT, UnreportedRelays};
 use vireo_protocol::takeover::{Takeover, TakeoverPhase};
 use vireo_state::ReadError;
 
+use crate::history::read_head;
 use crate::rows::{EXPORT_HOLDS, ExportHold, RELAYS, RelayRow, UNKNOWN_DEPARTURES};
 use crate::{RequestError, Transaction};
 
@@ -49,7 +50,7 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Sets whether an account may have left `relay` by a recovery or an export that it has not
+    /// Sets whether an account may have left `relay` by a recovery that it has not
     /// learned of. The snapshots keep that across a restore.
     pub(crate) fn set_unknown_departures(
         &mut self,
@@ -58,8 +59,11 @@ impl Transaction<'_> {
     ) -> Result<(), ReadError> {
         let key = UNKNOWN_DEPARTURES.join(&relay.0);
         match (key.read(self.state)?, is_set) {
-            (None, true) => key.write(self.state, &()),
-            (Some(()), false) => key.delete(self.state),
+            (None, true) => {
+                let generation = read_head(self.state)?.get_generation();
+                key.write(self.state, &generation)
+            }
+            (Some(_), false) => key.delete(self.state),
             _ => {}
         }
         Ok(())
@@ -70,7 +74,12 @@ impl Transaction<'_> {
         &mut self,
         relay: RelayId,
     ) -> Result<Option<RequestError>, ReadError> {
-        if UNKNOWN_DEPARTURES.join(&relay.0).read(self.state)?.is_none()
+        // The registers have every departure of the current generation.
+        let generation = read_head(self.state)?.get_generation();
+        if UNKNOWN_DEPARTURES
+            .join(&relay.0)
+            .read(self.state)?
+            .is_none_or(|since| since >= generation)
             || EXPORT_HOLDS.join(&relay.0).read(self.state)?.is_none()
         {
             return Ok(None);

@@ -208,6 +208,10 @@ impl Transaction<'_> {
     ) -> Result<bool, ReadError> {
         let is_unserved = match current {
             Some(current) if current.home == caller => true,
+            // A destination that is not lost may have discarded an import that the repair has voided.
+            Some(current) if self.read_takeover(current.home)?.exporter == Some(caller) => {
+                self.get_admission(home)? == Some(Admission::Decommissioned)
+            }
             Some(current) => self.get_admission(current.home)? == Some(Admission::Decommissioned),
             None => true,
         };
@@ -226,7 +230,7 @@ impl Transaction<'_> {
         if takeover.exporter.is_some()
             || (takeover.phase == TakeoverPhase::Returning && !takeover.follows_repair())
         {
-            self.set_unknown_departures(relay, true)?;
+            UNKNOWN_DEPARTURES.join(&relay.0).write(self.state, &0);
         }
         // Both bounds exceed the epochs that were in use without being in a reported snapshot.
         let generation_epoch = read_head(self.state)?.get_generation() * EPOCHS_PER_GENERATION;

@@ -345,6 +345,9 @@ fn home_that_has_missed_a_lost_recovery_returns_only_after_the_report_of_a_skipp
         directory.restore_backup(backup);
         directory.present_evidence(&evidence);
         directory.skip_reports();
+        // The directory knows all about a claim after the repair.
+        let claim = RegisterOperation::Claim(sign_route(route.recover_at(create_caller(2).relay)));
+        apply(&mut directory, create_caller(2), &[claim; 2]);
         let mut transaction = directory.begin_transaction();
         let epoch = transaction.read_takeover(home.relay).unwrap().epoch;
         let expected = (!has_acknowledged).then_some(RequestError::ReturnHeld(skipped.relay));

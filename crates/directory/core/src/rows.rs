@@ -45,7 +45,7 @@ pub(crate) const SNAPSHOT_EXTENSIONS: Key<SnapshotExtension> =
     Key::new(prefixes::SNAPSHOT_EXTENSIONS);
 pub(crate) const EXPORT_HOLDS: Key<ExportHold> = Key::new(prefixes::EXPORT_HOLDS);
 pub(crate) const REPORTS: Key<ReportId> = Key::new(prefixes::REPORTS);
-pub(crate) const UNKNOWN_DEPARTURES: Key<()> = Key::new(prefixes::UNKNOWN_DEPARTURES);
+pub(crate) const UNKNOWN_DEPARTURES: Key<u64> = Key::new(prefixes::UNKNOWN_DEPARTURES);
 pub(crate) const EVIDENCE_GENERATION: Key<u64> = Key::new(prefixes::EVIDENCE_GENERATION);
 pub(crate) const SILENT_RELAYS: Key<()> = Key::new(prefixes::SILENT_RELAYS);
 pub(crate) const CONFIRMED_TERM: Key<u64> = Key::new(prefixes::CONFIRMED_TERM);
@@ -160,7 +160,7 @@ pub(crate) struct SnapshotExtension {
     pub export_consents: BTreeMap<RelayId, bool>,
     pub fallback_exporters: Vec<Signed<ExportOffer>>,
     pub policy_export: Option<PolicyExport>,
-    pub has_unknown_departures: bool,
+    pub departure_generation: Option<u64>,
 }
 
 /// Whether the export of a relay that has not served since a repair may release accounts.

@@ -113,9 +113,9 @@ impl Transaction<'_> {
         key.write(self.state, &presented);
         EXPORT_CONSENTS.join(&relay.0).write(self.state, &presented.export_consents);
         FALLBACK_EXPORTERS.join(&relay.0).write(self.state, &presented.fallback_exporters);
-        match presented.has_unknown_departures {
-            true => UNKNOWN_DEPARTURES.join(&relay.0).write(self.state, &()),
-            false => UNKNOWN_DEPARTURES.join(&relay.0).delete(self.state),
+        match presented.departure_generation {
+            Some(generation) => UNKNOWN_DEPARTURES.join(&relay.0).write(self.state, &generation),
+            None => UNKNOWN_DEPARTURES.join(&relay.0).delete(self.state),
         }
         match presented.policy_export {
             Some(export) => POLICY_EXPORTS.join(&relay.0).write(self.state, &export),
@@ -139,7 +139,7 @@ impl Transaction<'_> {
             descriptor: RELAYS.join(&relay.0).read(self.state)?.and_then(|row| row.descriptor),
             export_consents: EXPORT_CONSENTS.join(&relay.0).read(self.state)?.unwrap_or_default(),
             fallback_exporters: self.read_fallback_exporters(relay)?,
-            has_unknown_departures: UNKNOWN_DEPARTURES.join(&relay.0).read(self.state)?.is_some(),
+            departure_generation: UNKNOWN_DEPARTURES.join(&relay.0).read(self.state)?,
             policy_export: POLICY_EXPORTS.join(&relay.0).read(self.state)?,
         };
         let has_changed = extension != previous

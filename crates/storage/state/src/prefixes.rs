@@ -127,7 +127,7 @@ pub mod directory {
         EXPORT_HOLDS = Queues, *b"O";
         /// By relay id: the last report that it has finished for a repair.
         REPORTS = Queues, *b"o";
-        /// By relay id, while an account may have left it without its knowledge.
+        /// By relay id: the generation since which an account may have left without its knowledge.
         UNKNOWN_DEPARTURES = Queues, *b"u";
         /// One row: the generation of the last repair to which a relay with data has reported.
         EVIDENCE_GENERATION = Queues, *b"G";

@@ -161,6 +161,10 @@ impl Leader {
         let scan_interval = (start_time.elapsed() * SCAN_PAUSE_FACTOR).max(MIN_SCAN_INTERVAL);
         let account_count = host.collect_statistics().await?.account_count;
         self.report_progress(id, ExportProgress::Exporting(account_count)).await?;
+        // That has succeeded only if each destination has reported or is lost.
+        if generation > 0 && self.relay.report_lost_destinations(id.relay).await? {
+            commit_departures(host, id.relay, directory, Input::Departure).await?;
+        }
         self.exports.running.write().retain(|weak| weak.strong_count() > 0);
         self.exports.running.write().push(Arc::downgrade(partitions));
         let (sender, mut counts) = watch::channel((account_count, DrainState::Running));

@@ -2,13 +2,15 @@
 //!
 //! Without it, the loss of a destination would let the older copies replace its accounts unnoticed.
 
-use std::path::{Path, PathBuf};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 
 use tokio::task::spawn_blocking;
 use vireo_core::AdminQuery;
 use vireo_directory_client::DirectoryError;
+use vireo_protocol::directory::Admission;
 use vireo_protocol::{CommittedRoute, ErrorCode, RelayId};
-use vireo_storage::{StoreError, create_directory, read_checked_file, write_checked_file};
+use vireo_storage::{create_directory, read_checked_file, write_checked_file};
 
 use crate::Relay;
 use crate::directory_repair::send_routes;
@@ -43,33 +45,52 @@ impl Relay {
         Ok(spawn_blocking(write_file).await??)
     }
 
-    /// Sends the records to the repair of `generation`.
+    /// Sends the records to the repair of `generation`. A repair voids the routes that it does not
+    /// restore, so a record is valid for one.
     pub(crate) async fn report_exported_routes(&self, generation: u64) -> anyhow::Result<()> {
-        for relay in self.evidence.witness.get_evidence().snapshots.into_keys() {
-            let path = self.get_record_directory().join(relay.to_string());
-            let routes = spawn_blocking(move || read_routes(&path, generation)).await?;
-            let routes = routes.unwrap_or_else(|error| {
-                tracing::warn!(%error, "ignoring the recorded routes of an export");
-                Vec::new()
-            });
-            match send_routes(&routes, &self.directory).await {
-                // The exported store may have contained forged routes.
-                Err(DirectoryError::Refused(error))
-                    if error.code == ErrorCode::InvalidSignature => {}
-                result => result?,
+        for home in self.evidence.witness.get_evidence().snapshots.into_keys() {
+            let (recorded_generation, routes) = self.read_record(home).await?;
+            if recorded_generation + 1 == generation {
+                self.send_recorded_routes(&routes).await?;
             }
         }
         Ok(())
     }
 
+    /// Restores the recorded routes from `home` to relays that are lost, in case the repair has not
+    /// got them. Returns whether there are any.
+    pub(super) async fn report_lost_destinations(&self, home: RelayId) -> anyhow::Result<bool> {
+        let (_, mut routes) = self.read_record(home).await?;
+        let relays = self.directory.list_relays().await?.into_iter();
+        let lost_relays = relays.filter(|record| record.admission == Admission::Decommissioned);
+        let lost_relays = BTreeSet::from_iter(lost_relays.map(|record| record.relay));
+        routes.retain(|route| lost_relays.contains(&route.home));
+        self.send_recorded_routes(&routes).await?;
+        Ok(!routes.is_empty())
+    }
+
+    /// Returns the generation and the routes.
+    async fn read_record(&self, home: RelayId) -> anyhow::Result<(u64, Vec<CommittedRoute>)> {
+        let path = self.get_record_directory().join(home.to_string());
+        let record =
+            spawn_blocking(move || read_checked_file(&path)).await?.unwrap_or_else(|error| {
+                tracing::warn!(%error, "ignoring the recorded routes of an export");
+                None
+            });
+        Ok(record.unwrap_or_default())
+    }
+
+    async fn send_recorded_routes(&self, routes: &[CommittedRoute]) -> Result<(), DirectoryError> {
+        match send_routes(routes, &self.directory).await {
+            // The exported store may have contained forged routes.
+            Err(DirectoryError::Refused(error)) if error.code == ErrorCode::InvalidSignature => {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
     fn get_record_directory(&self) -> PathBuf {
         self.config.data_directory.join("exported-routes")
     }
-}
-
-/// A repair voids the routes that it does not restore, and repeats the export. So a record is valid
-/// for one repair.
-fn read_routes(path: &Path, generation: u64) -> Result<Vec<CommittedRoute>, StoreError> {
-    let (recorded_generation, routes): (u64, _) = read_checked_file(path)?.unwrap_or_default();
-    Ok(if recorded_generation + 1 == generation { routes } else { Vec::new() })
 }
