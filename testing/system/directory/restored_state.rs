@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use vireo_client::Client;
 use vireo_cluster::{Node, PortReservation};
@@ -25,6 +26,9 @@ async fn repeated_export_does_not_replace_the_account_of_a_lost_destination() {
 async fn repeat_export(is_destination_lost: bool, is_exporter_skipped: bool) {
     let federation = TestFederation::start_with(3, |spec| {
         spec.cluster.directory_voter_count = 1;
+        if is_exporter_skipped {
+            spec.cluster.relays[1].config_overrides = toml::toml! { mirror.enabled = false };
+        }
         spec.cluster.relays[2].config_overrides = toml::toml! { mirror_host.max_relay_count = 0 };
     })
     .await;
@@ -49,12 +53,13 @@ async fn repeat_export(is_destination_lost: bool, is_exporter_skipped: bool) {
     stop_node(&destination.nodes[0]).await;
     if is_exporter_skipped {
         let exporter = federation.get_node(1);
-        stop_node(exporter).await;
+        exporter.send_signal(Signal::STOP).unwrap();
         restore_backup(node).await;
         run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
         wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
-        exporter.start().unwrap();
-        wait_until(async || run_command(node, &["take-over", &id]).await.is_success).await;
+        exporter.send_signal(Signal::CONT).unwrap();
+        let command = ["take-over", &id, "--exporter", &federation.get_relay(1).id.to_string()];
+        wait_until(async || run_command(node, &command).await.is_success).await;
     } else {
         restore_backup(node).await;
         skip_all_except(node, federation.get_relay(1).id).await;
@@ -172,6 +177,8 @@ async fn relay_that_is_restored_with_the_directory_finds_its_unlisted_segments()
     let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
     restore_backup(node).await;
     federation.remove_fault(erasure).await.unwrap();
+    // No relay has kept its disk, so only the operator knows that the backup lists all.
+    skip_all_except(node, federation.get_relay(0).id).await;
     account.deliver_text(account.id, "third").await;
     assert_eq!(account.read_texts().await, ["first", "second", "third"]);
 }
