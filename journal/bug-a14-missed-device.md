@@ -8,6 +8,9 @@
 
 **Cost.** A device of 1b487a5 shows each such report.
 
+**A regression.** The first version also compared at each of a device's own changes, before it had read its timeline. A second revocation then reported the first device as added, which
+1b487a5 showed. A tester of the fix (a model) found that: `clients-old-device-sees-revoked-device-added`.
+
 **Remains.** A program with the account key can delete the device from the list instead of revoking it. Only the home could report that, and it keeps no earlier lists.
 
 **Test.** `client::device_changes::device_that_is_added_and_revoked_without_notices_is_reported_once`.

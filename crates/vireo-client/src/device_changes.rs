@@ -31,7 +31,11 @@ impl Context {
             let is_due = !is_closed
                 && reported.queued_version != Some(list.version)
                 && load_cursor(database)? >= end;
-            Ok(is_due && queue_changes(database, &reported.devices, &list)?)
+            let known = KnownRemovals::load(database)?.unwrap_or_default().0;
+            let is_missed =
+                |device: &DeviceId| !reported.devices.contains(device) && !known.contains(device);
+            let missed = Vec::from_iter(iter_revoked_ids(&list).filter(is_missed));
+            Ok(is_due && queue_changes(database, &reported.devices, &list, &missed)?)
         });
         if queue.await? {
             self.outbox_wakeup.notify_one();
@@ -60,7 +64,7 @@ pub(crate) fn report_own_change(
         Reported { devices: previous.clone(), queued_version: None }.store(database)?;
     }
     store_device_list(database, list)?;
-    queue_changes(database, previous, list).map(drop)
+    queue_changes(database, previous, list, &[]).map(drop)
 }
 
 /// Returns the entry for those of the changes in a notice that the history does not have yet.
@@ -92,22 +96,19 @@ fn iter_revoked_ids(list: &DeviceList) -> impl Iterator<Item = DeviceId> {
     list.devices.iter().filter(|device| device.revoked).map(|device| device.id)
 }
 
-/// Returns whether `list` differs from `previous`, or has a revoked device that the history lacks.
+/// Returns whether `list` differs from `previous`, or there are `missed` devices, which were added and revoked.
 fn queue_changes(
     database: &Connection,
     previous: &BTreeSet<DeviceId>,
     list: &DeviceList,
+    missed: &[DeviceId],
 ) -> Result<bool> {
     let active = list_active_ids(list);
-    let known = KnownRemovals::load(database)?;
-    let missed = Vec::from_iter(iter_revoked_ids(list).filter(|device| {
-        !previous.contains(device) && known.as_ref().is_some_and(|known| !known.0.contains(device))
-    }));
     if active == *previous && missed.is_empty() {
         return Ok(false);
     }
     let [added, removed] = [&active - previous, previous - &active]
-        .map(|devices| devices.into_iter().chain(missed.clone()).collect());
+        .map(|devices| devices.into_iter().chain(missed.iter().copied()).collect());
     queue_notice(database, list.account, Notice::DevicesChanged { added, removed })?;
     let reported = Reported::load_or_create(database, list.account)?;
     Reported { queued_version: Some(list.version), ..reported }.store(database)?;

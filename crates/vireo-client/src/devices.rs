@@ -19,7 +19,7 @@ impl Client {
 
     /// Revokes another device: the home refuses its logins, and senders stop encrypting for it.
     ///
-    /// If the directory does not record that for a recovery within 30 s, the call fails although the
+    /// If the directory does not record that for a recovery within 20 s, the call fails although the
     /// home has revoked the device.
     pub async fn revoke_device(&self, device: DeviceId) -> Result<()> {
         if device == self.device() {

@@ -91,6 +91,7 @@ impl Context {
     }
 }
 
-const RECORD_TIMEOUT: Duration = Duration::from_secs(30);
+/// Below a command's default timeout, so that its user gets this error.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(20);
 const REPEAT_INTERVAL: Duration = Duration::from_hours(24);
 const RETRY_INTERVAL: Duration = Duration::from_mins(10);

@@ -49,7 +49,7 @@ impl Client {
     /// reason `account_closed`.
     ///
     /// It first reads the timeline, because a closed account gets no resend of a message
-    /// that this device cannot decrypt. If the directory does not record the closure within 30 s, the
+    /// that this device cannot decrypt. If the directory does not record the closure within 20 s, the
     /// call fails although the home has closed the account.
     pub async fn close_account(&self) -> Result<()> {
         let (federation, account_key) = (&self.context.federation, self.context.get_account_key()?);

@@ -127,7 +127,7 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
         }
         Command::Close { .. } => {
             let client = invocation.open_client().await?;
-            invocation.wait_for("the home", client.close_account()).await?;
+            invocation.wait_for("the home and the directory", client.close_account()).await?;
             let value = json!({ "account": client.account(), "closed": true });
             return invocation.output.print_result(&value, "the account is closed");
         }

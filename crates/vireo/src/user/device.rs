@@ -68,7 +68,10 @@ pub(super) async fn run_command(group: Group<Command>, invocation: &Invocation) 
         }
         Command::Revoke { device } => {
             invocation
-                .wait_for("the home", invocation.open_client().await?.revoke_device(device))
+                .wait_for(
+                    "the home and the directory",
+                    invocation.open_client().await?.revoke_device(device),
+                )
                 .await?;
             output.print_result(
                 &json!({ "device": device, "revoked": true }),
