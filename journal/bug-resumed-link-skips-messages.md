@@ -12,7 +12,9 @@ trip.
 the device is listed, so a failed attempt reveals no history. Pausing the inbox instead would have blocked it after each interrupted
 approval.
 
-**Cost.** The profile keeps a copy of its sessions until the approval ends, or for about 15 minutes. The new device also shows what the
-approver reads during that round trip.
+**Cost.** The profile keeps a copy of its sessions until the approval ends, or for about 15 minutes.
 
 **Test.** The script `clients-resumed-link-skips-messages`.
+
+**Regression.** The tester of this fix (a model) got a false `dropped` entry in 10 of 24 links to a busy account: the home hides what the approver
+acknowledges before the listing. The new device now starts at its first readable entry (`clients-linked-device-reports-false-gap`).

@@ -10,8 +10,8 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use vireo_protocol::{
-    AccountId, ApiError, Device, EncryptionKey, ErrorCode, Event, Message, Prekey, RouteRank,
-    Timestamp, decode, encode,
+    AccountId, ApiError, Cursor, Device, EncryptionKey, ErrorCode, Event, Message, Prekey,
+    RouteRank, Timestamp, decode, encode,
 };
 
 use crate::account::{discover_federation, report_retries};
@@ -26,6 +26,7 @@ use crate::entry::START_CURSOR;
 use crate::omitted_copies::{AddedAt, add_copy_target};
 use crate::pending_approvals::{APPROVAL_TIMEOUT, PendingApprovals};
 use crate::profile::device_lists::{load_own_device_list, store_device_list};
+use crate::profile::history::{load_cursor, store_cursor};
 use crate::profile::outbox::{RowId, insert_draft};
 use crate::profile::properties::{Identity, Location, Property};
 use crate::repair::Repairs;
@@ -156,7 +157,7 @@ impl LinkRequest {
     /// Waits until the code has been approved, and returns the new device's client. Fails 5 minutes after
     /// the code has expired.
     pub async fn wait_for_approval(mut self) -> Result<Client> {
-        let parts = self.receive_parts().await?;
+        let (first_cursor, parts) = self.receive_parts().await?;
         let now = self.session.wait_for_relay_time().await?;
         let mut identity = self.profile.identity.clone();
         let recipient = Recipient {
@@ -173,6 +174,14 @@ impl LinkRequest {
         // The parts can be decrypted once, so the same transaction completes the profile.
         let open = self.profile.profile.write(move |database| {
             identity.account_seed = open_inherited_state(database, recipient, &parts, now)?;
+            // The home hides the entries that were read between the saving of the state and the listing.
+            let start =
+                Cursor { position: first_cursor.position.saturating_sub(1), ..first_cursor };
+            let inherited = load_cursor(database)?;
+            if inherited.incarnation == start.incarnation && inherited < start {
+                store_cursor(database, start)?;
+                Repairs { database, own: recipient, now }.handle_timeline_gap()?;
+            }
             identity.store(database)?;
             stored_location.store(database)?;
             Ok((load_own_device_list(database, identity.account)?, identity))
@@ -183,10 +192,12 @@ impl LinkRequest {
         self.profile.complete(location, devices).await
     }
 
-    /// Searches the timeline for a complete set of parts from this account to this device.
-    async fn receive_parts(&self) -> Result<Vec<Message>> {
+    /// Searches the timeline for a complete set of parts from this account to this device. Also
+    /// returns the cursor of the first entry that this device can read.
+    async fn receive_parts(&self) -> Result<(Cursor, Vec<Message>)> {
         let mut pushes = self.session.subscribe(START_CURSOR, MAX_QUEUED_ENTRIES);
         let (mut parts, mut deadline) = (Vec::new(), self.deadline);
+        let mut first_cursor = None;
         // A download that began in time may end after the deadline.
         let mut is_progressing = true;
         loop {
@@ -200,8 +211,10 @@ impl LinkRequest {
             })?;
             let push = push.ok_or(Error::Closed)?;
             is_progressing = matches!(&push, Push::Entry(entry) if entry.appended_at <= self.code.expires_at + APPROVAL_TIMEOUT);
-            if let Push::Entry(entry) = push
-                && let Event::Message(envelope) = entry.event
+            let Push::Entry(entry) = push else { continue };
+            let cursor = Cursor { incarnation: entry.incarnation, position: entry.position };
+            let first_cursor = *first_cursor.get_or_insert(cursor);
+            if let Event::Message(envelope) = entry.event
                 && envelope.message.flow.sender == self.profile.identity.account
                 && let Ok(Payload { purpose, .. }) = decode(&envelope.message.ciphertext)
                 && let Purpose::DeviceLink { device, part_index, part_count } = purpose
@@ -210,7 +223,7 @@ impl LinkRequest {
                 parts.truncate(part_index);
                 parts.push(self.federation.verify_record(envelope)?.message);
                 if parts.len() == part_count {
-                    return Ok(parts);
+                    return Ok((first_cursor, parts));
                 }
             }
         }
