@@ -59,6 +59,8 @@ impl Relay {
         let leader = self.get_serving_leader().map_err(|_| LinkError::NotServing)?;
         self.authorize_peer(id).await?;
         let mut stream = accepted.stream;
+        #[cfg(target_os = "linux")]
+        super::channel::limit_unsent_bytes(stream.get_ref().0.get_ref())?;
         follow_task(stream.get_mut().0);
         let monitor = stream.get_ref().0.monitor().clone();
         let mut channel = Channel::new(stream, monitor, accepted.round_trip);

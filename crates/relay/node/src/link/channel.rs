@@ -17,6 +17,13 @@ pub fn create_link_codec() -> FrameCodec<LinkFrame> {
     FrameCodec::new(MAX_FRAME_BYTES)
 }
 
+/// Keeps frames in the link's queue, where urgent ones overtake, instead of megabytes of send buffer.
+#[cfg(target_os = "linux")]
+pub(super) fn limit_unsent_bytes(socket: &tokio::net::TcpStream) -> Result<(), FrameError> {
+    const MAX_UNSENT_BYTES: u32 = 256 << 10;
+    Ok(socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?)
+}
+
 pub(super) struct Channel {
     pub reader: FrameReader,
     pub writer: FrameWriter,

@@ -68,6 +68,8 @@ impl Relay {
     async fn dial_node(&self, id: RelayId, address: &str, purpose: DialPurpose) -> DialResult {
         let started_at = Instant::now();
         let mut stream = self.dialer.dial(address, &id.0, PEER_PROTOCOL).await?;
+        #[cfg(target_os = "linux")]
+        super::channel::limit_unsent_bytes(stream.get_ref().0.get_ref())?;
         follow_task(stream.get_mut().0);
         let monitor = stream.get_ref().0.monitor().clone();
         // TCP and TLS take one round trip each.
