@@ -16,11 +16,11 @@ Resolving unprobed keys as `unknown` was suggested. Waiting gives the exact answ
 
 The first version also answered the library's restore check, a submit that can never be saved, with `key_too_old`, so a restored profile went undetected. The tester of
 the fix (a model) found that by reading. Such a submit now ignores the bound. The same tester showed that the key still expired if the recipient was recovered
-after its deadline; it now becomes `unknown`.
+after its deadline; it now becomes `unknown`. The history check found that a key which was refused as too old had the status `unknown`; both requests now agree.
 
 **Cost.** For 15 minutes after a recovery, a key that really is out of order gets `key_too_old` too. An account that an earlier release has recovered has only the bound that its probes report.
 
-**Tests.** The three `retry` tests of `recovered_senders` in the simulator. The scripts `core-recovered-sender-retry-after-new-message` and `core-recovered-sender-retry-expires-delivered-message` pass.
+**Tests.** The `retry` tests of `recovered_senders` in the simulator. `core-recovered-sender-retry-after-new-message` and the testers' other scripts pass.
 
 **Not fixed.** `core-probe-waits-for-old-relay-clock`. A released relay with an untrusted clock would answer a `Deliver` with an impossible `previous_key`, which could serve as the
 probe. But it would not store the sender's rank, so a delayed delivery of the former home could raise the watermark after the answer. The stall is safer.

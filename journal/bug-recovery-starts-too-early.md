@@ -10,4 +10,4 @@
 **Cost.** A home that renews between the request and its due time, and is silent at both, delays the recovery by one more lease.
 
 **Tests.** `moves::destination_that_was_paused_beyond_the_delay_tries_the_move_first` and `moves::directory_extends_the_delay_of_a_recovery_once_also_across_a_restart` in the
-simulator, and the script `core-election-turns-move-into-recovery`. No safety rule changed: both fixes only delay a claim.
+simulator. The tester's script passes too. No safety rule changed: both fixes only delay a claim.

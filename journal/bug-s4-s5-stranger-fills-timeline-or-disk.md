@@ -16,8 +16,8 @@
 
 **Fix.** `recipient/shares.rs`. A share is a fraction of what is left, so no count of the senders is needed. The only answer is `RetryLater`, so no message is dropped.
 
-The first version let read entries hold a sender's share of the disk, so that 154 of 401 messages to an online account expired, as its tester (a model) showed with
-`core-read-messages-exhaust-disk-share`. Such a sender now trims what all devices have read, and only its flow's unread messages count. Evicting what an idle device
+The first version let read entries hold a sender's share of the disk, so that 154 of 401 messages to an online account expired, as its tester (a model) showed.
+Such a sender now trims what all devices have read, and only its flow's unread messages count. Evicting what an idle device
 has not read would drop messages, so an account with such a device can still grow to its quota.
 
 **Cost.** A timeline can exceed `max_timeline_bytes` by a quarter. One timeline gets at most a third of a relay's free space from heavy remote senders.

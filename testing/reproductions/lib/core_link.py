@@ -2,17 +2,27 @@
 
 import asyncio
 import contextlib
+import socket
 
 from .federation import PEER_PORT, Node
 
 PROXY_PORT = PEER_PORT + 5
 
 
-async def start_proxy(relay: Node, bytes_per_second: float) -> asyncio.Server:
-    """Makes the proxy the `peers.address` of `relay`, which applies it at its next start."""
+async def start_proxy(
+    relay: Node, bytes_per_second: float, buffer_bytes: int | None = None
+) -> asyncio.Server:
+    """Makes the proxy the `peers.address` of `relay`, which applies it at its next start.
+
+    `buffer_bytes` fixes its receive buffer, which the kernel otherwise grows by a varying amount.
+    """
 
     async def copy_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):
+            if buffer_bytes:
+                writer.get_extra_info("socket").setsockopt(
+                    socket.SOL_SOCKET, socket.SO_RCVBUF, buffer_bytes
+                )
             while data := await reader.read(32768):
                 writer.write(data)
                 await writer.drain()

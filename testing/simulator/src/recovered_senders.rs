@@ -76,6 +76,8 @@ fn overdue_retry_of_a_delivered_key_is_too_old() {
     pair.run_for(2 * DELIVERY_WINDOW);
     pair.submit_key(sender, recipient, create_key(1000));
     assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyTooOld);
+    pair.send_request(sender, 0, AccountRequest::GetStatus(create_key(1000)));
+    assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyTooOld);
 }
 
 /// The library detects a restored profile with this query.

@@ -165,7 +165,8 @@ fn add_link_frames(vectors: &mut Vectors, records: &Records) {
     let receipt = Receipt { relay: create_key(4).to_id(), boot_id: 7, durable_index: 8 };
     let query = KeyQuery { account: records.route.account, claim_devices: Vec::new() };
     let frames = [
-        LinkFrame::Hello { protocol_versions: vec![PROTOCOL_VERSION] },
+        LinkFrame::Hello { protocol_versions: vec![2] },
+        LinkFrame::Hello { protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.to_vec() },
         LinkFrame::Receipt(create_key(4).sign(create_key(1).to_id(), receipt)),
         LinkFrame::Credit { completed_bytes: 300, window_bytes: 49_152 },
         LinkFrame::Ping,
@@ -173,7 +174,7 @@ fn add_link_frames(vectors: &mut Vectors, records: &Records) {
         LinkFrame::KeyRequest(3, query),
         LinkFrame::KeyResponse(3, Err(ApiError::new(ErrorCode::Unavailable, "detail"))),
         LinkFrame::Pong,
-        LinkFrame::FailoverHello { protocol_versions: vec![PROTOCOL_VERSION] },
+        LinkFrame::FailoverHello { protocol_versions: vec![2] },
         LinkFrame::AlreadyConnected,
         LinkFrame::OfferRefused(OfferRefusal::PeerPortUnreachable),
     ];

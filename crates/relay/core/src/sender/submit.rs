@@ -139,6 +139,9 @@ impl AccountTransaction<'_> {
         match self.find_key_record(key)? {
             Some(record) => Ok(self.derive_status(key, record)),
             None if key <= self.header.key_floor => Err(create_too_old_error(key).into()),
+            None if self.transaction.is_overdue(key) && key <= self.read_recovery_bound()? => {
+                Err(create_too_old_error(key).into())
+            }
             // The key may have been saved by an earlier incarnation.
             None if self.route.incarnation > 1 => Ok(MessageStatus::Unknown),
             None => Err(ApiError::new(
