@@ -20,6 +20,8 @@ The first version let read entries hold a sender's share of the disk, so that 15
 Such a sender now trims what all devices have read, and only its flow's unread messages count. Evicting what an idle device
 has not read would drop messages, so an account with such a device can still grow to its quota.
 
+Another tester (a model) noticed that this still deferred the sender's second device, whose flow had no read message.
+
 **Cost.** A timeline can exceed `max_timeline_bytes` by a quarter. One timeline gets at most a third of a relay's free space from heavy remote senders.
 
 **What remains.** Accounts are free: by calculation, about 120 of them use up the strangers' half of the default reserve. Contacts then still get through. A relay's own accounts, which its operator admits,

@@ -7,6 +7,7 @@ use crate::account::discover_destination;
 use crate::client::Context;
 use crate::crypto::inheritance::FirstIncarnation;
 use crate::crypto::opener::Recipient;
+use crate::inbox::capacity::take_storable_items;
 use crate::inbox::deferred::find_last_placeholder;
 use crate::inbox::positions::{Item, check_positions, verify_signatures};
 use crate::inbox::reader::EntryReader;
@@ -98,8 +99,10 @@ impl Context {
         }
         let (recipient, byte_count) = (self.to_recipient(), encode(&page).len() as u64);
         cursor.position = cursor.position.max(page.first_retained_position.saturating_sub(1));
-        let items =
+        let mut items =
             check_positions(&mut cursor, page.entries.into_iter().map(Push::Entry).collect())?;
+        // The next page starts with the items that do not fit.
+        let items = take_storable_items(&self.profile, &mut items).await?;
         let store = self.profile.write(move |database| store_items(database, recipient, items));
         let entry_count = store.await?;
         self.outbox_wakeup.notify_one();

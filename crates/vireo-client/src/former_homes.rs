@@ -9,11 +9,12 @@ use std::time::Duration;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
-use vireo_protocol::{ErrorCode, RelayId, Route, Timestamp};
+use vireo_protocol::{Cursor, ErrorCode, RelayId, Route, Timestamp};
 use vireo_reliability::Backoff;
 
 use crate::client::Context;
 use crate::crypto::inheritance::FirstIncarnation;
+use crate::profile::history::load_cursor;
 use crate::profile::properties::Property;
 use crate::session::CONNECTION_ROUND_TRIP_COUNT;
 use crate::{Error, Result};
@@ -90,6 +91,10 @@ impl Context {
     pub async fn read_former_homes(&self, trigger: Trigger) -> Result<bool> {
         let mut has_attempted = false;
         for home in self.profile.read(FormerHomes::load).await?.unwrap_or_default().0 {
+            if self.is_profile_restored().await? {
+                self.discard_former_homes().await?;
+                break;
+            }
             let now = self.session.wait_for_relay_time().await?;
             let delay = RETRY_BACKOFF.compute_delay(home.attempt_count);
             let is_urgent =
@@ -121,6 +126,20 @@ impl Context {
             }
         }
         Ok(has_attempted)
+    }
+
+    /// Returns whether the history lacks entries that this device has acknowledged.
+    async fn is_profile_restored(&self) -> Result<bool> {
+        let login = self.session.wait_for_login().await?;
+        let acknowledged =
+            Cursor { incarnation: login.route.incarnation, position: login.acknowledged_position };
+        Ok(acknowledged.position > 0 && acknowledged > self.profile.read(load_cursor).await?)
+    }
+
+    /// A restored profile cannot tell which archived messages it has shown, and its readers may have
+    /// passed their cursors. It leaves those messages to their senders' offers.
+    pub async fn discard_former_homes(&self) -> Result<()> {
+        self.profile.write(FormerHomes::delete).await
     }
 
     /// Returns false if `home` accepts no connection in time.

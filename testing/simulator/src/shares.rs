@@ -74,6 +74,13 @@ fn read_entries_hold_no_share_of_the_disk_and_stay_for_an_idle_device() {
         pair.run_for(Duration::from_secs(15));
         assert_eq!(pair.get_status(sender, keys[11]), Delivered);
         assert_eq!(pair.read_timeline(RECIPIENT).first_retained_position, expected_first_position);
+
+        let flow = FlowId { sender, device: create_device_id(1), recipient: RECIPIENT };
+        let key = MessageKey::new(START_TIME, [99; 10]);
+        let submit =
+            Submit { envelope: create_envelope(flow, key, 0), after: None, incarnation: 1 };
+        pair.send_request(sender, 1, AccountRequest::Submit(submit));
+        assert_eq!(pair.get_status(sender, key), Delivered);
     }
 }
 

@@ -41,9 +41,17 @@ async fn every_device_reads_the_archive_and_keeps_the_order_unless_the_former_ho
         assert_eq!(read_texts(&device).await, ["before", "unread", "after"]);
     }
 
+    federation.back_up_profile("tablet", "backup");
     let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
     let tablet = federation.open_client("tablet").await;
     assert_eq!(read_texts(&tablet).await, ["after"]);
     federation.remove_fault(outage).await.unwrap();
     wait_until(async || read_texts(&tablet).await == ["after", "before", "unread"]).await;
+
+    // The device's readers have passed the archive's cursors.
+    drop(tablet);
+    let restored = federation.open_client("backup").await;
+    let cursor = restored.get_history_cursor().await.unwrap();
+    apply_timeout(restored.synchronize()).await.unwrap();
+    assert_eq!(restored.read_history(Some(cursor)).await.unwrap()[0].kind, EntryKind::Reset);
 }

@@ -8,7 +8,7 @@ use crate::profile::space::RESERVED_CAPACITY;
 use crate::{Error, Result};
 
 /// Removes and returns the first `items` that one transaction can store. Fails if none fits.
-pub(super) async fn take_storable_items(
+pub(crate) async fn take_storable_items(
     profile: &Profile,
     items: &mut Vec<Item>,
 ) -> Result<Vec<Item>> {

@@ -1,6 +1,6 @@
 //! The task that checks, decrypts and stores the entries that the home pushes.
 
-mod capacity;
+pub(crate) mod capacity;
 pub(crate) mod deferred;
 mod flows;
 mod pages;
@@ -81,6 +81,9 @@ async fn receive_entries(
         replay = Replay::fetch(context) => replay?.map(Arc::new),
         error = context.session.wait_for_login_refusal() => return Err(error),
     };
+    if replay.is_some() {
+        context.discard_former_homes().await?;
+    }
     let mut batches = stream::poll_fn(move |context| pushes.poll_recv(context))
         .ready_chunks(MAX_BATCH_ENTRIES)
         .map(move |pushes| {

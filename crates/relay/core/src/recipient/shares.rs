@@ -32,8 +32,8 @@ impl IncomingFlow<'_, '_> {
         self.is_flow_read_within(share_bytes)
     }
 
-    /// Returns whether a device has read a message of the flow that few others follow, with less
-    /// than `share_bytes`.
+    /// Returns whether the timeline retains read entries, and the flow has few unread messages with
+    /// less than `share_bytes`.
     fn is_flow_read_within(&mut self, share_bytes: u64) -> Result<bool> {
         let read_position = self.account.get_read_position()?;
         let (mut key, mut byte_count) = (self.record.delivered_through, 0);
@@ -42,13 +42,8 @@ impl IncomingFlow<'_, '_> {
                 break;
             }
             let row_key = self.account.storage.message_index_key(self.id, key);
-            let Some(row) = ignore_damage(self.account.transaction.read_row(&row_key))?.flatten()
-            else {
-                break;
-            };
-            if row.position <= read_position {
-                return Ok(true);
-            }
+            let row = ignore_damage(self.account.transaction.read_row(&row_key))?.flatten();
+            let Some(row) = row.filter(|row| row.position > read_position) else { return Ok(true) };
             key = row.previous_key;
             byte_count += u64::from(row.byte_count);
         }
