@@ -397,7 +397,7 @@ impl World {
     }
 
     /// The writer lists the segments of its mirrors, which all answer.
-    fn monitor_copies(&mut self, machine: usize) -> Option<()> {
+    pub fn monitor_copies(&mut self, machine: usize) -> Option<()> {
         let writer = self.get_writer(machine)?;
         let (register, confirmed) = (writer.register.clone(), writer.source.confirmed_position());
         self.get_writer(machine)?.has_only_copy =

@@ -51,7 +51,7 @@ impl World {
             Writer { source, proposal: None, synced_count: entries.len(), entries, ..previous };
         self.machines[machine].process = Process::Running(writer);
         self.machines[machine].previous_writer = None;
-        Some(())
+        self.monitor_copies(machine)
     }
 
     /// Returns the restart record of `mirror`.
