@@ -21,6 +21,7 @@ async fn relays_that_mirror_each_other_restart_during_a_directory_outage() {
     alice.deliver_text(bob.id, "before").await;
     let outage = federation.inject_fault(Fault::ProcessKill, &[Target::Directory]).await.unwrap();
 
+    wait_until_idle(federation.get_node(1)).await;
     let crash = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
     federation.remove_fault(crash).await.unwrap();
     alice.deliver_text(bob.id, "crash").await;
@@ -81,6 +82,18 @@ async fn exact_copy_does_not_continue_for_a_paused_process() {
     assert!(!read_log().contains(RESUMPTION_MESSAGE));
     federation.remove_fault(pause).await.unwrap();
     account.deliver_text(account.id, "to the original").await;
+}
+
+/// A process that is killed between sending a commit and logging it cannot be continued.
+async fn wait_until_idle(node: &vireo_cluster::Node) {
+    let count_commits =
+        async || node.fetch_metrics().await.unwrap().sum("vireo_commit_groups_total");
+    wait_until(async || {
+        let commit_count = count_commits().await;
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        count_commits().await == commit_count
+    })
+    .await;
 }
 
 /// Starts two relays that mirror each other, so that neither needs the directory to commit.

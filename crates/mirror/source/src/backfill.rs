@@ -128,18 +128,20 @@ impl Backfill<'_> {
     async fn run_step(&mut self, connection: &mut Connection) -> Result<bool, MirrorError> {
         let (source, handle) = (self.source, self.link.handle);
         let offer = source.fetch_offer(connection, &self.link.address).await?;
-        if offer.boot_id != handle.boot_id {
-            return Err(MirrorRefusal::Sealed.into());
-        }
         let summaries = connection.fetch_segments(MirrorRequest::ListSegments).await?;
         let register = self.register.lock().clone();
         let mut copies = source.convert_summaries(&register, 0, &summaries);
+        let segment = register.segments.last().expect("the register lists the link's segment");
+        if offer.boot_id != handle.boot_id {
+            // A mirror that has resumed the segment accepts commits, but no trim until the next one.
+            self.update_usage(&offer, &Coverage::compute_for_mirror(&copies, segment), &copies);
+            return Ok(false);
+        }
         let damaged_trims = list_replaced_damage(&register, &copies);
         if self.remove_damaged_copies(&mut copies) {
             // Only a new segment can replace the log of the current one.
             return Ok(false);
         }
-        let segment = register.segments.last().expect("the register lists the link's segment");
         let coverage = Coverage::compute_for_mirror(&copies, segment);
         self.check_suspect_segments(connection, &coverage, &copies).await?;
         self.link.state.lock().first_needed_epoch = coverage.get_first_needed_epoch();
