@@ -30,7 +30,7 @@ archive by itself once its home reveals the restore. And the pages used the disk
 
 - With `--key-file`, only the replaced devices have the keys of the unread messages, so no fix can show them. A sender that runs the library reports them as failed.
 - If the home never returns and its takeover starts only after the claim has committed, the archive exists only on the mirror. An exporter answers no device, and that was not built.
-- A profile of an earlier release records no former home if the recovery precedes its first run after the upgrade.
+- A profile of an earlier release records no former home if the recovery precedes its first run after the upgrade (`clients-upgraded-profile-ignores-archive`). There was no time to test a fix.
 - A device that missed a move just before the recovery asks the wrong home. The recovering device has the messages.
 
 **Tests.** `client::archives`. The scripts `recovery-from-answering-home` and `core-recover-from-standby-home-waits` pass. Five tests of repairs had used this bug

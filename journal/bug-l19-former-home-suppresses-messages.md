@@ -26,7 +26,7 @@ The rows move with the account, which needs peer protocol 3. A link to an earlie
 **Cost.** Each message adds a write, a deletion and about 110 bytes before compression; the effect on throughput was not measured. A lost verdict costs a retransmission.
 
 **What remains.** The former home can still make a message expire. The answer is still `delivered` if the row is gone before the new home asks:
-24 hours after all devices have read the later message, or if the recipient's home runs an earlier release. A message that only the
+24 hours after all devices have read the later message, or if the recipient's home runs an earlier release. `skipped_message_is_not_delivered_without_the_index_row` shows that, as an expected failure. A message that only the
 former home has transmitted, and for which the new home cannot reach the recipient until the deadline, appears and is reported as expired.
 
 **Tests.** `sender_checks::former_home_cannot_suppress_a_message_during_a_directory_outage`, which was expected to fail, and `skipped_messages`. The model can remove

@@ -26,6 +26,19 @@ fn skipped_messages_are_reported_as_expired_after_both_accounts_have_moved() {
     assert_eq!(pair.read_timeline(RECIPIENT).last_position, 1);
 }
 
+/// An expected failure: see "Former homes" in `docs/promises.md`.
+#[test]
+#[should_panic(expected = "a skipped message is reported as delivered")]
+fn skipped_message_is_not_delivered_without_the_index_row() {
+    let (mut pair, keys) = skip_two_messages();
+    pair.nodes[0].shared.protocol_version = 2;
+    assert!(pair.move_account(RECIPIENT, |_| {}));
+    assert!(pair.move_account(SENDER, |_| {}));
+    pair.run_for(Duration::from_secs(2));
+    let status = pair.get_status(SENDER, keys[0]);
+    assert_ne!(status, MessageStatus::Delivered, "a skipped message is reported as delivered");
+}
+
 #[test]
 fn index_row_moves_only_with_version_3_and_is_deleted_with_its_entry() {
     for (protocol_version, expected_row_count) in [(2, 1), (3, 2)] {
