@@ -10,6 +10,10 @@
 
 **Cost.** A start can begin a new segment.
 
-**Still open.** A quarantined keyspace, a full disk, the log file to which a mirror still appends, and a profile's log keep deleted data as the documents state. I did not try those.
+**A mirror's last log file** was never trimmed, so a quiet relay's deleted bodies stayed there for ever. If a short log still has expired records after its trim, the relay now starts a new segment and
+sends its parts there, after which the old one is dropped. That costs a quiet relay one more upload of its store every six days. Trimming the last file instead would have needed a new format, and an upgraded mirror.
+`short_log_is_expired_once_…` in `refresh.rs` tests the decision. In one run each on real processes, with the relay's clock advanced by four days, the first log file stayed before the fix and was gone after it.
+
+**Still open.** A quarantined keyspace and a full disk keep deleted data, as the documents state. Removing a row means rewriting its file, which a damaged block or the lack of space prevents.
 
 **Test.** `age_of_a_segment_includes_the_time_before_the_last_start` in `log/mod.rs`. No test covers the mirror's call of it.

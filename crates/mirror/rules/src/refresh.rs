@@ -69,6 +69,25 @@ impl Refresh {
     }
 }
 
+/// Returns the latest of `copies` that keeps records up to `expired_index` although parts replace them.
+///
+/// A mirror trims whole files and never a segment's last, so only the segment's removal deletes those.
+/// A long log is ignored, because each of its files covers little time.
+pub fn find_expired_log<'a>(
+    coverage: &Coverage,
+    copies: &'a [SegmentCopy],
+    expired_index: u64,
+) -> Option<&'a SegmentCopy> {
+    let is_replaced = coverage.is_complete && coverage.checkpoint_index >= expired_index;
+    let is_expired = |copy: &&SegmentCopy| {
+        copy.first_index <= expired_index.min(copy.last_index)
+            && copy.log_bytes <= MAX_QUIET_LOG_BYTES
+    };
+    copies.iter().filter(is_expired).max_by_key(|copy| copy.epoch).filter(|_| is_replaced)
+}
+
+/// Two of a mirror's largest log files.
+const MAX_QUIET_LOG_BYTES: u64 = 128 << 20;
 /// The intended bound on the size of a copy, as a multiple of the store.
 const MAX_COPY_RATIO: f64 = 2.25;
 const REFRESH_RATIO: f64 = 2.1;
@@ -131,6 +150,27 @@ mod tests {
             }
         }
         (sent_bytes as f64 / (COMMIT_COUNT * commit_bytes) as f64, peak_ratio)
+    }
+
+    #[test]
+    fn short_log_is_expired_once_parts_replace_its_expired_records() {
+        for (first_index, part_index, log_bytes, is_expired) in
+            [(5, 10, 100, true), (5, 9, 100, false), (11, 10, 100, false), (5, 10, 1 << 30, false)]
+        {
+            let label = PartLabel { index: part_index, ..PartLabel::default() };
+            let copies = [SegmentCopy {
+                mirror_index: 0,
+                segment: SegmentId(1),
+                epoch: 1,
+                first_index,
+                last_index: 12,
+                log_bytes,
+                parts: vec![Part { id: 1, byte_count: 1, label }],
+                is_damaged: false,
+            }];
+            let copy = find_expired_log(&Coverage::compute(&copies, 12), &copies, 10);
+            assert_eq!(copy.is_some(), is_expired, "{copies:?}");
+        }
     }
 
     #[test]

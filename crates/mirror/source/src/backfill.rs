@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vireo_mirror_rules::{
-    Coverage, Refresh, SegmentCopy, Trim, apply_operation, list_abandoned_parts,
+    Coverage, Refresh, SegmentCopy, Trim, apply_operation, find_expired_log, list_abandoned_parts,
     list_replaced_damage,
 };
 use vireo_protocol::mirror::{
@@ -195,8 +195,16 @@ impl Backfill<'_> {
         }
         let refresh = Refresh::plan(&coverage, &copies, store_bytes, min_log_index)
             .filter(|_| has_room && checkpoint_index > coverage.checkpoint_index);
+        let expired_log =
+            find_expired_log(&coverage, &copies, database.get_expired_index()).filter(|_| has_room);
+        self.link.state.lock().has_expired_log =
+            expired_log.is_some_and(|copy| copy.segment == handle.id);
+        let needs_expired_segment = expired_log.is_some_and(|copy| {
+            (coverage.get_first_needed_epoch()..handle.epoch).contains(&copy.epoch)
+                && checkpoint_index >= copy.last_index.max(coverage.checkpoint_index)
+        });
         // A lagging mirror cannot use a part that is ahead of its log.
-        let is_due = (!coverage.is_complete || refresh.is_some())
+        let is_due = (!coverage.is_complete || refresh.is_some() || needs_expired_segment)
             && checkpoint_index <= coverage.target_index;
         if is_due {
             source.upload_part(connection, handle, coverage.next_key, refresh).await?;

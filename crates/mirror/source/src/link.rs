@@ -62,6 +62,8 @@ pub(crate) struct LinkState {
     pub is_damaged: bool,
     /// Whether its quota or the local store has made the last upload of a part fail.
     pub is_upload_blocked: bool,
+    /// Whether only a new segment lets the mirror delete messages that are overdue for removal.
+    pub has_expired_log: bool,
     pub slow_period: Option<SlowPeriod>,
     /// `None` while the mirror's room is unknown.
     pub usage: Option<CopyUsage>,

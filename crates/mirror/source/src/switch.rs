@@ -158,6 +158,7 @@ impl Supervisor<'_> {
         let mut candidates =
             self.source.placement.lock().select_best(&working_mirrors, config.count);
         let is_needed = working_mirrors.len() < link_count.max(1)
+            || self.source.list_links().iter().any(|link| link.state.lock().has_expired_log)
             || (config.quorum..working_mirrors.len()).contains(&candidates.len());
         if !is_needed && !candidates.iter().any(is_new) {
             self.source.update_status(|status| status.wait_reason = None);
