@@ -15,7 +15,7 @@ A relay of an earlier release closes the connection at the request, and so is ne
 
 `drain` and `decommission` now also name a relay whose takeover needs this one as its exporter.
 
-**A failed attempt.** The first version waited for the survey of mirrors. The reproduction killed the relay before it had any offer. A start now asks at once.
+**A failed attempt.** The first version waited for the survey of mirrors. The reproduction killed the relay before it had any offer. A start now asks at once, and is not `protected` before that.
 
 The tester of this fix (a model) found two gaps. The segments that an earlier release had written on a directory node had no deposited key, so the export called an intact copy damaged. A start now deposits
 those. A fallback exporter that blocked the relay after its offer was never replaced; it now declines. The scripts are `operator-upgraded-relay-takeover-lacks-key` and `operator-blocking-fallback-exporter-stalls-takeover`.

@@ -35,6 +35,7 @@ impl MirrorSource {
             }
             if !is_registered || !nodes.is_empty() {
                 is_registered = self.update_fallback_exporters(nodes, &mut answers).await.is_ok();
+                self.progress.lock().has_asked_exporters = true;
                 if !is_registered {
                     sleep(DIRECTORY_RETRY_DELAY).await;
                 }

@@ -120,6 +120,8 @@ pub(crate) struct Progress {
     /// Without `mirrors`, and with `Copying` for as long as `links` decide the state.
     pub status: SourceStatus,
     pub links: Vec<Arc<Link>>,
+    /// Whether this process has tried to register its fallback exporters.
+    pub has_asked_exporters: bool,
 }
 
 impl MirrorSource {
@@ -153,7 +155,10 @@ impl MirrorSource {
                 status.wait_reason = Some(COPY_MISSING.into());
             } else if status.mirrors.iter().any(|mirror| mirror.error.is_some()) {
                 status.state = SourceState::Degraded;
-            } else if status.mirrors.iter().all(|mirror| mirror.is_complete) {
+            } else if status.mirrors.iter().all(|mirror| mirror.is_complete)
+                && (self.progress.lock().has_asked_exporters
+                    || links.iter().all(|link| link.address.kind == MirrorKind::Relay))
+            {
                 status.state = SourceState::Protected;
             }
         }
