@@ -67,7 +67,7 @@ impl CopyMonitor {
                 connection.fetch_segments(MirrorRequest::ListSegments).await
             };
             let is_current = self.links.iter().any(|link| link.address == mirror);
-            let duration = if is_current { Duration::MAX } else { FORMER_MIRROR_TIMEOUT };
+            let duration = if is_current { CURRENT_MIRROR_TIMEOUT } else { FORMER_MIRROR_TIMEOUT };
             (timeout(duration, fetch).await.ok().and_then(Result::ok), mirror)
         };
         let mirrors = list_mirrors(&register);
@@ -111,5 +111,7 @@ pub(crate) const COPY_MISSING: &str =
     "no mirror has an intact copy of the store, so commits wait until the relay has sent one";
 const LISTING_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A current mirror has just answered, but one that trickles must not hold up a quorum of others.
+const CURRENT_MIRROR_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time by which a mirror that the relay has left delays a commit.
 const FORMER_MIRROR_TIMEOUT: Duration = Duration::from_millis(800);
