@@ -10,8 +10,12 @@
 segments with their original epochs, and begins again. The ordinary rules then seal, restore and authenticate them.
 
 **Options.** Ordering the segments by their indexes needs no new request, but a mirror refuses epochs that it has sealed, and an old disk with a higher epoch would clear the register. Hence `ListEpochs`.
-Other relays are not asked, because an invented segment would block the start, and they hold the snapshot anyway.
 
-**Cost.** That start waits for every configured standalone mirror. A directory node that is down is not awaited, unless the register's last segment names it.
+**Gaps in the first version**, both shown by its tester (a model). It asked no relay, assuming that those return the snapshot, which a skipped one does not. It also ignored a directory node that had not started yet.
+An empty or old store now waits for both. An intact store still asks no relay, because an invented segment would block its start.
 
-**Tests.** `directory::restored_state::relay_that_is_restored_with_the_directory_…`, and the unit test of `lost_segments.rs`. Script: `operator-restore-with-directory-discards-mirror`.
+**Cost.** That start waits for mirrors that it may not need, until `declare-lost`.
+
+**Still open.** Nothing names a skipped relay that became the mirror only after the backup, nor a stopped directory node if the relay itself is newer than the backup.
+
+**Tests.** `directory::restored_state::relay_that_is_restored_with_the_directory_…`, and the unit test of `lost_segments.rs`. Scripts: `operator-restore-with-directory-discards-mirror` and the two `operator-…-loses-unlisted-segments`.

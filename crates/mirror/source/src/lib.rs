@@ -71,6 +71,8 @@ pub struct MirrorSource {
     /// When the mirrors' copies were last read back, or a random earlier time.
     checked_at: Mutex<Instant>,
     suspect_segments: Mutex<SuspectSegments>,
+    /// The nodes that the process knew at its start. A restored directory lists only those that have joined.
+    initial_directory_addresses: Vec<String>,
     /// The epoch to which the last known takeover has raised the register.
     takeover_epoch: watch::Sender<u64>,
     /// Present if the data is another relay's.
@@ -156,6 +158,7 @@ impl MirrorSource {
             link_changed: Notify::new(),
             takeover_epoch: watch::Sender::new(0),
             export: None,
+            initial_directory_addresses: options.directory.get_federation().directory_addresses,
             suspect_segments: Mutex::default(),
             checked_at: Mutex::new(
                 Instant::now().checked_sub(elapsed).unwrap_or_else(Instant::now),

@@ -1,5 +1,7 @@
 //! After a restore of the directory, a start first returns the segments that only its mirrors know.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::join_all;
 use vireo_mirror_rules::{LocalLog, StoredCopy, find_lost_segment};
 use vireo_protocol::RelayId;
@@ -16,41 +18,54 @@ impl MirrorSource {
     /// Ends the attempt if `register` lacks segments that continue `local`, after appending those.
     /// With `needs_answers`, so does a standalone mirror that does not answer.
     ///
-    /// Other relays are not asked: they return the register itself in the repair.
+    /// If the store `needs_restore`, every directory node must answer too, and so must the relays that
+    /// last mirrored it. Otherwise no relay is asked, because an invented segment would block the start.
     pub(crate) async fn append_lost_segments(
         &self,
         register: &MirrorRegister,
         local: LocalLog,
+        needs_restore: bool,
         needs_answers: bool,
     ) -> Result<(), StartError> {
         let federation = self.options.directory.get_federation();
         let standalone = self.options.config.standalone.iter();
         let standalone = standalone.map(|item| (MirrorKind::Standalone, item.id, &item.address));
-        let nodes = federation.directory_addresses.iter();
+        let nodes = federation.directory_addresses.iter().chain(&self.initial_directory_addresses);
         let nodes = nodes.map(|node| (MirrorKind::Directory, RelayId(federation.id.0), node));
-        let requests = Vec::from_iter(standalone.chain(nodes).map(|(kind, key, address)| {
-            let mirror = MirrorAddress { kind, key, address: address.clone() };
-            async move { (self.fetch_stored_copies(&mirror, register, local).await, mirror) }
+        let mut mirrors = BTreeSet::from_iter(
+            standalone.chain(nodes).map(|(kind, key, address)| MirrorAddress {
+                kind,
+                key,
+                address: address.clone(),
+            }),
+        );
+        let segment = register.segments.iter().rfind(|segment| !segment.mirrors.is_empty());
+        let listed = segment.filter(|_| needs_restore).into_iter().flat_map(|item| &item.mirrors);
+        let listed = listed.map(|mirror| mirror.address.clone());
+        mirrors.extend(listed.filter(|mirror| mirror.kind == MirrorKind::Relay));
+        let requests = Vec::from_iter(mirrors.into_iter().map(|mirror| async move {
+            (self.fetch_stored_copies(&mirror, register, local).await, mirror)
         }));
-        let (mut copies, mut failure) = (Vec::new(), None);
+        let (mut copies, mut failures) = (Vec::new(), Vec::new());
         for (result, mirror) in join_all(requests).await {
             match result {
                 Ok(stored) => copies.extend(stored),
-                Err(_) if mirror.kind == MirrorKind::Directory => {}
-                Err(error) => failure = Some((mirror, error)),
+                Err(_) if mirror.kind == MirrorKind::Directory && !needs_restore => {}
+                Err(error) => failures.push((mirror, error)),
             }
         }
+        copies.retain(|copy| copy.epoch <= register.epoch + MAX_LOST_EPOCH_COUNT);
         let mut next_segment = find_lost_segment(register, local, &copies);
-        match failure {
-            Some((mirror, error)) if needs_answers || next_segment.is_some() => {
-                return Err(StartError::Wait(format!(
-                    "the directory was restored, and {mirror} ({error}) may hold saved messages that \
-                     it does not list. Start that mirror with a current release, or remove it from \
-                     mirror.standalone if its data is lost"
-                )));
-            }
-            _ if next_segment.is_none() => return Ok(()),
-            _ => {}
+        if !needs_answers && next_segment.is_none() {
+            return Ok(());
+        } else if let Some((mirror, error)) = self.await_unanswered_mirror(failures) {
+            return Err(StartError::Wait(format!(
+                "the directory was restored, and {mirror} ({error}) may hold saved messages that it \
+                 does not list. Start that mirror with a current release. If its data is lost, run \
+                 `vireo admin mirror declare-lost --yes`"
+            )));
+        } else if next_segment.is_none() {
+            return Ok(());
         }
         let mut epoch = register.epoch;
         while let Some(segment) = next_segment {
@@ -71,7 +86,10 @@ impl MirrorSource {
         register: &MirrorRegister,
         local: LocalLog,
     ) -> Result<Vec<StoredCopy>, MirrorError> {
-        let mut connection = self.connect(mirror).await?;
+        let mut connection = match mirror.kind {
+            MirrorKind::Relay => self.connect_to_copy(register, mirror).await?,
+            _ => self.connect(mirror).await?,
+        };
         let summaries = connection.fetch_segments(MirrorRequest::ListSegments).await?;
         let mut epochs = Vec::from_iter(register.segments.iter().map(|item| (item.id, item.epoch)));
         let may_be_lost = |summary: &SegmentSummary| {
@@ -91,3 +109,6 @@ impl MirrorSource {
         Ok(summaries.into_iter().filter_map(convert_summary).collect())
     }
 }
+
+/// Bounds the directory operations that a mirror's answer can cause.
+const MAX_LOST_EPOCH_COUNT: u64 = 1 << 16;

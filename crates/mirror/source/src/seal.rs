@@ -22,6 +22,10 @@ pub(crate) struct AwaitedMirrors {
     segment: Option<SegmentId>,
     awaited: BTreeMap<usize, MirrorAddress>,
     declared_lost: BTreeMap<usize, MirrorAddress>,
+    /// Mirrors that may hold segments which a restored directory has lost, and do not answer.
+    unanswered: Vec<MirrorAddress>,
+    /// Those of them that are declared lost.
+    ignored: Vec<MirrorAddress>,
 }
 
 impl MirrorSource {
@@ -32,6 +36,8 @@ impl MirrorSource {
         self.awaited_mirrors.send_if_modified(|mirrors| {
             addresses.extend(mirrors.awaited.values().cloned());
             mirrors.declared_lost.append(&mut mirrors.awaited);
+            addresses.extend(mirrors.unanswered.iter().cloned());
+            mirrors.ignored.append(&mut mirrors.unanswered);
             !addresses.is_empty()
         });
         addresses
@@ -56,6 +62,19 @@ impl MirrorSource {
 
     pub(crate) fn set_awaited_mirrors(&self, startup: &Startup, local: LocalState) {
         self.update_awaited_mirrors(|mirrors| mirrors.awaited = list_awaited(startup, local));
+    }
+
+    /// Awaits the first of `failures` whose mirror is not declared lost, and returns it.
+    pub(crate) fn await_unanswered_mirror(
+        &self,
+        mut failures: Vec<(MirrorAddress, MirrorError)>,
+    ) -> Option<(MirrorAddress, MirrorError)> {
+        self.update_awaited_mirrors(|mirrors| {
+            let lost = mirrors.declared_lost.values().chain(&mirrors.ignored);
+            failures.retain(|(mirror, _)| lost.clone().all(|lost| lost != mirror));
+            mirrors.unanswered = Vec::from_iter(failures.first().map(|item| item.0.clone()));
+        });
+        failures.into_iter().next()
     }
 
     pub(crate) fn list_declared_losses(&self) -> Vec<MirrorAddress> {

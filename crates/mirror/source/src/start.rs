@@ -139,9 +139,14 @@ impl<'a, N: SourceNode> Start<'a, N> {
         self.is_directory_restored |= self.node.is_directory_restored();
         let mut is_register_suspect = self.is_directory_restored;
         let log = self.store.read_head().unwrap_or_default();
+        let needs_restore = is_register_suspect
+            && !register.segments.is_empty()
+            && (log.tail.index == 0
+                || receipt
+                    .is_some_and(|item| matches!(self.node.contains_receipt(item), Ok(false))));
         // The seals would wait for a segment that the lost ones have replaced.
         if is_register_suspect {
-            self.source.append_lost_segments(&register, log, false).await?;
+            self.source.append_lost_segments(&register, log, needs_restore, false).await?;
         }
         let mut seals = Seals::new(self.source, &register);
         let mut startup = Startup::new(register, self.is_fenced);
@@ -153,7 +158,9 @@ impl<'a, N: SourceNode> Start<'a, N> {
             let epoch = startup.register().epoch;
             let step = startup.choose_step(local);
             if step != StartStep::Seal && std::mem::take(&mut is_register_suspect) {
-                self.source.append_lost_segments(startup.register(), log, true).await?;
+                self.source
+                    .append_lost_segments(startup.register(), log, needs_restore, true)
+                    .await?;
             }
             match step {
                 StartStep::Seal => seals.receive_answer(&mut startup, local).await?,
