@@ -80,3 +80,13 @@ def restore_directory(federation: Federation, backup_directory: Path) -> None:
     first_node.run_command("directory", "force-bootstrap", "--yes").check_returncode()
     for node in federation.directory_nodes:
         node.start_process(wait=False)
+
+
+def skip_missing_relays(node: Node) -> None:
+    """Ends a repair through the directory node `node`, as an operator must if no relay with data reports."""
+
+    def is_repair_ended() -> bool:
+        node.run_command("directory", "repair", "--skip-missing", "--yes")
+        return node.is_ready()
+
+    assert holds_within(is_repair_ended, 30)
