@@ -13,3 +13,5 @@ compaction panicked. The complete mirror was never used.
 A bit that flips while the node runs still causes one exit, after which the start restores the store.
 
 **Test.** `damage::empty_file_or_invalid_blob_reference_is_damage_when_the_store_is_opened` in `vireo-storage`.
+
+**Still open.** A node exits once recurring damage has quarantined 190 runs. The table list of `lsm-tree` counts a level's runs in one byte, so a second quarantined level would only postpone that. I did not build it.
