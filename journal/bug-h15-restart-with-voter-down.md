@@ -18,6 +18,9 @@ The tester of this fix (a model) showed with `core-idle-voter-cannot-restart-wit
 A node that hears a leader now rewrites it each second. With five voters, a start's own barrier could overtake its request for a confirmation
 (`core-own-barrier-voids-restart-record`), so those requests now come first, which delays the start by one timeout if a voter is silent.
 
+The first test below failed about once in 30 runs on a busy machine. I first suspected slow answers and a repeated barrier at the start of a term; log lines showed neither.
+A restarted node that is elected is ready before its join, whose barrier then followed the other voter's stop. A leader whose membership is current now skips the join.
+
 **Cost.** One `pwrite` for each append, not measured, and one more request and commit at each start. The group still waits for the missing voter after a reboot,
 if both remaining voters restart together, if a start is interrupted after its first query, or if the other voter runs an earlier release.
 

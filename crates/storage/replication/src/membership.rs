@@ -15,16 +15,24 @@ use crate::{Member, ReplicationError, Role};
 /// Returns once this node is a member in its configured role, and has applied an entry that was
 /// committed after this call.
 pub(crate) async fn join_group(node: &Node, running: &RunningNode) -> Result<(), ReplicationError> {
-    let request = LeaderRequest::Join(Member {
+    let member = Member {
         node_id: running.key.node_id,
         address: node.config.address.clone(),
         role: node.config.role,
         service_addresses: node.service_addresses.clone(),
-    });
-    let send_request =
-        async || send_to_leader(node, request.clone()).await.map_err(|error| error.to_string());
-    let joined = retry_until_success(send_request).await;
-    running.wait_until(|metrics| metrics.last_applied >= joined.last_log_id).await
+    };
+    let send_request = async || {
+        // A term proves as much as a join, whose barrier would void a stopping voter's restart record.
+        if node.signals.status.borrow().is_leader
+            && list_members(&running.get_membership()).contains(&member)
+        {
+            return Ok(None);
+        }
+        let result = send_to_leader(node, LeaderRequest::Join(member.clone())).await;
+        result.map(|joined| joined.last_log_id).map_err(|error| error.to_string())
+    };
+    let last_log_id = retry_until_success(send_request).await;
+    running.wait_until(|metrics| metrics.last_applied >= last_log_id).await
 }
 
 /// Finds the leader and has it handle `request`.
