@@ -5,8 +5,10 @@ use std::time::Duration;
 use vireo_client::{Client, Draft, EntryKind, MessageKey, MessageStatus, RepairFailure, Timestamp};
 use vireo_faults::Fault;
 
+use super::conversation::count_gaps;
 use super::devices::link_device;
 use super::receipts::list_failures;
+use super::restored_sender::flush_own_notices;
 use super::{assert_conversation, read_entries, send_text};
 use crate::support::{TIMEOUT, TestFederation, apply_timeout, wait_until};
 
@@ -107,6 +109,9 @@ async fn restored_recipient_gets_the_content_under_the_key_of_the_unreadable_ent
     wait_for_texts(&bob, &["before", "between", "lost", "after"]).await;
     assert_eq!(list_unreadable_keys(&alice).await, []);
     assert_eq!(list_unreadable_keys(&bob).await.len(), 1);
+    // The backup lacks Bob's own `between`.
+    flush_own_notices(&bob).await;
+    assert_eq!(count_gaps(&bob, bob.device()).await, 1);
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use super::{read_entries, send_text};
 use crate::support::{TestFederation, wait_until};
 
 /// Returns once the timeline has every notice that `client` has queued for its own account.
-async fn flush_own_notices(client: &Client) {
+pub(super) async fn flush_own_notices(client: &Client) {
     send_text(client, client.account(), "follows the notices").await;
 }
 
