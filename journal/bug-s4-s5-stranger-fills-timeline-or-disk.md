@@ -28,3 +28,6 @@ Another tester (a model) noticed that this still deferred the sender's second de
 are limited only by their quotas. Messages from before the upgrade have no index row, so their sender gets one more share.
 
 **Tests.** `shares` in the simulator. `core-stranger-fills-timeline` and `core-stranger-fills-disk` pass.
+
+The disk share deferred the sender in the set-up of `storage-restore-exceeds-volume`, so its first volume has 4,000 MiB instead of 1,200.
+The volume for the restore is computed as before, and 1b487a5 still fails the script.

@@ -118,6 +118,9 @@ impl FaultRunner<'_> {
         if let Some(loss) = loss.filter(|_| !is_permanent) {
             let restored = drain_ended.run_until_cancelled(loss.wait_until_restored()).await;
             report.restored_at_s = restored.map(|()| to_seconds(clock.now()));
+        } else if fault.entry.target == FaultTarget::RelayAndMirror {
+            // A start after a crash needs the mirror, so `_locks` must outlast it.
+            drain_ended.run_until_cancelled(mirrors.wait_until_ready(&node_indices)).await;
         }
         Ok(())
     }

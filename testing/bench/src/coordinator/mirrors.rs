@@ -101,6 +101,15 @@ impl<'a> MirrorTracker<'a> {
         join_all(node_indices.iter().map(|&index| self.target_locks[index].read())).await
     }
 
+    /// Waits until each of `node_indices` has been ready.
+    pub async fn wait_until_ready(&self, node_indices: &[usize]) {
+        for &index in node_indices {
+            while !self.nodes[index].is_ready().await {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
     /// Waits until the mirrored data on `node_indices` has a complete copy on other nodes and, if
     /// the loss `is_permanent`, until no other fault needs those nodes.
     pub async fn wait_for_other_copies<'b>(
@@ -163,11 +172,7 @@ impl<'a> MirrorTracker<'a> {
 impl DataLoss<'_> {
     /// Waits until the nodes, which were started after the loss, are ready.
     pub async fn wait_until_restored(&self) {
-        for &index in self.node_indices {
-            while !self.tracker.nodes[index].is_ready().await {
-                sleep(POLL_INTERVAL).await;
-            }
-        }
+        self.tracker.wait_until_ready(self.node_indices).await;
     }
 
     fn change_roles(&self, delta: isize) {
