@@ -141,6 +141,13 @@ fn open_directory() -> io::Result<PathBuf> {
 
 /// Bounds the files of nodes that never start again. A running owner holds the lock.
 fn remove_abandoned_files() -> io::Result<()> {
+    // Only one start in each interval reads all files, of which a test machine has thousands.
+    let mut last_scan =
+        RestartRecord::<()> { name: "last-scan".into(), file: None, value_type: PhantomData };
+    if last_scan.read_value().is_some_and(|(time, ())| time.measure_age() < SCAN_INTERVAL) {
+        return Ok(());
+    }
+    last_scan.store_value(&());
     let uptime_ms = RecordTime::read_clocks().0[0];
     for path in fs::read_dir(open_directory()?)?.flatten().map(|entry| entry.path()) {
         if let Ok(content) = fs::read(&path)
@@ -165,6 +172,7 @@ pub const UPTIME_CLOCK: ClockId = ClockId::Monotonic;
 pub const MAX_RESUMPTION_DELAY: Duration = Duration::from_mins(1);
 
 const MEMORY_FILE_SYSTEM: &str = "/dev/shm";
+const SCAN_INTERVAL: Duration = Duration::from_hours(1);
 const RETENTION: Duration = Duration::from_hours(7 * 24);
 
 #[cfg(all(test, target_os = "linux"))]
