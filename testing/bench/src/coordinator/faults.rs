@@ -89,8 +89,13 @@ impl FaultRunner<'_> {
             _ => node_indices.iter().copied().map(Target::Node).collect(),
         };
         let is_permanent = fault.entry.kind.destroys_relay();
-        let _locks =
-            if is_permanent { Vec::new() } else { mirrors.lock_targets(&node_indices).await };
+        let locked_indices = match fault.entry.target {
+            _ if is_permanent => Vec::new(),
+            // The mirror can be a relay, whose own start needs any other node.
+            FaultTarget::RelayAndMirror => Vec::from_iter(0..testbed.cluster().nodes().count()),
+            _ => node_indices.clone(),
+        };
+        let _locks = mirrors.lock_targets(&locked_indices).await;
         if snapshot_age.is_some() {
             let pause = testbed.inject_fault(Fault::DiskSnapshot { snapshot_id }, &targets).await?;
             testbed.remove_fault(pause).await?;

@@ -55,6 +55,7 @@ async fn nodes_catch_up_beyond_the_entry_cache_and_the_retained_log() {
 async fn voters_restart_while_another_is_down_unless_their_machine_has_rebooted() {
     let mut group = Group::start_voters(3).await;
     group.verify_roles(&[Role::Voter; 3]).await;
+    group.verify_rows().await;
     group.stop_nodes([2]).await;
     for index in [0, 1, 0] {
         group.write_rows(3).await;
@@ -75,6 +76,7 @@ async fn voters_restart_while_another_is_down_unless_their_machine_has_rebooted(
 async fn restart_record_is_not_used_after_a_later_start_has_reached_the_other_voter() {
     let mut group = Group::start_voters(3).await;
     group.verify_roles(&[Role::Voter; 3]).await;
+    group.verify_rows().await;
     group.stop_nodes([2, 0]).await;
     // An empty node has another id, so it neither reads nor replaces the record.
     group.copy_disk(0);
