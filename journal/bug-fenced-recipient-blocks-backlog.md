@@ -11,3 +11,5 @@
 **Cost.** Such a flow is retried by the next scan, up to 10 s later, instead of within a second.
 
 **Test.** `transmission::flows_to_moving_accounts_do_not_block_the_scan_of_their_peer` in the simulator.
+
+The script's set-up depends on a move being fenced at the moment of the outage, and found none in one of six runs. It is then repeated.
