@@ -25,3 +25,6 @@ for its next segment. It now measures the copy, and defers messages as near any 
 
 **Tests.** `restarts::` on real processes, `lease_is_resumed_only_before_its_end_and_with_its_boot_and_delivery_window`, and the mirror simulator, which finds a
 violation without each of five conditions. It does not model the lease's record, or a mirror that is copied. `restart-without-directory` passes.
+
+`mirrored_relays_deliver_without_the_directory_and_resume_after_a_restart_without_it` still asserted that the restarted relay is not ready
+after 3 s, which now depended on timing. It simulates a reboot, with the same assertions.

@@ -199,6 +199,8 @@ async fn mirrored_relays_deliver_without_the_directory_and_resume_after_a_restar
     alice.deliver_text(bob.id, "during the outage").await;
 
     let kill = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    // Without a reboot, the relay would continue from its restart records.
+    crate::rollback::simulate_reboot(&federation, 1);
     federation.remove_fault(kill).await.unwrap();
     tokio::join!(alice.deliver_text(bob.id, "queued"), async {
         tokio::time::sleep(Duration::from_secs(3)).await;

@@ -401,7 +401,7 @@ pub(crate) async fn start_group() -> TestFederation {
 }
 
 /// Removes the receipt that the machine keeps, so that only other witnesses can expose an old copy.
-fn simulate_reboot(federation: &TestFederation, relay_index: usize) {
+pub(crate) fn simulate_reboot(federation: &TestFederation, relay_index: usize) {
     vireo_storage::remove_restart_records(&federation.get_relay(relay_index).id.to_string())
         .unwrap();
 }
