@@ -97,6 +97,23 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         command = [BINARY_DIRECTORY / "vireo", "--profile", Path(path).parent, "contact", "list"]
         self.assertIn(b"later", await asyncio.to_thread(subprocess.check_output, command))
 
+    async def open_own_profile(self, method: str) -> bytes:
+        script_path = Path(__file__).with_name("open_own_profile.py")
+        command = [sys.executable, script_path, f"{self.directory}/a b", self.urls[0], method]
+        return await asyncio.to_thread(subprocess.check_output, command, timeout=90)
+
+    async def test_open_profile_is_refused_to_its_process_without_description_locks(self) -> None:
+        for method in ("connect", "uri", "symlink", "copy", "connect_first"):
+            self.assertEqual(await self.open_own_profile(method), b"refused\n", method)
+        for method in ("fork", "drop_client"):
+            self.assertEqual(await self.open_own_profile(method), b"opened\n", method)
+
+    async def test_attach_is_refused_without_description_locks(self) -> None:
+        output = await self.open_own_profile("attach")
+        # Expected to fail: `ATTACH` raises no audit event.
+        with self.assertRaisesRegex(AssertionError, "known issue"):
+            self.assertEqual(output, b"refused\n", "known issue: the profile is attached")
+
     async def test_calls_that_are_not_resumed_block_no_other_call(self) -> None:
         alice = await self.create_client("alice", 0)
         calls = [alice.set_contact("self", alice.get_account_id()) for _ in range(32)]

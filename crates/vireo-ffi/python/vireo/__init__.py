@@ -3,6 +3,7 @@
 Start with `Client.open_or_create`. Calls retry without limit: bound them with `asyncio.wait_for`.
 """
 
+import sys
 from collections import deque
 from collections.abc import AsyncIterator
 
@@ -28,6 +29,7 @@ from ._native import (
     Status,
     Timeline,
 )
+from ._profile_guard import install_guard as _install_guard
 
 __all__ = [
     "Client",
@@ -81,3 +83,5 @@ class _TimelineIterator(AsyncIterator[Entry]):
 
 
 _install_driver()
+if sys.platform != "win32" and not (sys.platform == "linux" and sys.maxsize > 2**32):
+    _install_guard()
