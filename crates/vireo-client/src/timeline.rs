@@ -117,7 +117,7 @@ impl Client {
             }
             let delete = move |database: &_| delete_first_entries(database, through, capacity);
             let part_count;
-            (part_count, has_rest) = profile.erase_part(delete).await?;
+            (part_count, has_rest) = profile.erase(delete).await?;
             entry_count += part_count;
         }
         Ok(entry_count + profile.erase(move |database| delete_entries(database, through)).await?)

@@ -1,6 +1,7 @@
 //! Deletion that leaves no copy in the profile's files, and returns the space.
 
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use rusqlite::Connection;
@@ -15,46 +16,22 @@ use crate::{Error, Result};
 
 impl Profile {
     /// Like [`Self::write`]. On return, no file contains a row that this or an earlier transaction
-    /// has deleted. Above the rate that [`TruncationSchedule`] allows, that follows within
-    /// `TRUNCATION_INTERVAL`, or when the profile is next opened.
+    /// has deleted.
     pub async fn erase<T: Send + 'static>(
-        &self,
-        operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let is_immediate = self.truncations.lock().take_token(Instant::now());
-        let write = self.write(move |database| {
-            let value = operation(database)?;
-            if is_immediate {
-                shrink_file(database)?;
-            } else {
-                HasDeferredTruncation::set_flag(database)?;
-            }
-            Ok(value)
-        });
-        let value = write.await?;
-        if is_immediate {
-            self.wait_for_empty_log().await?;
-        } else {
-            self.schedule_truncation();
-        }
-        Ok(value)
-    }
-
-    /// Runs one part of a deletion for which the disk has no space as a whole, and returns its space.
-    pub async fn erase_part<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let write = self.write(|database| {
             let value = operation(database)?;
+            HasDeferredTruncation::set_flag(database)?;
             shrink_file(database).map(|()| value)
         });
         let value = write.await?;
         self.wait_for_empty_log().await.map(|()| value)
     }
 
-    /// Like [`Self::write`]. If `has_erased` holds for the result, the deleted rows leave the files
-    /// within `TRUNCATION_INTERVAL`, or when the profile is next opened.
+    /// Like [`Self::write`]. If `has_erased` holds for the result, the deleted rows leave the files. That
+    /// is deferred while another connection uses the log.
     pub async fn write_with_deferred_erasure<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
@@ -69,71 +46,42 @@ impl Profile {
         });
         let value = write.await?;
         if has_erased(&value) {
-            self.schedule_truncation();
+            // The deferred truncation repeats a failed attempt, and shrinks the file.
+            let _ = self.try_truncation().await;
+            if !self.is_truncation_scheduled.swap(true, Ordering::SeqCst) {
+                tokio::spawn(self.clone().run_deferred_truncation());
+            }
         }
         Ok(value)
     }
 
-    fn schedule_truncation(&self) {
-        if !std::mem::replace(&mut self.truncations.lock().is_scheduled, true) {
-            tokio::spawn(self.clone().run_deferred_truncation());
-        }
-    }
-
     async fn run_deferred_truncation(self) {
         tokio::time::sleep(TRUNCATION_INTERVAL).await;
-        self.truncations.lock().start_deferred_truncation(Instant::now());
+        self.is_truncation_scheduled.store(false, Ordering::SeqCst);
         if let Err(error) = self.write(shrink_file).await.and(self.wait_for_empty_log().await) {
             tracing::warn!(%error, "cannot shrink the profile or empty its write-ahead log");
         }
+    }
+
+    async fn try_truncation(&self) -> Result<bool> {
+        let _reader = self.reader.clone().lock_owned().await;
+        let writer = self.writer.clone().lock_owned().await;
+        run_blocking(move || truncate_log(&writer)).await
     }
 
     /// Holds no lock between attempts, so that a long read, such as a backup, blocks no write.
     async fn wait_for_empty_log(&self) -> Result<()> {
         let (started_at, mut failure_count) = (Instant::now(), 0);
         while started_at.elapsed() < BUSY_TIMEOUT {
-            let reader = self.reader.clone().lock_owned().await;
-            let writer = self.writer.clone().lock_owned().await;
-            if run_blocking(move || truncate_log(&writer)).await? {
+            if self.try_truncation().await? {
                 return Ok(());
             }
-            drop(reader);
             tokio::time::sleep(TRUNCATION_BACKOFF.compute_delay(failure_count)).await;
             failure_count += 1;
         }
         Err(Error::Profile(format!(
             "cannot empty the write-ahead log: another process has used it for {BUSY_TIMEOUT:?}"
         )))
-    }
-}
-
-/// A token bucket. A truncation costs three fsyncs, and the next commits are slower because they
-/// extend the file. A program that deletes each entry after reading it must share that cost.
-pub(super) struct TruncationSchedule {
-    /// When the bucket is full again.
-    full_at: Instant,
-    is_scheduled: bool,
-}
-
-impl TruncationSchedule {
-    pub fn new() -> Self {
-        Self { full_at: Instant::now(), is_scheduled: false }
-    }
-
-    fn start_deferred_truncation(&mut self, now: Instant) {
-        self.is_scheduled = false;
-        self.take_token(now);
-    }
-
-    /// The next token is reserved for a scheduled truncation.
-    fn take_token(&mut self, now: Instant) -> bool {
-        let full_at = self.full_at.max(now) + TRUNCATION_INTERVAL;
-        let has_token =
-            !self.is_scheduled && full_at <= now + TRUNCATION_INTERVAL * MAX_TRUNCATION_BURST;
-        if has_token {
-            self.full_at = full_at;
-        }
-        has_token
     }
 }
 
@@ -215,39 +163,54 @@ pub(super) fn truncate_log(connection: &Connection) -> Result<bool> {
 const TRUNCATION_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(2), Duration::from_millis(50));
 const TRUNCATION_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_TRUNCATION_BURST: u32 = 64;
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::profile::sql::Statements;
 
-    #[test]
-    fn tokens_allow_a_burst_and_then_one_truncation_in_each_interval() {
-        let (mut schedule, now) = (TruncationSchedule::new(), Instant::now());
-        for (interval_count, expected) in
-            [(0, MAX_TRUNCATION_BURST), (1, 1), (1000, MAX_TRUNCATION_BURST)]
-        {
-            let now = now + TRUNCATION_INTERVAL * interval_count;
-            assert_eq!((0..1000).filter(|_| schedule.take_token(now)).count(), expected as usize);
+    const INSERT_SQL: &str = "INSERT INTO contacts VALUES ('plaintext', '')";
+
+    fn delete_contacts(database: &Connection) -> Result<usize> {
+        database.execute_cached("DELETE FROM contacts", [])
+    }
+
+    fn has_plaintext(directory: &Path) -> bool {
+        let log = std::fs::read(directory.join("profile.sqlite-wal")).unwrap();
+        log.windows(9).any(|window| window == b"plaintext")
+    }
+
+    #[tokio::test]
+    async fn every_deletion_empties_the_log_before_it_returns() {
+        let directory = tempfile::tempdir().unwrap();
+        let profile = Profile::open(directory.path(), true).await.unwrap();
+        for deletion_index in 0..100 {
+            profile.write(|database| database.execute_cached(INSERT_SQL, [])).await.unwrap();
+            profile.erase(delete_contacts).await.unwrap();
+            assert!(!has_plaintext(directory.path()), "after deletion {deletion_index}");
         }
+    }
+
+    #[tokio::test]
+    async fn erasure_is_not_deferred_without_a_reader() {
+        let directory = tempfile::tempdir().unwrap();
+        let profile = Profile::open(directory.path(), true).await.unwrap();
+        profile.write(|database| database.execute_cached(INSERT_SQL, [])).await.unwrap();
+        profile.write_with_deferred_erasure(delete_contacts, |_| true).await.unwrap();
+        assert!(!has_plaintext(directory.path()));
     }
 
     #[test]
     fn deferred_truncation_follows_in_the_same_process_or_in_the_next() {
         let directory = tempfile::tempdir().unwrap();
-        let has_plaintext = || {
-            let log = std::fs::read(directory.path().join("profile.sqlite-wal")).unwrap();
-            log.windows(9).any(|window| window == b"plaintext")
-        };
-        let erase_without_token = async || {
+        let erase_during_read = async || {
             let profile = Profile::open(directory.path(), true).await.unwrap();
-            profile.truncations.lock().full_at += Duration::from_hours(1);
-            let sql = "INSERT INTO contacts VALUES ('plaintext', '')";
-            profile.write(|database| database.execute_cached(sql, [])).await.unwrap();
-            let sql = "DELETE FROM contacts";
-            profile.erase(|database| database.execute_cached(sql, [])).await.unwrap();
-            assert!(has_plaintext());
+            profile.write(|database| database.execute_cached(INSERT_SQL, [])).await.unwrap();
+            let reader = Connection::open(directory.path().join("profile.sqlite")).unwrap();
+            reader.execute_batch("BEGIN").unwrap();
+            reader.query_row("SELECT 1 FROM contacts", [], |_| Ok(())).unwrap();
+            profile.write_with_deferred_erasure(delete_contacts, |_| true).await.unwrap();
+            assert!(has_plaintext(directory.path()));
             profile
         };
         let create_runtime = || {
@@ -255,14 +218,14 @@ mod tests {
             builder.enable_time().start_paused(true).build().unwrap()
         };
         // The end of the runtime drops the deferred task, as an exit does.
-        let _profile = create_runtime().block_on(erase_without_token());
-        assert!(has_plaintext());
+        let _profile = create_runtime().block_on(erase_during_read());
+        assert!(has_plaintext(directory.path()));
         create_runtime().block_on(async {
             Profile::open(directory.path(), false).await.unwrap();
-            assert!(!has_plaintext());
-            erase_without_token().await;
+            assert!(!has_plaintext(directory.path()));
+            erase_during_read().await;
             tokio::time::sleep(2 * TRUNCATION_INTERVAL).await;
-            assert!(!has_plaintext());
+            assert!(!has_plaintext(directory.path()));
         });
     }
 }

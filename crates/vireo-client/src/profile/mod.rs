@@ -26,6 +26,7 @@ pub(crate) mod unsaved_erasure;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use rusqlite::config::DbConfig;
@@ -42,7 +43,7 @@ pub(crate) struct Profile {
     /// Closed after `reader`. Its descriptor has the shared file lock, which it must upgrade for the
     /// final checkpoint if locks belong to descriptions, as in the Python package.
     writer: Arc<Mutex<Connection>>,
-    truncations: Arc<parking_lot::Mutex<erasure::TruncationSchedule>>,
+    is_truncation_scheduled: Arc<AtomicBool>,
 }
 
 impl Profile {
@@ -64,8 +65,8 @@ impl Profile {
             // The cache holds one batch of the outbox.
             writer.execute_batch("PRAGMA cache_size = -16384")?;
             let reader = Arc::new(Mutex::new(open_connection(&path)?));
-            let truncations = Arc::new(erasure::TruncationSchedule::new().into());
-            Ok(Self { directory, writer: Arc::new(Mutex::new(writer)), reader, truncations })
+            let writer = Arc::new(Mutex::new(writer));
+            Ok(Self { directory, writer, reader, is_truncation_scheduled: Arc::default() })
         })
         .await
     }
