@@ -20,7 +20,11 @@
 
 **Cost.** 40,000 lost messages take five round trips between the devices instead of one. A sender that never got a reply has 50,000 requests a week instead of 100,000.
 
-**Remains.** About 400 accounts can exhaust the total of the accounts that this one has never written to. For a bot that answers everyone, 800 can exhaust the other.
-`many_strangers_cannot_stop_the_repair_for_a_new_contact` is expected to fail.
+**Many accounts.** About 400 could still exhaust a total with large notices. A final reserve now gives each further account four requests or short resends a week, and no
+large notice can use it. That raises the bound on a device's unresolved envelopes from 300,000 to 460,000. `many_strangers_cannot_stop_the_repair_for_a_new_contact` passes with it.
+
+**Remains.** 20,000 accounts exhaust that reserve too, and a repair then waits for the next week. Accounts are free, and a new contact's unreadable message looks like
+theirs, so any finite total can be used up. Without a total, the same accounts would [fill the outbox](bug-s3-answers-fill-outbox.md), which stops all sending.
+`any_number_of_strangers_cannot_stop_the_repair_for_a_new_contact` is expected to fail.
 
 **Test.** The module `repair::tests::hostile_notices`, and `format_5_tests` for the migration; `guards-stranger-exhausts-repair-quota`.

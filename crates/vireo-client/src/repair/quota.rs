@@ -20,26 +20,38 @@ struct Total {
 }
 
 impl Repairs<'_> {
-    /// Returns whether a request or an answer may be sent to `account`.
+    /// Returns whether a notice of any size may be sent to `account`.
     pub(super) fn has_quota(self, account: AccountId) -> Result<bool> {
-        self.has_content_quota(account, 0)
+        Ok(self.has_hourly_quota(account, RESERVE_BYTES)? && self.has_weekly_quota(account, 0)?)
     }
 
-    /// Short messages and notices have a reserve, so that they do not wait behind large messages.
+    /// Short resends and requests have reserves, so that they do not wait behind large envelopes.
     pub(super) fn has_content_quota(
         self,
         account: AccountId,
         content_length: usize,
     ) -> Result<bool> {
-        let reserve = if content_length <= MAX_SHORT_CONTENT_BYTES { RESERVE_BYTES } else { 0 };
-        if self.load_cost(&account.0, ACCOUNT_PERIOD)? >= ACCOUNT_BYTES + reserve {
-            return Ok(false);
-        }
+        let (reserve_bytes, final_reserve) = match content_length {
+            ..=MAX_SHORT_CONTENT_BYTES => (RESERVE_BYTES, FINAL_RESERVE),
+            _ => (0, 0),
+        };
+        Ok(self.has_hourly_quota(account, reserve_bytes)?
+            && self.has_weekly_quota(account, final_reserve)?)
+    }
+
+    fn has_hourly_quota(self, account: AccountId, reserve_bytes: usize) -> Result<bool> {
+        Ok(self.load_cost(&account.0, ACCOUNT_PERIOD)? < ACCOUNT_BYTES + reserve_bytes)
+    }
+
+    fn has_weekly_quota(self, account: AccountId, final_reserve: usize) -> Result<bool> {
         let Total { scope, limit } = self.select_total(account)?;
-        let total_cost = self.load_cost(scope, TOTAL_PERIOD)?;
-        Ok(total_cost < limit
-            || total_cost < 2 * limit
-                && self.load_cost(&create_share_scope(account), TOTAL_PERIOD)? < RESERVED_ENVELOPES)
+        let max_share = match self.load_cost(scope, TOTAL_PERIOD)? {
+            cost if cost < limit => return Ok(true),
+            cost if cost < 2 * limit => RESERVED_ENVELOPES,
+            cost if cost < 2 * limit + final_reserve => FINAL_RESERVE_SHARE,
+            _ => return Ok(false),
+        };
+        Ok(self.load_cost(&create_share_scope(account), TOTAL_PERIOD)? < max_share)
     }
 
     /// Charges a notice with `list_length` bytes of ids. Each KiB counts as a further envelope.
@@ -100,6 +112,9 @@ const RECIPIENT_TOTAL: Total = Total { scope: &[], limit: 100_000 };
 const OTHER_TOTAL: Total = Total { scope: &[0], limit: 50_000 };
 /// An account may use a total's reserve until it has used this many envelopes in `TOTAL_PERIOD`.
 const RESERVED_ENVELOPES: usize = 128;
+/// Follows a total's reserve, for requests and short resends to accounts below `FINAL_RESERVE_SHARE`.
+const FINAL_RESERVE: usize = 80_000;
+const FINAL_RESERVE_SHARE: usize = 4;
 pub(super) const TOTAL_PERIOD: Duration = Duration::from_hours(7 * 24);
 /// What each envelope counts for, besides its content.
 const ENVELOPE_BYTES: usize = 1024;

@@ -255,7 +255,7 @@ impl Repairs<'_> {
         let Peer { account, device } = repair.sender;
         // The next review repeats a request over the quota, because no list has version 0.
         repair.list_version = 0;
-        if self.has_quota(account)? {
+        if self.has_content_quota(account, 0)? {
             repair.attempt_count += 1;
             repair.list_version = self.load_list_version(account)?;
             self.charge_quota(account, 0)?;

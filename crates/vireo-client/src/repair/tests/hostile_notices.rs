@@ -214,7 +214,6 @@ fn stranger_cannot_report_a_key_that_was_never_sent() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn many_strangers_cannot_stop_the_repair_for_a_new_contact() {
     let fixture = Fixture::new();
     let repairs = fixture.to_repairs(Duration::ZERO);
@@ -224,5 +223,24 @@ fn many_strangers_cannot_stop_the_repair_for_a_new_contact() {
         }
     }
     repairs.start_repair(fixture.generate_stranger(), generate_originals(1)[0], None).unwrap();
-    assert_eq!(fixture.take_requests().len(), 1, "known issue: the weekly total is exhausted");
+    assert_eq!(fixture.take_requests().len(), 1, "the weekly total is exhausted");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn any_number_of_strangers_cannot_stop_the_repair_for_a_new_contact() {
+    let fixture = Fixture::new();
+    let repairs = fixture.to_repairs(Duration::ZERO);
+    fixture.database.execute_batch("BEGIN").unwrap();
+    // Uses the total and its first reserve.
+    repairs.charge_quota(fixture.generate_stranger().account, 99_999 * 1024).unwrap();
+    for _ in 0..20_000 {
+        let stranger = vireo_protocol::AccountId(rand::random());
+        assert_eq!(repairs.has_content_quota(stranger, 0), Ok(true));
+        while repairs.has_content_quota(stranger, 0).unwrap() {
+            repairs.charge_quota(stranger, 0).unwrap();
+        }
+    }
+    repairs.start_repair(fixture.generate_stranger(), generate_originals(1)[0], None).unwrap();
+    assert_eq!(fixture.take_requests().len(), 1, "known issue: the final reserve is exhausted");
 }
