@@ -41,6 +41,8 @@ pub struct Node {
 pub struct SharedState {
     routes: BTreeMap<AccountId, Route>,
     confirmed_ranks: BTreeMap<AccountId, RouteRank>,
+    /// Whether no cached route is fresh, as while the directory answers from a backup.
+    has_outdated_routes: bool,
     /// What a scripted test or the model reports for a peer that is not in `links`; `Up` by default.
     pub link_states: BTreeMap<RelayId, LinkState>,
     /// The peer for which a scripted test reports no credit.
@@ -61,6 +63,12 @@ impl SharedState {
     pub fn clear_route_cache(&mut self) {
         self.routes.clear();
         self.confirmed_ranks.clear();
+    }
+
+    /// Caches `route` as a lookup at a directory that is being repaired does.
+    pub fn cache_outdated_route(&mut self, route: Route) {
+        self.has_outdated_routes = true;
+        self.routes.insert(route.account, route);
     }
 
     /// Records the rank of `route`, which a lookup or the change feed has reported.
@@ -118,6 +126,7 @@ impl Node {
         let shared = SharedState {
             routes: BTreeMap::new(),
             confirmed_ranks: BTreeMap::new(),
+            has_outdated_routes: false,
             reachability: Reachability::Reachable,
             link_states: BTreeMap::new(),
             paused_peer: None,
@@ -362,6 +371,10 @@ impl Host for NodeHost<'_> {
 
     fn get_confirmed_rank(&mut self, account: AccountId) -> Option<RouteRank> {
         self.shared.confirmed_ranks.get(&account).copied()
+    }
+
+    fn is_route_fresh(&mut self, account: AccountId) -> bool {
+        !self.shared.has_outdated_routes && self.shared.routes.contains_key(&account)
     }
 
     fn is_known_relay(&mut self, relay: RelayId) -> bool {

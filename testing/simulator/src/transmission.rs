@@ -60,6 +60,28 @@ fn flow_without_credit_follows_a_recovery() {
 }
 
 #[test]
+fn message_after_a_recovery_is_delivered_if_its_lookup_fails_or_is_outdated() {
+    for is_lookup_answered in [false, true] {
+        let (mut pair, _) = queue_messages(1);
+        resume_peer(&mut pair, |_| {});
+        let outdated_route = pair.get_route(RECIPIENT);
+        pair.recover_account(RECIPIENT, 0);
+        pair.nodes[0].shared.clear_route_cache();
+        if is_lookup_answered {
+            pair.nodes[0].shared.cache_outdated_route(outdated_route);
+        }
+        pair.nodes[0].shared.paused_peer = Some(outdated_route.home);
+        let key = pair.send_message(SENDER, RECIPIENT);
+        resume_peer(&mut pair, |input| {
+            if let Input::LookedUp { result, .. } = input {
+                *result = LookupResult::Failed;
+            }
+        });
+        assert_eq!(pair.get_status(SENDER, key), MessageStatus::Delivered);
+    }
+}
+
+#[test]
 fn queue_of_a_blocked_sender_is_transmitted_once() {
     let (mut pair, keys) = queue_messages(100);
     pair.send_request(RECIPIENT, 0, AccountRequest::SetBlocked { sender: SENDER, blocked: true });

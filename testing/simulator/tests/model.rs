@@ -7,6 +7,7 @@ const ONE_MESSAGE: Bounds = Bounds {
     sender_move_count: 0,
     recipient_move_count: 0,
     recovery_count: 0,
+    outdated_routes: false,
     block_change_count: 0,
     skip_count: 0,
     sender_offer_count: 0,
@@ -18,6 +19,8 @@ const ONE_MESSAGE: Bounds = Bounds {
 };
 
 const ONE_SKIP: Bounds = Bounds { message_count: 2, skip_count: 1, ..ONE_MESSAGE };
+
+const OUTDATED_ROUTES: Bounds = Bounds { outdated_routes: true, recovery_count: 1, ..ONE_MESSAGE };
 
 const ONE_HOP: Bounds =
     Bounds { message_count: 0, recipient_offer_count: 1, closing_count: 1, ..ONE_MESSAGE };
@@ -33,6 +36,8 @@ fn promises_hold_in_every_behavior() {
         Bounds { recipient_move_count: 1, recovery_count: 1, ..ONE_MESSAGE },
         Bounds { message_count: 2, recovery_count: 1, ..ONE_MESSAGE },
         Bounds { message_count: 2, block_change_count: 2, tick_count: 1, ..ONE_MESSAGE },
+        Bounds { message_count: 2, ..OUTDATED_ROUTES },
+        Bounds { recovery_count: 0, tick_count: 2, fault_count: 1, ..OUTDATED_ROUTES },
         Bounds { sender_move_count: 1, ..ONE_SKIP },
         Bounds { tick_count: 2, ..ONE_SKIP },
         Bounds { message_count: 1, ..ONE_HOP },
@@ -63,6 +68,7 @@ fn mutants_have_counterexamples() {
             Mutant::AppendAfterExpiredKey,
             Bounds { message_count: 2, block_change_count: 2, ..ONE_MESSAGE },
         ),
+        (Mutant::NoDestinationProbe, OUTDATED_ROUTES),
         (Mutant::NoSkippedKeyCheck, Bounds { sender_move_count: 1, ..ONE_SKIP }),
         (Mutant::CumulativeDelivered, ONE_SKIP),
         (Mutant::CumulativeCancelled, Bounds { tick_count: 2, ..ONE_SKIP }),

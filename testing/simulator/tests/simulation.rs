@@ -34,6 +34,8 @@ fn every_mutant_is_caught() {
             Mutant::CacheUncommittedRoute => &[Liveness, ExactlyOnce],
             Mutant::MoveOmitsKeyRecords => &[LosslessMove, Idempotency],
             Mutant::ExportWithoutOffer | Mutant::HopOutranksOwnRoute => &[AccountControl],
+            // Only the model has outdated routes.
+            Mutant::NoDestinationProbe => continue,
             Mutant::KeepOvertakenImport => &[Liveness],
             Mutant::MoveOmitsLastKey => &[ExactlyOnce, Order],
             Mutant::ReplyBeforeSync => &[ExactlyOnce, Idempotency, Order, SingleHome, LosslessMove],

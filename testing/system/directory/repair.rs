@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use vireo_cluster::Node;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
-use vireo_faults::copy_directory;
+use vireo_faults::{Fault, copy_directory};
 use vireo_protocol::directory::{
     CheckedRequest, DirectoryReceipt, RenewLease, RepairStage, Request, RestoreRoutes,
     RestoreSnapshots,
@@ -13,7 +13,9 @@ use vireo_protocol::directory::{
 use vireo_protocol::{CommittedRoute, ErrorCode, RelayId, SecretKey, encode};
 
 use super::{MockRelay, get_refusal_code};
-use crate::support::{CliOutput, TIMEOUT, TestFederation, run_cli, stop_node, wait_until};
+use crate::support::{
+    CliOutput, TIMEOUT, TestFederation, apply_timeout, run_cli, stop_node, wait_until,
+};
 
 #[tokio::test]
 async fn copies_of_all_nodes_lose_no_registration_move_or_revocation() {
@@ -140,6 +142,34 @@ async fn backup_waits_for_a_stopped_relay_which_reports_after_it_was_skipped() {
     recipient.move_to(federation.get_relay(1).id).await.unwrap();
     sender.deliver_text(recipient.id, "after").await;
     assert_eq!(recipient.read_texts().await, ["before", "after"]);
+}
+
+#[tokio::test]
+async fn message_during_a_repair_reaches_an_account_that_was_recovered_after_the_backup() {
+    let federation =
+        TestFederation::start_with(3, |spec| spec.cluster.directory_voter_count = 1).await;
+    let node = &federation.cluster().directory_nodes()[0];
+    // This relay never reports, so the repair stays in its first stage.
+    let silent = SecretKey::generate().to_id::<RelayId>();
+    run_command(node, &["admit", &silent.to_string()]).await.expect_success();
+    let (sender, recipient) =
+        (federation.create_account(0).await, federation.create_account(1).await);
+    sender.deliver_text(recipient.id, "before").await;
+    let backup = federation.root_directory().join("backup");
+    run_command(node, &["backup", backup.to_str().unwrap()]).await.expect_success();
+    let claim = recipient.sign_claim(federation.get_relay(2).id).await;
+    apply_timeout(federation.client.place_account(claim, None, drop)).await.unwrap();
+    federation.restart_relay(Fault::ProcessKill, 0).await;
+    sender.session.get_account().await.unwrap();
+    federation.wait_for_descriptors().await;
+    federation.cluster().wait_until_mirrored().await.unwrap();
+
+    node.kill().await.unwrap();
+    copy_directory(&backup, &node.data_directory).unwrap();
+    run_command(node, &["force-bootstrap", "--yes"]).await.expect_success();
+    node.start().unwrap();
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [silent] })).await;
+    sender.deliver_text(recipient.id, "during").await;
 }
 
 #[tokio::test]

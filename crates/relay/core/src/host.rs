@@ -25,6 +25,15 @@ pub trait Host {
     /// the feed since then. A route that only a peer has supplied may be superseded.
     fn get_confirmed_rank(&mut self, account: AccountId) -> Option<RouteRank>;
 
+    /// Returns whether the route of `account` is cached, and either the directory was deciding when
+    /// it was cached, or its home has answered for it since. Any other may come from a backup.
+    fn is_route_fresh(&mut self, account: AccountId) -> bool {
+        self.get_route(account).is_some()
+    }
+
+    /// Records that the home of the route of `account` with `rank` has answered for it.
+    fn mark_route_fresh(&mut self, _account: AccountId, _rank: RouteRank) {}
+
     /// Returns whether `relay` is this relay, or one whose admission this relay has seen.
     fn is_known_relay(&mut self, relay: RelayId) -> bool;
 

@@ -33,6 +33,8 @@ pub enum Mutant {
     ExpireTransmitted,
     /// A recovered sender transmits without a probe.
     NoProbe,
+    /// A flow transmits to a destination that may be outdated without a probe.
+    NoDestinationProbe,
     /// A move loses the content of the flow records.
     MoveOmitsFlowRecords,
     /// A move loses the key records.

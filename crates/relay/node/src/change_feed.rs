@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -34,9 +34,18 @@ impl Relay {
         match tokio::join!(
             self.read_changes(feed, &changed_relays),
             self.refresh_descriptors(&changed_relays),
+            self.record_renewals(),
             self.announce_directory_nodes(),
             track_directory_addresses(&self.directory, &self.config.federation_file)
         ) {}
+    }
+
+    async fn record_renewals(&self) -> Infallible {
+        let mut renewals = self.lease.subscribe_takeovers();
+        loop {
+            renewals.changed().await.expect("the lease owns the sender");
+            self.routes.record_renewal(Instant::now());
+        }
     }
 
     /// Makes the devices connect again when a directory node is removed, because they learn the nodes

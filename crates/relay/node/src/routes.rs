@@ -1,6 +1,7 @@
 //! The bounded cache of verified, committed routes.
 
 use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
@@ -10,20 +11,25 @@ pub(crate) struct RouteCache {
     routes: Cache<AccountId, CachedRoute>,
     /// Locked during each change of `routes`, so that no insertion misses an invalidation.
     reported_ranks: RwLock<ReportedRanks>,
+    /// Until when the directory counts as deciding. One that is restored from a backup answers
+    /// lookups with old routes, but renews no lease.
+    fresh_until: RwLock<Option<Instant>>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct CachedRoute {
     route: Route,
     /// Whether a lookup has returned this route or an earlier one, so that the change feed reports
     /// every later one.
     is_confirmed: bool,
+    /// See [`vireo_core::Host::is_route_fresh`].
+    is_fresh: bool,
 }
 
 impl RouteCache {
     pub fn new(core_count: usize) -> Self {
         let routes = Cache::new(ROUTES_PER_CORE * core_count);
-        Self { routes, reported_ranks: RwLock::default() }
+        Self { routes, reported_ranks: RwLock::default(), fresh_until: RwLock::default() }
     }
 
     pub fn get_route(&self, account: AccountId) -> Option<Route> {
@@ -33,19 +39,40 @@ impl RouteCache {
     /// See [`vireo_core::Host::get_confirmed_rank`].
     pub fn get_confirmed_rank(&self, account: AccountId) -> Option<RouteRank> {
         match self.routes.get(&account) {
-            Some(CachedRoute { route, is_confirmed: true }) => Some(route.rank()),
+            Some(CachedRoute { route, is_confirmed: true, .. }) => Some(route.rank()),
             _ => self.reported_ranks.read().get_rank(account),
         }
     }
 
+    pub fn is_route_fresh(&self, account: AccountId) -> bool {
+        self.routes.peek(&account).is_some_and(|cached| cached.is_fresh)
+    }
+
+    pub fn mark_route_fresh(&self, account: AccountId, rank: RouteRank) {
+        if let Some(route) = self.get_route(account).filter(|route| route.rank() == rank) {
+            self.insert_route(CachedRoute { route, is_confirmed: false, is_fresh: true });
+        }
+    }
+
+    /// Records that the directory has answered a lease renewal at `time`.
+    pub fn record_renewal(&self, time: Instant) {
+        *self.fresh_until.write() = Some(time + MAX_RENEWAL_AGE);
+    }
+
+    fn has_recent_renewal(&self) -> bool {
+        Some(Instant::now()) < *self.fresh_until.read()
+    }
+
     /// Caches a committed route from any source.
     pub fn update_route(&self, route: Route) {
-        self.insert_route(route, false);
+        let is_fresh = self.has_recent_renewal();
+        self.insert_route(CachedRoute { route, is_confirmed: false, is_fresh });
     }
 
     /// Caches a route that a lookup has returned.
     pub fn confirm_route(&self, route: Route) {
-        self.insert_route(route, true);
+        let is_fresh = self.has_recent_renewal();
+        self.insert_route(CachedRoute { route, is_confirmed: true, is_fresh });
     }
 
     /// Removes the account's route if it is below `rank`, and returns whether it was. Such a
@@ -65,25 +92,28 @@ impl RouteCache {
     pub fn clear(&self) {
         let mut reported_ranks = self.reported_ranks.write();
         *reported_ranks = ReportedRanks::default();
+        *self.fresh_until.write() = None;
         self.routes.clear();
     }
 
     /// A race can lose a confirmation, or leave the older of two routes until the change feed or a
     /// lookup reports the newer.
-    fn insert_route(&self, route: Route, is_confirmed: bool) {
+    fn insert_route(&self, mut entry: CachedRoute) {
         let reported_ranks = self.reported_ranks.read();
-        let entry = match self.routes.peek(&route.account) {
-            _ if reported_ranks.is_superseded(&route) => return,
-            None => CachedRoute { route, is_confirmed },
-            Some(cached) if cached.route.rank() < route.rank() => {
-                CachedRoute { route, is_confirmed: is_confirmed || cached.is_confirmed }
+        if reported_ranks.is_superseded(&entry.route) {
+            return;
+        }
+        let cached = self.routes.peek(&entry.route.account);
+        if let Some(cached) = cached {
+            if cached.route.rank() >= entry.route.rank() {
+                entry.route = cached.route;
             }
-            Some(cached) if is_confirmed && !cached.is_confirmed => {
-                CachedRoute { is_confirmed, ..cached }
-            }
-            Some(_) => return,
-        };
-        self.routes.insert(route.account, entry);
+            entry.is_confirmed |= cached.is_confirmed;
+            entry.is_fresh |= cached.is_fresh;
+        }
+        if cached != Some(entry) {
+            self.routes.insert(entry.route.account, entry);
+        }
     }
 }
 
@@ -111,6 +141,8 @@ impl ReportedRanks {
     }
 }
 
+/// Two intervals between renewals.
+const MAX_RENEWAL_AGE: Duration = Duration::from_secs(2);
 /// About 20 MiB.
 const ROUTES_PER_CORE: usize = 131_072;
 /// Under 3 MiB, and 8 minutes of changes at 100 a second.
@@ -143,6 +175,26 @@ mod tests {
         cache.confirm_route(second);
         cache.clear();
         assert_eq!(cache.get_confirmed_rank(account), None);
+    }
+
+    #[test]
+    fn route_is_fresh_only_after_a_recent_renewal_or_an_answer_of_its_home() {
+        let cache = RouteCache::new(1);
+        let route = Route::new(AccountId([1; 32]), RelayId([2; 32]));
+        cache.record_renewal(Instant::now() - MAX_RENEWAL_AGE);
+        cache.confirm_route(route);
+        assert!(!cache.is_route_fresh(route.account));
+        cache.record_renewal(Instant::now() + Duration::from_hours(1));
+        cache.confirm_route(route);
+        assert!(cache.is_route_fresh(route.account));
+
+        cache.clear();
+        cache.confirm_route(route);
+        cache.mark_route_fresh(route.account, 2.into());
+        assert!(!cache.is_route_fresh(route.account));
+        cache.mark_route_fresh(route.account, route.rank());
+        cache.update_route(route);
+        assert!(cache.is_route_fresh(route.account));
     }
 
     #[test]

@@ -28,6 +28,9 @@ pub struct Bounds {
     /// Recoveries of either account, acknowledged by its home.
     #[arg(long, default_value_t = 0)]
     pub recovery_count: u8,
+    /// Starts with the recipient's route cached, and treats no cached route as fresh.
+    #[arg(long)]
+    pub outdated_routes: bool,
     /// Changes of the recipient's block of the sender. The last one lifts it.
     #[arg(long, default_value_t = 0)]
     pub block_change_count: u8,

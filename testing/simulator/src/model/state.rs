@@ -28,6 +28,8 @@ pub(super) struct State {
     remaining: Bounds,
     submitted_count: u8,
     hop_count: u8,
+    /// That of the recipient when the flow's first message was saved.
+    first_incarnation: Option<u64>,
     pub violation: Option<Violation>,
     depth: Depth,
 }
@@ -95,6 +97,7 @@ impl State {
             remaining: bounds,
             submitted_count: 0,
             hop_count: 0,
+            first_incarnation: None,
             violation: None,
             depth: Depth(0),
         };
@@ -117,6 +120,14 @@ impl State {
                     request: create_policy_request(route),
                 };
                 state.run_node(index, Some(input)).expect("a policy violates nothing");
+            }
+        }
+        if bounds.outdated_routes {
+            let route = state.get_route(1);
+            for relay in 0..state.nodes.len() {
+                let result =
+                    state.change_node(relay, |node| node.shared.cache_outdated_route(route));
+                result.expect("a cached route violates nothing");
             }
         }
         state.registers.mutant = bounds.directory_mutant;
@@ -317,6 +328,9 @@ impl State {
             Input::Request { request_id: 0, account: flow.sender, device: flow.device, request };
         self.run_node(get_relay_index(route.home), Some(input))?;
         if self.checkers.submits.list_saved_messages(route).contains(&(flow, key)) {
+            if self.remaining.outdated_routes && self.submitted_count == 0 {
+                self.first_incarnation = Some(self.get_route(1).incarnation);
+            }
             self.submitted_count += 1;
             self.remaining.message_count -= 1;
         }
@@ -349,6 +363,12 @@ impl State {
                     Output::Directory(operation) => {
                         self.add_packet(Packet::ToDirectory(relay, operation))
                     }
+                    Output::Resolved { key, status: MessageStatus::Unknown, .. } => ensure!(
+                        self.first_incarnation != Some(self.get_route(1).incarnation)
+                            || self.get_route(0).incarnation > 1,
+                        ExactlyOnce,
+                        "{key} is unknown although its flow started after the recovery"
+                    ),
                     // The id of a placement's request is its route version.
                     Output::Reply { request_id, result: Err(error) } => {
                         StandbyChecker::check_refusal(request_id, &error)?

@@ -1,4 +1,5 @@
-//! The probe with which a recovered sender learns a flow's `delivered_through`.
+//! The probe with which a recovered sender learns a flow's `delivered_through`, and any sender
+//! checks a destination that the directory has not confirmed.
 //!
 //! A recovery loses the flow's `last_key`, but the recipient's record stays. That home would answer
 //! `Delivered` for a new key below its watermark, so such a key must never be transmitted.
@@ -47,6 +48,25 @@ impl Outbox<'_, '_> {
 }
 
 impl Scheduler {
+    /// Returns whether the destination may be an incarnation that ended long ago. A message that is
+    /// transmitted to one becomes `unknown`, whereas a probe is only redirected.
+    pub(super) fn is_destination_uncertain(&mut self, outbox: &mut Outbox<'_, '_>) -> bool {
+        #[cfg(feature = "mutants")]
+        if crate::Mutant::NoDestinationProbe.is_enabled(&outbox.account.transaction) {
+            return false;
+        }
+        !(outbox.account.transaction.host.is_route_fresh(outbox.id.flow.recipient)
+            || self.get_loaded_flow(outbox.id).is_destination_probed)
+    }
+
+    pub(super) fn record_probe_answer(&mut self, outbox: &mut Outbox<'_, '_>) {
+        self.get_loaded_flow(outbox.id).is_destination_probed = true;
+        if let Some(Destination { rank, .. }) = outbox.flow.destination {
+            outbox.account.transaction.host.mark_route_fresh(outbox.id.flow.recipient, rank);
+        }
+        self.restart_flow(outbox.id, None);
+    }
+
     pub(super) fn start_probe(&mut self, outbox: &mut Outbox<'_, '_>, destination: Destination) {
         let operation = FlowOperation::Cancel { flow: outbox.id.flow, key: outbox.get_probe_key() };
         self.get_loaded_flow(outbox.id).phase = Phase::Cancelling;
@@ -77,7 +97,7 @@ impl Scheduler {
             outbox.account.transaction.write_row(&outbox.id.flow_key(), &outbox.flow);
             outbox.account.transaction.record_rule(Rule::FlowProbed);
         }
-        self.restart_flow(outbox.id, None);
+        self.record_probe_answer(outbox);
         Ok(true)
     }
 }

@@ -55,6 +55,8 @@ pub(super) struct LoadedFlow {
     /// The deadline of the reply, the lookup or the delay that the flow waits for.
     pub timeout_at: Option<Duration>,
     pub has_refreshed_route: bool,
+    /// Whether the destination has answered a probe since the flow was loaded.
+    pub is_destination_probed: bool,
     /// The overdue messages up to this key are cancelled, so a `Deliver` only fetches their verdict.
     pub cancelled_through: MessageKey,
     is_ready: bool,
@@ -143,6 +145,7 @@ impl Scheduler {
                 failure_count: 0,
                 timeout_at: None,
                 has_refreshed_route: false,
+                is_destination_probed: false,
                 cancelled_through: MessageKey::MIN,
                 is_ready: false,
             };

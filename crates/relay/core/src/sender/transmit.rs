@@ -190,6 +190,14 @@ impl Scheduler {
             } else {
                 Ok(())
             };
+        } else if self.is_destination_uncertain(outbox) {
+            envelopes.retain(|envelope| envelope.message.key <= outbox.flow.transmitted_through);
+            if envelopes.is_empty() {
+                if in_flight_count == 0 {
+                    self.start_probe(outbox, destination);
+                }
+                return Ok(());
+            }
         }
 
         if is_faulty {

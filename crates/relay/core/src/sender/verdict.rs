@@ -76,6 +76,9 @@ impl Scheduler {
                     self.retry_flow(outbox, PERSISTENT_REFUSAL);
                 }
             }
+            (Verdict::Cancelled { .. }, _) if is_cancelling && reply.key.is_probe() => {
+                self.record_probe_answer(outbox)
+            }
             (&Verdict::Cancelled { delivered_through }, _) if is_cancelling => {
                 self.finish_cancellation(outbox, reply.key, delivered_through)?;
             }

@@ -27,6 +27,14 @@ impl Host for ServingRole {
         self.leader.relay.routes.get_confirmed_rank(account)
     }
 
+    fn is_route_fresh(&mut self, account: AccountId) -> bool {
+        self.leader.relay.routes.is_route_fresh(account)
+    }
+
+    fn mark_route_fresh(&mut self, account: AccountId, rank: RouteRank) {
+        self.leader.relay.routes.mark_route_fresh(account, rank);
+    }
+
     fn is_known_relay(&mut self, relay: RelayId) -> bool {
         relay == self.leader.relay.id || self.leader.relay.descriptors.contains_relay(relay)
     }
