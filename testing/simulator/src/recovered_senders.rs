@@ -9,7 +9,7 @@ use vireo_protocol::{
     Verdict,
 };
 
-use crate::fixtures::{START_TIME, create_device_id, create_envelope, create_relay_id};
+use crate::fixtures::*;
 use crate::relay_pair::{ACCOUNTS, DELIVERY_WINDOW, RelayPair};
 
 #[test]
@@ -78,6 +78,33 @@ fn overdue_retry_of_a_delivered_key_is_too_old() {
     assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyTooOld);
     pair.send_request(sender, 0, AccountRequest::GetStatus(create_key(1000)));
     assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyTooOld);
+}
+
+#[test]
+fn recovery_bound_ignores_a_clock_that_is_untrusted_or_unchecked() {
+    let offset = Duration::from_hours(100);
+    for wrong_time in [START_TIME - offset, START_TIME + offset] {
+        for has_lease in [false, true] {
+            let (mut pair, [sender, recipient, _]) = (RelayPair::new(), ACCOUNTS);
+            pair.submit_key(sender, recipient, create_key(1000));
+            let route = pair.get_route(sender).recover_at(create_relay_id(1));
+            pair.send_placement(create_initial_placement(route));
+            let runtime = &mut pair.nodes[1].runtime;
+            (runtime.now, runtime.has_lease, runtime.is_clock_trusted) =
+                (wrong_time, has_lease, !has_lease);
+            pair.deliver_input(0, Some(Input::Claim(sign_record(route))), |_| {});
+            pair.run_for(Duration::from_secs(2));
+            pair.nodes[1].runtime = pair.nodes[0].runtime;
+            assert_eq!(pair.nodes[1].get_served_route(sender), Some(route));
+
+            pair.run_for(Duration::from_secs(1000));
+            pair.submit_key(sender, recipient, create_key(1000));
+            assert_eq!(pair.last_error.take().map(|error| error.code), Some(ErrorCode::KeyTooOld));
+            pair.submit_key(sender, recipient, create_key(1_000_001));
+            pair.submit_key(sender, recipient, create_key(1_000_000));
+            assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyOutOfOrder);
+        }
+    }
 }
 
 /// The library detects a restored profile with this query.

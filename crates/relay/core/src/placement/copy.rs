@@ -1,7 +1,6 @@
 //! The life cycle of one copy of an account's data: creation, activation, release and deletion.
 
 use strum::VariantArray;
-use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{AccountSettings, ApiError, CommittedRoute, Event, InitialState};
 
 use super::PlacementHandler;
@@ -55,10 +54,8 @@ impl PlacementHandler<'_> {
                 Rule::MovedIn
             }
             Stage::Claim(_) => {
-                // A key can lead the former home's clock, that the directory's, and that this one.
-                let latest_key_time = self.transaction.runtime.now + 3 * MAX_CLOCK_SKEW;
                 self.transaction.with_account(hosting, |account| {
-                    account.raise_recovery_bound(latest_key_time)?;
+                    account.start_recovery_bound()?;
                     account.append_event(Event::Reset)
                 })?;
                 Rule::Recovered

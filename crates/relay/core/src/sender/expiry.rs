@@ -16,6 +16,7 @@ use vireo_state::ScanLimit;
 use super::outbox::Outbox;
 use super::scheduler::{Phase, Scheduler};
 use crate::account::AccountTransaction;
+use crate::damage::ignore_damage;
 use crate::store::{Destination, OutboxId, Table, Timer, WORK_LIMIT, parse_field};
 use crate::timer::{TimerKind, TimerProgress};
 use crate::transaction::Transaction;
@@ -29,6 +30,7 @@ impl Scheduler {
         due_at: Timestamp,
         progress: TimerProgress,
     ) -> Result {
+        ignore_damage(account.settle_recovery_bound())?;
         let mut flows = Vec::new();
         let cursor = visit_pending_flows(account, progress.cursor, |outbox| {
             if outbox.expire_overdue(due_at, outbox.flow.last_key)? {

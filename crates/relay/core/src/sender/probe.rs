@@ -4,32 +4,71 @@
 //! A recovery loses the flow's `last_key`, but the recipient's record stays. That home would answer
 //! `Delivered` for a new key below its watermark, so such a key must never be transmitted.
 
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{FlowOperation, MessageKey, MessageStatus, Timestamp};
 
 use super::outbox::Outbox;
 use super::scheduler::{Phase, Scheduler};
 use crate::account::AccountTransaction;
 use crate::store::{Destination, DeviceCursor};
+use crate::timer::TimerKind;
 use crate::{Result, Rule};
 
 impl AccountTransaction<'_> {
+    /// Records that earlier incarnations may have saved keys until now.
+    pub fn start_recovery_bound(&mut self) -> Result {
+        self.write_recovery_cursor(UNSETTLED_POSITION, Timestamp(0));
+        let runtime = self.transaction.runtime;
+        // Before the first lease, the clock has not been compared with the directory's.
+        if runtime.has_lease && runtime.is_clock_trusted {
+            return self.settle_recovery_bound();
+        }
+        self.arm_timer(TimerKind::Expiry, Timestamp(0));
+        Ok(())
+    }
+
+    /// Stores the current value of a bound that still follows the clock, which must be trusted.
+    pub(super) fn settle_recovery_bound(&mut self) -> Result {
+        if let Some(cursor) = self.read_recovery_cursor()?
+            && cursor.acknowledged_position == UNSETTLED_POSITION
+        {
+            let time = self.read_recovery_bound()?.timestamp();
+            self.write_recovery_cursor(0, time);
+        }
+        Ok(())
+    }
+
     /// Records that earlier incarnations may have saved keys with timestamps up to `time`.
-    pub fn raise_recovery_bound(&mut self, time: Timestamp) -> Result {
+    fn raise_recovery_bound(&mut self, time: Timestamp) -> Result {
         if time > self.read_recovery_bound()?.timestamp() {
-            let cursor = DeviceCursor { acknowledged_position: 0, last_active_at: time };
-            self.transaction.write_row(&self.storage.recovery_cursor_key(), &cursor);
+            let position =
+                self.read_recovery_cursor()?.map_or(0, |cursor| cursor.acknowledged_position);
+            self.write_recovery_cursor(position, time);
         }
         Ok(())
     }
 
     /// Returns the highest key that an earlier incarnation may have saved.
     pub(super) fn read_recovery_bound(&mut self) -> Result<MessageKey> {
-        if self.route.incarnation == 1 {
-            return Ok(MessageKey::MIN);
+        let Some(cursor) = self.read_recovery_cursor()? else { return Ok(MessageKey::MIN) };
+        let mut time = cursor.last_active_at;
+        if cursor.acknowledged_position == UNSETTLED_POSITION {
+            // A key can lead the former home's clock, that the directory's, and that this one.
+            time = time.max(self.transaction.runtime.now + 3 * MAX_CLOCK_SKEW);
         }
-        let cursor = self.transaction.read_row(&self.storage.recovery_cursor_key())?;
-        Ok(cursor
-            .map_or(MessageKey::MIN, |cursor| MessageKey::new(cursor.last_active_at, [0xff; 10])))
+        Ok(MessageKey::new(time, [0xff; 10]))
+    }
+
+    fn read_recovery_cursor(&mut self) -> Result<Option<DeviceCursor>> {
+        if self.route.incarnation == 1 {
+            return Ok(None);
+        }
+        self.transaction.read_row(&self.storage.recovery_cursor_key())
+    }
+
+    fn write_recovery_cursor(&mut self, position: u64, time: Timestamp) {
+        let cursor = DeviceCursor { acknowledged_position: position, last_active_at: time };
+        self.transaction.write_row(&self.storage.recovery_cursor_key(), &cursor);
     }
 }
 
@@ -101,3 +140,6 @@ impl Scheduler {
         Ok(true)
     }
 }
+
+/// Marks a recovery bound that follows the clock, until that is trusted.
+const UNSETTLED_POSITION: u64 = 1;
