@@ -18,8 +18,19 @@ alone can move by 10 within the allowed skew.
 **Second fix.** Even a correct step is no time that a message has waited. For one delivery window after an accepted step, expiry, collection and the idle time of devices
 subtract it. Suspending expiry for the size of the step would not do: the messages behind it would still be early. After a real pause, expiry is late by that pause.
 
-**Still open.** A restart forgets the step, because it cannot be told from downtime. A device that sends during an accepted, wrong step still gets `key_in_future` afterwards.
-I rejected a directory that ignores steps of its own clock: one paused virtual machine would then stop every relay's submits.
+**Third fix.** A reboot forgot the step, and took it for downtime. The leader now stores a shared forward step about a second after it has seen it, accepted or not,
+and the next process continues the delay from its first renewal. If the clocks were corrected meanwhile, expiry is late by the time since the step, for one window.
 
-**Tests.** `step_of_both_clocks_is_trusted_only_after_it_has_lasted` and `accepted_step_delays_expiry_for_one_delivery_window` in `vireo-lease`, and
-`forward_step_of_a_trusted_clock_does_not_shorten_the_delivery_window` in the simulator.
+**Still open.**
+
+| Case | Why | Expected failure |
+|---|---|---|
+| Both clocks step while the relay is down, so messages expire early. | The store and both clocks are exactly as after a long downtime. Not counting downtime would break every deadline after a real one. | `step_while_the_relay_is_down_delays_expiry` |
+| A device that sends during an accepted, wrong step gets `key_in_future` afterwards. | Its keys must rise. If its home accepted them, every recipient's home would defer them, without an error. If those accepted them too, any device could keep deduplication state for ever. | `device_sends_after_the_correction_of_an_accepted_clock_step` |
+| A wrong clock on the directory's leader suspends all submits. | A relay sees the same after a pause of its own virtual machine, when its clock is the wrong one. I rejected a directory that ignores its own steps for the same reason. A transfer of leadership after a step would also follow each correction, and would have to outrank the rule that keeps leadership from a node that relays cannot reach. A time from a majority of the voters was not built. | `wrong_clock_of_the_directory_leader_suspends_no_submit` |
+
+A backward step of both clocks delays expiry by its size. That is no bug: a deadline is a time on those clocks, and if the step is a correction, the monotonic clock would expire later messages early.
+
+**Tests.** `step_of_both_clocks_is_trusted_only_after_it_has_lasted`, `accepted_step_delays_expiry_for_one_delivery_window` and
+`stored_step_delays_expiry_after_each_restart_until_its_window_ends` in `vireo-lease`, `forward_step_of_a_trusted_clock_does_not_shorten_the_delivery_window` in the simulator,
+and `clock_steps::reboot_after_a_step_of_all_clocks_expires_no_message_early`.

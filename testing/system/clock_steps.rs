@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use toml::toml;
-use vireo_faults::Fault;
-use vireo_protocol::{AccountRequest, Cursor, Timestamp};
+use vireo_faults::{Fault, Target};
+use vireo_protocol::{AccountRequest, Cursor, MessageStatus, Timestamp};
 
 use crate::support::{HttpClient, TestFederation, wait_until};
 
@@ -53,4 +53,47 @@ async fn step_changes_the_lifetime_of_no_token_or_invite() {
         }
     }
     assert_eq!(node.run_admin_command(&["invite", "list"]).await.unwrap().len(), 3);
+}
+
+#[tokio::test]
+async fn reboot_after_a_step_of_all_clocks_expires_no_message_early() {
+    let federation = TestFederation::start_without_mirrors(2).await;
+    let (alice, bob) = (federation.create_account(0).await, federation.create_account(1).await);
+    let _outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    let key = alice.send_text(bob.id, "pending").await;
+    let fault = Fault::ClockOffset { offset_ms: 30 * DAY_MS };
+    let _step =
+        federation.inject_fault(fault, &[Target::Directory, Target::Relay(0)]).await.unwrap();
+    let log_path = federation.get_node(0).log_path();
+    wait_until(async || std::fs::read_to_string(&log_path).unwrap().contains("expiry is delayed"))
+        .await;
+    let kill = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    crate::rollback::simulate_reboot(&federation, 0);
+    federation.remove_fault(kill).await.unwrap();
+    // The partition runs its due timers after each request.
+    for _ in 0..100 {
+        assert_eq!(alice.get_status(key).await, MessageStatus::Pending);
+    }
+}
+
+/// An expected failure: a relay cannot distinguish that step from a pause of its own machine.
+#[tokio::test]
+#[should_panic(expected = "one wrong clock has suspended submits")]
+async fn wrong_clock_of_the_directory_leader_suspends_no_submit() {
+    let federation = TestFederation::start(1).await;
+    let alice = federation.create_account(0).await;
+    let fault = Fault::ClockOffset { offset_ms: DAY_MS };
+    let _step = federation.inject_fault(fault, &[Target::DirectoryLeader]).await.unwrap();
+    let submit_texts = async {
+        for _ in 0..100 {
+            alice.send_text(alice.id, "text").await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        () = submit_texts => {}
+        _ = federation.wait_for_rule(0, "submit_suspended") => {
+            panic!("one wrong clock has suspended submits")
+        }
+    }
 }

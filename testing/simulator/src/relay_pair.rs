@@ -234,6 +234,18 @@ mod tests {
         }
     }
 
+    /// An expected failure: a flow's keys must rise, and none may be ahead of the clock.
+    #[test]
+    #[should_panic(expected = "the device is blocked")]
+    fn device_sends_after_the_correction_of_an_accepted_clock_step() {
+        let mut pair = RelayPair::new();
+        pair.nodes[0].runtime.now = START_TIME + Duration::from_hours(48);
+        let key = pair.send_message(ACCOUNTS[0], ACCOUNTS[1]);
+        pair.nodes[0].runtime.now = START_TIME;
+        pair.submit_key(ACCOUNTS[0], ACCOUNTS[1], MessageKey::generate_after(key, START_TIME));
+        assert_eq!(pair.last_error, None, "the device is blocked");
+    }
+
     /// Relay 0 hosts the account, and exports a store of relay 1 that claims it too.
     #[test]
     fn exporter_releases_no_account_whose_home_is_another_relay() {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use vireo_protocol::Timestamp;
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 
+use crate::clock_step::ClockStep;
 use crate::{Host, LeaseGrant};
 
 /// The fields are atomic because every partition reads them for every batch.
@@ -136,9 +137,44 @@ impl LeaseClock {
         if host.read_uptime_ms() >= self.expiry_delay_end_ms.load(Ordering::SeqCst) {
             return Duration::ZERO;
         }
-        let agreed_ms = self.agreed_offset_ms.load(Ordering::SeqCst);
+        // The wall clock can become trusted between two renewals.
+        let offset_ms =
+            if self.has_agreed() { &self.agreed_offset_ms } else { &self.directory_offset_ms };
+        let agreed_ms = offset_ms.load(Ordering::SeqCst);
         let step_ms = agreed_ms.wrapping_sub(self.expiry_offset_ms.load(Ordering::SeqCst));
         Duration::from_millis(step_ms.cast_signed().max(0).cast_unsigned())
+    }
+
+    /// Returns whether the wall clock has agreed with the directory's at any renewal.
+    pub(crate) fn has_agreed(&self) -> bool {
+        self.agreed_offset_ms.load(Ordering::SeqCst) != 0
+    }
+
+    /// Returns the forward step that delays expiry, including one that is not accepted yet.
+    pub(crate) fn get_step(&self, host: &impl Host) -> Option<ClockStep> {
+        let (uptime_ms, delay) = (host.read_uptime_ms(), self.get_expiry_delay(host));
+        let [agreed_time, directory_time] = [&self.agreed_offset_ms, &self.directory_offset_ms]
+            .map(|offset_ms| Timestamp(offset_ms.load(Ordering::SeqCst).wrapping_add(uptime_ms)));
+        let is_pending = self.step_accepted_at_ms.load(Ordering::SeqCst) != 0;
+        let after = if is_pending { directory_time } else { agreed_time };
+        Some(ClockStep { before: agreed_time - delay, after })
+            .filter(|step| step.before + MAX_CLOCK_SKEW < after)
+    }
+
+    /// Continues the delay of expiry for an earlier process's `step`. The directory's clock showed
+    /// `time` at `uptime_ms`. If that precedes the step, the clocks have been corrected since.
+    pub(crate) fn restore_step(
+        &self,
+        step: ClockStep,
+        uptime_ms: u64,
+        time: Timestamp,
+        delivery_window_ms: u64,
+    ) {
+        let elapsed_ms = time.0.saturating_sub(step.after.0);
+        let expiry_time_ms = step.before.0.saturating_add(elapsed_ms);
+        self.expiry_offset_ms.store(expiry_time_ms.wrapping_sub(uptime_ms), Ordering::SeqCst);
+        let end_ms = uptime_ms + delivery_window_ms.saturating_sub(elapsed_ms);
+        self.expiry_delay_end_ms.store(end_ms, Ordering::SeqCst);
     }
 
     /// Returns how far the directory's clock has stepped since the last agreement, if that is too
@@ -197,8 +233,10 @@ const MAX_STEP_DELAY: Duration = Duration::from_mins(10);
 #[cfg(test)]
 mod tests {
     use vireo_protocol::{Receipt, Signed};
+    use vireo_state::MemoryState;
 
     use super::*;
+    use crate::clock_step::{CLOCK_STEP, save_clock_step};
 
     #[test]
     fn step_of_both_clocks_is_trusted_only_after_it_has_lasted() {
@@ -249,6 +287,56 @@ mod tests {
             let expected = Duration::from_hours(24 * expected_days);
             assert_eq!(clock.get_expiry_delay(&host), expected, "uptime_s is {uptime_s}");
         }
+    }
+
+    #[test]
+    fn stored_step_delays_expiry_after_each_restart_until_its_window_ends() {
+        let state = &mut MemoryState::default();
+        run_process(state, &[(0, 0), (1, 9)]);
+        assert_eq!(run_process(state, &[(2, 9)]), Duration::from_hours(24 * 9));
+        run_process(state, &[(3, 9), (4, 20), (1000, 20)]);
+        assert_eq!(run_process(state, &[(10_003, 20)]), Duration::from_hours(24 * 20));
+        let delay_after_correction = run_process(&mut state.clone(), &[(1004, 0)]);
+        assert_eq!(delay_after_correction, Duration::from_secs(1000));
+        assert_eq!(run_process(state, &[(10_004, 20)]), Duration::ZERO);
+        assert!(CLOCK_STEP.read(state).unwrap().is_none());
+    }
+
+    /// An expected failure: that step cannot be distinguished from downtime.
+    #[test]
+    #[should_panic(expected = "the step counts toward deadlines")]
+    fn step_while_the_relay_is_down_delays_expiry() {
+        let state = &mut MemoryState::default();
+        run_process(state, &[(0, 0)]);
+        let delay = run_process(state, &[(1, 9)]);
+        assert_eq!(delay, Duration::from_hours(24 * 9), "the step counts toward deadlines");
+    }
+
+    /// Renews at each `(uptime_s, step_days)`, and returns the last delay of expiry.
+    fn run_process(state: &mut MemoryState, renewals: &[(u64, u64)]) -> Duration {
+        let hosts: Vec<_> = renewals
+            .iter()
+            .map(|&(uptime_s, step_days)| SteppedHost { uptime_s, step_days })
+            .collect();
+        let (clock, window_ms) = (LeaseClock::new(&hosts[0]), 10_000_000);
+        if let Some(step) = CLOCK_STEP.read(state).unwrap() {
+            clock.restore_step(
+                step,
+                hosts[0].read_uptime_ms(),
+                hosts[0].read_wall_clock(),
+                window_ms,
+            );
+        }
+        for host in &hosts {
+            clock.set_directory_time(
+                host.read_uptime_ms(),
+                host.read_wall_clock(),
+                window_ms,
+                host,
+            );
+            save_clock_step(state, &clock, host).unwrap();
+        }
+        clock.get_expiry_delay(hosts.last().unwrap())
     }
 
     struct SteppedHost {

@@ -4,6 +4,7 @@ use vireo_protocol::directory::{ReceiptUpdate, Renewal};
 use vireo_protocol::{Receipt, Route, Signed};
 use vireo_state::{ReadError, RowSource};
 
+use crate::clock_step::CLOCK_STEP;
 use crate::history::{EVIDENCE, contains_receipt, is_current_boot};
 use crate::{Host, LeaseClock, LeaseError, LocalReceipt};
 
@@ -117,6 +118,10 @@ impl LeaseHolder {
         let (local_ms, directory_ms) = (self.delivery_window_ms, renewal.delivery_window_ms);
         if local_ms != directory_ms && !clock.has_held_lease() {
             return Err(LeaseError::DeliveryWindow { local_ms, directory_ms });
+        }
+        let stored_step = if clock.has_agreed() { None } else { CLOCK_STEP.read(source)? };
+        if let Some(step) = stored_step {
+            clock.restore_step(step, request.uptime_ms, renewal.time, local_ms);
         }
         clock.set_directory_time(request.uptime_ms, renewal.time, local_ms, host);
         self.handle_withdrawn_boots(renewal.withdrawn_boot_ids);

@@ -6,6 +6,7 @@
 //! describes the protocol.
 
 mod clock;
+mod clock_step;
 mod error;
 mod history;
 mod holder;
@@ -15,6 +16,7 @@ mod tests;
 mod withdrawal;
 
 pub use clock::LeaseClock;
+pub use clock_step::save_clock_step;
 pub use error::LeaseError;
 pub use history::{
     History, LocalReceipt, check_owner, contains_receipt, read_last_receipt, record_evidence,

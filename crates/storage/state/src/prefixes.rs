@@ -41,6 +41,8 @@ pub mod relay {
         BLOCKLIST = Records, [0xf8, b'k'];
         /// By big-endian boot id: the last receipt index of that boot.
         BOOTS = Records, [0xf8, b'b'];
+        /// One row, while a forward step of the clocks delays expiry.
+        CLOCK_STEP = Records, [0xf8, b'c'];
         /// One row: the last known addresses of the directory.
         DIRECTORY_ADDRESSES = Records, [0xf8, b'd'];
         /// One row: a receipt that proves that the store was rolled back.

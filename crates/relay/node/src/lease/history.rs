@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
-use vireo_lease::{History, Host, LeaseError, LocalReceipt, record_evidence};
+use vireo_lease::{History, Host, LeaseError, LocalReceipt, record_evidence, save_clock_step};
 use vireo_protocol::{Receipt, Signed};
 use vireo_replication::Term;
 use vireo_state::{Key, ReadError, prefixes};
@@ -74,6 +74,15 @@ impl Lease {
             self.save_lease();
             if self.is_valid() {
                 self.save_directory_addresses(&mut writer)?;
+                if let Some(step) = save_clock_step(&mut writer, &self.0.clock, &self.0.host)? {
+                    writer.commit(Urgency::Immediate).await?;
+                    if !step.is_zero() {
+                        tracing::warn!(
+                            ?step,
+                            "this clock and the directory's have stepped forward; expiry is delayed"
+                        );
+                    }
+                }
                 if self.0.holder.read().raise_withdrawal_floor(&mut writer, receipt.boot_id)? {
                     writer.commit_with(Urgency::Lazy, drop);
                 }
