@@ -10,7 +10,7 @@ Only a timer that needs a lease resumes a suspended move, and an export has no l
 
 ## Fix
 
-The exporter's periodic scan reads the register of each arriving account, whose value ends the arrival. `admin moves` still omits a suspended move.
+The exporter's periodic scan reads the register of each arriving account, whose value ends the arrival.
 
 ## Tests
 

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use vireo_core::{AccountState, Input, LinkState, Reachability};
+use vireo_core::{AccountState, AdminQuery, AdminResponse, Input, LinkState, Output, Reachability};
 use vireo_protocol::{
-    AccountId, AccountRequest, FlowId, InitialSettings, MessageKey, MoveOrRecover, PeerMessage,
-    Pull, Route, Submit,
+    AccountId, AccountRequest, ErrorCode, FlowId, InitialSettings, MessageKey, MoveOrRecover,
+    PeerMessage, PlacementStatus, Pull, Route, Submit,
 };
 
 use crate::fixtures::*;
-use crate::node::Node;
+use crate::node::{Batch, Node};
 use crate::relay_pair::{ACCOUNTS, RelayPair};
 
 const ACCOUNT: AccountId = ACCOUNTS[0];
@@ -188,6 +188,89 @@ fn copy_that_fills_the_disk_backs_off_exponentially() {
     }
     // The pauses last 1, 4, 16, 64 and 256 s.
     assert_eq!(attempt_count, 5);
+}
+
+#[test]
+fn move_of_a_recovery_that_has_filled_the_disk_fails_at_the_next_request() {
+    for (free_bytes, expected) in [(1000, Some(ErrorCode::NotAdmitted)), (1 << 30, None)] {
+        let mut pair = crate::accounts::create_pair(|config| config.chunk_bytes = 500);
+        for index in 0..16 {
+            pair.submit_key(ACCOUNTS[1], ACCOUNT, MessageKey::new(START_TIME, [index; 10]));
+        }
+        (pair.nodes[0].runtime.has_lease, pair.nodes[1].runtime.free_bytes) = (false, 1000);
+        request_move_or_recovery(&mut pair);
+        pair.nodes[0].runtime.has_lease = true;
+        let (runtime, mut third_chunk) = (&mut pair.nodes[1].runtime, None);
+        runtime.uptime += Duration::from_secs(1);
+        runtime.now = START_TIME + runtime.uptime;
+        pair.deliver_input(1, None, |input| {
+            if matches!(input, Input::Peer { message: PeerMessage::PullReply(reply), .. } if reply.chunk_index == 2) {
+                third_chunk = Some(std::mem::replace(input, Input::Barrier { request_id: 0 }));
+            }
+        });
+        assert!(third_chunk.is_some(), "the estimate alone has stopped the copy");
+        pair.nodes[1].runtime.has_disk_space = false;
+        pair.deliver_input(1, third_chunk, |_| {});
+        request_move_or_recovery(&mut pair);
+        assert_eq!(pair.last_error, None);
+
+        let runtime = &mut pair.nodes[1].runtime;
+        (runtime.has_disk_space, runtime.free_bytes) = (true, free_bytes);
+        request_move_or_recovery(&mut pair);
+        assert_eq!(pair.last_error.take().map(|error| error.code), expected);
+        pair.run_for(Duration::from_secs(200));
+        let Route { version, incarnation, .. } = pair.get_route(ACCOUNT);
+        assert_eq!((version, incarnation), (1 + u64::from(expected.is_none()), 1));
+    }
+}
+
+#[test]
+fn accepted_move_ends_when_its_source_is_decommissioned() {
+    let mut pair = suspend_move();
+    pair.nodes[1].shared.decommissioned_relay = Some(create_relay_id(0));
+    pair.run_for(Duration::from_secs(40));
+    assert_eq!(pair.nodes[1].summarize_account(ACCOUNT).map(|summary| summary.state), None);
+    assert!(!pair.move_account(ACCOUNT, |_| {}));
+    assert_eq!(pair.last_error.take().map(|error| error.code), Some(ErrorCode::NotAdmitted));
+
+    request_move_or_recovery(&mut pair);
+    let progress = pair.nodes[1].summarize_account(ACCOUNT).unwrap().progress;
+    assert_eq!(progress, Some(PlacementStatus::Claiming { source: create_relay_id(0) }));
+}
+
+#[test]
+fn suspended_move_is_listed_until_it_is_complete() {
+    let mut pair = suspend_move();
+    for _ in 0..40 {
+        pair.run_for(Duration::from_secs(1));
+        assert_eq!(list_moves(&mut pair.nodes[1]), [ACCOUNT]);
+    }
+    pair.nodes[0].runtime.has_lease = true;
+    for _ in 0..10 {
+        pair.move_account(ACCOUNT, |_| {});
+        pair.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(list_moves(&mut pair.nodes[1]), []);
+}
+
+/// Starts a move whose source stays silent until the destination has suspended it.
+fn suspend_move() -> RelayPair {
+    let mut pair = RelayPair::new();
+    pair.nodes[0].runtime.has_lease = false;
+    assert!(!pair.move_account(ACCOUNT, |_| {}));
+    pair.run_for(Duration::from_secs(200));
+    pair
+}
+
+fn list_moves(node: &mut Node) -> Vec<AccountId> {
+    let mut batch = Batch::default();
+    node.handle_input(&Input::Admin { request_id: 0, query: AdminQuery::ListMoves }, &mut batch);
+    match &batch.effects[0].output {
+        Output::AdminReply { result: Ok(AdminResponse::Accounts(summaries)), .. } => {
+            summaries.iter().map(|summary| summary.account).collect()
+        }
+        output => panic!("expected a list of accounts, got {output:?}"),
+    }
 }
 
 /// Applies a fault to the destination for longer than the delay of the move's deferred recovery.

@@ -51,6 +51,7 @@ pub struct SharedState {
     pub links: BTreeMap<RelayId, Link>,
     /// The protocol version of every link.
     pub protocol_version: u32,
+    pub decommissioned_relay: Option<RelayId>,
     pub claim_delay: Duration,
     pub clock_lead: Duration,
     pub unreported_relays: UnreportedRelays,
@@ -131,6 +132,7 @@ impl Node {
             link_states: BTreeMap::new(),
             paused_peer: None,
             protocol_version: vireo_protocol::PROTOCOL_VERSION,
+            decommissioned_relay: None,
             claim_delay: Duration::ZERO,
             clock_lead: Duration::ZERO,
             unreported_relays: UnreportedRelays::default(),
@@ -379,6 +381,10 @@ impl Host for NodeHost<'_> {
 
     fn is_known_relay(&mut self, relay: RelayId) -> bool {
         is_relay_id(relay)
+    }
+
+    fn is_decommissioned(&mut self, relay: RelayId) -> bool {
+        self.shared.decommissioned_relay == Some(relay)
     }
 
     fn get_claim_delay(&mut self, _home: RelayId) -> Option<Duration> {

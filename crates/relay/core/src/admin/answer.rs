@@ -10,6 +10,7 @@ use super::{
 };
 use crate::Result;
 use crate::account::separate_refusal;
+use crate::damage::ignore_damage;
 use crate::placement::Transfers;
 use crate::sender::{Outbox, Scheduler};
 use crate::store::{
@@ -132,16 +133,18 @@ impl QueryHandler<'_> {
         let mut accounts: BTreeSet<AccountId> = self.transfers.iter_exported_accounts().collect();
         let limit = MAX_ADMIN_ROWS / self.transaction.slots.len();
         for slot in self.transaction.slots.clone() {
-            for (key, _) in self
-                .transaction
-                .scan_readable_rows(
-                    &build_timer_prefix(slot, TimerKind::RetryPlacement),
-                    &[],
-                    limit,
-                )?
-                .rows
-            {
-                accounts.insert(Timer::parse_key(TimerKind::RetryPlacement, &key)?.account);
+            for kind in [TimerKind::RetryPlacement, TimerKind::ResumePlacement] {
+                let prefix = build_timer_prefix(slot, kind);
+                for (key, _) in self.transaction.scan_readable_rows(&prefix, &[], limit)?.rows {
+                    let account = Timer::parse_key(kind, &key)?.account;
+                    // The timer of a suspension can outlive its move.
+                    if kind == TimerKind::RetryPlacement
+                        || ignore_damage(self.transaction.read_entry(account))?
+                            .is_none_or(|entry| entry.pending.is_some())
+                    {
+                        accounts.insert(account);
+                    }
+                }
             }
         }
         Ok(accounts)

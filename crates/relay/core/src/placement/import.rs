@@ -14,7 +14,7 @@ use super::{PlacementHandler, Transfers};
 use crate::account::create_disk_full_error;
 use crate::store::{AccountEntry, INITIAL_DIGEST, PendingRoute, Stage, StorageId, extend_digest};
 use crate::transaction::Transaction;
-use crate::{Host, LinkState, Result, Rule};
+use crate::{Host, LinkState, Result, Rule, RuntimeStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Import {
@@ -56,7 +56,7 @@ impl Import {
 pub(super) struct ImportPause {
     duration: Duration,
     ends_at: Duration,
-    /// The size of the account, if that exceeded the free space before anything was stored.
+    /// The size of the account, if that exceeded the free space or its copy has met a full disk.
     needed_bytes: Option<u64>,
 }
 
@@ -125,7 +125,11 @@ impl PlacementHandler<'_> {
 
     /// Ends the pause of a move whose account still exceeds the free space, and returns its error.
     pub(super) fn take_size_error(&mut self) -> Option<ApiError> {
-        let free_bytes = self.transaction.runtime.free_bytes;
+        let RuntimeStatus { free_bytes, has_disk_space, .. } = *self.transaction.runtime;
+        // The discarded copy may still occupy the disk.
+        if !has_disk_space {
+            return None;
+        }
         let pause = self.import_pause.take_if(|pause| pause.needed_bytes > Some(free_bytes))?;
         let detail = format!(
             "the account has {} bytes, and the destination has space for {free_bytes}; choose another relay",
@@ -229,7 +233,9 @@ impl PlacementHandler<'_> {
             PullResult::Chunk(_) if !has_disk_space && pending.route.standby => {
                 Err(create_disk_full_error())
             }
-            PullResult::Chunk(_) if !has_disk_space => {
+            PullResult::Chunk(chunk) if !has_disk_space => {
+                let needed_bytes =
+                    needed_bytes.or((import.copied_bytes > 0).then_some(chunk.estimated_bytes));
                 let previous = self.import_pause.map_or(Duration::ZERO, |pause| pause.duration);
                 let duration =
                     Duration::from_secs((import.copied_bytes / PAUSED_BYTES_PER_SECOND).max(1))

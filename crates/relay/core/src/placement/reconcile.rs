@@ -345,6 +345,18 @@ impl PlacementHandler<'_> {
         let Some(&PendingRoute { route, storage, stage }) = entry.pending.as_deref() else {
             return Ok(());
         };
+        let source = register.get_source();
+        if stage == Stage::Copy
+            && self.deferred_claim.is_none()
+            && source == register.route.home
+            && self.transaction.host.is_decommissioned(source)
+        {
+            let detail = format!(
+                "the home {source} is decommissioned and cannot release the account; recover it instead"
+            );
+            self.fail_placement(entry, &ApiError::new(ErrorCode::NotAdmitted, detail));
+            return Ok(());
+        }
         self.count_source_silence();
         let is_claim_due =
             stage == Stage::Copy && self.is_deferred_claim_due(register.route.home)?;

@@ -35,10 +35,7 @@ impl PlacementHandler<'_> {
         // An accepted move fails only if a device learns of it.
         let is_copying = (entry.pending.as_ref())
             .is_some_and(|pending| *pending.route == route && pending.stage == Stage::Copy);
-        if is_copying
-            && self.deferred_claim.is_none()
-            && let Some(error) = self.take_size_error()
-        {
+        if is_copying && let Some(error) = self.take_size_error() {
             self.fail_placement(&mut entry, &error);
             self.save_entry(&mut entry);
             self.transaction.send_reply(request_id, Err(error));
