@@ -16,7 +16,7 @@ The last fix is at the source, because only the source knows of its other copies
 devices but withholds the account, delays it by up to an hour from the second. So does a home that a drain or takeover chose, also one that only
 blocklists the destination, as the tester of the fix (a model) showed; that recovery took 2 s before. That wait has [since become 30 s](bug-l17-recovery-leaves-mail-behind.md).
 A replicated relay never reports damage to a destination, so the move
-waits for its operator, and a deferred recovery for its delay.
+waits for its operator, and a deferred recovery for its delay. That wait has [since got a limit](bug-move-from-damaged-group.md).
 
 **Tests.** `moves::connected_source_has_30_seconds_for_its_first_chunk` and `moves::destination_that_was_down_beyond_the_delay_tries_the_move_first`
 in the simulator, and `disk_faults::move_waits_for_the_repair_of_a_flipped_bit_from_the_mirror`.

@@ -51,8 +51,8 @@ impl ServingRole {
         let source = relay.mirroring.source.as_ref();
         let has_mirror = source.is_some_and(|source| !source.get_status().mirrors.is_empty());
         let damaged_at = self.export_damaged_at.get_or_insert_with(Instant::now);
-        relay.replica.subscribe_status().borrow().members.len() > 1
-            || (has_mirror && damaged_at.elapsed() < REPAIR_TIMEOUT)
+        let member_count = relay.replica.subscribe_status().borrow().members.len();
+        is_repair_expected(member_count, has_mirror, damaged_at.elapsed())
     }
 
     /// Returns how soon anyone needs the outputs, and marks the verdicts of offline recipients.
@@ -152,6 +152,10 @@ impl Role for ServingRole {
     }
 }
 
+fn is_repair_expected(member_count: usize, has_mirror: bool, damage_age: Duration) -> bool {
+    (member_count > 1 || has_mirror) && damage_age < REPAIR_TIMEOUT
+}
+
 fn is_damage_report(output: &Output) -> bool {
     let Output::Send { message: PeerMessage::PullReply(reply), .. } = output else { return false };
     matches!(reply.result, PullResult::Damaged)
@@ -180,5 +184,20 @@ fn answer_queue_listings(batch: &mut Batch) {
 
 /// The record is behind a lock that all partitions share, and the change feed lags by more.
 const CLOSING_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A repair from the mirror starts sooner, unless several have failed.
+/// A repair from the mirror starts sooner, unless several have failed. So does the transfer of
+/// leadership to an intact voter.
 const REPAIR_TIMEOUT: Duration = Duration::from_mins(5);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_is_reported_once_no_other_copy_has_repaired_it_in_time() {
+        assert!(!is_repair_expected(1, false, Duration::ZERO));
+        for (member_count, has_mirror) in [(1, true), (3, false)] {
+            assert!(is_repair_expected(member_count, has_mirror, REPAIR_TIMEOUT / 2));
+            assert!(!is_repair_expected(member_count, has_mirror, REPAIR_TIMEOUT));
+        }
+    }
+}
