@@ -26,6 +26,8 @@ Another tester (a model) noticed that this still deferred the sender's second de
 
 **What remains.** Accounts are free: by calculation, about 120 of them use up the strangers' half of the default reserve. Contacts then still get through. A relay's own accounts, which its operator admits,
 are limited only by their quotas. Messages from before the upgrade have no index row, so their sender gets one more share.
+No division of bounded space can prevent the first: each of those accounts looks like a new correspondent, and a delivered message cannot be evicted. A share for each sender's relay would only
+move the attack to the relay of the honest stranger. `many_strangers_leave_a_share_to_another_stranger` is the expected failure.
 
 **Tests.** `shares` in the simulator. `core-stranger-fills-timeline` and `core-stranger-fills-disk` pass.
 

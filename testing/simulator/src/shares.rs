@@ -44,6 +44,38 @@ fn many_strangers_leave_half_of_the_reserve_to_contacts() {
     }
 }
 
+/// An expected failure: accounts cost nothing, so nothing distinguishes the last stranger.
+#[test]
+#[should_panic(expected = "strangers have exhausted the reserve")]
+fn many_strangers_leave_a_share_to_another_stranger() {
+    let mut pair = create_pair(|config| config.max_timeline_bytes = QUOTA_BYTES);
+    for index in 10..30 {
+        let sender = register_remote_account(&mut pair, index);
+        send_messages(&mut pair, sender, 1, 100_000);
+    }
+    let keys = send_messages(&mut pair, ACCOUNTS[1], 1, 1000);
+    let status = pair.get_status(ACCOUNTS[1], keys[0]);
+    assert_eq!(status, Delivered, "strangers have exhausted the reserve");
+}
+
+#[test]
+fn devices_of_one_sender_have_one_share_of_the_disk() {
+    let mut pair = create_pair(|config| config.timeline_retention = Duration::from_hours(24));
+    let sender = register_remote_account(&mut pair, 10);
+    pair.send_message(ACCOUNTS[1], RECIPIENT);
+    let cursor = Cursor { incarnation: 1, position: 1 };
+    pair.send_request(RECIPIENT, 0, AccountRequest::Acknowledge(cursor));
+    pair.nodes[0].runtime.free_bytes = 68 << 20;
+    let keys = send_messages(&mut pair, sender, 12, 250_000);
+    assert_eq!(pair.get_status(sender, keys[9]), Pending);
+
+    let flow = FlowId { sender, device: create_device_id(1), recipient: RECIPIENT };
+    let key = MessageKey::new(START_TIME, [99; 10]);
+    let submit = Submit { envelope: create_envelope(flow, key, 0), after: None, incarnation: 1 };
+    pair.send_request(sender, 1, AccountRequest::Submit(submit));
+    assert_eq!(pair.get_status(sender, key), Pending);
+}
+
 #[test]
 fn heavy_sender_of_another_relay_is_deferred_before_the_disk_is_full() {
     let mut pair = RelayPair::new();

@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use vireo_protocol::Envelope;
+use vireo_protocol::{DeviceId, Envelope, FlowId};
 use vireo_state::ScanLimit;
 
 use super::IncomingFlow;
 use crate::Result;
 use crate::damage::ignore_damage;
-use crate::store::{Page, Table};
+use crate::store::{FlowRecord, Page, Table, parse_field};
 
 impl IncomingFlow<'_, '_> {
     /// Returns whether the timeline and the disk have space for `envelope`.
@@ -29,23 +29,37 @@ impl IncomingFlow<'_, '_> {
         }
         // Read entries must not defer new ones. Those that no device needs must not fill the disk.
         self.account.schedule_trim(Duration::ZERO)?;
-        self.is_flow_read_within(share_bytes)
+        self.is_sender_read_within(share_bytes)
     }
 
-    /// Returns whether the timeline retains read entries, and the flow has few unread messages with
-    /// less than `share_bytes`.
-    fn is_flow_read_within(&mut self, share_bytes: u64) -> Result<bool> {
+    /// Returns whether the timeline retains read entries, and the sender's flows together have few
+    /// unread messages with less than `share_bytes`.
+    fn is_sender_read_within(&mut self, share_bytes: u64) -> Result<bool> {
         let read_position = self.account.get_read_position()?;
-        let (mut key, mut byte_count) = (self.record.delivered_through, 0);
+        if read_position <= self.account.header.trimmed_position {
+            return Ok(false);
+        }
+        let (storage, transaction) = (self.account.storage, &mut self.account.transaction);
+        let prefix = storage.table_prefix::<FlowRecord>(Table::FlowRecords).join(&self.id.sender.0);
+        let page =
+            transaction.scan_prefix(&prefix, &[], ScanLimit::from_row_count(MAX_SHARE_MESSAGES));
+        // The index row of each flow's newest message that is not counted yet.
+        let mut cursors = Vec::new();
+        for (key, record) in ignore_damage(page.and_then(Page::decode_rows))?.unwrap_or_default() {
+            let device = DeviceId(parse_field(&key, prefix.len())?);
+            cursors.push((FlowId { device, ..self.id }, record.delivered_through));
+        }
+        let mut byte_count = 0;
         for _ in 0..MAX_SHARE_MESSAGES {
-            if byte_count >= share_bytes || read_position <= self.account.header.trimmed_position {
+            if byte_count >= share_bytes {
                 break;
             }
-            let row_key = self.account.storage.message_index_key(self.id, key);
-            let row = ignore_damage(self.account.transaction.read_row(&row_key))?.flatten();
-            let Some(row) = row.filter(|row| row.position > read_position) else { return Ok(true) };
-            key = row.previous_key;
-            byte_count += u64::from(row.byte_count);
+            let Some((flow, key)) = cursors.pop() else { return Ok(true) };
+            let row = ignore_damage(transaction.read_row(&storage.message_index_key(flow, key)))?;
+            if let Some(row) = row.flatten().filter(|row| row.position > read_position) {
+                cursors.push((flow, row.previous_key));
+                byte_count += u64::from(row.byte_count);
+            }
         }
         Ok(false)
     }
