@@ -23,7 +23,10 @@ pub(crate) struct PushClient {
     allow_private_addresses: bool,
     /// Tells a push service whom to contact.
     relay_url: String,
-    request_permits: Semaphore,
+    /// The second pool is for `responsive_services`, so that silent ones do not delay them.
+    request_permits: [Semaphore; 2],
+    /// The services that have answered their last request.
+    responsive_services: Cache<url::Origin, ()>,
     service_permits: KeyedSemaphore<url::Origin>,
     account_permits: KeyedSemaphore<AccountId>,
 }
@@ -52,12 +55,13 @@ impl PushClient {
             .pool_idle_timeout(REQUEST_TIMEOUT)
             .build()?;
         let allow_private_addresses = policy.allow_private_addresses;
-        let request_permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
+        let request_permits = [(); 2].map(|()| Semaphore::new(MAX_CONCURRENT_REQUESTS));
         Ok(Self {
             client,
             allow_private_addresses,
             relay_url,
             request_permits,
+            responsive_services: Cache::new(MAX_SEMAPHORE_COUNT),
             service_permits: KeyedSemaphore::new(MAX_REQUESTS_PER_SERVICE),
             account_permits: KeyedSemaphore::new(MAX_REQUESTS_PER_ACCOUNT),
         })
@@ -73,10 +77,16 @@ impl PushClient {
             .origin();
         // In this order, a request that waits for its account delays no other account.
         let _account_permit = self.account_permits.acquire_permit(account).await;
-        let _service_permit = self.service_permits.acquire_permit(origin).await;
-        let _permit = self.request_permits.acquire().await;
+        let _service_permit = self.service_permits.acquire_permit(origin.clone()).await;
+        let is_responsive = self.responsive_services.get(&origin).is_some();
+        let _permit = self.request_permits[usize::from(is_responsive)].acquire().await;
         let request = self.build_request(subscription).map_err(PushError::Permanent)?;
-        let response = request.send().await.map_err(|error| PushError::Transient {
+        let result = request.send().await;
+        match result {
+            Ok(_) => self.responsive_services.insert(origin, ()),
+            Err(_) => drop(self.responsive_services.remove(&origin)),
+        }
+        let response = result.map_err(|error| PushError::Transient {
             error: error.without_url().into(),
             retry_after: Duration::ZERO,
         })?;
@@ -214,6 +224,7 @@ impl Resolve for PolicyResolver {
     }
 }
 
+/// For each of the two pools.
 const MAX_CONCURRENT_REQUESTS: usize = 256;
 const MAX_REQUESTS_PER_SERVICE: usize = 64;
 const MAX_REQUESTS_PER_ACCOUNT: usize = 8;
@@ -228,6 +239,12 @@ const PLAINTEXT: &str = "wake-up";
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
+    use axum::routing::post;
+    use futures_util::future::select_all;
+    use tokio::task::unconstrained;
+
     use super::*;
 
     #[test]
@@ -257,6 +274,54 @@ mod tests {
             let url = Url::parse(&format!("https://push.example/#{fragment}")).unwrap();
             let error = encrypt_body(&url).unwrap_err().to_string();
             assert!(error.contains(expected), "{error}");
+        }
+    }
+
+    #[tokio::test]
+    async fn silent_services_delay_no_wake_up_for_a_service_that_answers() {
+        assert_silent_services_delay_no_other(false).await;
+    }
+
+    /// An expected failure: until a request times out, such a service looks like any other.
+    #[tokio::test]
+    #[should_panic(expected = "the wake-up has waited for a timeout")]
+    async fn services_that_become_silent_delay_no_other_wake_up() {
+        assert_silent_services_delay_no_other(true).await;
+    }
+
+    async fn assert_silent_services_delay_no_other(have_answered: bool) {
+        let policy = DialPolicy { allow_private_addresses: true, ..DialPolicy::default() };
+        let client = PushClient::new(policy, String::new()).unwrap();
+        let send_wake_up = async |index: usize, address: SocketAddr, path: &str| {
+            let endpoint = format!("http://{address}/{path}");
+            let subscription = PushSubscription { endpoint, vapid_key: None };
+            let mut account = AccountId([1; 32]);
+            account.0[..8].copy_from_slice(&(index as u64).to_be_bytes());
+            client.send_wake_up(account, &subscription).await
+        };
+        let mut addresses = Vec::new();
+        for index in 0..=MAX_CONCURRENT_REQUESTS / MAX_REQUESTS_PER_SERVICE {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            addresses.push(listener.local_addr().unwrap());
+            let router = axum::Router::new()
+                .route("/answered", post(async || StatusCode::CREATED))
+                .route("/silent", post(std::future::pending::<()>));
+            tokio::spawn(axum::serve(listener, router).into_future());
+            if index == 0 || have_answered {
+                send_wake_up(0, addresses[index], "answered").await.unwrap();
+            }
+        }
+        let silent_requests = (0..MAX_CONCURRENT_REQUESTS).map(|index| {
+            let address = addresses[1 + index / MAX_REQUESTS_PER_SERVICE];
+            Box::pin(send_wake_up(1 + index, address, "silent"))
+        });
+        // Without a budget, the first poll takes all permits.
+        tokio::select! {
+            biased;
+            _ = unconstrained(select_all(silent_requests)) => {
+                panic!("the wake-up has waited for a timeout")
+            }
+            result = send_wake_up(0, addresses[0], "answered") => result.unwrap(),
         }
     }
 
