@@ -130,6 +130,12 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         output = await asyncio.to_thread(subprocess.check_output, command, timeout=90)
         self.assertEqual(output, b"0 discarded\n")
 
+    async def test_call_is_cancelled_after_an_interrupt_has_dropped_its_wake_up(self) -> None:
+        script_path = Path(__file__).with_name("interrupt_event_loop.py")
+        command = [sys.executable, script_path, f"{self.directory}/alice", self.urls[0]]
+        output = await asyncio.to_thread(subprocess.check_output, command, timeout=90)
+        self.assertEqual(output, b"finished\n")
+
     async def test_recoveries_keep_the_archive_and_the_account_id(self) -> None:
         phone = await self.create_client("phone", 0)
         account, export = phone.get_account_id(), await phone.export_key("passphrase")

@@ -7,8 +7,9 @@ woken through a `ctypes` callback, which discards the exception of a signal hand
 import asyncio
 import itertools
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from contextvars import Context
 from functools import cache
 from typing import Any, TypeVar
 
@@ -20,7 +21,43 @@ _CONTINUATION = bindings._UNIFFI_RUST_FUTURE_CONTINUATION_CALLBACK(
     bindings.get_continuation_address()
 )
 _call_ids = itertools.count()
-_pending_calls: dict[int, tuple[asyncio.AbstractEventLoop, asyncio.Event]] = {}
+_pending_calls: dict[int, "_WakeUp"] = {}
+
+
+class _WakeUp(asyncio.Future[None]):
+    """A future for one task, which a cancellation resumes even if the future is already done.
+
+    The exception of a signal handler can make the event loop drop the callback that resumes a task.
+    With a plain future, `asyncio.run` would then wait for that task's cancellation without limit.
+    """
+
+    has_resumed = False
+    _waiters: Sequence[tuple[Callable[[Any], object], Context]] = ()
+
+    def cancel(self, msg: Any = None) -> bool:
+        is_cancelled = super().cancel(msg)
+        if self._waiters:
+            self.get_loop().call_soon(self._resume_task)
+        return is_cancelled
+
+    def wake_task(self) -> None:
+        """Can be called from any thread."""
+        self.get_loop().call_soon_threadsafe(self._set_done)
+
+    def _set_done(self) -> None:
+        if self.done():
+            return
+        # An override of `add_done_callback` could itself be interrupted, which no cancellation repairs.
+        self._waiters = list(self._callbacks or ())
+        for callback, _ in self._waiters:
+            self.remove_done_callback(callback)
+        self.set_result(None)
+        self._resume_task()
+
+    def _resume_task(self) -> None:
+        if not self.has_resumed:
+            for callback, context in self._waiters:
+                context.run(callback, self)
 
 
 def install_driver() -> None:
@@ -38,10 +75,10 @@ async def _run_call(
     convert_result: Callable[[Any], T],
     error_converter: Any,
 ) -> T:
-    call_id, wake_up = next(_call_ids), asyncio.Event()
+    call_id = next(_call_ids)
     try:
-        _pending_calls[call_id] = asyncio.get_running_loop(), wake_up
         while True:
+            wake_up = _pending_calls[call_id] = _WakeUp(loop=asyncio.get_running_loop())
             poll_future(rust_future, _CONTINUATION, call_id)
             if bindings.take_ready_call(call_id):
                 return convert_result(
@@ -50,8 +87,10 @@ async def _run_call(
                     )
                 )
             _start_dispatcher()
-            await wake_up.wait()
-            wake_up.clear()
+            try:
+                await wake_up
+            finally:
+                wake_up.has_resumed = True
     finally:
         _pending_calls.pop(call_id, None)
         free_future(rust_future)
@@ -69,5 +108,4 @@ def _dispatch_wake_ups() -> None:
         for call_id in bindings.wait_for_wake_ups():
             # The call may have been cancelled, or its event loop closed.
             with suppress(KeyError, RuntimeError):
-                event_loop, wake_up = _pending_calls[call_id]
-                event_loop.call_soon_threadsafe(wake_up.set)
+                _pending_calls[call_id].wake_task()
