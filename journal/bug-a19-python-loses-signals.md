@@ -15,7 +15,7 @@ drop a task's step.
 
 **The hang at exit.** The task's future was already done, so its cancellation scheduled nothing. A call now waits on a future that keeps the task's callback, and schedules
 it again when it is cancelled. My first version recorded the callback by overriding `add_done_callback`, and hung in its 351st run; an interrupt in that override leaves the task without
-any future. The second reads the future's private `_callbacks` when it completes. Without the fix, 1 of 500 runs hung; with it, none of 2,000. A task that waits for something other than a call of
+any future. The second reads the future's private `_callbacks` when it completes. Without the fix, 1 of 500 runs hung; with it, none of 4,000. A task that waits for something other than a call of
 the package can still hang in this way.
 
 **Cost.** One thread, and the leak of one argument buffer for a call that is interrupted while it encodes it.

@@ -6,8 +6,11 @@ use vireo_protocol::{
 
 use crate::account::verify_account;
 use crate::client::Context;
+use crate::crypto::identity_keys::replace_identity_key;
 use crate::device_changes::{list_active_ids, report_own_change};
-use crate::profile::device_lists::{load_own_device_list, remove_reinstated_devices};
+use crate::profile::device_lists::{
+    load_own_device_list, remove_reinstated_devices, store_device_list,
+};
 use crate::session::{DeviceSession, Federation};
 use crate::{Client, Error, Result};
 
@@ -68,20 +71,32 @@ impl Context {
         Ok(())
     }
 
-    async fn revoke_device(&self, device: DeviceId) -> Result<()> {
-        let revoke = |devices: &mut Vec<Device>| {
-            let index = devices.iter().position(|listed| listed.id == device).ok_or_else(|| {
-                Error::InvalidArgument(format!("{device} is not a device of this account"))
-            })?;
-            let revoked = Device { revoked: true, ..devices.remove(index) };
-            if devices.iter().filter(|listed| listed.revoked).count() >= MAX_REVOKED_DEVICES
-                && let Some(oldest_index) = devices.iter().position(|listed| listed.revoked)
-            {
-                devices.remove(oldest_index);
-            }
-            devices.push(revoked);
+    /// Replaces this device's identity key if another device has made a revocation.
+    pub async fn maintain_identity_key(&self, info: &AccountInfo) -> Result<()> {
+        let replace = |devices: &mut Vec<Device>| {
+            replace_identity_key(devices, &self.device_key);
             Ok(())
         };
+        let mut expected = info.devices.devices.clone();
+        replace(&mut expected)?;
+        if let Some(account_key) = &self.account_key
+            && expected != info.devices.devices
+        {
+            update_devices(&self.federation, &self.session, account_key, replace).await?;
+            self.fetch_account().await?;
+        }
+        Ok(())
+    }
+
+    /// Stores the list of the current login, from which a restored profile derives its identity keys.
+    pub async fn store_login_devices(&self) -> Result<()> {
+        let devices = self.session.wait_for_login().await?.devices.clone();
+        let devices = self.federation.verify_device_list(self.account, devices)?;
+        self.profile.write(move |database| store_device_list(database, &devices)).await
+    }
+
+    async fn revoke_device(&self, device: DeviceId) -> Result<()> {
+        let revoke = |devices: &mut _| apply_revocation(devices, device, &self.device_key);
         let list = update_devices(&self.federation, &self.session, self.get_account_key()?, revoke)
             .await?;
         let previous = list_active_ids(&list).into_iter().chain([device]).collect();
@@ -89,6 +104,29 @@ impl Context {
         self.outbox_wakeup.notify_one();
         Ok(())
     }
+}
+
+/// Marks `device` as revoked, and replaces the identity key of the revoking device, which has `device_key`.
+pub(crate) fn apply_revocation(
+    devices: &mut Vec<Device>,
+    device: DeviceId,
+    device_key: &SecretKey,
+) -> Result<()> {
+    let index = devices.iter().position(|listed| listed.id == device).ok_or_else(|| {
+        Error::InvalidArgument(format!("{device} is not a device of this account"))
+    })?;
+    // Moving an earlier revocation to the end would bring back its identity keys.
+    if !devices[index].revoked {
+        let revoked = Device { revoked: true, ..devices.remove(index) };
+        if devices.iter().filter(|listed| listed.revoked).count() >= MAX_REVOKED_DEVICES
+            && let Some(oldest_index) = devices.iter().position(|listed| listed.revoked)
+        {
+            devices.remove(oldest_index);
+        }
+        devices.push(revoked);
+    }
+    replace_identity_key(devices, device_key);
+    Ok(())
 }
 
 /// Adds `device` to the list unless it is listed, and returns the list.

@@ -90,6 +90,7 @@ impl Context {
         self.refill_prekeys(info).await?;
         self.repeat_revocations(info).await?;
         self.raise_list_version(info).await?;
+        self.maintain_identity_key(info).await?;
         self.finish_approvals(info).await?;
         self.report_missed_changes(info).await
     }

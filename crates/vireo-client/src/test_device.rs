@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use rusqlite::Connection;
 use vireo_protocol::{
-    Device, DeviceList, FederationId, Message, MessageKey, Prekey, SecretKey, Timestamp, encode,
+    Device, DeviceList, FederationId, Message, MessageKey, Prekey, SecretKey, Signed, Timestamp,
+    encode,
 };
 
 use crate::crypto::opener::{OpenError, Recipient};
@@ -15,7 +16,7 @@ use crate::crypto::sealer::{Sealer, Sender};
 use crate::entry::START_CURSOR;
 use crate::inbox::reader::EntryReader;
 use crate::profile::MIGRATIONS;
-use crate::profile::device_lists::store_device_list;
+use crate::profile::device_lists::{load_device_list, store_device_list};
 use crate::profile::outbox::{insert_draft, load_sealed_row};
 use crate::profile::properties::Identity;
 use crate::profile::sent::{SentRecord, store_own_record};
@@ -49,6 +50,15 @@ impl TestDevice {
     pub(crate) fn set_devices(&self, version: u64, devices: Vec<Device>) {
         let list = DeviceList { account: self.identity.account, version, devices };
         store_device_list(&self.database, &self.account_key.sign(FEDERATION, list)).unwrap();
+    }
+
+    fn load_listed_device(&self) -> Device {
+        let device = self.identity.to_device();
+        let list = load_device_list(&self.database, self.identity.account).unwrap();
+        let find_device = |list: Signed<DeviceList>| {
+            list.iter_active().copied().find(|listed| listed.id == device.id)
+        };
+        list.and_then(find_device).unwrap_or(device)
     }
 
     pub(crate) fn to_sender(&self) -> Sender {
@@ -90,7 +100,7 @@ impl TestDevice {
         count: usize,
     ) -> Vec<Message> {
         let (sender, account) = (self.to_sender(), recipients[0].identity.account);
-        let devices: Vec<_> = recipients.iter().map(|device| device.identity.to_device()).collect();
+        let devices: Vec<_> = recipients.iter().map(|device| device.load_listed_device()).collect();
         let mut sealer = Sealer::new(&self.database, &sender).unwrap();
         for _ in 0..count {
             for device in sealer.select_sessions(account, &devices).unwrap() {

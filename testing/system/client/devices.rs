@@ -4,7 +4,7 @@ use vireo_client::{Client, Draft, EntryKind, Error};
 
 use super::repair::wait_for_texts;
 use super::{assert_conversation, read_texts, send_text};
-use crate::support::{TestFederation, apply_timeout};
+use crate::support::{TestFederation, apply_timeout, wait_until};
 
 /// Links a device through relay 0, which need not be the home.
 pub(super) async fn link_device(
@@ -142,4 +142,34 @@ async fn next_process_finishes_an_approval_that_has_listed_its_device() {
     let _phone = federation.open_client("phone").await;
     apply_timeout(request.wait_for_approval()).await.unwrap();
     assert!(federation.load_keys("laptop").1.is_none());
+}
+
+#[tokio::test]
+async fn revocation_replaces_identity_keys_and_an_earlier_backup_needs_no_repair() {
+    let federation = TestFederation::start(2).await;
+    let phone = federation.create_client("phone", 0).await;
+    let laptop = link_device(&federation, &phone, "laptop", true).await;
+    let tablet = link_device(&federation, &laptop, "tablet", false).await.device();
+    let (account, before) = (phone.account(), phone.list_devices().await.unwrap());
+    drop(phone);
+    federation.back_up_profile("phone", "phone backup");
+    laptop.revoke_device(tablet).await.unwrap();
+    let is_replaced = async |index: usize| {
+        laptop.list_devices().await.unwrap()[index].encryption_key != before[index].encryption_key
+    };
+    assert!(is_replaced(1).await, "the revoking device keeps its key");
+    let phone = federation.open_client("phone").await;
+    wait_until(async || is_replaced(0).await).await;
+    drop(phone);
+    // Its sender is gone, so no repair can replace this message.
+    send_text(&federation.create_client("alice", 1).await, account, "for the new key").await;
+
+    let phone = federation.open_client("phone backup").await;
+    for device in [&phone, &laptop] {
+        assert_eq!(read_texts(device).await, ["for the new key"]);
+    }
+    let bob = federation.create_client("bob", 1).await;
+    send_text(&phone, bob.account(), "from the new key").await;
+    drop(phone);
+    assert_eq!(read_texts(&bob).await, ["from the new key"]);
 }

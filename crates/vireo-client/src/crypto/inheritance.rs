@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountId, Cursor, Timestamp};
+use vireo_protocol::{AccountId, Cursor, DeviceId, Timestamp};
 
+use super::identity_keys::export_olm_account;
 use super::ratchets::SessionKind;
 use crate::Result;
 use crate::profile::contacts::{load_contacts, store_contact};
@@ -38,13 +39,16 @@ impl InheritedState {
         account_seed: Option<[u8; 32]>,
         now: Timestamp,
     ) -> Result<Self> {
+        let sql = "SELECT owner, coalesce(expires_at, ?) FROM olm_accounts";
+        let mut olm_accounts = Vec::new();
+        for (owner, expires_at) in database.query_rows(sql, [(now + INHERITED_KEY_LIFETIME).0])? {
+            let pickle = export_olm_account(database, DeviceId(owner))?;
+            olm_accounts.push((owner.to_vec(), pickle, expires_at));
+        }
         Ok(Self {
             account_seed,
             cursor: load_cursor(database)?,
-            olm_accounts: database.query_rows(
-                "SELECT owner, pickle, coalesce(expires_at, ?) FROM olm_accounts",
-                [(now + INHERITED_KEY_LIFETIME).0],
-            )?,
+            olm_accounts,
             olm_sessions: database.query_rows(
                 "SELECT owner, peer, tag, pickle, used_at FROM olm_sessions WHERE kind != ? ORDER BY id",
                 [Encoded(SessionKind::TransientOutbound)],

@@ -8,6 +8,7 @@ use vireo_protocol::{
 };
 use vodozemac::olm::Account;
 
+use super::identity_keys::IdentitySecret;
 use super::prekey_retention::MAX_STORED_KEYS;
 use crate::profile::properties::{Identity, Property, PublishedPrekeys};
 use crate::profile::sql::Statements;
@@ -95,31 +96,55 @@ pub(crate) fn create_prekey_upload(
 }
 
 pub(super) fn load_olm_account(database: &Connection, owner: DeviceId) -> Result<Account> {
-    let sql = "SELECT pickle FROM olm_accounts WHERE owner = ?";
-    query_olm_account(database, sql, owner)
+    load_inbound_account(database, owner, None)
+}
+
+/// `secret` replaces that of the stored identity key.
+pub(super) fn load_inbound_account(
+    database: &Connection,
+    owner: DeviceId,
+    secret: Option<IdentitySecret>,
+) -> Result<Account> {
+    query_olm_account(database, "pickle", owner, secret)
 }
 
 /// Loads an account that only starts sessions, and must not be stored. It omits the one-time keys,
 /// because loading each costs a scalar multiplication.
-pub(super) fn load_outbound_account(database: &Connection, owner: DeviceId) -> Result<Account> {
-    let sql = "SELECT json_replace(pickle, '$.one_time_keys.private_keys', json_object())
-               FROM olm_accounts WHERE owner = ?";
-    query_olm_account(database, sql, owner)
+pub(super) fn load_outbound_account(
+    database: &Connection,
+    owner: DeviceId,
+    secret: Option<IdentitySecret>,
+) -> Result<Account> {
+    let pickle_sql = "json_replace(pickle, '$.one_time_keys.private_keys', json_object())";
+    query_olm_account(database, pickle_sql, owner, secret)
 }
 
-fn query_olm_account(database: &Connection, sql: &str, owner: DeviceId) -> Result<Account> {
-    let row = database.query_rows::<(String,)>(sql, [owner.0])?.pop();
+fn query_olm_account(
+    database: &Connection,
+    pickle_sql: &str,
+    owner: DeviceId,
+    secret: Option<IdentitySecret>,
+) -> Result<Account> {
+    let sql = format!(
+        "SELECT json_replace({pickle_sql}, ?1, json(coalesce(?2, pickle -> ?1)))
+         FROM olm_accounts WHERE owner = ?3"
+    );
+    let secret = secret.as_ref().map(encode_pickle).transpose()?;
+    let row =
+        database.query_rows::<(String,)>(&sql, ("$.diffie_hellman_key", secret, owner.0))?.pop();
     Ok(Account::from_pickle(decode_pickle(&row.ok_or_else(create_missing_keys_error)?.0)?))
 }
 
+/// Keeps the identity secrets of a stored account.
 pub(super) fn store_olm_account(
     database: &Connection,
     owner: DeviceId,
     account: &Account,
 ) -> Result<()> {
     database.execute_cached(
-        "INSERT INTO olm_accounts (owner, pickle) VALUES (?1, ?2) ON CONFLICT DO UPDATE SET pickle = ?2",
-        (owner.0, encode_pickle(&account.pickle())?),
+        "INSERT INTO olm_accounts (owner, pickle) VALUES (?1, ?2) ON CONFLICT DO UPDATE
+         SET pickle = json_set(?2, ?3, pickle -> ?3, ?4, pickle -> ?4)",
+        (owner.0, encode_pickle(&account.pickle())?, "$.diffie_hellman_key", "$.other_secrets"),
     )?;
     Ok(())
 }

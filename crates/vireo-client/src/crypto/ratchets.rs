@@ -8,16 +8,17 @@ use std::time::Duration;
 use quick_cache::sync::Cache;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountId, DeviceId, EncryptionKey, Timestamp};
+use vireo_protocol::{AccountId, DeviceId, DeviceList, EncryptionKey, Timestamp};
 use vodozemac::olm::{Account, OlmMessage, Session, SessionConfig};
 
 use super::fallback::load_stored_key;
+use super::identity_keys::{IdentitySecret, InboundAccounts};
 use super::lookahead::{ContentKey, Lookahead};
 use super::payload::{SessionTag, WrappedKey};
-use super::prekeys::{
-    decode_pickle, encode_pickle, load_olm_account, load_outbound_account, store_olm_account,
-};
+use super::prekeys::{decode_pickle, encode_pickle, load_outbound_account};
 use crate::Result;
+use crate::profile::device_lists::load_device_list;
+use crate::profile::properties::{Identity, Property};
 use crate::profile::sql::{Encoded, Statements};
 
 /// The other end of a session. It includes the account, because any account can list any device id.
@@ -32,7 +33,9 @@ pub(super) struct Ratchets<'a> {
     device: DeviceId,
     /// The time on the home's clock.
     pub now: Timestamp,
-    accounts: HashMap<DeviceId, Account>,
+    /// For new outbound sessions; `None` selects the stored one.
+    pub identity_secret: Option<IdentitySecret>,
+    accounts: HashMap<DeviceId, InboundAccounts>,
     outbound_account: Option<Account>,
     sessions: HashMap<SessionId, LoadedSession>,
     sending_tags: HashMap<Peer, SessionTag>,
@@ -93,6 +96,7 @@ impl<'a> Ratchets<'a> {
             sending_tags,
             chain_indexes,
             lookaheads,
+            identity_secret: None,
             outbound_account: None,
             use_count: 0,
         }
@@ -128,7 +132,11 @@ impl<'a> Ratchets<'a> {
             if is_transient { SessionKind::TransientOutbound } else { SessionKind::Permanent };
         let account = match &mut self.outbound_account {
             Some(account) => account,
-            absent => absent.insert(load_outbound_account(self.database, self.device)?),
+            absent => absent.insert(load_outbound_account(
+                self.database,
+                self.device,
+                self.identity_secret,
+            )?),
         };
         if let Ok(session) =
             account.create_outbound_session(SESSION_CONFIG, identity_key.0.into(), prekey.0.into())
@@ -235,9 +243,9 @@ impl<'a> Ratchets<'a> {
         if !message.base_key().as_bytes().starts_with(&wrapped.session_tag) {
             return Ok(Err("the session tag does not match the session's base key".to_owned()));
         }
-        let account = self.load_account(wrapped.device)?;
-        let result =
-            account.create_inbound_session(SESSION_CONFIG, identity_key.0.into(), &message);
+        let database = self.database;
+        let accounts = self.load_account(wrapped.device)?;
+        let result = accounts.create_session(database, SESSION_CONFIG, identity_key, &message)?;
         Ok(result.map_err(|error| error.to_string()).map(|created| {
             let loaded = LoadedSession {
                 session: created.session,
@@ -260,22 +268,31 @@ impl<'a> Ratchets<'a> {
         for (id, lookahead) in self.lookaheads {
             self.sessions.entry(id).and_modify(|loaded| loaded.session = lookahead.into_session());
         }
-        for (owner, account) in &self.accounts {
-            store_olm_account(self.database, *owner, account)?;
+        for accounts in self.accounts.values() {
+            accounts.store_prekeys(self.database)?;
         }
         let mut used: Vec<_> =
             self.sessions.iter().filter(|(_, loaded)| loaded.use_index > 0).collect();
         used.sort_by_key(|(_, loaded)| loaded.use_index);
         for ((owner, peer, tag), loaded) in used {
             let pickle = encode_pickle(&loaded.session.pickle())?;
+            let initiator_key =
+                EncryptionKey(loaded.session.session_keys().identity_key.to_bytes());
+            let has_replaced_key = loaded.is_new
+                && loaded.session.has_received_message()
+                && load_device_list(self.database, peer.account)?
+                    .is_some_and(|list| is_replaced_key(&list, peer.device, initiator_key));
+            // A device list in this transaction may have retired the stored session.
             self.database.execute_cached(
-                "REPLACE INTO olm_sessions VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?)",
+                "REPLACE INTO olm_sessions VALUES (NULL, ?1, ?2, ?3, ?4, ?5 AND NOT EXISTS (
+                     SELECT 1 FROM olm_sessions WHERE owner = ?1 AND peer = ?2 AND tag = ?3 AND NOT can_send
+                 ), ?6, ?7, ?8)",
                 (
                     owner.0,
                     Encoded(peer),
                     tag,
                     pickle,
-                    loaded.can_send,
+                    loaded.can_send && !has_replaced_key,
                     self.now.0,
                     loaded.run_id,
                     Encoded(loaded.kind),
@@ -336,10 +353,10 @@ impl<'a> Ratchets<'a> {
                 .is_some_and(|stored| stored.is_expired && stored.key == prekey))
     }
 
-    fn load_account(&mut self, owner: DeviceId) -> Result<&mut Account> {
+    fn load_account(&mut self, owner: DeviceId) -> Result<&mut InboundAccounts> {
         Ok(match self.accounts.entry(owner) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(load_olm_account(self.database, owner)?),
+            Entry::Vacant(entry) => entry.insert(InboundAccounts::load(self.database, owner)?),
         })
     }
 
@@ -392,6 +409,31 @@ pub(super) fn retire_sessions(database: &Connection, owner: DeviceId, peer: Peer
     let sql = "UPDATE olm_sessions SET can_send = 0 WHERE owner = ? AND peer = ? AND can_send";
     database.execute_cached(sql, (owner.0, Encoded(peer)))?;
     Ok(())
+}
+
+/// Stops sending on the sessions of each device whose identity key in `previous` is replaced in `list`.
+/// A revoked device may have a copy of them.
+pub(crate) fn retire_replaced_sessions(
+    database: &Connection,
+    previous: &DeviceList,
+    list: &DeviceList,
+) -> Result<()> {
+    let account = list.account;
+    let devices = previous.iter_active();
+    for device in devices.filter(|device| is_replaced_key(list, device.id, device.encryption_key)) {
+        let Some(identity) = Identity::load(database)? else { break };
+        let owner = identity.to_device().id;
+        if (identity.account, owner) == (account, device.id) {
+            database.execute_cached("UPDATE olm_sessions SET can_send = 0 WHERE can_send", [])?;
+        } else {
+            retire_sessions(database, owner, Peer { account, device: device.id })?;
+        }
+    }
+    Ok(())
+}
+
+fn is_replaced_key(list: &DeviceList, device: DeviceId, key: EncryptionKey) -> bool {
+    list.iter_active().any(|listed| listed.id == device && listed.encryption_key != key)
 }
 
 /// Deletes expired inherited keys, and sessions that have long been superseded.

@@ -11,6 +11,7 @@ use vireo_protocol::{
 };
 
 use super::fallback::{StoredKey, clear_session_request, load_stored_key, replace_stored_key};
+use super::identity_keys::find_listed_secret;
 use super::lookahead::ContentKey;
 use super::payload::{
     Extension, Header, MessageId, Notice, Payload, Purpose, RepairToken, encrypt_once,
@@ -77,12 +78,15 @@ pub(crate) struct Sealer<'a> {
 
 impl<'a> Sealer<'a> {
     pub fn new(database: &'a Connection, sender: &'a Sender) -> Result<Self> {
+        let sender_devices = load_own_device_list(database, sender.account)?;
+        let mut ratchets = Ratchets::new(database, sender.device_key.to_id(), sender.now);
+        ratchets.identity_secret = find_listed_secret(&sender_devices.devices, &sender.device_key);
         Ok(Self {
             database,
             sender,
-            sender_devices: load_own_device_list(database, sender.account)?,
+            sender_devices,
             fallback_key: load_published_prekeys(database)?.fallback_key,
-            ratchets: Ratchets::new(database, sender.device_key.to_id(), sender.now),
+            ratchets,
             last_key: MessageKey::load(database)?.unwrap_or_default(),
             requesting_peers: Vec::new(),
             flow_keys: HashMap::new(),

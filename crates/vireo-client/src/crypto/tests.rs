@@ -1,5 +1,7 @@
 //! The encryption scheme on in-memory profiles, without a relay.
 
+mod revocation;
+
 use std::collections::HashSet;
 use std::time::Duration;
 
@@ -133,21 +135,6 @@ fn linked_devices_read_messages_to_a_stale_device_list_until_inherited_keys_expi
     // The next ratchet step, which the copies cannot follow, names the device that `first` linked.
     assert_exchange(&first, &alice);
     assert_eq!(load_own_device_list(&alice.database, first.identity.account).unwrap().version, 2);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn revoked_device_cannot_decrypt_with_inherited_keys() {
-    let (alice, phone) = (TestDevice::generate(), TestDevice::generate());
-    let fallback_key = phone.publish_fallback_key(0, 0);
-    let revoked = phone.link_device();
-    let mut devices = [&phone, &revoked].map(|device| device.identity.to_device());
-    devices[1].revoked = true;
-    phone.set_devices(3, devices.to_vec());
-    // The home hands out a prekey from before the link, and gives the revoked device the envelope.
-    let message = alice.seal_with_prekeys(&[&phone], vec![fallback_key], "secret", 1).remove(0);
-    assert_eq!(phone.open_message(&message).unwrap(), "secret");
-    assert!(revoked.open_message(&message).is_err(), "known issue: the revoked device decrypts it");
 }
 
 #[test]
@@ -450,8 +437,10 @@ fn starting_a_session_neither_loads_nor_loses_the_one_time_keys() {
     let device = alice.identity.to_device().id;
     generate_one_time_keys(&alice.database, device, 3).unwrap();
     assert_exchange(&alice, &bob);
-    let accounts =
-        [load_outbound_account, load_olm_account].map(|load| load(&alice.database, device));
+    let accounts = [
+        load_outbound_account(&alice.database, device, None),
+        load_olm_account(&alice.database, device),
+    ];
     assert_eq!(accounts.map(|account| account.unwrap().stored_one_time_key_count()), [0, 3]);
 }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, stream};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -78,7 +78,7 @@ async fn receive_entries(
     progress.send_replace(Some(Ok(cursor)));
     let mut pushes = context.session.subscribe(cursor, MAX_BATCH_ENTRIES * MAX_VERIFYING_BATCHES);
     let replay = tokio::select! {
-        replay = Replay::fetch(context) => replay?.map(Arc::new),
+        replay = context.store_login_devices().and_then(|()| Replay::fetch(context)) => replay?.map(Arc::new),
         error = context.session.wait_for_login_refusal() => return Err(error),
     };
     if replay.is_some() {

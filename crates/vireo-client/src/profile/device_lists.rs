@@ -5,6 +5,7 @@ use vireo_protocol::limits::MAX_LISTED_DEVICES;
 use vireo_protocol::{AccountId, Device, DeviceId, DeviceList, Signed, Timestamp};
 
 use super::sql::{Encoded, Statements};
+use crate::crypto::ratchets::retire_replaced_sessions;
 use crate::{Error, Result};
 
 pub(crate) fn load_device_list(
@@ -51,7 +52,8 @@ pub(crate) fn store_device_list(database: &Connection, devices: &Signed<DeviceLi
             revocations.push(device.id);
         }
     }
-    if stored.is_none_or(|stored| stored.version < devices.version) {
+    if stored.as_ref().is_none_or(|stored| stored.version < devices.version) {
+        stored.iter().try_for_each(|stored| retire_replaced_sessions(database, stored, devices))?;
         database.execute_cached(
             "INSERT INTO device_lists (account, devices) VALUES (?1, ?2) \
              ON CONFLICT DO UPDATE SET devices = ?2, refresh_failed_at = 0",
