@@ -27,6 +27,12 @@ No rule can close this while a relay saves during a directory outage. Take one r
 disk is copied block by block at T and one more message is saved. A start from that disk gets the same bytes from the disk, the directory and the peers in both, and
 must serve in the first. Comparing inode numbers would detect only copies of files, and would refuse every current one too; I did not build it.
 
+A second developer (a model) checked this argument. It covers `copy-serves-on-another-machine`: the original is paused, and the same copy must serve if no second message is sent. It omits two witnesses:
+
+- An original that still runs, but has lost the race for the directory. Passing its receipt to the copy would end the copy sooner, but not before its first answers.
+- The restart record of a mirror whose disk is reverted without a reboot, while its relay's is reverted with one. The mirror only declines to resume the segment. I did not make it report the recorded index. The
+  protocol can express that only as a tail that the mirror cannot supply, from which trims are computed, and a relay that has merely crashed before its own sync would then wait for `declare-lost`.
+
 I did not rerun the history scenario `both-copies-rolled-back-recent`, whose relay starts at once and so races with the peers' reports.
 
 **Tests.** `rollback::peer_gives_the_directory_the_last_receipt_so_that_an_old_copy_never_serves`,

@@ -7,7 +7,7 @@ use vireo_sim::{Condition, MirrorBounds, check_mirror_model, run_mirror_seed};
 #[test]
 fn seeded_walks_lose_nothing_and_return_to_service() {
     let failure =
-        (0..3000).into_par_iter().find_map_first(|seed| run_mirror_seed(seed, None).err());
+        (0..4000).into_par_iter().find_map_first(|seed| run_mirror_seed(seed, None).err());
     assert!(failure.is_none(), "{}", failure.unwrap());
 }
 
@@ -21,10 +21,17 @@ fn removing_any_condition_gives_a_violation() {
         Condition::KeepDamagedSegment,
         Condition::AnswersBeforeMissing,
     ];
+    // These need restart records, which only the walks from seed 2000 on have.
+    let resumption = [
+        Condition::ResumeAtSentTail,
+        Condition::ResumeAfterCopy,
+        Condition::NoResumptionAfterProposal,
+        Condition::ResumeWithCurrentDisk,
+        Condition::ResumeOnlyUnsealed,
+    ];
     let conditions = Condition::value_variants().iter();
     for &condition in conditions.filter(|item| !scripted.contains(item)) {
-        // Only the seeds from 2000 on have restart records.
-        let mut seeds = (0..2000).flat_map(|seed| [seed, seed + 2000]);
+        let mut seeds = if resumption.contains(&condition) { 2000..4000 } else { 0..2000 };
         let has_violation = seeds.any(|seed| run_mirror_seed(seed, Some(condition)).is_err());
         assert!(has_violation, "no seed fails without {condition:?}");
     }

@@ -76,6 +76,66 @@ async fn message_that_is_saved_after_the_erasure_of_the_only_mirror_can_be_resto
 }
 
 #[tokio::test]
+async fn silent_mirror_without_a_copy_does_not_hide_the_erasure_of_the_complete_one() {
+    let (federation, mut messages) = start_replacement_of_erased_mirror().await;
+    let partition =
+        federation.inject_fault(Fault::MirrorPartition, &[Target::Directory]).await.unwrap();
+    // The new copy takes about 6 s.
+    federation.get_node(1).update_config(toml! { mirror_host.max_bandwidth_mbit_s = 16 }).unwrap();
+    federation.get_node(1).start().unwrap();
+    messages.save_messages(1, 20).await;
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    for fault in [partition, erasure] {
+        federation.remove_fault(fault).await.unwrap();
+    }
+    assert_restore_succeeds(&federation).await;
+    messages.assert_complete().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the mirrors hold no complete copy")]
+async fn relay_is_restored_during_the_replacement_of_a_silent_mirror() {
+    let (federation, mut messages) = start_replacement_of_erased_mirror().await;
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    federation.get_node(1).start().unwrap();
+    federation.remove_fault(erasure).await.unwrap();
+    assert_restore_succeeds(&federation).await;
+    messages.assert_complete().await;
+}
+
+/// Stops and erases the mirror on relay 1. Relay 0 then needs about 100 s for its copy to the directory.
+async fn start_replacement_of_erased_mirror() -> (TestFederation, MessageLog) {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.directory_voter_count = 1;
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_bandwidth_mbit_s = 1 };
+        spec.cluster.relays[1].config_overrides = toml! { mirror.enabled = false };
+    })
+    .await;
+    find_mirror(&federation).await;
+    let partition =
+        federation.inject_fault(Fault::MirrorPartition, &[Target::Directory]).await.unwrap();
+    let mut messages = MessageLog::create(&federation).await;
+    for _ in 0..5 {
+        messages.save_messages(10, 240_000).await;
+    }
+    federation.remove_fault(partition).await.unwrap();
+    federation.get_node(1).kill().await.unwrap();
+    std::fs::remove_dir_all(federation.get_node(1).data_directory.join("mirror")).unwrap();
+    messages.save_messages(1, 20).await;
+    (federation, messages)
+}
+
+async fn assert_restore_succeeds(federation: &TestFederation) {
+    let node = federation.get_node(0);
+    wait_until(async || {
+        let reason = wait_for_status(node, |_| true).await.wait_reason.unwrap_or_default();
+        assert!(!reason.contains("no complete copy"), "{reason}");
+        node.is_ready().await
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn mirror_with_slow_syncs_is_replaced() {
     let federation = TestFederation::start(3).await;
     let mut messages = MessageLog::create(&federation).await;

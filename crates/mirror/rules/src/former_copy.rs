@@ -42,6 +42,45 @@ pub fn has_intact_copy(register: &MirrorRegister, mut copies: Vec<SegmentCopy>) 
     segment.is_some_and(|segment| Coverage::compute_for_mirror(&copies, segment).is_complete)
 }
 
+/// Like [`has_intact_copy`], if `copies` omits the mirrors for which `is_silent` holds.
+///
+/// Those are assumed to have what the register guarantees: the log of each segment that lists only
+/// them, and the older data if that is the first segment. A later mirror may never have been complete.
+pub fn may_have_intact_copy(
+    register: &MirrorRegister,
+    mut copies: Vec<SegmentCopy>,
+    is_silent: impl Fn(&MirrorAddress) -> bool,
+) -> bool {
+    let Some(first) = register.segments.iter().find(|segment| !segment.mirrors.is_empty()) else {
+        return has_intact_copy(register, copies);
+    };
+    let is_assumed = |segment: &Segment| {
+        // The mirrors of a segment are released only once the remaining ones are complete.
+        let holders = if segment.mirrors.is_empty() { &first.mirrors } else { &segment.mirrors };
+        holders.iter().all(|mirror| is_silent(&mirror.address))
+    };
+    for (index, segment) in register.segments.iter().enumerate() {
+        let next = register.segments.get(index + 1).unwrap_or(segment);
+        // A start may have sent the last records before its base only to its own mirrors.
+        let has_last_records = next.writer_id == segment.writer_id
+            || is_assumed(next)
+            || copies.iter().any(|copy| copy.segment == next.id && !copy.is_damaged);
+        if is_assumed(segment) && has_last_records {
+            copies.push(SegmentCopy {
+                mirror_index: 0,
+                segment: segment.id,
+                epoch: segment.epoch,
+                first_index: if segment.id == first.id { 1 } else { segment.base.index + 1 },
+                last_index: next.base.index,
+                log_bytes: 0,
+                parts: Vec::new(),
+                is_damaged: false,
+            });
+        }
+    }
+    has_intact_copy(register, copies)
+}
+
 /// Returns whether the `summaries` of `node` show data of a segment that names `mirror` and not `node`.
 ///
 /// An empty segment or its base proves nothing, because more candidates get those than are registered.

@@ -23,6 +23,7 @@ pub use coverage::{Coverage, LogRange, Part, PartLabel, SegmentCopy, Trim};
 pub use export_seal::ExportSeal;
 pub use former_copy::{
     FormerCopy, has_intact_copy, holds_copy, list_abandoned_parts, list_replaced_damage,
+    may_have_intact_copy,
 };
 pub use lost_segments::{StoredCopy, find_lost_segment};
 pub use mask_key::MaskKey;

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use vireo_mirror_rules::has_intact_copy;
+use vireo_mirror_rules::{has_intact_copy, may_have_intact_copy};
 use vireo_protocol::mirror::{MirrorAddress, MirrorRegister, MirrorRequest, SegmentSummary};
 
 use crate::MirrorSource;
@@ -34,10 +34,19 @@ pub(crate) struct CopyMonitor {
 /// Returns whether the first commit after `previous_links` must wait for the mirrors' listings.
 /// A mirror loses data only with a restart, which closes its connection, or by damage.
 pub(crate) fn may_have_lost_copy(previous_links: &[Arc<Link>]) -> bool {
-    !previous_links.iter().any(|link| {
+    !has_complete_mirror(previous_links)
+        || previous_links.iter().any(|link| {
+            let problem = &link.state.lock().problem;
+            !matches!(problem, None | Some(MirrorError::Silent | MirrorError::Slow))
+        })
+}
+
+/// A mirror that does not sync lacks the commits that the others confirm, so they must be complete too.
+fn has_complete_mirror(links: &[Arc<Link>]) -> bool {
+    let are_all_complete = links.iter().all(|link| link.state.lock().is_complete());
+    links.iter().any(|link| {
         let state = link.state.lock();
-        state.is_complete()
-            && matches!(state.problem, None | Some(MirrorError::Silent | MirrorError::Slow))
+        state.is_complete() && (state.problem.is_none() || are_all_complete)
     })
 }
 
@@ -45,7 +54,7 @@ impl CopyMonitor {
     pub async fn run(self) {
         let mut next_listing_at = Instant::now();
         loop {
-            if self.links.iter().any(|link| link.state.lock().is_complete()) {
+            if has_complete_mirror(&self.links) {
                 self.listings.lock().clear();
                 self.set_copy_missing(false);
                 sleep(LISTING_INTERVAL).await;
@@ -72,17 +81,18 @@ impl CopyMonitor {
         };
         let mirrors = list_mirrors(&register);
         let mut answers = FuturesUnordered::from_iter(mirrors.iter().cloned().map(&fetch_listing));
-        let mut copies = Vec::new();
+        let (mut copies, mut silent_mirrors) = (Vec::new(), mirrors.clone());
         while let Some((summaries, mirror)) = answers.next().await {
             let mut listings = self.listings.lock();
             listings.extend(summaries.map(|summaries| (mirror.clone(), summaries)));
-            let Some(summaries) = listings.get(&mirror) else { return false };
+            let Some(summaries) = listings.get(&mirror) else { continue };
+            silent_mirrors.remove(&mirror);
             copies.extend(source.convert_summaries(&register, 0, summaries));
             if has_intact_copy(&register, copies.clone()) {
                 return false;
             }
         }
-        true
+        !may_have_intact_copy(&register, copies, |mirror| silent_mirrors.contains(mirror))
     }
 
     /// Waiting would never end for a damaged store, nor for one that only deletions can make fit.

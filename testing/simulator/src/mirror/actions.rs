@@ -402,6 +402,9 @@ impl World {
         let (register, confirmed) = (writer.register.clone(), writer.source.confirmed_position());
         self.get_writer(machine)?.has_only_copy =
             !self.can_restore(&register, LogPosition::default(), confirmed);
+        if self.get_writer(machine)?.has_only_copy {
+            self.check_silent_mirrors(&register);
+        }
         let is_missing = !has_intact_copy(&register, self.list_registered_copies(&register))
             && !self.lacks(Condition::CopyBeforeConfirmation);
         self.update_source(machine, |source| source.set_copy_missing(is_missing))
@@ -489,6 +492,7 @@ impl World {
                 self.add_fault(disk)?;
                 let snapshot = self.mirrors[mirror].snapshot.clone();
                 self.restart_mirror(mirror, if is_erased { Catalog::default() } else { snapshot });
+                self.mirrors[mirror].rollback_boot_id = self.mirrors[mirror].rules.boot_id();
             }
         }
         Some(())

@@ -1,8 +1,9 @@
 //! The properties: confirmed logs never fork or get lost, and service returns after the faults.
 
-use vireo_mirror_rules::Coverage;
-use vireo_protocol::mirror::{LogPosition, MirrorRegister};
+use vireo_mirror_rules::{Coverage, may_have_intact_copy};
+use vireo_protocol::mirror::{LogPosition, MirrorAddress, MirrorRegister};
 
+use super::Condition;
 use super::actions::Action;
 use super::world::{
     Entry, Process, RELAY, World, create_handle, get_node_index, get_prefix, is_prefix,
@@ -33,6 +34,30 @@ impl World {
             true if !is_stored(base) => Err("the registered base cannot be restored"),
             false if !is_stored(self.confirmed) => Err("a confirmed commit cannot be restored"),
             _ => Ok(()),
+        }
+    }
+
+    /// The mirrors of `register` have no complete copy. A writer must notice that if those that have lost
+    /// data answer, whichever others do not.
+    pub fn check_silent_mirrors(&mut self, register: &MirrorRegister) {
+        let (mut listed_mask, mut faulty_mask) = (0, 0);
+        for mirror in register.segments.iter().flat_map(|segment| &segment.mirrors) {
+            let index = get_node_index(mirror);
+            listed_mask |= 1 << index;
+            faulty_mask |= u8::from(mirror.boot_id < self.mirrors[index].rollback_boot_id) << index;
+        }
+        let intact_mask = listed_mask & !faulty_mask;
+        for silent_mask in (1..=intact_mask).filter(|mask| mask & !intact_mask == 0) {
+            let [silent, answering] =
+                [silent_mask, listed_mask & !silent_mask].map(|mask| self.list_mirrors(mask));
+            let copies = self.list_copies(register, answering.iter().map(get_node_index));
+            let is_silent = |address: &MirrorAddress| {
+                silent.iter().any(|mirror| mirror.address == *address)
+                    || self.lacks(Condition::SilentMirrorBound)
+            };
+            if may_have_intact_copy(register, copies, is_silent) {
+                self.violation = Some("a silent mirror hides the loss of the mirrors' copy");
+            }
         }
     }
 

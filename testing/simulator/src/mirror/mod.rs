@@ -101,6 +101,8 @@ pub enum Condition {
     ProofBeforeClear,
     /// Nothing is confirmed while the mirrors are known to lack a complete copy.
     CopyBeforeConfirmation,
+    /// A mirror that does not answer is not assumed to hold the data of those that do.
+    SilentMirrorBound,
     /// Older segments are dropped only after the backfill.
     BackfillBeforeDrop,
     /// Former mirrors are released only after the backfill.

@@ -48,6 +48,8 @@ pub(super) enum Disk {
 pub(super) struct MirrorNode {
     pub rules: Mirror,
     pub snapshot: Catalog,
+    /// The first boot after the last rollback or erasure of the disk.
+    pub rollback_boot_id: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -125,8 +127,11 @@ pub(super) struct Transmission {
 impl World {
     /// Returns a new relay that serves with its first segment.
     pub fn new(bounds: MirrorBounds) -> Self {
-        let mirror =
-            MirrorNode { rules: Mirror::new(0, Catalog::default()), snapshot: Catalog::default() };
+        let mirror = MirrorNode {
+            rules: Mirror::new(0, Catalog::default()),
+            snapshot: Catalog::default(),
+            rollback_boot_id: 0,
+        };
         let mut world = Self {
             bounds,
             register: MirrorRegister::default(),

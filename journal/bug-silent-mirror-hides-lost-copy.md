@@ -1,0 +1,17 @@
+# A silent mirror hid the loss of the only complete copy
+
+**Found by** a tester of the fix of [L23](bug-l23-one-copy.md) (a model), by reading. The developer (a model) showed it on real processes.
+
+**Symptom.** Mirror A stopped, and its replacement B fell silent during the backfill. A returned with an erased disk, and the relay confirmed a message at once. After the loss of the
+relay's disk, no complete copy existed.
+
+**Cause.** Any listed mirror that did not answer counted as a complete copy. With two mirrors, so did one that was complete but no longer synced.
+
+**Fix.** Silent mirrors count only for what the register guarantees: the log of each segment that lists no other mirror, and the older data if that is the first segment. Any closed
+connection makes the next segment wait for the listings.
+
+The model refuted my first version. A start sends the records that only its disk has to its new mirror, so the previous mirror's log need not reach the next base.
+
+**Cost.** If one mirror has lost data and another is silent, commits wait for a new copy or for that mirror's answer. With several mirrors, a switch after a crash takes one more connection.
+
+**Tests.** `mirrors::switching::silent_mirror_without_a_copy_does_not_hide_…`. The mirror model tries each set of silent mirrors, and fails without `Condition::SilentMirrorBound`.
