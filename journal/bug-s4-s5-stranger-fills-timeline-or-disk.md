@@ -22,7 +22,7 @@ has not read would drop messages, so an account with such a device can still gro
 
 Another tester (a model) noticed that this still deferred the sender's second device, whose flow had no read message.
 
-**Cost.** A timeline can exceed `max_timeline_bytes` by a quarter. One timeline gets at most a third of a relay's free space from heavy remote senders.
+**Cost.** A timeline can exceed `max_timeline_bytes` by a quarter. Heavy remote senders wait once [little space is left](bug-disk-share-defers-early.md).
 
 **What remains.** Accounts are free: by calculation, about 120 of them use up the strangers' half of the default reserve. Contacts then still get through. A relay's own accounts, which its operator admits,
 are limited only by their quotas. Messages from before the upgrade have no index row, so their sender gets one more share.
@@ -30,6 +30,3 @@ No division of bounded space can prevent the first: each of those accounts looks
 move the attack to the relay of the honest stranger. `many_strangers_leave_a_share_to_another_stranger` is the expected failure.
 
 **Tests.** `shares` in the simulator. `core-stranger-fills-timeline` and `core-stranger-fills-disk` pass.
-
-The disk share deferred the sender in the set-up of `storage-restore-exceeds-volume`, so its first volume has 4,000 MiB instead of 1,200.
-The volume for the restore is computed as before, and 1b487a5 still fails the script.

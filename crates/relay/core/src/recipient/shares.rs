@@ -76,12 +76,14 @@ impl IncomingFlow<'_, '_> {
         Ok(Some(max_bytes.saturating_sub(self.account.header.timeline_bytes) / RESERVE_SHARE_COUNT))
     }
 
-    /// Returns none while the timeline is small for the free space.
+    /// Returns none unless the free space is scarce, and the timeline is large for it.
     fn compute_disk_share(&self, envelope: &Envelope) -> Option<u64> {
         let free_bytes = self.account.transaction.runtime.free_bytes;
         let max_bytes = free_bytes.saturating_sub(DISK_RESERVE_BYTES) / 2;
         // The message of a local sender already occupies this disk.
-        (!self.is_local && self.account.header.timeline_bytes >= max_bytes)
+        (!self.is_local
+            && free_bytes < SCARCE_DISK_BYTES
+            && self.account.header.timeline_bytes >= max_bytes)
             .then(|| (free_bytes / DISK_SHARE_COUNT).saturating_sub(envelope.byte_count() as u64))
     }
 
@@ -106,6 +108,8 @@ impl IncomingFlow<'_, '_> {
 
 const RESERVE_SHARE_COUNT: u64 = 16;
 const DISK_SHARE_COUNT: u64 = 64;
+/// With this much free space, no sender is deferred for the disk.
+const SCARCE_DISK_BYTES: u64 = 256 << 20;
 /// With less free space, shares apply to every timeline. It covers the age of the measurement.
 const DISK_RESERVE_BYTES: u64 = 64 << 20;
 /// Bounds the rows that one delivery reads.
