@@ -17,7 +17,7 @@ reserve at which a relay defers new messages. A file records the last limit, bec
 
 The first version hung in its test. The relay filled the headroom with a checkpoint that could not fit, and then paused for four times the time that this had waited. It now starts none that cannot fit.
 
-**Cost of that.** A mirror can exceed a lowered quota by the headroom. Lease renewals use it up slowly if no user deletes anything, and it does not exist on a volume that is really full.
+**Cost of that.** A mirror can exceed a lowered quota by the headroom. Lease renewals use it up slowly if no user deletes anything, and it does not exist on a [volume that is really full](bug-low-mirror-volume.md).
 
 **Tests.** `mirrors::placement::relay_whose_quota_falls_below_its_copy_…`, the unit tests of `headroom.rs` and `quota.rs`, and
 `mirrors::placement::store_above_half_of_the_only_quota_is_copied_again_after_damage_or_an_erasure`. The mirror model fails without `Condition::KeepDamagedSegment`.

@@ -158,6 +158,24 @@ async fn relay_restores_from_a_mirror_whose_disk_is_full() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the relay serves no read")]
+async fn relay_serves_reads_while_every_write_of_its_only_mirror_fails() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
+        spec.cluster.relays[1].config_overrides = toml! { mirror.enabled = false };
+    })
+    .await;
+    let account = MessageLog::create(&federation).await.account;
+    let _full_disk = federation.inject_relay_fault(Fault::DiskFull, 1).await;
+    let read_after_acknowledgement = async {
+        let request = AccountRequest::Acknowledge(Cursor { incarnation: 1, position: 1 });
+        account.session.update_account(request).await.is_ok() && account.read_page(1).await.is_ok()
+    };
+    let result = tokio::time::timeout(Duration::from_secs(10), read_after_acknowledgement).await;
+    assert!(result == Ok(true), "the relay serves no read");
+}
+
+#[tokio::test]
 async fn relay_at_the_quota_of_every_mirror_serves_reads_and_saves_again_after_deletions() {
     let federation = TestFederation::start_with(1, |spec| {
         spec.cluster.directory_config_overrides = toml! { mirror_host.max_disk_mib = 24 };
@@ -193,6 +211,16 @@ async fn relay_at_the_quota_of_every_mirror_serves_reads_and_saves_again_after_d
 
 #[tokio::test]
 async fn relay_whose_quota_falls_below_its_copy_serves_reads_and_saves_again_after_deletions() {
+    check_deletions_below_lowered_quota(0).await;
+}
+
+#[tokio::test]
+async fn deletion_of_a_few_large_bodies_among_many_small_ones_frees_a_full_mirror() {
+    check_deletions_below_lowered_quota(1000).await;
+}
+
+/// Another account keeps `unread_count` small messages.
+async fn check_deletions_below_lowered_quota(unread_count: usize) {
     let federation = TestFederation::start_with(1, |spec| {
         spec.cluster.directory_voter_count = 1;
         spec.cluster.relays[0].config_overrides = toml! { limits.timeline_retention = "1s" };
@@ -200,6 +228,12 @@ async fn relay_whose_quota_falls_below_its_copy_serves_reads_and_saves_again_aft
     .await;
     let (host, mut messages) =
         (&federation.cluster().directory_nodes()[0], MessageLog::create(&federation).await);
+    if unread_count > 0 {
+        let mut unread_messages = MessageLog::create(&federation).await;
+        for _ in 0..unread_count / 50 {
+            unread_messages.save_messages(50, 20).await;
+        }
+    }
     for _ in 0..8 {
         messages.save_messages(10, 240_000).await;
     }

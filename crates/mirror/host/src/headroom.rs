@@ -1,4 +1,4 @@
-//! The room that a source keeps when the quota falls or other sources grow.
+//! The room that a source keeps when the quota or the free space falls, or other sources grow.
 //!
 //! A copy shrinks only by commits that delete rows and by parts that replace others, and both need room
 //! first. Headroom was once offered within the quota, so it exceeds only a quota that has fallen.

@@ -36,7 +36,7 @@ pub(crate) struct Service {
     pub clients: RefCell<HashMap<RelayId, Client>>,
     pub limits: Limits,
     pub quota_bytes: Cell<u64>,
-    /// What the volume can hold beside the node's own reserve. It also bounds `headroom`.
+    /// What the volume can hold beside half of the node's own reserve. It bounds `headroom`.
     pub volume_bytes: Cell<u64>,
     pub headroom: RefCell<Headroom>,
     pub bandwidth: RefCell<BandwidthLimiter>,
@@ -125,9 +125,10 @@ impl Service {
     /// Adjusts the quota to the free disk space, and publishes the status.
     pub fn update_status(&self) {
         let free_bytes = get_available_bytes(&self.directory).unwrap_or(0) + self.get_used_bytes();
-        let reserved_bytes = self.shared.node_needs.lock().reserved_bytes.max(MIN_RESERVED_BYTES);
-        self.volume_bytes.set(free_bytes.saturating_sub(reserved_bytes));
-        let share = self.volume_bytes.get() as f64 * self.limits.free_space_fraction;
+        let node_bytes = self.shared.node_needs.lock().reserved_bytes;
+        self.volume_bytes.set(free_bytes.saturating_sub((node_bytes / 2).max(MIN_FREE_BYTES)));
+        let unreserved_bytes = free_bytes.saturating_sub(node_bytes.max(MIN_RESERVED_BYTES));
+        let share = unreserved_bytes as f64 * self.limits.free_space_fraction;
         self.quota_bytes.set(self.limits.disk_bytes.min(share as u64));
         let mut status = self.shared.status.lock();
         (status.stored_bytes, status.quota_bytes) = (self.get_used_bytes(), self.quota_bytes.get());
@@ -162,3 +163,5 @@ impl Service {
 const RESTART_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(2));
 const MAX_PENDING_AUTHORIZATION_COUNT: usize = 1024;
 const MIN_RESERVED_BYTES: u64 = 128 << 20;
+/// Headroom leaves this much for the journal, the catalog, and the store of a directory node.
+const MIN_FREE_BYTES: u64 = 32 << 20;

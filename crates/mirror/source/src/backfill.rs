@@ -228,6 +228,10 @@ impl Backfill<'_> {
             CopyUsage::new(offer, coverage.is_complete, store_bytes, part_bytes, log_bytes)
         });
         self.link.state.lock().usage = usage;
+        if usage.is_some_and(|usage| usage.is_full()) {
+            // Until a sweep, `store_bytes` includes deleted bodies.
+            database.request_sweep();
+        }
         self.refresh_schedule.poll_target(
             usage?,
             coverage.checkpoint_index,

@@ -10,6 +10,11 @@ use crate::free_space::SweepThreshold;
 use crate::{Database, StoreError, compute_reserved_bytes, get_available_bytes};
 
 impl Database {
+    /// Makes the next sweep of each keyspace free deleted rows as on a nearly full disk.
+    pub fn request_sweep(&self) {
+        self.shared.progress.lock().sweep_requests.fill(true);
+    }
+
     /// Frees the space of deleted rows if `threshold` is reached. A caller that applies commits faster
     /// than the background sweeps follow calls it before each. Blocks.
     pub fn reclaim_space(&self, threshold: &mut SweepThreshold) -> Result<(), StoreError> {
@@ -34,8 +39,11 @@ pub(super) fn run_compactions(shared: &Shared, keyspace: Keyspace) -> Result<(),
         let sweep_delay = next_sweep_at.checked_duration_since(now);
         if !has_compacted && sweep_delay.is_none() {
             let reserved_bytes = compute_reserved_bytes(shared.get_engine().sum_disk_bytes());
-            let is_space_low = get_available_bytes(&shared.directory)
-                .is_ok_and(|bytes| bytes < reserved_bytes / 2 * 3);
+            let is_requested =
+                std::mem::take(&mut shared.progress.lock().sweep_requests[keyspace as usize]);
+            let is_space_low = is_requested
+                || get_available_bytes(&shared.directory)
+                    .is_ok_and(|bytes| bytes < reserved_bytes / 2 * 3);
             has_compacted =
                 run_compaction(shared, keyspace, |tree| tree.reclaim_space(is_space_low))?;
             next_sweep_at =

@@ -49,6 +49,8 @@ pub(super) struct Progress {
     pub active_log_bytes: u64,
     pub statistics: Statistics,
     pub is_stopping: bool,
+    /// For each keyspace, whether [`crate::Database::request_sweep`] follows its last sweep.
+    pub sweep_requests: [bool; Keyspace::ALL.len()],
     /// When a write last failed for lack of disk space.
     disk_full_at: Option<Instant>,
 }
