@@ -380,3 +380,16 @@ async fn stop_gracefully(node: &Node, directory: &DirectoryClient) -> MirrorRegi
         node.wait_until_ready(TIMEOUT).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn start_removes_an_interrupted_export_without_becoming_the_leader() {
+    let federation =
+        TestFederation::start_with(1, |spec| spec.cluster.relays[0].replica_count = 3).await;
+    let _outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    let node = federation.get_node(0);
+    let export_directory = node.data_directory.join("exports/1");
+    std::fs::create_dir_all(&export_directory).unwrap();
+    node.start().unwrap();
+    wait_until(async || super::fetch_status(node).await.is_some()).await;
+    assert!(!export_directory.exists());
+}

@@ -30,3 +30,6 @@ use leader::Leader;
 pub use link::create_link_codec;
 pub use node::run;
 use relay::Relay;
+
+/// The subdirectory of the data directory with the temporary stores of relays that are taken over.
+pub const EXPORT_DIRECTORY_NAME: &str = "exports";

@@ -78,6 +78,9 @@ impl Relay {
             service_addresses: vec![config.api.url.clone(), config.peers.address.clone()],
         };
         let (replica, log) = open_replica(&config, options, MIGRATIONS, &directory).await?;
+        // A crash may have interrupted an export, and this node may never lead again.
+        let _ = tokio::fs::remove_dir_all(config.data_directory.join(crate::EXPORT_DIRECTORY_NAME))
+            .await;
         let descriptors = DescriptorCache::new(directory.clone());
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let relay = Self {

@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use vireo_relay::RelayConfig;
+use vireo_relay::{EXPORT_DIRECTORY_NAME, RelayConfig};
 use vireo_storage::{DirectoryLock, StoreError, create_directory, list_numbered_entries};
 
 use crate::error::CodedError;
@@ -72,7 +72,10 @@ impl ReplacedFiles {
                 continue;
             }
             // An operator's backup, which must not be deleted with the replaced files.
-            if path.join("manifest").is_file() && name != "damaged" {
+            if path.join("manifest").is_file()
+                && name != "damaged"
+                && directory != self.data_directory.join(EXPORT_DIRECTORY_NAME)
+            {
                 continue;
             } else if path.is_dir() {
                 let is_volume = path.metadata()?.dev() != directory.metadata()?.dev();
@@ -146,7 +149,8 @@ mod tests {
         fs::create_dir(root.path().join("target")).unwrap();
         symlink("target", &data_directory).unwrap();
         symlink(volume.path(), data_directory.join("mirror")).unwrap();
-        let moved_names = ["manifest", "tables-0/records/current", "mirror/journal/1"];
+        let moved_names =
+            ["manifest", "tables-0/records/current", "mirror/journal/1", "exports/1/manifest"];
         let kept_names = ["relay.key", "lost+found/1", "replaced-1/manifest", "backups/1/manifest"];
         for name in moved_names.into_iter().chain(kept_names) {
             let path = data_directory.join(name);
@@ -163,7 +167,7 @@ mod tests {
 
         let read_file = |name: &str| fs::read_to_string(data_directory.join(name)).ok();
         assert_eq!(kept_names.map(read_file), kept_names.map(|name| Some(name.to_owned())));
-        assert_eq!(moved_names.map(read_file), [None, None, None]);
+        assert_eq!(moved_names.map(read_file), [None, None, None, None]);
         assert!(data_directory.is_symlink() && data_directory.join("mirror").is_symlink());
         assert!(!data_directory.join("tables-0").exists());
         let [first_device, second_device] =

@@ -50,7 +50,7 @@ impl Exports {
 
 impl Leader {
     pub(super) fn get_export_directory(&self) -> PathBuf {
-        self.relay.config.data_directory.join("exports")
+        self.relay.config.data_directory.join(crate::EXPORT_DIRECTORY_NAME)
     }
 
     /// Repeats the export until it is complete.
