@@ -6,8 +6,8 @@
 
 **Cause.** The removal of abandoned records read all files at each start of a process, and earlier test runs had left 79,000.
 
-**Fix.** Only one start in an hour does that.
+**Fix.** Only one start in an hour does that. A `Cluster`, and a group of the replication tests, removes the records of its own ids and addresses when it is dropped.
 
-**Cost.** None. Each run of the tests still leaves its records in memory for 7 days.
+**Cost.** For its nodes, a restart of `vireo dev` is like a reboot.
 
-**Test.** None of its own, because only the time differs.
+**Tests.** `abandoned_records_are_scanned_once_in_each_interval` and `testbed::dropped_federation_removes_only_its_own_restart_records`.

@@ -2,6 +2,7 @@
 
 use vireo_cluster::ClusterSpec;
 use vireo_faults::{Fault, ResourceLimits, Testbed, TestbedSpec};
+use vireo_protocol::mirror::MirrorRegister;
 
 use crate::support::{BINARY, TestFederation, wait_until};
 
@@ -47,4 +48,20 @@ async fn node_above_its_memory_limit_is_killed_and_reported() {
         }
     };
     assert!(error.to_string().contains("above its memory limit"), "{error}");
+}
+
+#[tokio::test]
+async fn dropped_federation_removes_only_its_own_restart_records() {
+    let (first, second) = tokio::join!(TestFederation::start(1), TestFederation::start(1));
+    let relays = [&first, &second].map(|federation| federation.get_relay(0).id);
+    let has_record = |relay| {
+        let record = vireo_storage::RestartRecord::<Option<MirrorRegister>>::new(format!(
+            "register-{relay}"
+        ));
+        record.read_value().is_some()
+    };
+    wait_until(async || relays.map(has_record) == [true, true]).await;
+    drop(first);
+    assert!(!has_record(relays[0]));
+    wait_until(async || has_record(relays[1])).await;
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep};
 use vireo_protocol::{Digest, FederationInfo, RelayId, SecretKey};
+use vireo_storage::remove_restart_records;
 
 use crate::{ClusterSpec, Metrics, Node, Signal, address::AddressAllocator, config};
 
@@ -16,7 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const COPIED_BYTES_METRIC: &str = "vireo_mirror_checkpoint_bytes_total";
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A directory and its relays. Dropping it kills all nodes.
+/// A directory and its relays. Dropping it kills all nodes and removes their restart records.
 pub struct Cluster {
     federation: FederationInfo,
     directory_nodes: Vec<Arc<Node>>,
@@ -165,6 +166,13 @@ impl Drop for Cluster {
         // Signalling all nodes first lets them exit in parallel. `kill_blocking` repeats the signal.
         self.nodes().for_each(|node| drop(node.send_signal(Signal::KILL)));
         self.nodes().for_each(|node| node.kill_blocking());
+        let mirrors = self.relays.iter().flat_map(|relay| &relay.standalone_mirrors);
+        let ids = self.relays.iter().map(|relay| relay.id).chain(mirrors.map(|mirror| mirror.id));
+        let ids = ids.chain([RelayId(self.federation.id.0)]).map(|id| id.to_string());
+        let addresses =
+            self.nodes().map(|node| node.replication_listener.advertised_address.clone());
+        // A record that remains expires by itself.
+        ids.chain(addresses).for_each(|owner| drop(remove_restart_records(&format!("-{owner}"))));
     }
 }
 

@@ -28,7 +28,7 @@ impl<T: Serialize + DeserializeOwned> RestartRecord<T> {
     /// `name` is unique among this user's nodes. A change of the encoding of `T` needs a new one.
     pub fn new(name: String) -> Self {
         static CLEANUP: Once = Once::new();
-        CLEANUP.call_once(|| _ = remove_abandoned_files());
+        CLEANUP.call_once(|| _ = remove_abandoned_files("", SCAN_INTERVAL, RETENTION));
         Self { name, file: None, value_type: PhantomData }
     }
 
@@ -139,20 +139,29 @@ fn open_directory() -> io::Result<PathBuf> {
     Ok(directory)
 }
 
-/// Bounds the files of nodes that never start again. A running owner holds the lock.
-fn remove_abandoned_files() -> io::Result<()> {
-    // Only one start in each interval reads all files, of which a test machine has thousands.
-    let mut last_scan =
-        RestartRecord::<()> { name: "last-scan".into(), file: None, value_type: PhantomData };
-    if last_scan.read_value().is_some_and(|(time, ())| time.measure_age() < SCAN_INTERVAL) {
+/// Removes the records whose names end with `suffix` if their nodes have not run for `retention`. A running
+/// owner holds the lock. Only one call in each `scan_interval` reads the files, which can be thousands.
+fn remove_abandoned_files(
+    suffix: &str,
+    scan_interval: Duration,
+    retention: Duration,
+) -> io::Result<()> {
+    // `RestartRecord::new` calls this function within its `Once`, so a second call would deadlock.
+    let mut last_scan = RestartRecord::<()> {
+        name: format!("last-scan{suffix}"),
+        file: None,
+        value_type: PhantomData,
+    };
+    if last_scan.read_value().is_some_and(|(time, ())| time.measure_age() < scan_interval) {
         return Ok(());
     }
     last_scan.store_value(&());
     let uptime_ms = RecordTime::read_clocks().0[0];
     for path in fs::read_dir(open_directory()?)?.flatten().map(|entry| entry.path()) {
-        if let Ok(content) = fs::read(&path)
+        if path.to_string_lossy().ends_with(suffix)
+            && let Ok(content) = fs::read(&path)
             && let Ok((_, time)) = postcard::from_bytes::<([u8; 8], RecordTime)>(&content)
-            && Duration::from_millis(uptime_ms.saturating_sub(time.0[0])) > RETENTION
+            && Duration::from_millis(uptime_ms.saturating_sub(time.0[0])) >= retention
             && File::open(&path).is_ok_and(|file| file.try_lock().is_ok())
         {
             _ = fs::remove_file(path);
@@ -212,6 +221,22 @@ mod tests {
             assert_eq!(create_record().take_value(Duration::MAX), None);
         }
         remove_restart_records(&name).unwrap();
+    }
+
+    #[test]
+    fn abandoned_records_are_scanned_once_in_each_interval() {
+        let suffix = format!("-{:016x}", rand::random::<u64>());
+        let is_removed = |(scan_interval, retention)| {
+            let mut record = RestartRecord::new(format!("test{suffix}"));
+            record.store_value(&1_u8);
+            record.file.take().unwrap().unwrap().unlock().unwrap();
+            remove_abandoned_files(&suffix, scan_interval, retention).unwrap();
+            record.read_value().is_none()
+        };
+        let zero = Duration::ZERO;
+        let scans = [(SCAN_INTERVAL, zero), (SCAN_INTERVAL, zero), (zero, RETENTION), (zero, zero)];
+        assert_eq!(scans.map(is_removed), [true, false, false, true]);
+        remove_restart_records(&suffix).unwrap();
     }
 
     #[test]

@@ -26,6 +26,14 @@ pub struct Group {
     directory: TempDir,
 }
 
+impl Drop for Group {
+    fn drop(&mut self) {
+        for config in self.options.iter().filter_map(|options| options.replication.as_ref()) {
+            _ = vireo_storage::remove_restart_records(&format!("-{}", config.address));
+        }
+    }
+}
+
 impl Group {
     /// Configures `node_count` voters on a random loopback address, and starts none.
     pub fn new(node_count: usize) -> Self {
