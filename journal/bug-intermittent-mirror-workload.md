@@ -4,11 +4,14 @@
 
 **Symptom.** After the power loss of relay 2 and its mirror, one of the two never served again.
 
-**Cause.** The driver destroyed relay 4 while a relay that it mirrored was still starting. That start rightly waits for `declare-lost`, and
-the documented fault model excludes the case. With starts delayed by 2 to 5 s, 5 of 8 runs showed it.
+**Cause.** The driver destroyed relay 4 while a relay that it mirrored was still starting. With starts delayed by 2 to 5 s, 5 of 8 runs showed it.
 
-**Fix.** A destruction waits until the targets of such a fault are ready. A first fix protected only relay 2's mirror, and missed the
-mirror's own.
+The workload was wrong to expect that start without an operator. After a power loss, a relay cannot tell its disk from a snapshot of a moment earlier, nor a destroyed mirror from one that
+is cut off and holds later confirmed commits. Starting would lose those, so it waits for `declare-lost`.
+
+**Fix.** The driver runs `declare-lost` for a start that names a destroyed mirror. The faults keep their original schedule, and the checker still requires every saved message.
+
+An earlier change postponed the destruction until the starts had ended. That removed the case from the test, and is undone.
 
 **Cost.** None.
 

@@ -89,13 +89,8 @@ impl FaultRunner<'_> {
             _ => node_indices.iter().copied().map(Target::Node).collect(),
         };
         let is_permanent = fault.entry.kind.destroys_relay();
-        let locked_indices = match fault.entry.target {
-            _ if is_permanent => Vec::new(),
-            // The mirror can be a relay, whose own start needs any other node.
-            FaultTarget::RelayAndMirror => Vec::from_iter(0..testbed.cluster().nodes().count()),
-            _ => node_indices.clone(),
-        };
-        let _locks = mirrors.lock_targets(&locked_indices).await;
+        let locks =
+            if is_permanent { Vec::new() } else { mirrors.lock_targets(&node_indices).await };
         if snapshot_age.is_some() {
             let pause = testbed.inject_fault(Fault::DiskSnapshot { snapshot_id }, &targets).await?;
             testbed.remove_fault(pause).await?;
@@ -117,6 +112,9 @@ impl FaultRunner<'_> {
         let delay = if loss.is_some() || has_mirror_target { clock.now() - fault.start } else { 0 };
         let active = testbed.inject_fault(convert_fault(fault, snapshot_id), &targets).await?;
         report.applied_at_s = Some(to_seconds(clock.now()));
+        if fault.entry.kind == FaultKind::Destruction {
+            mirrors.record_destruction(&node_indices);
+        }
         drain_ended.run_until_cancelled(clock.sleep_until(fault.end + delay)).await;
         testbed.remove_fault(active).await?;
         report.removed_at_s = Some(to_seconds(clock.now()));
@@ -124,8 +122,8 @@ impl FaultRunner<'_> {
             let restored = drain_ended.run_until_cancelled(loss.wait_until_restored()).await;
             report.restored_at_s = restored.map(|()| to_seconds(clock.now()));
         } else if fault.entry.target == FaultTarget::RelayAndMirror {
-            // A start after a crash needs the mirror, so `_locks` must outlast it.
-            drain_ended.run_until_cancelled(mirrors.wait_until_ready(&node_indices)).await;
+            drop(locks);
+            drain_ended.run_until_cancelled(mirrors.declare_destroyed_mirrors(&node_indices)).await;
         }
         Ok(())
     }

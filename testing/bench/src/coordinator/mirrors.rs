@@ -27,6 +27,7 @@ pub struct MirrorTracker<'a> {
     roles: Mutex<Vec<LossRoles>>,
     /// By node, a lock that each fault shares from the choice of that node until its end.
     target_locks: Vec<RwLock<()>>,
+    destroyed_addresses: Mutex<Vec<String>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -48,6 +49,7 @@ pub struct DataLoss<'a> {
 #[derive(Deserialize)]
 struct SourceStatus {
     state: String,
+    wait_reason: Option<String>,
     mirrors: Vec<MirrorStatus>,
 }
 
@@ -67,7 +69,13 @@ impl<'a> MirrorTracker<'a> {
         });
         let roles = Mutex::new(vec![LossRoles::default(); nodes.len()]);
         let target_locks = nodes.iter().map(|_| RwLock::new(())).collect();
-        Self { source_indices: source_indices.collect(), roles, target_locks, nodes }
+        Self {
+            source_indices: source_indices.collect(),
+            roles,
+            target_locks,
+            nodes,
+            destroyed_addresses: Mutex::default(),
+        }
     }
 
     /// Waits until `relay` reports its mirrors, and returns the nodes of those that `fault` targets.
@@ -101,13 +109,33 @@ impl<'a> MirrorTracker<'a> {
         join_all(node_indices.iter().map(|&index| self.target_locks[index].read())).await
     }
 
-    /// Waits until each of `node_indices` has been ready.
-    pub async fn wait_until_ready(&self, node_indices: &[usize]) {
-        for &index in node_indices {
+    /// Records that `node_indices` will never return.
+    pub fn record_destruction(&self, node_indices: &[usize]) {
+        let listeners = node_indices.iter().flat_map(|&index| &self.nodes[index].listeners);
+        let addresses = listeners.map(|listener| listener.advertised_address.clone());
+        self.destroyed_addresses.lock().extend(addresses);
+    }
+
+    /// Acts as the operator of `node_indices` until each has started after a crash: a start that names
+    /// a destroyed mirror gets `admin mirror declare-lost`.
+    pub async fn declare_destroyed_mirrors(&self, node_indices: &[usize]) {
+        let supervise_start = async |&index: &usize| {
             while !self.nodes[index].is_ready().await {
+                let reason = self.fetch_status(index).await.and_then(|status| status.wait_reason);
+                if reason.is_some_and(|reason| self.names_destroyed_mirror(&reason)) {
+                    // A refusal is repeated, and leaves the run incomplete if it lasts.
+                    let arguments = ["mirror", "declare-lost", "--yes"];
+                    let _ = self.nodes[index].run_admin_command(&arguments).await;
+                }
                 sleep(POLL_INTERVAL).await;
             }
-        }
+        };
+        join_all(node_indices.iter().map(supervise_start)).await;
+    }
+
+    fn names_destroyed_mirror(&self, wait_reason: &str) -> bool {
+        let is_named = |address: &String| wait_reason.contains(&format!(" {address} ("));
+        wait_reason.contains("declare-lost") && self.destroyed_addresses.lock().iter().any(is_named)
     }
 
     /// Waits until the mirrored data on `node_indices` has a complete copy on other nodes and, if
@@ -172,7 +200,11 @@ impl<'a> MirrorTracker<'a> {
 impl DataLoss<'_> {
     /// Waits until the nodes, which were started after the loss, are ready.
     pub async fn wait_until_restored(&self) {
-        self.tracker.wait_until_ready(self.node_indices).await;
+        for &index in self.node_indices {
+            while !self.tracker.nodes[index].is_ready().await {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
     }
 
     fn change_roles(&self, delta: isize) {
