@@ -11,7 +11,11 @@ A mirror already served reads on a full disk, and now treats a read-only volume 
 
 **Cost.** A restore that nearly fills its volume is slower.
 
-**Still open.** A replacement needs room beside the old store. Its error now names the remedy, but the relay does not delete the old store itself, because the mirror's copy is not
-authenticated until it has been read.
+**An old store on the volume.** A replacement needed room beside it. If that fails for lack of space and the store lacks the last receipt, so that it can never serve, the relay now authenticates the whole
+copy, replaces the store with an empty one, and restores again. That costs two more downloads. For the rules of a start it is the erasure of the disk that was already faulty, which the mirror model covers.
+`mirror-restore-space` accepted an error that named the remedy, and now requires the restore.
+
+**Still open.** A damaged store stays until its restore has succeeded. It may hold confirmed commits that a faulty mirror lacks, and that shows only once the restored store is checked against the receipt.
+`storage-damaged-store-blocks-restore` is expected to fail.
 
 **Test.** `reached_threshold_frees_deleted_bodies_before_the_call_returns` in `free_space.rs`. Only the reproduction `storage-restore-exceeds-volume` fills a real volume.

@@ -58,7 +58,10 @@ pub async fn restore_export(
         segment.mirrors.retain(|mirror| !takeover.lost_mirrors.contains(&mirror.address));
     }
     let mut store = StoreHandle::open(source.options.database.clone()).await?;
-    match Restorer::new(&source).restore_store(&mut store, &register, None, adoption, &[]).await {
+    match Restorer::new(&source)
+        .restore_store(&mut store, &register, None, adoption, &[], false)
+        .await
+    {
         Err(RestoreError::Unreachable(failures)) => {
             Err(create_silence_error(&Vec::from_iter(failures.into_iter().map(|item| item.0))))
         }

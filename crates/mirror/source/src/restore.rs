@@ -46,6 +46,9 @@ impl<'a> Restorer<'a> {
     /// Makes `store` end at the base of `adoption`. If its log up to `prefix` is a prefix of that,
     /// the rest can be committed to it. Otherwise it is replaced, once all data is authenticated.
     /// A replacement ends with `local_records`, which no mirror has.
+    ///
+    /// If the store `is_outdated`, so that it can never serve, and its replacement does not fit beside
+    /// it, the data is authenticated first, and read again into an empty store.
     pub async fn restore_store(
         &mut self,
         store: &mut StoreHandle,
@@ -53,11 +56,13 @@ impl<'a> Restorer<'a> {
         mut prefix: Option<LogPosition>,
         adoption: Adoption,
         local_records: &[Record],
+        is_outdated: bool,
     ) -> Result<(), RestoreError> {
         let (source, start_time) = (self.source, Instant::now());
         let target = local_records.first().map_or(adoption.base, Record::previous_position);
         let available_bytes = store.database.collect_statistics().available_bytes;
         let mut declaration = pin!(source.wait_for_declaration());
+        let mut should_clear_store = false;
         loop {
             let select_reads =
                 move |coverage: &Coverage| select_reads(coverage, prefix, available_bytes);
@@ -75,17 +80,22 @@ impl<'a> Restorer<'a> {
                 }
             };
             let local_records = local_records.to_vec();
-            let (download_result, install_result) = tokio::join!(
-                download,
-                store.run_blocking(move |store| install_records(
-                    store,
-                    continued_log,
-                    adoption,
-                    records,
-                    local_records
-                )),
-            );
+            let install = store.run_blocking(move |store| match should_clear_store {
+                true => clear_store(store, records),
+                false => install_records(store, continued_log, adoption, records, local_records),
+            });
+            let (download_result, install_result) = tokio::join!(download, install);
             source.update_status(|status| status.state = SourceState::Starting);
+            if install_result.as_ref().is_err_and(StoreError::is_disk_full)
+                && is_outdated
+                && continued_log.is_none()
+                && store.database.applied_index() > 0
+                && !should_clear_store
+            {
+                tracing::warn!("{CLEARING_STORE}");
+                (should_clear_store, prefix) = (true, None);
+                continue;
+            }
             let is_complete = matches!(download_result, Ok(Ok(())));
             if is_complete || !matches!(install_result, Err(StoreError::InvalidSnapshot(_))) {
                 install_result.map_err(|error| match error.is_disk_full() {
@@ -94,6 +104,7 @@ impl<'a> Restorer<'a> {
                 })?;
             }
             match download_result? {
+                Ok(()) if should_clear_store => should_clear_store = false,
                 Ok(()) => {
                     let (bytes, duration) = (progress.restored_bytes, start_time.elapsed());
                     tracing::info!(bytes, ?duration, "the relay has read its data from its mirror");
@@ -190,23 +201,10 @@ fn install_records(
     store: &mut LocalStore,
     prefix: Option<LogPosition>,
     Adoption { base, writer_id, .. }: Adoption,
-    mut frames: mpsc::Receiver<Frame>,
+    frames: mpsc::Receiver<Frame>,
     local_records: Vec<Record>,
 ) -> Result<(), StoreError> {
-    let mut frame = Vec::new().into_iter();
-    let mut records = std::iter::from_fn(move || {
-        while frame.len() == 0 {
-            match frames.blocking_recv() {
-                Some(records) => frame = records?.into_iter(),
-                None => {
-                    return Some(Err(StoreError::InvalidSnapshot(
-                        "the download has failed".into(),
-                    )));
-                }
-            }
-        }
-        frame.next().map(Ok)
-    });
+    let mut records = iterate_records(frames);
     if prefix.is_none() {
         let records = records.chain(local_records.into_iter().map(Ok));
         let batches = records.map(|record| Ok(record?.payload().clone()));
@@ -222,6 +220,34 @@ fn install_records(
     })
 }
 
+/// Replaces the store with an empty one once `frames` has yielded a complete download. Blocks.
+fn clear_store(store: &mut LocalStore, frames: mpsc::Receiver<Frame>) -> Result<(), StoreError> {
+    iterate_records(frames).try_for_each(|record| record.map(drop))?;
+    store.replace_state(LocalLog::default(), std::iter::empty())
+}
+
+/// An incomplete download ends with an error.
+fn iterate_records(
+    mut frames: mpsc::Receiver<Frame>,
+) -> impl Iterator<Item = Result<Record, StoreError>> {
+    let mut frame = Vec::new().into_iter();
+    std::iter::from_fn(move || {
+        while frame.len() == 0 {
+            match frames.blocking_recv() {
+                Some(records) => frame = records?.into_iter(),
+                None => {
+                    return Some(Err(StoreError::InvalidSnapshot(
+                        "the download has failed".into(),
+                    )));
+                }
+            }
+        }
+        frame.next().map(Ok)
+    })
+}
+
+const CLEARING_STORE: &str = "the volume has no room for the mirror's copy beside the outdated store; the \
+                              relay checks that copy, deletes the store, and reads the copy again";
 const NO_SPACE: &str = "the volume has no room for the mirror's copy beside the present store. Enlarge \
                         it, or move the data directory's files except mirror/ to another volume, so \
                         that the relay restores into an empty store";

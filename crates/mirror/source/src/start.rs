@@ -172,7 +172,10 @@ impl<'a, N: SourceNode> Start<'a, N> {
                     }
                 }
                 StartStep::Restore { adoption, prefix } => {
-                    self.restore_store(&startup, local, prefix, adoption).await?
+                    // After a declared loss, the mirrors' copy may lack the receipt too.
+                    let is_outdated =
+                        matches!(has_receipt, Ok(false)) && !startup.has_declared_loss();
+                    self.restore_store(&startup, local, prefix, adoption, is_outdated).await?
                 }
                 StartStep::Repair(adoption) => self.repair_store(&startup, adoption).await?,
                 StartStep::Continue(adoption) => {
@@ -237,10 +240,19 @@ impl<'a, N: SourceNode> Start<'a, N> {
         local: LocalState,
         prefix: Option<LogPosition>,
         adoption: Adoption,
+        is_outdated: bool,
     ) -> Result<(), StartError> {
         let (register, start_time) = (startup.register(), Instant::now());
         let declaration = self.source.wait_for_declaration();
-        match self.restorer.restore_store(&mut self.store, register, prefix, adoption, &[]).await {
+        let restore = self.restorer.restore_store(
+            &mut self.store,
+            register,
+            prefix,
+            adoption,
+            &[],
+            is_outdated,
+        );
+        match restore.await {
             Ok(()) | Err(RestoreError::Interrupted) => Ok(()),
             Err(RestoreError::Fatal(error)) => Err(error.into()),
             // The earlier state may no longer exist, because newer parts have replaced it.
@@ -278,6 +290,7 @@ impl<'a, N: SourceNode> Start<'a, N> {
             None,
             adoption,
             &records,
+            false,
         );
         if let Err(error) = repair.await {
             self.store.database.check_failure()?;
