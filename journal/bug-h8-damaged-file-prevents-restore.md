@@ -15,3 +15,4 @@ A bit that flips while the node runs still causes one exit, after which the star
 **Test.** `damage::empty_file_or_invalid_blob_reference_is_damage_when_the_store_is_opened` in `vireo-storage`.
 
 **Still open.** A node exits once recurring damage has quarantined 190 runs. The table list of `lsm-tree` counts a level's runs in one byte, so a second quarantined level would only postpone that. I did not build it.
+Each new damaged block pins a run, and dropping one would let older rows return. `store_keeps_running_with_recurring_damage` is expected to fail.

@@ -17,7 +17,6 @@ use super::tree::Tree;
 use super::view::View;
 use crate::StoreError;
 use crate::config::MIB;
-use crate::files::get_available_bytes;
 
 impl Tree {
     /// Returns whether the tree shrank. If `is_space_low`, any deleted body is worth a sweep: a few
@@ -70,7 +69,7 @@ impl Tree {
             / self.inner().approximate_len().max(1) as f64;
         let table_bytes = (self.sum_table_bytes() as f64 * (1.0 - deleted_share)) as u64;
         let file_sizes = files.iter().map(|file| file.live_bytes);
-        Ok(count_fitting_sizes(get_available_bytes(self.path())?, table_bytes, file_sizes))
+        Ok(count_fitting_sizes((self.get_available_bytes)(self.path())?, table_bytes, file_sizes))
     }
 
     /// Merges all levels, and replaces `files` with new ones that have only their live values.
@@ -182,6 +181,21 @@ mod tests {
         assert!(!tree.reclaim_space(false).unwrap() && tree.get_disk_bytes() > 10 * MIB);
         assert!(tree.reclaim_space(true).unwrap() && tree.get_disk_bytes() < 2 * MIB);
         assert_eq!(tree.get(&create_key(9)), Ok(Some(create_value(9))));
+    }
+
+    #[test]
+    #[should_panic(expected = "the deleted body is still stored")]
+    fn purge_removes_a_deleted_body_without_room_for_the_others_of_its_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = lsm_tree::Config::new(&directory, Default::default(), Default::default());
+        let budget = StoreConfig::default().compute_budget();
+        let mut tree = Tree::open(config, Keyspace::Timelines, budget).unwrap();
+        tree.get_available_bytes = |_| Ok(MIB / 2);
+        let rows = ["deleted", "live"].map(|key| (key.into(), Some(vec![1; MIB as usize].into())));
+        tree.write_changes(0, rows.into_iter()).unwrap();
+        tree.write_changes(1, [("deleted".into(), None)].into_iter()).unwrap();
+        tree.purge_rows(SystemTime::now() + Duration::from_hours(1)).unwrap();
+        assert!(tree.get_disk_bytes() < 2 * MIB, "the deleted body is still stored");
     }
 
     #[test]

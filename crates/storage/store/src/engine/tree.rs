@@ -26,7 +26,7 @@ use super::writeback::Writeback;
 use crate::StoreError;
 use crate::config::MemoryBudget;
 use crate::error::is_unreadable;
-use crate::files::{create_directory, list_numbered_entries};
+use crate::files::{create_directory, get_available_bytes, list_numbered_entries};
 use crate::reclamation::drop_after_readers;
 use crate::rows::Change;
 
@@ -51,6 +51,8 @@ pub(crate) struct Tree {
     relocator: Arc<BlobRelocator>,
     keyspace: Keyspace,
     budget: MemoryBudget,
+    /// A test replaces it to simulate a full disk.
+    pub(super) get_available_bytes: fn(&Path) -> Result<u64, StoreError>,
 }
 
 impl Tree {
@@ -92,6 +94,7 @@ impl Tree {
             relocator,
             keyspace,
             budget,
+            get_available_bytes,
         })
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use vireo_state::{Keyspace, State};
 use vireo_storage::{Database, Store, StoreError, Urgency};
@@ -105,26 +106,62 @@ fn damaged_table_is_quarantined_and_other_rows_stay_usable() {
 #[test]
 fn store_fails_when_recurring_damage_exceeds_the_quarantine() {
     let (directory, store) = create_store();
+    let mut writer = store.commit_queue().create_writer();
+    let error = write_damaged_tables(directory.path(), &store).unwrap_err().to_string();
+    assert!(error.contains("cannot be quarantined. Replace the disk"), "{error}");
+    writer.put(Keyspace::Records, b"key", "unconfirmed".into());
+    assert!(writer.commit(Urgency::Immediate).wait().is_err());
+}
+
+#[test]
+#[should_panic(expected = "its tables cannot be quarantined")]
+fn store_keeps_running_with_recurring_damage() {
+    let (directory, store) = create_store();
+    write_damaged_tables(directory.path(), &store).unwrap();
+}
+
+/// Writes checkpoints and damages each table, until those are more than the table list can hold as runs.
+fn write_damaged_tables(directory: &Path, store: &Store) -> Result<(), StoreError> {
     let (mut writer, mut damaged_paths) = (store.commit_queue().create_writer(), BTreeSet::new());
-    let error = loop {
+    while damaged_paths.len() <= 255 {
         writer.put(Keyspace::Records, b"key", vec![1; 2000].into());
         let commit = writer.commit(Urgency::Immediate).wait();
-        if let Err(error) = store.database().write_checkpoint() {
-            break error.to_string();
-        }
+        store.database().write_checkpoint()?;
         commit.unwrap();
-        for entry in directory.path().join("tables-0/records/tables").read_dir().unwrap() {
+        for entry in directory.join("tables-0/records/tables").read_dir().unwrap() {
             let path = entry.unwrap().path();
             // A failed compaction leaves an empty file.
             if path.metadata().unwrap().len() > 0 && damaged_paths.insert(path.clone()) {
                 damage_file(&path, 1000);
             }
         }
-        assert!(damaged_paths.len() <= 255, "the table list cannot hold more runs");
-    };
-    assert!(error.contains("cannot be quarantined. Replace the disk"), "{error}");
-    writer.put(Keyspace::Records, b"key", "unconfirmed".into());
-    assert!(writer.commit(Urgency::Immediate).wait().is_err());
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the deleted body is still stored")]
+fn purge_removes_a_deleted_body_from_a_quarantined_keyspace() {
+    let (directory, store) = create_store();
+    put_row(&store, Keyspace::Timelines, b"key", &b"deleted!".repeat(40));
+    drop(store);
+    damage_file(&directory.path().join("tables-0/timelines/tables/0"), 40);
+    let store = Store::open(directory.path(), &CONFIG).unwrap();
+    let database = store.database();
+    wait_until("a compaction reads the damaged block", || {
+        delete_row(&store, Keyspace::Timelines, b"key");
+        database.write_checkpoint().unwrap();
+        database.collect_statistics().is_damaged
+    });
+    for day_count in [0, 4, 8] {
+        database
+            .purge_deleted_rows(SystemTime::now() + Duration::from_hours(24 * day_count))
+            .unwrap();
+    }
+    drop(store);
+    let mut contents = read_files(&directory.path().join("tables-0")).into_values().flatten();
+    let is_stored = contents.any(|content| content.windows(8).any(|text| text == b"deleted!"));
+    assert!(!is_stored, "the deleted body is still stored");
 }
 
 #[test]
