@@ -56,11 +56,30 @@ pub(crate) fn measure_time_without_start(
 /// Call it before each request for a report, because that makes every later answer negative.
 pub(super) async fn request_confirmation(node: &Node, address: &str) -> io::Result<()> {
     let Some((time, progress)) = node.get_restart_record() else { return Ok(()) };
-    let duration = node.connector.fetch_time_without_start(address, progress.last_log_id).await?;
-    if duration >= Some(time.measure_age().mul_f64(MAX_CLOCK_RATE_RATIO)) {
+    let fetch_duration = || node.connector.fetch_time_without_start(address, progress.last_log_id);
+    if confirm_age(|| time.measure_age(), fetch_duration).await? {
         node.confirmations.addresses.lock().insert(address.to_owned());
     }
     Ok(())
+}
+
+/// Returns whether a duration from `fetch_duration` covers the record's age at its arrival. Repeats
+/// the request if the answer's own delay may explain the difference.
+async fn confirm_age<F: Future<Output = io::Result<Option<Duration>>>>(
+    measure_age: impl Fn() -> Duration,
+    fetch_duration: impl Fn() -> F,
+) -> io::Result<bool> {
+    let compute_minimum = || Some(measure_age().mul_f64(MAX_CLOCK_RATE_RATIO));
+    for _ in 0..MAX_REQUEST_COUNT {
+        let minimum_at_request = compute_minimum();
+        let duration = fetch_duration().await?;
+        if duration >= compute_minimum() {
+            return Ok(true);
+        } else if duration < minimum_at_request {
+            break;
+        }
+    }
+    Ok(false)
 }
 
 /// Asks the voters before this start's own barrier can reach them. With up to three, a barrier that
@@ -92,3 +111,27 @@ pub(crate) async fn refresh_record(
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Twice the highest rate at which NTP adjusts a clock.
 const MAX_CLOCK_RATE_RATIO: f64 = 1.001;
+const MAX_REQUEST_COUNT: usize = 8;
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn delayed_answer_confirms_a_record_only_if_it_follows_the_last_start() {
+        let record_ms = 1000;
+        for (start_ms, expected) in [(900, true), (1001, false)] {
+            // Each request takes 5 ms, and the first answer 300 ms.
+            let (now_ms, delay_ms) = (Cell::new(2000), Cell::new(300));
+            let fetch_duration = async || {
+                let answer_ms = now_ms.get() + 5;
+                now_ms.set(answer_ms + delay_ms.take());
+                Ok(Some(Duration::from_millis(answer_ms - start_ms)))
+            };
+            let measure_age = || Duration::from_millis(now_ms.get() - record_ms);
+            assert_eq!(confirm_age(measure_age, fetch_duration).await.unwrap(), expected);
+        }
+    }
+}
