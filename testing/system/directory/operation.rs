@@ -200,6 +200,7 @@ async fn removed_leader_neither_rejoins_nor_administers_and_a_stopped_node_needs
         log.contains("refused a replication connection")
     })
     .await;
+    wait_until(async || removed.read_log_tail().contains("refuses this node's member key")).await;
     let key = read_member_key(&DirectoryConfig::load(&removed.config_path).unwrap()).unwrap();
     let client = MockRelay::with_key(federation.cluster().federation(), key).client;
     let result = client.remove_member(get_address(member)).await;

@@ -90,8 +90,9 @@ async fn run_round(
             Decision::Retry(reason) => return Ok(Err(describe_retry(reason, errors))),
             Decision::RefuseUnreplicatedData => {
                 let problem = "holds the data of an unreplicated node, which joining a group would \
-                               overwrite; bootstrap the group from this node, or erase the directory \
-                               except mirror/";
+                               overwrite. To keep the data, start the node without [replication], add \
+                               that section, and run `vireo admin replication enable`. Only if it is \
+                               an old copy of a running group, erase the directory except mirror/";
                 return Err(create_directory_error(directory, problem));
             }
             Decision::CreateGroup => return create_group(node).await.map(Ok),
@@ -104,7 +105,7 @@ async fn run_round(
 }
 
 /// Returns the first decision that is not about a query, and the errors of the queries.
-async fn run_queries(node: &Node, mut inputs: Inputs) -> (Decision, BTreeMap<String, String>) {
+async fn run_queries(node: &Node, mut inputs: Inputs) -> (Decision, BTreeMap<String, io::Error>) {
     let (mut queries, mut errors) = (FuturesUnordered::new(), BTreeMap::new());
     loop {
         match decide_startup(&inputs) {
@@ -116,10 +117,11 @@ async fn run_queries(node: &Node, mut inputs: Inputs) -> (Decision, BTreeMap<Str
             }
             Decision::AwaitAnswer => {
                 let (result, address) = queries.next().await.expect("a pending answer has a query");
-                errors.extend(
-                    result.as_ref().err().map(|error| (address.clone(), error.to_string())),
-                );
-                inputs.answers.insert(address, result.unwrap_or(Answer::Failed));
+                let answer = result.unwrap_or_else(|error| {
+                    errors.insert(address.clone(), error);
+                    Answer::Failed
+                });
+                inputs.answers.insert(address, answer);
             }
             decision => return (decision, errors),
         }
@@ -195,15 +197,28 @@ fn summarize_report(report: Report) -> MemberReport<String, Progress> {
     }
 }
 
-fn describe_retry(reason: RetryReason<String>, errors: BTreeMap<String, String>) -> String {
+fn describe_retry(reason: RetryReason<String>, errors: BTreeMap<String, io::Error>) -> String {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    // A failed dial has another kind, so these follow a complete handshake.
+    let is_key_refused = errors
+        .values()
+        .any(|error| matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof));
+    let errors = BTreeMap::from_iter(
+        errors.into_iter().map(|(address, error)| (address, error.to_string())),
+    );
     match reason {
+        _ if is_key_refused => format!(
+            "a running node closes the connection, so it probably refuses this node's member key; \
+             copy the current `.members.key` file from that node, and restart this one; errors: {errors:?}"
+        ),
         RetryReason::NoMajority => format!(
             "a new group starts once a majority of the voters in replication.members_file, or else \
              in replication.peers, is running; errors: {errors:?}"
         ),
         RetryReason::NoLeader => format!(
-            "the data directory is empty, and no node of replication.peers has a leader; a new \
-             group needs an explicit bootstrap on one node; errors: {errors:?}"
+            "the data directory is empty, and no node of replication.peers has a leader; start \
+             the nodes that have the data. A single relay becomes a group with `vireo admin \
+             replication enable` on its first node; errors: {errors:?}"
         ),
         RetryReason::MissingVoters(addresses) => {
             let get_error =
@@ -212,8 +227,7 @@ fn describe_retry(reason: RetryReason<String>, errors: BTreeMap<String, String>)
             format!(
                 "the group has no leader, so every voter must answer; start the missing nodes, \
                  delete removed ones from replication.peers, or force a bootstrap if they are \
-                 permanently lost. One that closes the connection is running, and refuses this \
-                 node's relay key or member key; errors: {errors:?}"
+                 permanently lost; errors: {errors:?}"
             )
         }
     }

@@ -248,4 +248,5 @@ async fn configuration_must_match_the_data_directory() {
     group.stop_nodes([1]).await;
     group.options[1].replication = config;
     group.assert_start_fails(1, "holds the data of an unreplicated node").await;
+    group.assert_start_fails(1, "replication enable").await;
 }
