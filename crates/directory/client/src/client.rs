@@ -374,7 +374,10 @@ impl DirectoryClient {
         let request: Request = request.into();
         let response = match self.witness.as_ref().filter(|_| request.needs_leader()) {
             Some(witness) => {
-                let response = self.send_request(witness.wrap_request(&request).into()).await?;
+                let response = self
+                    .send_request(witness.wrap_request(&request).into())
+                    .await
+                    .map_err(explain_decode_error)?;
                 CheckedRequest::extract_output(response)
                     .and_then(|response| witness.unwrap_response(*response).ok())
                     .ok_or(DirectoryError::UnexpectedResponse)?
@@ -398,6 +401,18 @@ impl DirectoryClient {
         };
         result.map_err(DirectoryError::Refused)
     }
+}
+
+/// A [`CheckedRequest`] is itself invalid only if the directory cannot decode its content.
+fn explain_decode_error(mut error: DirectoryError) -> DirectoryError {
+    if let DirectoryError::Refused(ApiError { code: ErrorCode::InvalidRequest, detail, .. }) =
+        &mut error
+    {
+        *detail = format!(
+            "it runs an earlier release than this relay, so its operator must upgrade it ({detail})"
+        );
+    }
+    error
 }
 
 fn check_length<T>(items: Vec<T>, expected: usize) -> Result<Vec<T>, DirectoryError> {

@@ -80,7 +80,16 @@ async fn only_a_superseded_route_is_read_again_from_the_leader() {
     }
 }
 
-/// Starts a node that serves one connection, and returns its client.
+#[tokio::test]
+async fn relay_names_the_upgrade_if_the_directory_cannot_decode_its_request() {
+    let client =
+        start_directory(&SecretKey::generate(), |_| unreachable!("the test sends no read"));
+    let error =
+        client.with_witness(Arc::default()).execute_request(ReadReceipts).await.unwrap_err();
+    assert!(error.to_string().contains("upgrade"), "{error}");
+}
+
+/// Starts a node that serves one connection and decodes no checked request, and returns its client.
 fn start_directory(
     key: &SecretKey,
     answer_read: impl Fn(Consistency) -> Response + Send + 'static,
@@ -102,11 +111,14 @@ fn start_directory(
         let codec = FrameCodec::<RequestFrame, ResponseFrame>::new(MAX_FRAME_BYTES);
         let mut connection = Framed::new(listener.accept().await.stream, codec);
         while let Some(Ok(RequestFrame { request_id, request })) = connection.next().await {
-            let result = Ok(match request {
+            let result = match request {
                 Request::ReadRelay(ReadRelay { consistency, .. })
-                | Request::ReadRoutes(ReadRoutes { consistency, .. }) => answer_read(consistency),
-                _ => Response::GetStatus(status.clone()),
-            });
+                | Request::ReadRoutes(ReadRoutes { consistency, .. }) => {
+                    Ok(answer_read(consistency))
+                }
+                Request::CheckedRequest(_) => vireo_protocol::decode(&[0x7f]).map_err(Into::into),
+                _ => Ok(Response::GetStatus(status.clone())),
+            };
             connection.send(ResponseFrame { request_id, result }).await.unwrap();
         }
     });
