@@ -36,8 +36,13 @@ pub(super) async fn run_checks(node: &Node) -> Result<()> {
         check_tls(config, relay)
     );
     let directory_findings = directory_findings.unwrap_or_else(|error| {
-        let fix = "Allow outgoing connections to the addresses in the federation file, or get a \
-                   current file from the federation's operator.";
+        let fix = match directory.get_last_status() {
+            Some(_) => "A node of the directory answers. Tell the federation's operator.",
+            None => {
+                "Allow outgoing connections to the addresses in the federation file, or get a \
+                 current file from the federation's operator."
+            }
+        };
         vec![Finding::new("directory", error).with_fix(Severity::Error, fix)]
     });
     let mut findings = vec![check_key_file(config)?];
@@ -132,6 +137,10 @@ async fn check_node(node: &Node) -> Vec<Finding> {
 }
 
 fn check_voters(group: &Status) -> Finding {
+    if let Err(error) = group.check_readiness() {
+        let fix = "Run `vireo admin replication status` on each node, and stop none of them.";
+        return Finding::new("replication", error).with_fix(Severity::Error, fix);
+    }
     if !group.unresponsive_members.is_empty() {
         let addresses = group.unresponsive_members.join(", ");
         let fix = "Start or reconnect them before you stop any other node.";
@@ -286,6 +295,14 @@ const STALLED_AGE_MS: u64 = 60_000;
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn group_without_a_quorum_is_an_error() {
+        let finding =
+            check_voters(&Status { is_replicated: true, is_ready: true, ..Status::default() });
+        assert_eq!(finding.severity, Severity::Error);
+        assert!(finding.detail.starts_with("no quorum"), "{}", finding.detail);
+    }
 
     #[test]
     fn clock_skew_is_rated_in_both_directions() {
