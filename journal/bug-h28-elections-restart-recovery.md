@@ -23,6 +23,7 @@ Still open from the same row: the limit of 64 archives at one relay.
 
 ## A claim that a restore loses
 
-The old home keeps refusing the account, and that stays. It has acknowledged the claim, which may have committed, so serving again could make it a second home.
+The new home repeats it without the user (`recovery_whose_claim_a_restore_loses_commits_without_another_request`). If that relay vanishes first,
+the old home keeps refusing the account, and that stays. It has acknowledged the claim, which may have committed, so serving again could make it a second home.
 Without the restore, the account would be at the vanished relay, and its user would have to recover again too.
 `home_that_has_recorded_a_lost_claim_lets_the_next_recovery_commit_at_once` shows that this takes seconds, at the old home or another.

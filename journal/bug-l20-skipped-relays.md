@@ -32,5 +32,4 @@ A relay that has looked up a lost route delivers nothing to the account until th
 The conditions above, `restored_state::repeated_export_does_not_replace_the_account_of_a_lost_destination`, and three unit tests in `repair_tests.rs`. Scripts:
 `operator-former-home-reports-late` and `operator-repair-ignores-late-unknown-relay`.
 
-The tester of these fixes (a model) showed two cases that are still open. In `operator-unwitnessed-recovery-has-two-homes`, only the skipped relay ran during the recovery, so no
-reported snapshot has it. In `operator-return-ignores-skipped-exporter`, the relay returns before its destination is declared lost, so no export presents the record.
+Their tester (a model) found two more cases: an [unwitnessed departure](bug-unwitnessed-departure.md) and a [skipped exporter](bug-skipped-exporter-ignored.md).

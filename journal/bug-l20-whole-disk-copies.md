@@ -31,7 +31,8 @@ Cost: if half of the relays are lost while the whole directory is down, it waits
 One now confirms, and the other starts its relays together.
 
 Still open: snapshots of running machines, if a majority of the relays loses contact before the next decision. Closing that needs a majority of
-the relays for every decision, which would prevent a takeover in a federation of two.
+the relays for every decision, which would prevent a takeover in a federation of two. Waiting for every relay instead was rejected above.
+`snapshot_is_detected_although_most_relays_have_missed_the_later_decisions` is expected to fail.
 
 ## Tests
 

@@ -21,8 +21,7 @@ the boots up to it on evidence of an unknown boot. Without a current floor it wi
 | Let the directory protect the boots of evidence | That is one more table for a repair to restore. |
 
 **Cost.** One more directory request before an exposed copy exits, and up to 128 of the 1,024 withdrawn boots that the directory keeps for a relay.
-A copy that has started more than 128 boots, or leads by over 60 s of commits, still leaves the newest disks refused. A reader (a model) noted that a directory repair which restores
-the withdrawal, but no later receipt, leaves only witnesses of later boots to refuse an old store. Nobody has reproduced that.
+A copy that has started more than 128 boots, or leads by over 60 s of commits, still leaves the newest disks refused.
 
 **Tests.** `rollback::newest_disks_of_a_group_start_after_its_old_disks_have_committed`, and three checks in the simulator's `leases`, which catch the mutants
 `SharedBoot`, `OnlyLastBootWithdrawn` and `NoWithdrawalFloor`. `leads-directory-group-newest-disks-refused` and `consensus-newest-disks-refused-after-failover`

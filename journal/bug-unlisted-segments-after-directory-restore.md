@@ -16,6 +16,6 @@ An empty or old store now waits for both. An intact store still asks no relay, b
 
 **Cost.** That start waits for mirrors that it may not need, until `declare-lost`.
 
-**Still open.** Nothing names a skipped relay that became the mirror only after the backup, nor a stopped directory node if the relay itself is newer than the backup.
+Mirrors that the backup does not name are in [bug-unlisted-mirror-after-skip.md](bug-unlisted-mirror-after-skip.md).
 
 **Tests.** `directory::restored_state::relay_that_is_restored_with_the_directory_…`, and the unit test of `lost_segments.rs`. Scripts: `operator-restore-with-directory-discards-mirror` and the two `operator-…-loses-unlisted-segments`.

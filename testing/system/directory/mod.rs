@@ -6,7 +6,9 @@ mod operation;
 mod records;
 mod repair;
 mod restored_state;
+mod skipped_relays;
 mod slow_path;
+mod stolen_keys;
 
 use vireo_directory_client::{ClientOptions, DirectoryClient, DirectoryError};
 use vireo_protocol::{

@@ -191,16 +191,16 @@ async fn start_without_mirrors() -> TestFederation {
     .await
 }
 
-fn get_directory_node(federation: &TestFederation) -> &Node {
+pub(super) fn get_directory_node(federation: &TestFederation) -> &Node {
     &federation.cluster().directory_nodes()[0]
 }
 
-async fn write_backup(node: &Node) {
+pub(super) async fn write_backup(node: &Node) {
     let path = node.root_directory.join("backup");
     run_command(node, &["backup", path.to_str().unwrap()]).await.expect_success();
 }
 
-async fn restore_backup(node: &Node) {
+pub(super) async fn restore_backup(node: &Node) {
     node.kill().await.unwrap();
     copy_directory(&node.root_directory.join("backup"), &node.data_directory).unwrap();
     run_command(node, &["force-bootstrap", "--yes"]).await.expect_success();
@@ -208,7 +208,7 @@ async fn restore_backup(node: &Node) {
 }
 
 /// Ends the repair with the reports of `running`.
-async fn skip_all_except(node: &Node, running: RelayId) {
+pub(super) async fn skip_all_except(node: &Node, running: RelayId) {
     let has_reported = |status: &Value| {
         status["stage"] == "snapshots" && !status.to_string().contains(&running.to_string())
     };

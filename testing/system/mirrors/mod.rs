@@ -71,7 +71,7 @@ async fn fetch_status_in(data_directory: &Path) -> Option<NodeStatus> {
 }
 
 #[track_caller]
-fn wait_for_status(
+pub fn wait_for_status(
     node: &Node,
     condition: impl Fn(&SourceStatus) -> bool,
 ) -> impl Future<Output = SourceStatus> {

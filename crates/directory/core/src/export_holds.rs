@@ -69,6 +69,15 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Handles [`vireo_protocol::directory::ReportLeaseGap`].
+    pub fn report_lease_gap(&mut self, caller: RelayId) -> Result<(), RequestError> {
+        self.authorize_relay(caller)?;
+        if EXPORT_HOLDS.join(&caller.0).read(self.state)?.is_some() {
+            UNKNOWN_DEPARTURES.join(&caller.0).write(self.state, &0);
+        }
+        Ok(())
+    }
+
     /// Returns why `relay` cannot end its return from a repair.
     pub(crate) fn find_return_blocker(
         &mut self,
@@ -113,9 +122,13 @@ impl Transaction<'_> {
     }
 
     fn may_have_unreported_routes(&mut self, row: &RelayRow) -> Result<bool, ReadError> {
-        let hold = EXPORT_HOLDS.join(&row.relay.0).read(self.state)?;
-        Ok(matches!(hold, None | Some(ExportHold::Unreported))
-            && self.is_report_missing(row.relay)?
-            && self.may_host_accounts(row)?)
+        Ok(self.is_unreported(row.relay)?
+            && (self.may_host_accounts(row)? || self.has_deferred_routes(row.relay)?))
+    }
+
+    /// Returns whether neither `relay` nor its exporter has reported its routes to the last repair.
+    pub(crate) fn is_unreported(&mut self, relay: RelayId) -> Result<bool, ReadError> {
+        let hold = EXPORT_HOLDS.join(&relay.0).read(self.state)?;
+        Ok(matches!(hold, None | Some(ExportHold::Unreported)) && self.is_report_missing(relay)?)
     }
 }

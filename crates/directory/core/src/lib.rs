@@ -7,6 +7,7 @@
 mod claim_delay;
 mod closing;
 mod closures;
+mod deferred_routes;
 mod device_lists;
 mod error;
 mod export_holds;
@@ -42,6 +43,8 @@ pub use leader::{Caller, Config, ConnectionId, Host, Leader, Transaction};
 pub use receipts::read_receipt_page;
 pub use register::{RegisterConditions, apply_register_operation};
 pub use register_operations::{PreparedOperation, prepare_operations};
-pub use repair::{RELAY_CONTACT_TIMEOUT, check_request, read_repair, read_requested_report};
+pub use repair::{
+    RELAY_CONTACT_TIMEOUT, check_request, read_repair, read_requested_report, read_skipped_relays,
+};
 pub use snapshots::{read_snapshot_sequence, read_snapshots};
 pub use witnesses::{HistoryCheck, read_confirmed_term};

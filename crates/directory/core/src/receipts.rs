@@ -7,10 +7,10 @@ use vireo_protocol::directory::{
     Admission, ReceiptPage, ReceiptUpdate, RepairStage, ReportRollback,
 };
 use vireo_protocol::{FederationId, Receipt, RelayId, Signed, Verified, Verify};
-use vireo_state::{ReadError, RowSource, ScanLimit};
+use vireo_state::{Key, ReadError, RowSource, ScanLimit};
 
 use crate::history::read_head;
-use crate::rows::{RECEIPTS, RELAYS, WITHDRAWN_BOOTS};
+use crate::rows::{RECEIPTS, RELAYS, ROLLBACK_EVIDENCE, WITHDRAWN_BOOTS};
 use crate::{Caller, ConnectionId, RequestError, Transaction};
 
 /// The connection that last presented a relay's stored boot id.
@@ -54,12 +54,25 @@ impl Transaction<'_> {
             return Ok(());
         }
         for (relay, receipt) in &page.receipts {
-            let key = RECEIPTS.join(&relay.0);
-            let boot_ids = WITHDRAWN_BOOTS.join(&relay.0).read(self.state)?.unwrap_or_default();
-            let stored_index = key.read(self.state)?.map(|stored| stored.durable_index);
-            if stored_index < Some(receipt.durable_index) && !boot_ids.contains(&receipt.boot_id) {
-                key.write(self.state, receipt);
-            }
+            self.merge_receipt(&RECEIPTS, *relay, receipt)?;
+        }
+        Ok(())
+    }
+
+    /// Stores `receipt` in the row of `relay` under `prefix`, unless it is older or withdrawn.
+    pub(crate) fn merge_receipt(
+        &mut self,
+        prefix: &Key<Signed<Receipt>>,
+        relay: RelayId,
+        receipt: &Signed<Receipt>,
+    ) -> Result<(), ReadError> {
+        let key = prefix.join(&relay.0);
+        let boot_ids = WITHDRAWN_BOOTS.join(&relay.0).read(self.state)?.unwrap_or_default();
+        let get_index = |receipt: Signed<Receipt>| {
+            (!boot_ids.contains(&receipt.boot_id)).then_some(receipt.durable_index)
+        };
+        if key.read(self.state)?.and_then(get_index) < get_index(*receipt) {
+            key.write(self.state, receipt);
         }
         Ok(())
     }
@@ -128,6 +141,7 @@ impl Transaction<'_> {
             )?;
             withdrawn_key.write(self.state, &boot_ids);
             receipt_key.write(self.state, &report.evidence);
+            ROLLBACK_EVIDENCE.join(&caller.relay.0).write(self.state, &report.evidence);
             self.leader.processes.remove(&caller.relay);
         }
         Ok(boot_ids)

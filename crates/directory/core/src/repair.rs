@@ -36,6 +36,7 @@ pub fn check_request(source: &mut impl RowSource, request: &Request) -> Result<(
             | Request::MirrorOperation(_)
             | Request::RecordTail(_)
             | Request::ReadReceipts(_)
+            | Request::ListSkippedRelays(_)
     );
     let is_allowed = !request.needs_current_history()
         || (report.stage == RepairStage::Routes && is_needed_for_start);
@@ -54,6 +55,11 @@ pub fn read_requested_report(
     let is_requested = stage == RepairStage::Snapshots
         || (report.generation > 0 && REPORTS.join(&relay.0).read(source)? != Some(report));
     Ok(is_requested.then_some(report))
+}
+
+/// Returns the answer to [`vireo_protocol::directory::ListSkippedRelays`].
+pub fn read_skipped_relays(source: &mut impl RowSource) -> Result<Option<Vec<RelayId>>, ReadError> {
+    SKIPPED_RELAYS.read(source)
 }
 
 impl Transaction<'_> {
@@ -77,12 +83,33 @@ impl Transaction<'_> {
         routes: &Verified<Vec<CommittedRoute>>,
     ) -> Result<usize, RequestError> {
         let is_late = read_repair(self.state)?.is_none();
+        Ok(self.store_routes(routes, |transaction, route, current| {
+            let is_allowed =
+                !is_late || transaction.can_report_late(caller, route.home, current)?;
+            if !is_allowed {
+                transaction.defer_route(caller, route)?;
+            }
+            Ok(is_allowed)
+        })?)
+    }
+
+    /// Stores each of `routes` that outranks its register, if `is_allowed` for it and the current route.
+    pub(crate) fn store_routes(
+        &mut self,
+        routes: &[CommittedRoute],
+        is_allowed: impl Fn(
+            &mut Self,
+            CommittedRoute,
+            Option<CommittedRoute>,
+        ) -> Result<bool, ReadError>,
+    ) -> Result<usize, ReadError> {
+        let is_late = read_repair(self.state)?.is_none();
         let (mut route_count, mut former_homes) = (0, BTreeSet::new());
-        for &route in routes.iter() {
+        for &route in routes {
             let key = REGISTERS.join(&route.account.0);
             let current = key.read(self.state)?.map(|row| row.route);
             if current.is_some_and(|current| current.rank() >= route.rank())
-                || (is_late && !self.can_report_late(caller, route.home, current)?)
+                || !is_allowed(self, route, current)?
             {
                 continue;
             }
@@ -111,8 +138,7 @@ impl Transaction<'_> {
     /// Returns the progress of the repair, if there is one.
     pub fn read_repair_status(&mut self) -> Result<Option<RepairStatus>, RequestError> {
         let Some(report) = read_repair(self.state)? else { return Ok(None) };
-        let (mut missing_relays, _) = self.list_missing_relays(report)?;
-        missing_relays.truncate(MAX_LISTED_RELAY_COUNT);
+        let (missing_relays, _) = self.list_missing_relays(report)?;
         Ok(Some(RepairStatus { report, missing_relays }))
     }
 
@@ -120,9 +146,6 @@ impl Transaction<'_> {
     pub fn advance_repair(&mut self) -> Result<(), RequestError> {
         let Some(report) = read_repair(self.state)? else { return Ok(()) };
         let (missing_relays, has_report) = self.list_missing_relays(report)?;
-        // Relays that were admitted after the backup are unknown until one with data reports.
-        let has_report =
-            has_report && EVIDENCE_GENERATION.read(self.state)? == Some(report.generation);
         let has_waited = self.host.read_term_clock() >= RELAY_CONTACT_TIMEOUT;
         if missing_relays.is_empty()
             && (report.stage == RepairStage::Routes || (has_report && has_waited))
@@ -144,6 +167,11 @@ impl Transaction<'_> {
             for row in self.list_relay_rows()? {
                 self.start_repair_epoch(row.relay)?;
             }
+        } else {
+            match self.list_missing_relays(report)? {
+                (relays, true) if relays.is_empty() => SKIPPED_RELAYS.delete(self.state),
+                (relays, _) => SKIPPED_RELAYS.write(self.state, &relays),
+            }
         }
         Ok(())
     }
@@ -163,7 +191,7 @@ impl Transaction<'_> {
         Ok(page.decode_rows()?.into_iter().map(|(_, row)| row).collect())
     }
 
-    /// Also returns whether any relay has finished `report`.
+    /// Also returns whether any relay has finished `report`, and any has had data.
     fn list_missing_relays(&mut self, report: ReportId) -> Result<(Vec<RelayId>, bool), ReadError> {
         let (mut missing_relays, mut has_report) = (Vec::new(), false);
         for row in self.list_relay_rows()? {
@@ -180,6 +208,9 @@ impl Transaction<'_> {
                 missing_relays.push(relay);
             }
         }
+        missing_relays.truncate(MAX_LISTED_RELAY_COUNT);
+        // Relays that were admitted after the backup are unknown until one with data reports.
+        has_report &= EVIDENCE_GENERATION.read(self.state)? == Some(report.generation);
         Ok((missing_relays, has_report))
     }
 

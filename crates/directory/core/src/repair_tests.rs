@@ -102,7 +102,7 @@ fn skipped_relay_restores_only_its_own_routes_and_only_until_it_has_reported() {
 }
 
 #[test]
-fn restored_receipt_of_a_withdrawn_boot_is_deleted() {
+fn restored_receipt_of_a_withdrawn_boot_is_replaced_by_the_evidence() {
     let (mut directory, caller) = (TestDirectory::with_relays(), create_caller(0));
     let [receipt, evidence] = [5, 6].map(|boot_id| {
         let receipt = Receipt { relay: caller.relay, boot_id, durable_index: 1 };
@@ -111,7 +111,7 @@ fn restored_receipt_of_a_withdrawn_boot_is_deleted() {
     let update = Some(ReceiptUpdate { receipt, expected: None });
     directory.run_request(|transaction| transaction.renew_lease(caller, update));
     let backup = directory.state.clone();
-    let report = ReportRollback { evidence, forked_boot_ids: vec![5] };
+    let (report, expected) = (ReportRollback { evidence, forked_boot_ids: vec![5] }, evidence);
     directory.run_request(|transaction| transaction.report_rollback(caller, report));
     let evidence = directory.read_evidence();
 
@@ -119,7 +119,7 @@ fn restored_receipt_of_a_withdrawn_boot_is_deleted() {
     directory.present_evidence(&evidence);
     directory.skip_reports();
     let renewal = directory.run_request(|transaction| transaction.renew_lease(caller, None));
-    assert_eq!((renewal.receipt, renewal.withdrawn_boot_ids), (None, vec![5]));
+    assert_eq!((renewal.receipt, renewal.withdrawn_boot_ids), (Some(expected), vec![5]));
 }
 
 #[test]

@@ -23,6 +23,7 @@ pub(crate) const CLOSING_RELAYS: Key<u32> = Key::new(prefixes::CLOSING_RELAYS);
 pub(crate) const RELAY_COUNT: Key<usize> = Key::new(prefixes::RELAY_COUNT);
 pub(crate) const RECEIPTS: Key<Signed<Receipt>> = Key::new(prefixes::RECEIPTS);
 pub(crate) const WITHDRAWN_BOOTS: Key<Vec<u64>> = Key::new(prefixes::WITHDRAWN_BOOTS);
+pub(crate) const ROLLBACK_EVIDENCE: Key<Signed<Receipt>> = Key::new(prefixes::ROLLBACK_EVIDENCE);
 pub(crate) const MIRROR_REGISTERS: Key<MirrorRegister> = Key::new(prefixes::MIRROR_REGISTERS);
 pub(crate) const TAKEOVERS: Key<Takeover> = Key::new(prefixes::TAKEOVERS);
 pub(crate) const DEPOSITS: Key<Deposit> = Key::new(prefixes::DEPOSITS);
@@ -47,6 +48,8 @@ pub(crate) const EXPORT_HOLDS: Key<ExportHold> = Key::new(prefixes::EXPORT_HOLDS
 pub(crate) const REPORTS: Key<ReportId> = Key::new(prefixes::REPORTS);
 pub(crate) const UNKNOWN_DEPARTURES: Key<u64> = Key::new(prefixes::UNKNOWN_DEPARTURES);
 pub(crate) const EVIDENCE_GENERATION: Key<u64> = Key::new(prefixes::EVIDENCE_GENERATION);
+pub(crate) const SKIPPED_RELAYS: Key<Vec<RelayId>> = Key::new(prefixes::SKIPPED_RELAYS);
+pub(crate) const DEFERRED_ROUTES: Key<(u64, CommittedRoute)> = Key::new(prefixes::DEFERRED_ROUTES);
 pub(crate) const SILENT_RELAYS: Key<()> = Key::new(prefixes::SILENT_RELAYS);
 pub(crate) const CONFIRMED_TERM: Key<u64> = Key::new(prefixes::CONFIRMED_TERM);
 
@@ -152,6 +155,7 @@ pub(crate) struct SnapshotContent {
 }
 
 /// Follows the [`SnapshotContent`] in a relay's copy, unless an earlier release has signed that.
+/// The relay's [`ROLLBACK_EVIDENCE`] comes last, if it has any.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SnapshotExtension {
     /// The sequence number of the decision that last changed the other fields.

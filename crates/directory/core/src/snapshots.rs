@@ -29,8 +29,11 @@ pub fn read_snapshots(
     }
     let convert_row = |(_, SnapshotRow { relay, sequence, content })| {
         let extension = SNAPSHOT_EXTENSIONS.join(&relay.0).read(source)?.unwrap_or_default();
-        let content = encode(&(content, extension)).into();
-        Ok::<_, ReadError>(RelaySnapshot { federation, relay, sequence, content })
+        let content = match ROLLBACK_EVIDENCE.join(&relay.0).read(source)? {
+            Some(evidence) => encode(&(content, extension, Some(evidence))),
+            None => encode(&(content, extension)),
+        };
+        Ok::<_, ReadError>(RelaySnapshot { federation, relay, sequence, content: content.into() })
     };
     let (mut page, mut byte_count) = (Vec::new(), 0);
     for snapshot in rows.into_iter().map(convert_row) {
@@ -61,11 +64,22 @@ impl Transaction<'_> {
     }
 
     pub(crate) fn merge_snapshot(&mut self, snapshot: &RelaySnapshot) -> Result<(), RequestError> {
-        let (content, extension): (SnapshotContent, _) = decode_row(&snapshot.content)
-            .or_else(|_| decode_row(&snapshot.content).map(|row| (row, Default::default())))?;
+        let (content, extension, evidence): (SnapshotContent, _, Option<_>) =
+            decode_row(&snapshot.content)
+                .or_else(|_| {
+                    decode_row(&snapshot.content).map(|(row, extension)| (row, extension, None))
+                })
+                .or_else(|_| {
+                    decode_row(&snapshot.content).map(|row| (row, Default::default(), None))
+                })?;
         let stored = self.build_snapshot(snapshot.relay)?;
         let is_void = stored.as_ref().is_some_and(|stored| stored.generation > content.generation);
         self.merge_content(snapshot.relay, content, stored)?;
+        if let Some(evidence) = evidence.filter(|_| !is_void) {
+            for prefix in [ROLLBACK_EVIDENCE, RECEIPTS] {
+                self.merge_receipt(&prefix, snapshot.relay, &evidence)?;
+            }
+        }
         if is_void { Ok(()) } else { self.merge_extension(snapshot.relay, extension) }
     }
 

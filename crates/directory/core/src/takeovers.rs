@@ -18,7 +18,7 @@ use crate::{RequestError, Transaction};
 impl Transaction<'_> {
     /// Adds `elapsed`, during which this leader has been committing, to the silence of each mirrored
     /// relay that neither renews its lease nor reports that it is running. Returns the takeovers that
-    /// this starts. Also replaces silent exporters.
+    /// this starts. Also replaces silent exporters, and resolves deferred routes.
     pub fn check_silence(
         &mut self,
         takeover_delay: Duration,
@@ -31,6 +31,7 @@ impl Transaction<'_> {
         }
         for (_, row) in RELAYS.scan(self.state, &[], RELAY_LIMIT)?.decode_rows()? {
             let relay = row.relay;
+            self.resolve_deferred_routes(relay)?;
             if row.admission == Admission::Decommissioned || self.is_renewing(relay) {
                 continue;
             }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use vireo_directory_core::{
     Caller, RELAY_CONTACT_TIMEOUT, RequestError, Transaction, check_request, is_rollback_evidence,
     queries, read_receipt, read_receipt_page, read_repair, read_requested_report,
-    read_snapshot_sequence, read_snapshots,
+    read_skipped_relays, read_snapshot_sequence, read_snapshots,
 };
 use vireo_protocol::directory::*;
 use vireo_protocol::{ApiError, ErrorCode, RelayId, Signed, Verify, decode, encode};
@@ -288,6 +288,24 @@ impl Service {
             Ok(transaction.list_unreported_relays(caller.relay)?)
         })
         .await
+    }
+
+    pub async fn report_lease_gap(
+        &self,
+        caller: Caller,
+        _: ReportLeaseGap,
+    ) -> Result<(), ApiError> {
+        self.run_on_leader(Immediate, move |transaction| transaction.report_lease_gap(caller.relay))
+            .await
+    }
+
+    pub async fn list_skipped_relays(
+        &self,
+        _: Caller,
+        _: ListSkippedRelays,
+    ) -> Result<Option<Vec<RelayId>>, ApiError> {
+        self.confirm_leadership().await?;
+        self.read_applied(read_skipped_relays)
     }
 
     pub async fn read_repair_status(

@@ -168,6 +168,8 @@ impl Service {
             RestoreReceipts => restore_receipts,
             RestoreRoutes => restore_routes,
             ListUnreportedRelays => list_unreported_relays,
+            ReportLeaseGap => report_lease_gap,
+            ListSkippedRelays => list_skipped_relays,
             FinishReport => finish_report,
             ReadRepair => read_repair_status,
             SkipReports => skip_reports,

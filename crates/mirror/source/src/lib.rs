@@ -110,6 +110,9 @@ pub trait SourceNode: Sync {
     fn is_directory_restored(&self) -> bool;
     /// Keeps the relay from serving until it has committed the departures of a takeover.
     fn suspend_service(&self);
+    /// Called before the first commit to a segment. A takeover that a restored directory has lost may
+    /// have sealed the previous one, so a lease from before the restore must not continue.
+    fn prepare_segment(&self);
     /// Continues the lease of the previous process, whose last commit ends the store. Returns whether it can.
     fn resume_service(&self) -> bool;
     /// Lets the relay commit through `queue`, which the future may already do.

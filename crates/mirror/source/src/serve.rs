@@ -35,6 +35,8 @@ pub(crate) struct Supervisor<'a> {
     /// When a damaged store may be repaired.
     repair_at: Instant,
     listings: Arc<Mutex<Listings>>,
+    /// See [`SourceNode::prepare_segment`].
+    prepare_segment: &'a (dyn Fn() + Sync),
 }
 
 /// Why a writer ends by itself.
@@ -81,10 +83,12 @@ impl MirrorSource {
             first_needed_epoch: 0,
             repair_at,
             listings: Arc::new(Mutex::new(listings.collect())),
+            prepare_segment: &|| node.prepare_segment(),
         };
         let (start_epoch, mut takeover_epochs) = (register.epoch, self.takeover_epoch.subscribe());
         let wait_for_takeover =
             async { takeover_epochs.wait_for(|&epoch| epoch > start_epoch).await.is_ok() };
+        node.prepare_segment();
         supervisor.start_segment(register, mirrors);
         let start_term = async {
             self.wait_for_first_copy().await;
@@ -186,6 +190,7 @@ impl Supervisor<'_> {
         self.source.writer_records.store_register(None);
         let operation = self.source.create_append(segment, false);
         let register = self.apply_operation(operation).await?;
+        (self.prepare_segment)();
         if self.pipeline.update_rules(|rules| rules.handle_register(&register))
             != RegisterOutcome::Activated
         {

@@ -140,7 +140,7 @@ impl<'a, N: SourceNode> Start<'a, N> {
         let mut is_register_suspect = self.is_directory_restored;
         let log = self.store.read_head().unwrap_or_default();
         let needs_restore = is_register_suspect
-            && !register.segments.is_empty()
+            && (self.source.options.config.enabled || !register.segments.is_empty())
             && (log.tail.index == 0
                 || receipt
                     .is_some_and(|item| matches!(self.node.contains_receipt(item), Ok(false))));

@@ -267,6 +267,12 @@ impl SourceNode for MirroredRelay<'_> {
         self.relay.lease.start_suspension();
     }
 
+    fn prepare_segment(&self) {
+        if self.is_directory_restored() && self.relay.lease.is_valid() {
+            self.suspend_service();
+        }
+    }
+
     fn resume_service(&self) -> bool {
         let is_resumed = self.relay.lease.resume_lease();
         if is_resumed {

@@ -133,12 +133,18 @@ pub mod directory {
         UNKNOWN_DEPARTURES = Queues, *b"u";
         /// One row: the generation of the last repair to which a relay with data has reported.
         EVIDENCE_GENERATION = Queues, *b"G";
+        /// One row, if the operator has ended the first stage of the last repair: the missing relays.
+        SKIPPED_RELAYS = Queues, *b"g";
+        /// By the id of the route's home, then account id: a generation and a route.
+        DEFERRED_ROUTES = Queues, *b"d";
         /// By relay id, while others renew their leases and it does not.
         SILENT_RELAYS = Queues, *b"q";
         /// One row: the last Raft term whose leader knew that no decision is lost.
         CONFIRMED_TERM = Queues, *b"Q";
         /// By relay id: the boots of its stale copies.
         WITHDRAWN_BOOTS = Queues, *b"w";
+        /// By relay id: the receipt that caused the last withdrawal of boots.
+        ROLLBACK_EVIDENCE = Queues, *b"W";
         /// By account id.
         DEVICE_LISTS = Records, *b"y";
         /// By account id.

@@ -246,6 +246,7 @@ impl World {
     pub fn finish_return(&mut self) -> Option<()> {
         self.admit_request(0, RenewLease(None))?;
         let takeover = self.read_takeover();
+        self.is_suspended &= takeover.phase != TakeoverPhase::Inactive;
         (takeover.phase == TakeoverPhase::Returning && !self.is_stalled).then_some(())?;
         if !self.lacks(TakeoverCondition::CommitDepartures) {
             self.commit_departures(0);
@@ -299,6 +300,8 @@ impl World {
         self.receive_evidence(0);
         if result.expect("the segment is valid").register.segments[0].id == id {
             (self.mirror_epoch, self.is_sealed, self.is_stalled) = (epoch + 1, false, false);
+            self.is_suspended |=
+                self.is_report_requested(0) && !self.omits(RepairCondition::SuspendAfterSwitch);
             self.give_export_consent();
         }
     }

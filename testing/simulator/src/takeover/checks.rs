@@ -7,6 +7,7 @@ use vireo_protocol::{
     ReadTimeline,
 };
 
+use super::repair::RepairCondition;
 use super::world::{ACCOUNT_COUNT, EXPORT, RELAY_COUNT, World};
 use crate::fixtures::{create_account_id, create_relay_id, get_relay_index};
 
@@ -38,6 +39,8 @@ impl World {
     /// Ends the faults. Relay 0 either returns, or vanishes and must lose every account.
     pub fn check_liveness(&mut self) -> Result<(), String> {
         let has_vanished = self.random.random();
+        // Only a relay that a repair has skipped may make the others wait, until its routes arrive.
+        let is_skipped = self.is_report_requested(0) && !self.omits(RepairCondition::ReportLate);
         if has_vanished {
             self.is_silent = true;
             (0..5).for_each(|_| self.advance_time());
@@ -45,12 +48,15 @@ impl World {
             self.disconnect_relay();
         } else {
             self.restart_relay(0);
-            self.send_report(0);
+            if is_skipped {
+                self.send_report(0);
+            }
             self.finish_return();
             self.nodes.truncate(RELAY_COUNT);
         }
-        // If a repair has skipped relay 0, the others may have waited for its routes.
-        (1..RELAY_COUNT).for_each(|index| _ = self.compare_accounts(index));
+        if is_skipped {
+            (1..RELAY_COUNT).for_each(|index| _ = self.compare_accounts(index));
+        }
         for second in 0..RECOVERY_SECONDS {
             self.advance_time();
             if has_vanished && second % 5 == 0 {

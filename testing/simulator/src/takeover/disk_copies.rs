@@ -56,3 +56,28 @@ impl World {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the directory decides from a snapshot")]
+    fn snapshot_is_detected_although_most_relays_have_missed_the_later_decisions() {
+        let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
+        let snapshot = world.directory_state.clone();
+        world.run_transaction(|transaction| {
+            transaction.set_admission(create_relay_id(0), Admission::Revoked)
+        });
+        world.receive_evidence(2);
+        world.restart_directory(snapshot);
+        let mut check =
+            world.run_transaction(|transaction| transaction.start_history_check()).unwrap();
+        for index in [0, 1] {
+            world.admit_request(index, RenewLease(None));
+            check.record_request(create_relay_id(index), true);
+        }
+        let is_deciding = check.is_complete(RELAY_CONTACT_TIMEOUT) && !world.is_repairing();
+        assert!(!is_deciding, "the directory decides from a snapshot that lacks a revocation");
+    }
+}

@@ -107,6 +107,26 @@ mod tests {
     }
 
     #[test]
+    fn recovery_whose_claim_a_restore_loses_commits_without_another_request() {
+        let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
+        let route = world.read_register(create_account_id(0)).route.recover_at(create_relay_id(2));
+        world.repair.backups.push(world.directory_state.clone());
+        (world.is_silent, world.is_sealed) = (true, true);
+        let placement = create_initial_placement(route);
+        world.run_node(2, Some(Input::Place { request_id: 0, placement, settings: None }));
+        world.deliver_all_packets();
+        assert!(world.read_register(route.account).claim.is_some());
+        world.restore_and_repair(&[]);
+        assert!(world.read_register(route.account).claim.is_none());
+        // The lease ends after 30 s.
+        for _ in 0..40 {
+            world.advance_time();
+            world.deliver_all_packets();
+        }
+        assert_eq!(world.nodes[2].get_served_route(route.account), Some(route));
+    }
+
+    #[test]
     fn home_that_has_recorded_a_lost_claim_lets_the_next_recovery_commit_at_once() {
         for new_home in [0, 1] {
             let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);

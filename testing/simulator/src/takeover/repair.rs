@@ -68,6 +68,14 @@ pub enum RepairCondition {
     KeepServedRoutes,
     /// Snapshots cover descriptors and consents.
     ReportExtensions,
+    /// A relay without a valid lease returns only after the reports of the skipped relays.
+    ReportLeaseGap,
+    /// A relay that changes its mirrors after a restore suspends its lease.
+    SuspendAfterSwitch,
+    /// A skipped exporter's routes apply once their destination is lost.
+    DeferRoutes,
+    /// A skipped relay reports when it starts.
+    ReportLate,
 }
 
 /// Runs the walk of `seed`, completes any repair, and checks that every account is served with all
@@ -102,7 +110,7 @@ pub fn run_repair_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
 #[derive(Default)]
 pub(super) struct RepairState {
     pub without: Option<RepairCondition>,
-    evidence: [DirectoryEvidence; HOSTILE + 1],
+    pub evidence: [DirectoryEvidence; HOSTILE + 1],
     pub backups: Vec<MemoryState>,
     old_evidence: Vec<DirectoryEvidence>,
     old_routes: Vec<CommittedRoute>,
@@ -169,6 +177,11 @@ impl World {
 
     pub(super) fn is_repairing(&mut self) -> bool {
         read_repair(&mut self.directory_state).expect(READABLE).is_some()
+    }
+
+    pub(super) fn is_report_requested(&mut self, index: usize) -> bool {
+        let report = read_requested_report(&mut self.directory_state, create_relay_id(index));
+        report.expect(READABLE).is_some()
     }
 
     pub(super) fn omits(&self, condition: RepairCondition) -> bool {
@@ -335,6 +348,11 @@ impl World {
         }
         // The hostile relay delays a return only until it reports or is declared lost.
         self.finish_late_report(HOSTILE);
+        if !self.can_serve(index) && !self.omits(RepairCondition::ReportLeaseGap) {
+            self.run_transaction(|transaction| {
+                transaction.report_lease_gap(create_relay_id(index))
+            });
+        }
         self.run_transaction(|transaction| {
             transaction.finish_return(create_relay_id(index), epoch)
         })?;

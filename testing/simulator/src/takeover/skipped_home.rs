@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use vireo_core::{AccountState, Input};
 use vireo_protocol::directory::Admission;
 use vireo_protocol::{CommittedRoute, PeerMessage};
 
@@ -11,7 +12,15 @@ use super::world::*;
 use crate::fixtures::*;
 
 pub(super) fn run_seed(seed: u64, without: Option<RepairCondition>) -> Result<(), String> {
-    let scenarios = [World::lose_move, World::lose_takeover, World::replay_lost_route];
+    let scenarios = [
+        World::lose_move,
+        World::lose_takeover,
+        World::replay_lost_route,
+        World::lose_unwitnessed_recovery,
+        World::lose_unwitnessed_takeover,
+        World::skip_exporter,
+        World::skip_unfinished_import,
+    ];
     scenarios.into_iter().try_for_each(|run_scenario| {
         let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(seed), None);
         world.repair.without = without;
@@ -53,10 +62,85 @@ impl World {
                 transaction.set_admission(create_relay_id(NEW_HOME), Admission::Decommissioned)
             });
         }
+        self.start_former_home();
+        if is_lost { self.run_beside_stopped_home() } else { self.check_old_copies() }
+    }
+
+    fn lose_unwitnessed_recovery(&mut self) -> Result<(), String> {
+        (self.is_silent, self.stopped_relay) = (true, Some(EXPORTER));
+        let route = self.read_register(create_account_id(ACCOUNT_COUNT - 1)).route;
+        let placement = create_initial_placement(route.recover_at(create_relay_id(NEW_HOME)));
+        self.run_node(NEW_HOME, Some(Input::Place { request_id: 0, placement, settings: None }));
+        // No peer reaches relay 0.
+        self.is_sealed = true;
+        while self.nodes[NEW_HOME].get_served_route(route.account).is_none() {
+            self.advance_time();
+            self.deliver_all_packets();
+        }
+        self.stopped_relay = Some(NEW_HOME);
+        self.restore_and_repair(&[]);
+        self.start_former_home();
+        self.check_old_copies()
+    }
+
+    /// Relay 0 is cut off but keeps its lease, and the exporter has not stored the snapshot.
+    fn lose_unwitnessed_takeover(&mut self) -> Result<(), String> {
+        let evidence = self.repair.evidence[EXPORTER].clone();
+        self.is_silent = true;
+        self.run_takeover()?;
+        self.nodes.truncate(RELAY_COUNT);
+        (self.repair.evidence[EXPORTER], self.stopped_relay) = (evidence, Some(NEW_HOME));
+        self.restore_and_repair(&[]);
+        self.is_silent = false;
+        self.append_segment(self.mirror_epoch);
+        self.send_report(0);
+        self.finish_return();
+        self.check_old_copies()
+    }
+
+    /// The exporter reports after the repair, and before the destination is declared lost.
+    fn skip_exporter(&mut self) -> Result<(), String> {
+        self.is_silent = true;
+        self.run_takeover()?;
+        let routes = if self.nodes.len() > EXPORT { self.list_routes(EXPORT) } else { Vec::new() };
+        self.nodes.truncate(RELAY_COUNT);
+        self.stopped_relay = Some(EXPORTER);
+        self.restore_and_repair(&[]);
+        self.stopped_relay = Some(NEW_HOME);
+        if self.omits(RepairCondition::DeferRoutes) {
+            self.send_report(EXPORTER);
+        }
+        self.restore_routes(EXPORTER, routes);
+        self.send_report(EXPORTER);
+        self.run_transaction(|transaction| {
+            transaction.set_admission(create_relay_id(NEW_HOME), Admission::Decommissioned)
+        });
+        self.start_former_home();
+        self.advance_time();
+        self.finish_return();
+        self.run_beside_stopped_home()?;
+        self.can_serve(0).then_some(()).ok_or("relay 0 does not return".into())
+    }
+
+    /// The fence cannot end by itself: for relay 2 and the directory, relay 0 may have the account.
+    fn skip_unfinished_import(&mut self) -> Result<(), String> {
+        let account = self.commit_move().account;
+        self.deliver_all_packets();
+        let input = self.create_placement(account, 0);
+        self.run_node(0, Some(input));
+        self.deliver_until(|world| {
+            let summary = world.nodes[NEW_HOME].summarize_account(account);
+            summary.is_some_and(|summary| summary.state == AccountState::Fenced)
+        });
+        self.is_silent = true;
+        self.restore_and_repair(&[]);
+        self.check_liveness()
+    }
+
+    fn start_former_home(&mut self) {
         self.restart_relay(0);
         self.send_report(0);
         self.finish_return();
-        if is_lost { self.run_beside_stopped_home() } else { self.check_old_copies() }
     }
 
     /// Neither home has learned of the route, but relay 1 has read it.
@@ -129,3 +213,24 @@ impl World {
 }
 
 pub(super) const NEW_HOME: usize = 2;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "relay 0 serves an older copy")]
+    fn former_home_serves_no_copy_after_a_move_whose_only_witness_is_lost() {
+        let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
+        world.repair.backups.push(world.directory_state.clone());
+        let route = world.commit_move();
+        world
+            .deliver_until(|world| world.nodes[NEW_HOME].get_served_route(route.account).is_some());
+        world.stopped_relay = Some(NEW_HOME);
+        world.restore_and_repair(&[]);
+        world.run_transaction(|transaction| {
+            transaction.set_admission(route.home, Admission::Decommissioned)
+        });
+        (0..8).try_for_each(|_| world.run_beside_stopped_home()).unwrap();
+    }
+}

@@ -197,6 +197,16 @@ impl UnreportedRelays {
     }
 }
 
+/// From a returning relay without a valid lease: a recovery or takeover that only skipped relays know
+/// may have moved its accounts. Unless it has served since the repair, its return waits for their reports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportLeaseGap;
+
+/// From any client: lists up to 16,384 relays whose snapshots the last repair lacks. `None` unless the
+/// operator has ended that stage early, in which case the directory may also lack relays.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListSkippedRelays;
+
 /// From an administrator: reads the progress of the repair, if there is one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadRepair;

@@ -113,6 +113,8 @@ define_requests! {
     RecordDeviceList -> Option<Signed<DeviceList>>,
     ReadDeviceList -> Option<Signed<DeviceList>>,
     ListUnreportedRelays -> UnreportedRelays,
+    ReportLeaseGap -> (),
+    ListSkippedRelays -> Option<Vec<RelayId>>,
 }
 
 impl Request {

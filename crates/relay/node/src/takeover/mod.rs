@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use vireo_core::Input;
 use vireo_directory_client::DirectoryError;
+use vireo_protocol::directory::{ListUnreportedRelays, ReportLeaseGap};
 use vireo_protocol::takeover::{FinishReturn, Takeover, TakeoverPhase};
 use vireo_protocol::{ErrorCode, RelayId};
 use vireo_state::{Key, prefixes};
@@ -100,6 +101,13 @@ impl Leader {
             commit_departures(&LeaderDrainHost(self), relay.id, &relay.directory, create_input)
                 .await?;
         if let Some(&Takeover { epoch, .. }) = takeover {
+            // Only a valid lease proves that no claim or takeover is among the lost decisions.
+            if !relay.lease.is_valid()
+                && relay.evidence.has_seen_repair()
+                && !relay.directory.execute_request(ListUnreportedRelays).await?.relays.is_empty()
+            {
+                relay.directory.execute_request(ReportLeaseGap).await?;
+            }
             relay.directory.execute_request(FinishReturn { epoch }).await?;
         }
         // The directory may refuse the return, and the earlier lease may still be valid.

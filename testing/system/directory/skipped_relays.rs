@@ -1,0 +1,219 @@
+//! A repair that skips the only witness of a decision lets no older copy replace an account.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use vireo_cluster::Node;
+use vireo_faults::Fault;
+use vireo_mirror_source::{SourceState, SourceStatus};
+use vireo_protocol::{RelayId, SecretKey};
+
+use super::repair::{run_command, wait_for_repair};
+use super::restored_state::{get_directory_node, restore_backup, skip_all_except, write_backup};
+use crate::mirrors::{find_mirror, wait_for_status};
+use crate::support::{RawSocket, TIMEOUT, TestAccount, TestFederation, stop_node, wait_until};
+
+#[tokio::test]
+async fn stopped_home_waits_for_the_only_witness_of_its_takeover() {
+    lose_unwitnessed_takeover(false).await;
+}
+
+#[tokio::test]
+async fn paused_home_with_a_lease_waits_for_the_only_witness_of_its_takeover() {
+    lose_unwitnessed_takeover(true).await;
+}
+
+async fn lose_unwitnessed_takeover(is_paused: bool) {
+    let federation = start_federation(2, 1).await;
+    let (node, home, skipped) =
+        (get_directory_node(&federation), federation.get_node(0), federation.get_relay(1));
+    let account = back_up_with_account(&federation, skipped.id).await;
+    match is_paused {
+        true => home.send_signal(Signal::STOP).unwrap(),
+        false => stop_node(home).await,
+    }
+    complete_takeover(&federation, &account).await;
+
+    stop_node(&skipped.nodes[0]).await;
+    restore_backup(node).await;
+    match is_paused {
+        true => home.send_signal(Signal::CONT).unwrap(),
+        false => home.start().unwrap(),
+    }
+    skip_all_except(node, federation.get_relay(0).id).await;
+    wait_for_return_blocker(&federation, skipped.id).await;
+    assert!(!home.is_ready().await, "the former home serves");
+    skipped.nodes[0].start().unwrap();
+    for node in [home, &skipped.nodes[0]] {
+        node.wait_until_ready(TIMEOUT).await.unwrap();
+    }
+    assert_eq!(federation.list_serving_relays(&account).await, [skipped.id]);
+    assert_eq!(account.read_texts().await, ["before", "after"]);
+}
+
+#[tokio::test]
+async fn return_does_not_replace_the_account_of_a_lost_destination_of_a_skipped_exporter() {
+    let federation = start_federation(3, 1).await;
+    let (node, lost) = (get_directory_node(&federation), federation.get_relay(2).id);
+    let [home, exporter, destination] = [0, 1, 2].map(|index| federation.get_node(index));
+    let account = back_up_with_account(&federation, lost).await;
+    stop_node(home).await;
+    complete_takeover(&federation, &account).await;
+    // Returns once the running relays hold all snapshots.
+    let unused = SecretKey::generate().to_id::<RelayId>().to_string();
+    for command in ["admit", "revoke"] {
+        run_command(node, &[command, &unused]).await.expect_success();
+    }
+
+    destination.kill().await.unwrap();
+    stop_node(exporter).await;
+    restore_backup(node).await;
+    home.start().unwrap();
+    skip_all_except(node, federation.get_relay(0).id).await;
+    exporter.start().unwrap();
+    wait_until(async || exporter.read_log_tail().contains("stage=Routes")).await;
+    let command =
+        ["declare-lost", &lost.to_string(), "--with-mirrors", "--discard-accounts", "--yes"];
+    wait_until(async || run_command(node, &command).await.is_success).await;
+    home.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(federation.look_up_route(account.id).await.unwrap().home, lost);
+    assert!(RawSocket::log_in(federation.get_relay(0), &account).await.is_err());
+}
+
+#[tokio::test]
+async fn erased_relay_restores_from_a_skipped_mirror_that_the_backup_does_not_list() {
+    let federation = start_federation(3, 2).await;
+    let (node, account) = (get_directory_node(&federation), federation.create_account(0).await);
+    account.deliver_text(account.id, "before").await;
+    let former_index = find_mirror(&federation).await;
+    let (former, skipped) =
+        (federation.get_node(former_index), federation.get_relay(3 - former_index));
+    write_backup(node).await;
+    stop_node(former).await;
+    wait_until(async || find_mirror(&federation).await != former_index).await;
+    account.deliver_text(account.id, "after").await;
+
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    stop_node(&skipped.nodes[0]).await;
+    restore_backup(node).await;
+    former.start().unwrap();
+    federation.remove_fault(erasure).await.unwrap();
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": [skipped.id] })).await;
+    run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
+    wait_for_unlisted_mirror(&federation).await;
+    skipped.nodes[0].start().unwrap();
+    assert_eq!(account.read_texts().await, ["before", "after"]);
+}
+
+#[tokio::test]
+async fn erased_relay_that_is_newer_than_the_backup_restores_from_a_late_directory_node() {
+    let federation = TestFederation::start(1).await;
+    let account = federation.create_account(0).await;
+    account.deliver_text(account.id, "unread").await;
+    let is_protected = |status: &SourceStatus| status.state == SourceState::Protected;
+    let status = wait_for_status(federation.get_node(0), is_protected).await;
+    let addresses = &federation.cluster().federation().directory_addresses;
+    let index = addresses.iter().position(|item| *item == status.mirrors[0].address.address);
+    let nodes = federation.cluster().directory_nodes();
+    let [mirror, restored, other] = [0, 1, 2].map(|offset| &nodes[(index.unwrap() + offset) % 3]);
+
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    for node in [mirror, other] {
+        node.kill().await.unwrap();
+        let previous = node.root_directory.join("previous");
+        fs::rename(&node.data_directory, &previous).unwrap();
+        fs::create_dir(&node.data_directory).unwrap();
+        fs::rename(previous.join("mirror"), node.data_directory.join("mirror")).unwrap();
+    }
+    restore_empty_backup(restored).await;
+    other.start().unwrap();
+    other.wait_until_ready(TIMEOUT).await.unwrap();
+    federation.remove_fault(erasure).await.unwrap();
+    wait_for_unlisted_mirror(&federation).await;
+    mirror.start().unwrap();
+    wait_until(async || federation.look_up_route(account.id).await.is_some()).await;
+    assert_eq!(account.read_texts().await, ["unread"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the relay has started without its newest messages")]
+async fn erased_relay_waits_for_a_mirror_that_is_newer_than_the_backup() {
+    let federation = start_federation(2, 1).await;
+    let account = federation.create_account(0).await;
+    account.deliver_text(account.id, "unread").await;
+    find_mirror(&federation).await;
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    stop_node(federation.get_node(1)).await;
+    restore_empty_backup(get_directory_node(&federation)).await;
+    federation.remove_fault(erasure).await.unwrap();
+    wait_for_unlisted_mirror(&federation).await;
+}
+
+/// Ends the repair without any report.
+async fn restore_empty_backup(node: &Node) {
+    fs::create_dir(node.root_directory.join("backup")).unwrap();
+    restore_backup(node).await;
+    skip_all_relays(node).await;
+}
+
+pub(super) async fn skip_all_relays(node: &Node) {
+    let command = ["repair", "--skip-missing", "--yes"];
+    wait_until(async || run_command(node, &command).await.is_success && node.is_ready().await)
+        .await;
+}
+
+/// Only relay 0 is mirrored, and only the next `mirror_count` relays accept its copy.
+async fn start_federation(relay_count: usize, mirror_count: usize) -> TestFederation {
+    TestFederation::start_with(relay_count, |spec| {
+        spec.cluster.directory_voter_count = 1;
+        for (index, relay) in spec.cluster.relays.iter_mut().enumerate().skip(1) {
+            relay.config_overrides = toml::toml! { mirror.enabled = false };
+            if index > mirror_count {
+                relay.config_overrides.extend(toml::toml! { mirror_host.max_relay_count = 0 });
+            }
+        }
+    })
+    .await
+}
+
+async fn back_up_with_account(federation: &TestFederation, standby_home: RelayId) -> TestAccount {
+    let account = federation.create_account(0).await;
+    account.set_standby_homes(&[standby_home]).await;
+    account.deliver_text(account.id, "before").await;
+    find_mirror(federation).await;
+    write_backup(get_directory_node(federation)).await;
+    account
+}
+
+async fn complete_takeover(federation: &TestFederation, account: &TestAccount) {
+    let (node, id) = (get_directory_node(federation), federation.get_relay(0).id.to_string());
+    wait_until(async || run_command(node, &["take-over", &id]).await.is_success).await;
+    wait_until(async || read_takeover(federation).await["phase"] == "complete").await;
+    account.deliver_text(account.id, "after").await;
+}
+
+/// Returns the takeover of relay 0, or null if it has none.
+async fn read_takeover(federation: &TestFederation) -> Value {
+    let (node, id) = (get_directory_node(federation), federation.get_relay(0).id.to_string());
+    let mut takeovers = run_command(node, &["takeovers"]).await.expect_success().into_iter();
+    takeovers.find(|takeover| takeover["relay"] == id).unwrap_or_default()
+}
+
+async fn wait_for_return_blocker(federation: &TestFederation, expected: RelayId) {
+    wait_until(async || {
+        let takeover = read_takeover(federation).await;
+        assert_eq!(takeover["phase"], "returning");
+        takeover["wait_reason"].to_string().contains(&expected.to_string())
+    })
+    .await;
+}
+
+/// Asserts that the start of relay 0 waits for a mirror that its register does not list.
+async fn wait_for_unlisted_mirror(federation: &TestFederation) {
+    wait_for_status(federation.get_node(0), |status| {
+        assert!(status.mirrors.is_empty(), "the relay has started without its newest messages");
+        status.wait_reason.as_ref().is_some_and(|reason| reason.contains("may hold saved messages"))
+    })
+    .await;
+}
