@@ -24,5 +24,9 @@ A restarted node that is elected is ready before its join, whose barrier then fo
 **Cost.** One `pwrite` for each append, not measured, and one more request and commit at each start. The group still waits for the missing voter after a reboot,
 if both remaining voters restart together, if a start is interrupted after its first query, or if the other voter runs an earlier release.
 
+**No fix is possible for a reboot.** Let A and B commit an entry while C is cut off. A then stops, and B boots from a disk that lacks the entry. B and C hold exactly what they would
+after a plain reboot without that commit, so a rule that elects one of them loses the entry. That would break the promise that a node with an old disk needs only to be started.
+`rebooted_voter_starts_while_another_is_down` is expected to fail.
+
 **Tests.** `voters_restart_while_another_is_down_unless_their_machine_has_rebooted`, `restart_record_is_not_used_after_a_later_start_has_reached_the_other_voter`,
 and `rollback_model.rs`, which catches five mutants of the record and its confirmation. `restart-with-voter-down` passes.

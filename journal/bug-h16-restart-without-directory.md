@@ -21,7 +21,8 @@ for its next segment. It now measures the copy, and defers messages as near any 
 **Cost.** One `pwrite` for each commit on the relay and on its mirror, which I did not measure, and one more directory request at a start and at a graceful stop.
 
 **Still open.** A start needs the directory after a reboot or a longer stop, after a kill between sending a commit and logging it, and on an unmirrored or replicated relay.
-`restart-without-directory-after-reboot` shows the first. Neither a disk nor a mirror can prove that a lease has not ended.
+`restart-without-directory-after-reboot` shows the first. Neither a disk nor a mirror can prove that a lease has not ended: a reboot resets the monotonic clock,
+and the wall clock may have been set back. A relay also cannot tell an outage from a partition, beyond which the directory commits a recovery once the lease ends. Serving would then give an account two homes.
 
 **Tests.** `restarts::` on real processes, `lease_is_resumed_only_before_its_end_and_with_its_boot_and_delivery_window`, and the mirror simulator, which finds a
 violation without each of five conditions. It does not model the lease's record, or a mirror that is copied. `restart-without-directory` passes.

@@ -15,7 +15,7 @@ counted, so the wait is never too short. A repair discards the stored times.
 
 Cost: one small write for each repeated claim, and one row for each term with a claim.
 
-Still open from the same row: the limit of 64 archives at one relay.
+Still open from the same row: the [limit of 64 archives](bug-archive-limit.md) at one relay.
 
 ## Tests
 

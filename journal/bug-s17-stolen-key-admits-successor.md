@@ -16,7 +16,8 @@ Since a successor is now always a known relay, only one that has never started i
 Cost: a reset needs the federation's operator, unless admission is open.
 
 Not fixed: the key is the relay's identity, so its holder can decommission a stopped relay or download its store, as a restore on a new machine does.
-Appends in the seconds after a revocation were not examined.
+The download is the promised restore from the key and two configuration files, so it cannot be refused. An operator who has lost the disk decommissions with the same
+files; `stolen_key_cannot_decommission_a_stopped_relay` is expected to fail. Appends in the seconds after a revocation were not examined.
 
 ## Tests
 

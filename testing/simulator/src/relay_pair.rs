@@ -321,20 +321,34 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "recovery 65 is refused")]
+    fn account_recovers_at_one_relay_any_number_of_times() {
+        let (mut pair, mut route) = (RelayPair::new(), Route::new(ACCOUNTS[0], create_relay_id(0)));
+        for recovery_count in 1..=65 {
+            assert!(recover_at_home(&mut pair, &mut route), "recovery {recovery_count} is refused");
+        }
+    }
+
+    #[test]
     fn relay_admits_an_account_until_it_has_64_archives() {
         let (mut pair, home) = (RelayPair::new(), create_relay_id(0));
         let mut route = Route::new(ACCOUNTS[0], home);
         for archive_count in 0..=64 {
-            route = route.recover_at(home);
-            let placement = create_initial_placement(route);
-            pair.deliver_input(
-                0,
-                Some(Input::Place { request_id: 0, placement, settings: None }),
-                |_| {},
-            );
-            pair.run_for(Duration::from_secs(5));
-            let is_served = pair.nodes[0].get_served_route(route.account) == Some(route);
+            let is_served = recover_at_home(&mut pair, &mut route);
             assert_eq!(is_served, archive_count < 64, "archive_count is {archive_count}");
         }
+    }
+
+    /// Advances `route` by a recovery at relay 0, and returns whether that serves it.
+    fn recover_at_home(pair: &mut RelayPair, route: &mut Route) -> bool {
+        *route = route.recover_at(route.home);
+        let placement = create_initial_placement(*route);
+        pair.deliver_input(
+            0,
+            Some(Input::Place { request_id: 0, placement, settings: None }),
+            |_| {},
+        );
+        pair.run_for(Duration::from_secs(5));
+        pair.nodes[0].get_served_route(route.account) == Some(*route)
     }
 }

@@ -260,3 +260,29 @@ impl<Vote: PartialOrd, LogId: Ord> Progress<Vote, LogId> {
         last_log_id >= self.last_log_id
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the voter waits: Retry(MissingVoters({2}))")]
+    fn rebooted_voter_starts_while_another_is_down() {
+        let (voters, progress) =
+            (BTreeSet::from([0, 1, 2]), Progress { vote: Some(1), last_log_id: Some(5) });
+        let report = MemberReport { group_id: 1, progress, voters: voters.clone() };
+        let decision = decide_startup(&Inputs {
+            own_address: 0,
+            request: None,
+            disk: Disk::Member(report.clone()),
+            phase: Phase::Listening,
+            peers: voters.clone(),
+            recorded_voters: voters,
+            callers: BTreeSet::new(),
+            restart_record: None,
+            confirmations: BTreeSet::new(),
+            answers: BTreeMap::from([(1, Answer::Report(report)), (2, Answer::Failed)]),
+        });
+        assert!(matches!(decision, Decision::Start(_)), "the voter waits: {decision:?}");
+    }
+}
