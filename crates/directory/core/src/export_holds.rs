@@ -19,6 +19,10 @@ impl Transaction<'_> {
     pub(crate) fn admit_export(&mut self, takeover: &mut Takeover) -> Result<bool, ReadError> {
         let key = EXPORT_HOLDS.join(&takeover.relay.0);
         if matches!(key.read(self.state)?, None | Some(ExportHold::Released)) {
+            // A skipped relay can end its return before its report.
+            if self.is_unreported(takeover.relay)? {
+                key.write(self.state, &ExportHold::Released);
+            }
             return Ok(true);
         }
         let missing_relay = self.list_unreported_relays(takeover.relay)?.relays.pop();

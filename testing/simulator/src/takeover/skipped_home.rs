@@ -219,6 +219,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn export_reports_for_a_skipped_relay_that_has_returned_without_its_report() {
+        let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
+        world.repair.backups.push(world.directory_state.clone());
+        world.is_silent = true;
+        world.restore_and_repair(&[]);
+        world.restart_relay(0);
+        world.finish_return().unwrap();
+        world.is_silent = true;
+        (0..5).for_each(|_| world.advance_time());
+        world.start_export(create_account_id(0)).unwrap();
+        world.refresh_unreported_relays(NEW_HOME);
+        assert_eq!(world.nodes[NEW_HOME].shared.unreported_relays.relays, []);
+    }
+
+    #[test]
     #[should_panic(expected = "relay 0 serves an older copy")]
     fn former_home_serves_no_copy_after_a_move_whose_only_witness_is_lost() {
         let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
