@@ -107,6 +107,33 @@ fn recovery_bound_ignores_a_clock_that_is_untrusted_or_unchecked() {
     }
 }
 
+#[test]
+fn retry_of_a_retired_key_does_not_expire_at_a_home_with_a_slow_clock() {
+    assert_retired_key_does_not_expire(Duration::from_mins(20));
+}
+
+/// An expected failure: at that home, the key looks like a new one.
+#[test]
+#[should_panic(expected = "a delivered message has expired")]
+fn retry_of_a_retired_key_does_not_expire_with_a_window_below_the_clock_skew() {
+    assert_retired_key_does_not_expire(DELIVERY_WINDOW);
+}
+
+fn assert_retired_key_does_not_expire(delivery_window: Duration) {
+    let [sender, recipient, _] = ACCOUNTS;
+    let mut pair = crate::accounts::create_pair(|config| config.delivery_window = delivery_window);
+    pair.submit_key(sender, recipient, create_key(0));
+    pair.run_for(delivery_window + Duration::from_mins(4));
+    pair.nodes[1].runtime.now = pair.nodes[0].runtime.now - Duration::from_mins(9);
+    pair.recover_account(sender, 1);
+    pair.submit_key(sender, recipient, create_key(0));
+    assert_eq!(pair.read_timeline(sender).last_position, 1, "a delivered message has expired");
+    assert_eq!(pair.last_error.take().unwrap().code, ErrorCode::KeyTooOld);
+    let key = MessageKey::new(pair.nodes[1].runtime.now, [0; 10]);
+    pair.submit_key(sender, recipient, key);
+    assert_eq!(pair.get_status(sender, key), Delivered);
+}
+
 /// The library detects a restored profile with this query.
 #[test]
 fn submit_after_an_impossible_key_reveals_the_last_key_within_the_recovery_bound() {

@@ -59,6 +59,17 @@ impl AccountTransaction<'_> {
         Ok(MessageKey::new(time, [0xff; 10]))
     }
 
+    /// Returns whether an earlier incarnation may have delivered `key` and confirmed the retirement of
+    /// its flow record, after which no probe finds it.
+    pub(super) fn may_be_retired(&mut self, key: MessageKey) -> Result<bool> {
+        let (runtime, window) = (self.transaction.runtime, self.transaction.config.delivery_window);
+        // The recipient's home can lead this clock by two skews. A new key must never match.
+        let max_lead = window.saturating_sub(2 * MAX_CLOCK_SKEW).min(2 * MAX_CLOCK_SKEW);
+        Ok(runtime.is_clock_trusted
+            && key.deadline(window) <= runtime.now + max_lead
+            && key <= self.read_recovery_bound()?)
+    }
+
     fn read_recovery_cursor(&mut self) -> Result<Option<DeviceCursor>> {
         if self.route.incarnation == 1 {
             return Ok(None);

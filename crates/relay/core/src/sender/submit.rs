@@ -42,11 +42,7 @@ impl Scheduler {
         }
         // 3. A submit that can never be saved is no retry: a device uses it to query `last_key`.
         let may_be_retry = after != Some(MessageKey::MAX);
-        if key <= account.header.key_floor
-            || (may_be_retry
-                && account.transaction.is_overdue(key)
-                && key <= account.read_recovery_bound()?)
-        {
+        if key <= account.header.key_floor || (may_be_retry && account.may_be_retired(key)?) {
             return account.refuse_submit(key, Refusal::TooOld);
         }
         // 4.
@@ -139,9 +135,7 @@ impl AccountTransaction<'_> {
         match self.find_key_record(key)? {
             Some(record) => Ok(self.derive_status(key, record)),
             None if key <= self.header.key_floor => Err(create_too_old_error(key).into()),
-            None if self.transaction.is_overdue(key) && key <= self.read_recovery_bound()? => {
-                Err(create_too_old_error(key).into())
-            }
+            None if self.may_be_retired(key)? => Err(create_too_old_error(key).into()),
             // The key may have been saved by an earlier incarnation.
             None if self.route.incarnation > 1 => Ok(MessageStatus::Unknown),
             None => Err(ApiError::new(
