@@ -4,9 +4,12 @@ use futures_util::future::join_all;
 use serde_json::Value;
 use vireo_cluster::find_leader;
 use vireo_faults::Fault;
-use vireo_protocol::{ErrorCode, MessageKey, MessageStatus, Request};
+use vireo_protocol::{AccountRequest, Cursor, ErrorCode, MessageKey, MessageStatus, Request};
 
-use crate::support::{CliOutput, RawSocket, TestAccount, TestFederation, run_cli, wait_until};
+use crate::support::{
+    CliOutput, RawSocket, TestAccount, TestFederation, apply_timeout, run_cli, stop_node,
+    wait_until,
+};
 
 #[tokio::test]
 async fn accounts_spread_over_admitting_destinations_and_outlive_the_source() {
@@ -29,6 +32,29 @@ async fn accounts_spread_over_admitting_destinations_and_outlive_the_source() {
     let config = federation.get_node(0).config_path.to_str().unwrap();
     run_cli(&["relay", "decommission", "--yes", "--config", config], "").await.expect_success();
     assert_state_has_moved(&contact, &accounts).await;
+}
+
+#[tokio::test]
+async fn decommission_refuses_to_discard_an_unread_archive() {
+    let federation = TestFederation::start_without_mirrors(2).await;
+    for position in [0, 1] {
+        let account = federation.create_account(0).await;
+        account.deliver_text(account.id, "text").await;
+        let request = AccountRequest::Acknowledge(Cursor { incarnation: 1, position });
+        account.session.update_account(request).await.unwrap();
+        let claim = account.sign_claim(federation.get_relay(1).id).await;
+        apply_timeout(federation.client.place_account(claim, None, drop)).await.unwrap();
+    }
+    wait_until(async || federation.get_rule_count(0, "archived").await == 2).await;
+    run_drain(&federation, &["--wait"]).await.expect_success();
+    stop_node(federation.get_node(0)).await;
+
+    let config = federation.get_node(0).config_path.to_str().unwrap();
+    let arguments = ["relay", "decommission", "--yes", "--config", config, "--discard-archives"];
+    let output = run_cli(&arguments[..5], "").await;
+    assert!(format!("{output:?}").contains("keeps 1 archive"), "{output:?}");
+    output.expect_error("archives_remaining");
+    run_cli(&arguments, "").await.expect_success();
 }
 
 #[tokio::test]

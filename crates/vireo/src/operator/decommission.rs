@@ -4,15 +4,17 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use vireo_config::{read_federation_file, read_key_file, write_key_file};
+use vireo_core::count_unread_archives;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::directory::{Admission, Consistency};
 use vireo_protocol::mirror::MirrorRegister;
 use vireo_protocol::{RelayId, SecretKey};
 use vireo_relay::RelayConfig;
 use vireo_replication::{Bootstrap, request_bootstrap};
+use vireo_storage::{Database, DirectoryLock};
 
 use super::data_directory::{ReplacedFiles, lock_data_directory, sync_path};
 use super::dependents::{join_relay_ids, list_dependent_relays};
@@ -30,6 +32,9 @@ pub(crate) struct Options {
     /// Continue although this relay has accounts, which lose their unread and unsent messages
     #[arg(long)]
     discard_accounts: bool,
+    /// Continue although recovered accounts may have unread messages here; --discard-accounts implies it
+    #[arg(long)]
+    discard_archives: bool,
     /// Continue although this relay may hold the only copy of that relay; repeat for each relay
     #[arg(long, value_name = "RELAY")]
     discard_copy_of: Vec<RelayId>,
@@ -37,9 +42,9 @@ pub(crate) struct Options {
 
 pub(super) async fn decommission_relay(options: Options, output: Output) -> Result<()> {
     let config = RelayConfig::load(&options.config)?;
-    let _lock = lock_data_directory(&config.data_directory)?;
+    let lock = lock_data_directory(&config.data_directory)?;
     let (client, relay) = create_directory_client(&config)?;
-    check_losses(&client, relay, &config, &options).await?;
+    let _lock = check_losses(&client, relay, &config, &options, lock).await?;
     client.decommission_relay(None).await?;
     output.print_result(
         &json!({ "decommissioned": relay }),
@@ -59,7 +64,7 @@ pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> 
         let text = format!("An interrupted reset has already made the relay {old_relay}.");
         return output.print_result(&json!({ "relay": old_relay }), text);
     }
-    check_losses(&client, old_relay, &config, &options).await?;
+    let lock = check_losses(&client, old_relay, &config, &options, lock).await?;
 
     // The steps that find a read-only volume precede the one that cannot be undone.
     check_writable_volume(key_file)?;
@@ -110,16 +115,18 @@ pub(super) fn create_directory_client(config: &RelayConfig) -> Result<(Directory
     Ok((DirectoryClient::new(read_federation_file(&config.federation_file)?, options), relay))
 }
 
-/// Fails with every loss that its own option has not waived, under the code of the first.
+/// Fails with every loss that its own option has not waived, under the code of the first. Only
+/// if the directory shows none does it open the store, which takes `lock` meanwhile.
 async fn check_losses(
     client: &DirectoryClient,
     relay: RelayId,
     config: &RelayConfig,
     options: &Options,
-) -> Result<()> {
+    lock: DirectoryLock,
+) -> Result<DirectoryLock> {
     let register = match client.read_mirror_register(relay, Consistency::Linearizable).await? {
         // An earlier run has decommissioned the key.
-        Some((Admission::Decommissioned, _)) => return Ok(()),
+        Some((Admission::Decommissioned, _)) => return Ok(lock),
         record => record.map(|(_, register)| register).unwrap_or_default(),
     };
     let mut losses = Vec::new();
@@ -143,8 +150,26 @@ async fn check_losses(
     let (codes, details): (Vec<_>, Vec<_>) = losses.into_iter().unzip();
     match codes.first() {
         Some(&code) => bail!(CodedError::new(code, details.join(".\nAlso, "))),
-        None => Ok(()),
+        None if options.discard_accounts || options.discard_archives => Ok(lock),
+        None => {
+            drop(lock);
+            check_archives(config)?;
+            lock_data_directory(&config.data_directory)
+        }
     }
+}
+
+fn check_archives(config: &RelayConfig) -> Result<()> {
+    let hint = "cannot check the store for archives; if they are lost or not needed, add --discard-archives";
+    let database = Database::open(&config.data_directory, &config.storage).context(hint)?;
+    let archive_count = count_unread_archives(&mut database.reader()).context(hint)?;
+    let detail = format!(
+        "this relay keeps {archive_count} archive(s) with entries that were unread when their account \
+         was recovered. Run this relay until those users' devices have connected again, which it does \
+         not record. Then, or if the entries are not needed, repeat this command with --discard-archives"
+    );
+    ensure!(archive_count == 0, CodedError::new("archives_remaining", detail));
+    Ok(())
 }
 
 /// Applies after a refused start too: a mistyped or unmounted `data_directory` looks like a lost one.

@@ -1,6 +1,7 @@
 //! Operators' queries and their results.
 
 mod answer;
+mod stored_archives;
 mod stored_routes;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,7 @@ use vireo_protocol::{
 };
 
 pub(crate) use self::answer::QueryHandler;
+pub use self::stored_archives::count_unread_archives;
 pub use self::stored_routes::read_stored_routes;
 
 /// The maximum number of rows that one query reads.
