@@ -1,6 +1,6 @@
 # Each device of a sender had its own share of the disk
 
-**Found by** a tester (a model) of the [shares](bug-s4-s5-stranger-fills-timeline-or-disk.md), as a lead that the simulator confirmed.
+**Found by** a model, as a lead on the [shares](bug-s4-s5-stranger-fills-timeline-or-disk.md) that the simulator confirmed.
 
 **Symptom.** If a timeline retained read entries for an idle device, a deferred sender continued from another device.
 

@@ -17,4 +17,6 @@ A destination of any release accepts the chunk that it would ask for next. After
 
 **What remains.** The first pass over the account, and the chunks after the fence, still take a round trip each. So the workload's limit of 15 s for 200 MiB is not met.
 
-**Test.** `moves::move_of_an_account_that_grows_by_over_a_chunk_in_each_round_trip_ends` in the simulator, which fails with a window of 0. The workload was not run again.
+**Test.** `moves::move_of_an_account_that_grows_by_over_a_chunk_in_each_round_trip_ends` in the simulator, which fails with a window of 0. In one later run of the workload,
+with a development build, without mirrors and on a busy machine, all four moves ended and no invariant was violated. The longest took 45 s, and the bystanders' p99 was 416 ms
+against a limit of 100. No document promises either figure; the longest delay of a delivery, which P5 bounds, was 1.5 s.

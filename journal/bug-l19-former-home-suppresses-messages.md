@@ -29,6 +29,10 @@ The rows move with the account, which needs peer protocol 3. A link to an earlie
 24 hours after all devices have read the later message, or if the recipient's home runs an earlier release. `skipped_message_is_not_delivered_without_the_index_row` shows that, as an expected failure. A message that only the
 former home has transmitted, and for which the new home cannot reach the recipient until the deadline, appears and is reported as expired.
 
+No complete fix exists. Without the row, the recipient's home is in the same state after a skip as after an honest delivery whose verdict was lost, and it must answer that retry with `Delivered`.
+An earlier release cannot be changed, and state for each message must end at some time. A dishonest home can also export a message that it has saved with the status `delivered`, which nothing
+at the recipient prevents. Keeping the rows longer, or a probe after each move, would narrow the case of a message that the new home has saved, at a cost to all honest traffic. Neither was built.
+
 **Tests.** `sender_checks::former_home_cannot_suppress_a_message_during_a_directory_outage`, which was expected to fail, and `skipped_messages`. The model can remove
 a `previous_key`, and then catches `no-skipped-key-check`, `cumulative-delivered` and `cumulative-cancelled`.
 

@@ -1,6 +1,6 @@
 # A move from a decommissioned home never ended
 
-**Found by** a tester (a model), as a lead that the simulator confirmed.
+**Found by** a model, as a lead that the simulator confirmed.
 
 **Symptom.** The account stayed `arriving` at the destination for ever, and its device got no error.
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use vireo_core::{AccountState, AdminQuery, AdminResponse, Input, LinkState, Output, Reachability};
 use vireo_protocol::{
     AccountId, AccountRequest, ErrorCode, FlowId, InitialSettings, MessageKey, MoveOrRecover,
-    PeerMessage, PlacementStatus, Pull, Route, Submit,
+    PeerMessage, PlacementStatus, Pull, PullResult, Route, Submit,
 };
 
 use crate::fixtures::*;
@@ -251,6 +251,31 @@ fn suspended_move_is_listed_until_it_is_complete() {
         pair.run_for(Duration::from_secs(1));
     }
     assert_eq!(list_moves(&mut pair.nodes[1]), []);
+}
+
+/// An expected failure: the limit on a fence, which P5 needs, does not grow with the transit time.
+#[test]
+#[should_panic(expected = "the fence has timed out")]
+fn move_commits_after_its_last_chunk_was_buffered_for_over_20_seconds() {
+    let (mut pair, mut last_chunk) = (RelayPair::new(), None);
+    pair.move_account(ACCOUNT, |input| {
+        if let Input::Peer { message: PeerMessage::PullReply(reply), .. } = input
+            && matches!(&reply.result, PullResult::Chunk(chunk) if chunk.release.is_some())
+        {
+            last_chunk = Some(std::mem::replace(input, Input::Barrier { request_id: 0 }));
+        }
+    });
+    assert!(last_chunk.is_some());
+    for Node { runtime, .. } in &mut pair.nodes {
+        runtime.uptime += Duration::from_secs(21);
+        runtime.now = START_TIME + runtime.uptime;
+    }
+    pair.deliver_input(0, None, |_| {});
+    pair.deliver_input(1, last_chunk, |input| {
+        let is_restarted = matches!(input, Input::Peer { message: PeerMessage::Pull(_), .. });
+        assert!(!is_restarted, "the fence has timed out");
+    });
+    assert_eq!(pair.get_route(ACCOUNT).version, 2);
 }
 
 /// Starts a move whose source stays silent until the destination has suspended it.
