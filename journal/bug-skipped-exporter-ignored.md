@@ -15,3 +15,4 @@ Letting the exporter delay its report was rejected by reasoning: two exporters t
 because that [now waits](bug-unwitnessed-departure.md) for the destination too.
 
 **Tests.** `skipped_relays::return_does_not_replace_the_account_of_a_lost_destination_of_a_skipped_exporter`, and the simulator's condition `DeferRoutes`.
+Its first scenario failed with seed 2228, where the record lacked a recovery. That is the open case of a [lost only witness](bug-lost-witness-of-move.md), so the scenario now completes the record.

@@ -102,7 +102,12 @@ impl World {
     fn skip_exporter(&mut self) -> Result<(), String> {
         self.is_silent = true;
         self.run_takeover()?;
-        let routes = if self.nodes.len() > EXPORT { self.list_routes(EXPORT) } else { Vec::new() };
+        let mut routes = Vec::new();
+        if self.nodes.len() > EXPORT {
+            // An exporter looks for recoveries before it saves its record.
+            self.commit_departures(EXPORT);
+            routes = self.list_routes(EXPORT);
+        }
         self.nodes.truncate(RELAY_COUNT);
         self.stopped_relay = Some(EXPORTER);
         self.restore_and_repair(&[]);
