@@ -68,6 +68,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Stored data has failed a checksum. Run `vireo admin doctor`.
+      - alert: VireoDirectoryDamaged
+        expr: vireo_directory_damaged == 1
+        labels: { severity: critical }
+        annotations:
+          summary: This node's store has failed a checksum. If the other voters have a quorum, erase its data directory except mirror/; otherwise restore a backup.
       - alert: VireoClockSkewed
         expr: vireo_clock_synchronized == 0
         for: 2m

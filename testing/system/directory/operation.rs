@@ -7,7 +7,8 @@ use vireo_client::session::{DeviceConfig, DeviceSession, Federation};
 use vireo_cluster::{Node, PortReservation, find_leader};
 use vireo_config::{read_federation_file, write_federation_file};
 use vireo_directory::{DirectoryConfig, read_member_key};
-use vireo_protocol::{ErrorCode, FederationInfo};
+use vireo_faults::flip_bit_in_pattern;
+use vireo_protocol::{ErrorCode, FederationInfo, encode};
 
 use super::{MockRelay, get_refusal_code};
 use crate::support::{
@@ -214,6 +215,34 @@ async fn removed_leader_neither_rejoins_nor_administers_and_a_stopped_node_needs
     let members = run_command(&member.config_path, "status --config ROOT").await.expect_success();
     assert_eq!(members.len(), 3);
     assert!(!removed.is_ready().await);
+}
+
+#[tokio::test]
+async fn node_reports_a_damaged_route_in_a_metric() {
+    let federation =
+        TestFederation::start_with(0, |spec| spec.cluster.directory_voter_count = 1).await;
+    let (node, relay) = (
+        &federation.cluster().directory_nodes()[0],
+        MockRelay::new(federation.cluster().federation()),
+    );
+    let read_metric = async || node.fetch_metrics().await.unwrap().sum("vireo_directory_damaged");
+    let (key, route) = relay.register_account().await;
+    let write_backup = async |name| {
+        let command = format!("backup {} --config ROOT", node.root_directory.join(name).display());
+        run_command(&node.config_path, &command).await
+    };
+    // Its checkpoint moves the route to a table.
+    write_backup("first").await.expect_success();
+    assert_eq!(read_metric().await, 0.0);
+    stop_node(node).await;
+    let signature = encode(&relay.sign_record(&key, route).signature);
+    let mut entries = std::fs::read_dir(&node.data_directory).unwrap().map(Result::unwrap);
+    let tables = entries.find(|entry| entry.file_name().to_string_lossy().starts_with("tables-"));
+    assert!(flip_bit_in_pattern(&tables.unwrap().path(), &signature[16..48]).unwrap() > 0);
+    node.start().unwrap();
+    node.wait_until_ready(TIMEOUT).await.unwrap();
+    assert!(!write_backup("second").await.is_success);
+    assert_eq!(read_metric().await, 1.0);
 }
 
 #[tokio::test]

@@ -58,6 +58,13 @@ impl Metrics {
             "Size of the store's tables",
             move || database.collect_statistics().disk_bytes as f64,
         );
+        let database = replica.database().clone();
+        register_gauge_fn(
+            &mut registry,
+            "directory_damaged",
+            "1 once this process has found damage in its store",
+            move || database.has_found_damage().into(),
+        );
         registry
     }
 }
