@@ -20,6 +20,7 @@ with the register operation `ReleaseFormerMirrors`. It drops and releases nothin
 **Cost.** A drain of a mirror ends only with the copies. A relay of an earlier release can list a former mirror longer than it needs it; `--discard-copy-of` overrides that.
 I found no safe way to release it automatically (`storage-old-relay-holds-drained-mirror`). Such a relay leaves the same register whether or not its new mirror is complete, and only it can decrypt the
 labels that would tell. A mirror that stays from the old segment proves nothing either, because with a quorum of 1 it may lack confirmed commits.
+One signal remains untried: such a relay trims its current segment only on a complete mirror. Using it needs upgraded mirrors, and a new request by which all of them release the former one.
 
 **Tests.** In `mirrors::commands`: `drained_mirror_is_needed_until_…`, `removal_of_a_node_names_the_relays_that_it_mirrors`, and, for the release,
 `drained_mirror_is_released_although_…`.

@@ -11,7 +11,9 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use vireo_mirror_rules::{ChainKey, LocalLog, Record, Source};
 use vireo_protocol::mirror::{FRAME_BLOCK_BYTES, LogPosition, SegmentId};
-use vireo_storage::{CommitError, CommitLog, CommitQueue, Database, Group, StoreError};
+use vireo_storage::{
+    CommitError, CommitLog, CommitQueue, Database, FORMAT_MARKER, Group, StoreError,
+};
 
 use crate::local::add_head;
 use crate::resumption::WriterRecords;
@@ -185,8 +187,13 @@ impl Pipeline {
         records: &WriterRecords,
         mut head: LocalLog,
     ) -> Result<(), StoreError> {
+        // A copy may have no part of this format, so its log must stop an earlier release too.
+        let mut format_marker = Some(FORMAT_MARKER);
         while let Some(group) = self.queue.take_group() {
-            let payload = Some(group.payload().clone()).filter(|payload| !payload.is_empty());
+            let payload = (!group.payload().is_empty()).then(|| match format_marker.take() {
+                Some(marker) => [&[marker], &group.payload()[..]].concat().into(),
+                None => group.payload().clone(),
+            });
             let record = payload.map(|payload| chain_key.create_record(head.tail, payload));
             let commit = record.as_ref().map(|record| {
                 head.tail = record.position();

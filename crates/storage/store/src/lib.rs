@@ -26,7 +26,7 @@ mod rows;
 mod store;
 mod writer;
 
-pub use batch::append_put;
+pub use batch::{FORMAT_MARKER, append_put};
 pub use cold_reads::{FinishedLoad, Load, NonBlockingWriter};
 pub use commit::{CommitQueue, Group, Ticket, Urgency};
 pub use commit_log::CommitLog;

@@ -249,10 +249,11 @@ impl SectionDecoder<'_> {
     }
 }
 
-/// Removes and returns the operations before the first section.
+/// Removes and returns the operations before the first section or format marker.
 fn take_plain_operations<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], BatchError> {
     let start = *input;
-    while input.first().is_some_and(|&byte| byte != SECTION_TYPE) {
+    while input.first().is_some_and(|kind| *kind != SECTION_TYPE && !FORMAT_MARKERS.contains(kind))
+    {
         take_operation(input)?;
     }
     Ok(&start[..start.len() - input.len()])
@@ -260,6 +261,8 @@ fn take_plain_operations<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], BatchErro
 
 /// Follows the numbers of [`OperationKind`], so a release without sections refuses one.
 const SECTION_TYPE: u8 = 3;
+/// Format 4 is the first with a marker.
+const FORMAT_MARKERS: std::ops::RangeInclusive<u8> = 132..=super::FORMAT_MARKER;
 /// Bounds the memory that another relay's record can cost its exporter.
 const MAX_EXPANSION: usize = 3;
 const WORD_BYTES: usize = 16;
@@ -352,5 +355,13 @@ mod tests {
         }
         assert!(error_count > 500, "only {error_count} batches were refused");
         assert_eq!(expand_batch(&vec![4, 0, 1, 0, 0].into()), Err(BatchError::UnknownType(4)));
+    }
+
+    #[test]
+    fn format_marker_changes_no_row_and_a_newer_one_is_refused() {
+        let expand = |marker| expand_batch(&vec![marker, 0, 0, 1, 7, 0, marker].into());
+        assert_eq!(expand(132).unwrap().0, [0, 0, 1, 7, 0][..]);
+        let newer_marker = crate::FORMAT_MARKER + 1;
+        assert_eq!(expand(newer_marker), Err(BatchError::UnknownType(newer_marker)));
     }
 }

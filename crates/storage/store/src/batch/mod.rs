@@ -11,6 +11,8 @@ mod compact;
 pub(crate) use compact::{append_compact, append_expanded, expand_batch};
 use vireo_state::Keyspace;
 
+/// An operation of one byte that changes no row, and that no release with an earlier format can decode.
+pub const FORMAT_MARKER: u8 = 128 + crate::FORMAT_VERSION as u8;
 /// The engine's limit on the length of a key.
 const MAX_KEY_BYTES: usize = u16::MAX as usize;
 
