@@ -1,15 +1,17 @@
-# A newly linked device lacks a sent message without a report
+# A newly linked device lacked a sent message without a report
 
 **Found by.** The clients tester (a model).
 
 **Symptom.** The laptop is offline while the phone approves it and sends. The phone is then lost. The laptop has neither the copy nor
 `sent_messages_missing`.
 
-**Cause.** The laptop had no prekey, so it cannot read the copy and requests it. Nothing tracks that request.
+**Cause.** The laptop had no prekey, so the envelope has no key for it. It could not tell that envelope from a repetition for a third device,
+so it only requested the copy.
 
-**Fix.** Still open. A report at once would be false for each copy that is repeated for a third device. Left to try: name the request in its
-answer, and report the open ones when their device is removed.
+**Fix.** An extension names the addressees without a prekey. Such a device reports the gap at once and requests the copy, as it does for one that it cannot decrypt.
 
-**Cost.** None.
+Tracking the open requests, and reporting them when their device is removed, was rejected: nobody need ever revoke a lost phone.
 
-**Test.** `clients-new-device-lacks-copy-without-report` is expected to fail.
+**Cost.** The entry stays when the copy arrives later. Both devices need this release.
+
+**Test.** `client::conversation::device_without_a_prekey_reports_the_copy_that_only_a_lost_device_can_repeat`; `clients-new-device-lacks-copy-without-report`.

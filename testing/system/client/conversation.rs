@@ -8,7 +8,7 @@ use vireo_faults::Fault;
 use super::devices::{import_device, link_device};
 use super::repair::start_conversation;
 use super::{read_entries, read_texts, send_text};
-use crate::support::{TestFederation, wait_until};
+use crate::support::{TestFederation, apply_timeout, wait_until};
 use crate::web_push::PushService;
 
 const DELIVERED: Option<SentStatus> = Some(SentStatus::Delivered);
@@ -255,4 +255,31 @@ async fn imported_device_has_a_gap_only_for_messages_that_were_sent_after_its_im
     send_text(&phone, bob.account(), "copied").await;
     wait_for_newest(&tablet, bob.account(), &[("copied", DELIVERED)]).await;
     assert_eq!(count_gaps(&tablet, phone.device()).await, 0);
+}
+
+#[tokio::test]
+async fn device_without_a_prekey_reports_the_copy_that_only_a_lost_device_can_repeat() {
+    let federation = TestFederation::start(1).await;
+    let (phone, bob) =
+        tokio::join!(federation.create_client("phone", 0), federation.create_client("bob", 0));
+    let tablet = link_device(&federation, &phone, "tablet", false).await;
+    let (path, url) = (federation.get_profile_path("laptop"), &federation.get_relay(0).url);
+    let request = Client::request_link(path, url, phone.account(), &drop).await.unwrap();
+    apply_timeout(phone.approve_link(request.code(), false)).await.unwrap();
+    // Only the approving process continues the session of the link.
+    drop(phone);
+    let phone = federation.open_client("phone").await;
+    send_text(&phone, bob.account(), "after the approval").await;
+    let expected = [("after the approval", DELIVERED)];
+    wait_for_newest(&tablet, bob.account(), &expected).await;
+    let sender = phone.device();
+    drop(phone);
+
+    let laptop = apply_timeout(request.wait_for_approval()).await.unwrap();
+    assert_eq!(count_gaps(&laptop, sender).await, 1);
+
+    // The repetition has no key for the tablet, which lacks nothing.
+    let _timeline = federation.open_client("phone").await.stream_timeline(None);
+    wait_for_newest(&laptop, bob.account(), &expected).await;
+    assert_eq!(count_gaps(&tablet, sender).await, 0);
 }

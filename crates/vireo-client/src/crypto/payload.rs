@@ -41,6 +41,14 @@ impl Payload {
         self.wrapped_keys.iter().any(|wrapped| wrapped.device == device)
     }
 
+    /// Returns whether these copies are meant for `device`, with or without a key for it.
+    pub fn has_copies_for(&self, device: DeviceId) -> bool {
+        self.has_key_for(device)
+            || self.iter_extensions().any(|extension| {
+                matches!(extension, Extension::UnreachableDevices(ids) if ids.contains(&device))
+            })
+    }
+
     /// Returns `None` for a message of a client that does not repair.
     pub fn decode_header(&self) -> Option<Header> {
         let wrapped = self.wrapped_keys.last().filter(|wrapped| wrapped.device == HEADER_DEVICE)?;
@@ -133,6 +141,8 @@ pub(crate) enum Extension {
     TransientSessions(Vec<SessionTag>),
     /// The [`Notice::Replayed`] names no message that was only requested.
     OnlyShownIds,
+    /// The addressees of these [`Purpose::Copies`] for which the sender has no session and no prekey.
+    UnreachableDevices(Vec<DeviceId>),
 }
 
 impl Extension {

@@ -478,7 +478,7 @@ impl<'a> EntryReader<'a> {
             }
             Err(_) => {
                 queue_notice(self.database, account, Notice::CopyRequest { device, key })?;
-                payload.has_key_for(self.recipient.device)
+                payload.has_copies_for(self.recipient.device)
             }
         };
         Ok(if is_missing {

@@ -193,6 +193,14 @@ impl Batch<'_> {
                     self.sealer.add_extension(Extension::Receipts(receipts));
                 }
             }
+            // Each device polls for the outcomes itself, so only a lost content needs a report.
+            if let (Some(Job::Copies(copies)), Some(active)) = (&row.job, &resolved)
+                && copies.keys.iter().any(|(_, has_content)| *has_content)
+                && let unreachable @ [_, ..] = &select_devices(&active.unreachable, &row)[..]
+            {
+                let ids = unreachable.iter().map(|device| device.id).collect();
+                self.sealer.add_extension(Extension::UnreachableDevices(ids));
+            }
             cost += compute_cost(&row.content);
             let is_first_message = last_id == 0 && row.job.is_none() && row.addressee_key.is_none();
             last_id = row.id;
