@@ -19,4 +19,4 @@ A reader of the project's records (a model) listed these with it.
 | A recovery reopens an account whose closure the directory lacks | [Fixed](bug-s10-recovery-undoes-revocation.md) |
 | A recovery loses an unread message that no device of its sender has any more: `library-recovery-loses-message-of-replaced-sender` | Open. No remaining party knows both the message and its recipient |
 | A restored reader that has also lost its home shows a message again: `library-restored-reader-repeats-message` | Open. The backup, the new home and the sender are in the same state as if the message were unread, and then it must be shown |
-| A recovery restores a lifted block: `library-recovery-restores-lifted-block` | Open. Devices do not know the order of each other's changes, and a wrong guess would lift a block |
+| A recovery restores a lifted block | [Fixed](bug-recovery-restores-lifted-block.md) |

@@ -25,6 +25,7 @@
 
 mod account;
 mod archive;
+mod block_history;
 mod client;
 mod conversation;
 mod copies;

@@ -12,6 +12,7 @@ use vireo_protocol::{
 use crate::account::{
     discover_destination, report_retries, start_account_key_session, verify_account,
 };
+use crate::block_history::BlockHistory;
 use crate::devices::compute_first_version;
 use crate::former_homes::Trigger;
 use crate::key_export::prepare_import;
@@ -265,7 +266,8 @@ impl Claim<'_> {
             self.profile.write(move |database| store_device_list(database, &devices)).await?;
             let policy =
                 fetch_standby_policy(&session, self.federation, self.profile, route.account);
-            Ok(tokio::try_join!(stored.fetch_current(&session), policy)?.0)
+            let settings = stored.fetch_and_record(&session, self.profile, route.account);
+            Ok(tokio::try_join!(settings, policy)?.0)
         });
         let result = fetch.await;
         let has_answered = matches!(result, Ok(Ok(_)));
@@ -281,7 +283,14 @@ impl Claim<'_> {
             }
         };
         let settings = merged.prepare_recovery();
-        self.profile.write(move |database| merged.replace_if_unchanged(database, &stored)).await?;
+        let (incarnation, blocks) = (route.incarnation + 1, settings.blocked_senders.clone());
+        let store = self.profile.write(move |database| {
+            BlockHistory::update_stored(database, |history| {
+                history.add_restored_blocks(incarnation, blocks)
+            })?;
+            merged.replace_if_unchanged(database, &stored)
+        });
+        store.await?;
         Ok((settings, has_answered))
     }
 

@@ -12,7 +12,11 @@ use vireo_protocol::{
 };
 
 use crate::account::start_account_key_session;
+use crate::block_history::{
+    BlockHistory, BlockObservation, HomeTime, record_block_change, record_fetched_blocks,
+};
 use crate::client::Context;
+use crate::profile::Profile;
 use crate::profile::properties::Property;
 use crate::session::DeviceSession;
 use crate::{Client, Error, Result};
@@ -21,7 +25,8 @@ impl Client {
     /// Blocks or unblocks `sender`. Its messages expire with the reason `sender_blocked`.
     pub async fn set_blocked(&self, sender: AccountId, blocked: bool) -> Result<()> {
         let request = AccountRequest::SetBlocked { sender, blocked };
-        let change = move |stored: &mut StoredSettings| {
+        let account = self.account();
+        let change = move |database: &Connection, stored: &mut StoredSettings, time| {
             for senders in [&mut stored.settings.blocked_senders, &mut stored.own_blocks] {
                 if blocked {
                     senders.insert(sender)
@@ -29,8 +34,12 @@ impl Client {
                     senders.remove(&sender)
                 };
             }
+            let observation = BlockObservation { time, is_blocked: blocked };
+            record_block_change(database, account, sender, observation)
         };
-        self.context.change_settings(request, change).await
+        self.context.change_settings(request, change).await?;
+        self.context.outbox_wakeup.notify_one();
+        Ok(())
     }
 
     /// Sets or removes the Web Push endpoint that wakes this device while it is offline.
@@ -40,9 +49,11 @@ impl Client {
     ) -> Result<()> {
         let (device, request) =
             (self.device(), AccountRequest::SetPushSubscription(subscription.clone()));
-        self.context
-            .change_settings(request, move |stored| stored.set_subscription(device, subscription))
-            .await
+        let change = move |_: &Connection, stored: &mut StoredSettings, _| {
+            stored.set_subscription(device, subscription);
+            Ok(())
+        };
+        self.context.change_settings(request, change).await
     }
 
     /// Closes the account permanently, which needs the account key. Messages to it expire with the
@@ -56,21 +67,30 @@ impl Client {
         if let Err(error) = self.finish_repairs().await {
             tracing::warn!(%error, "cannot read the timeline before the closure");
         }
-        self.context
-            .change_settings(AccountRequest::CloseAccount, |stored| stored.settings.closed = true)
-            .await?;
+        let change = |_: &Connection, stored: &mut StoredSettings, _| {
+            stored.settings.closed = true;
+            Ok(())
+        };
+        self.context.change_settings(AccountRequest::CloseAccount, change).await?;
         self.context.record_at_directory(federation.sign_closure(account_key)).await
     }
 }
 
 impl Context {
     /// Copies the home's settings to the profile. After a recovery, it first repeats this device's
-    /// own, which the recovering device may not have known.
+    /// own, which the recovering device may not have known, and withdraws the blocks that were lifted.
     pub async fn synchronize_settings(&self) -> Result<()> {
         let device = self.device_key.to_id();
         let stored = self.profile.read(StoredSettings::load_or_default).await?;
-        let fetched = stored.fetch_current(&self.session).await?;
-        let merged = stored.merge_into(fetched.clone(), device);
+        let fetched = stored.fetch_and_record(&self.session, &self.profile, self.account).await?;
+        if fetched.incarnation > stored.incarnation {
+            self.outbox_wakeup.notify_one();
+        }
+        let mut merged = stored.merge_into(fetched.clone(), device);
+        let obsolete = self.find_obsolete_blocks(&fetched, &merged).await?;
+        for senders in [&mut merged.settings.blocked_senders, &mut merged.own_blocks] {
+            senders.retain(|sender| !obsolete.contains(sender));
+        }
         for request in list_changes(&fetched.settings, &merged.settings, device) {
             match self.send_change(request).await {
                 Err(Error::Refused(error)) => {
@@ -81,15 +101,55 @@ impl Context {
             }
         }
         let is_closed = merged.settings.closed;
-        if merged != stored {
-            self.profile
-                .write(move |database| merged.replace_if_unchanged(database, &stored))
-                .await?;
+        if merged != stored || !obsolete.is_empty() {
+            let store = self.profile.write(move |database| {
+                BlockHistory::update_stored(database, |history| {
+                    history.remove_restored_blocks(&obsolete)
+                })?;
+                merged.replace_if_unchanged(database, &stored)
+            });
+            store.await?;
         }
         if is_closed {
             self.record_closure().await;
         }
         Ok(())
+    }
+
+    /// Does what a recovery into `incarnation` would otherwise leave to the next maintenance pass.
+    pub async fn reconcile_recovered_settings(&self, incarnation: u64) -> Result<()> {
+        let is_due = move |database: &_| {
+            Ok(StoredSettings::load_or_default(database)?.incarnation < incarnation
+                || !BlockHistory::load_obsolete_blocks(database, incarnation)?.is_empty())
+        };
+        if incarnation > 1 && self.profile.read(is_due).await? {
+            let _guard = self.is_maintained.lock().await;
+            self.synchronize_settings().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the lifted blocks that this device has restored, or would restore with `merged`.
+    async fn find_obsolete_blocks(
+        &self,
+        fetched: &StoredSettings,
+        merged: &StoredSettings,
+    ) -> Result<BTreeSet<AccountId>> {
+        let incarnation = fetched.incarnation;
+        let repeated = &merged.settings.blocked_senders - &fetched.settings.blocked_senders;
+        let load = move |database: &_| BlockHistory::load_obsolete_blocks(database, incarnation);
+        if repeated.is_empty() && self.profile.read(load).await?.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        // An unread entry may lift a block, or renew a lifted one.
+        self.fetch_block_observations().await?;
+        let store = self.profile.write(move |database| {
+            BlockHistory::update_stored(database, |history| {
+                history.add_restored_blocks(incarnation, repeated)
+            })?;
+            load(database)
+        });
+        store.await
     }
 
     /// Makes one attempt, in case the directory has lost the closure. Each login repeats it.
@@ -104,14 +164,18 @@ impl Context {
     async fn change_settings(
         &self,
         request: AccountRequest,
-        change: impl FnOnce(&mut StoredSettings) + Send + 'static,
+        change: impl FnOnce(&Connection, &mut StoredSettings, HomeTime) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         // A maintenance pass that repeats an earlier setting must not overtake this one.
         let _guard = self.is_maintained.lock().await;
+        let mut time = HomeTime::read_clock(&self.session).await?;
         self.send_change(request).await?;
+        // The request may have waited for an outage to end.
+        time.timestamp =
+            self.session.state().borrow().get_min_relay_time().unwrap_or(time.timestamp);
         let store = self.profile.write(move |database| {
             let mut stored = StoredSettings::load_or_default(database)?;
-            change(&mut stored);
+            change(database, &mut stored, time)?;
             stored.store(database)
         });
         store.await
@@ -137,7 +201,7 @@ impl Context {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredSettings {
     /// The incarnation in which they were fetched, or 0.
-    incarnation: u64,
+    pub incarnation: u64,
     pub settings: AccountSettings,
     /// The blocks that this device repeats after a recovery.
     own_blocks: BTreeSet<AccountId>,
@@ -165,6 +229,21 @@ impl StoredSettings {
         } else {
             stored.store(database)
         }
+    }
+
+    /// Like [`Self::fetch_current`], and updates the [`BlockHistory`] of `profile`.
+    pub async fn fetch_and_record(
+        &self,
+        session: &DeviceSession,
+        profile: &Profile,
+        account: AccountId,
+    ) -> Result<Self> {
+        let timestamp = HomeTime::read_clock(session).await?.timestamp;
+        let (stored, fetched) = (self.clone(), self.fetch_current(session).await?);
+        let record = profile.write(move |database| {
+            record_fetched_blocks(database, account, &stored, &fetched, timestamp).map(|()| fetched)
+        });
+        record.await
     }
 
     /// Gets the home's settings, of which it sends only the pages that differ from this copy.
@@ -230,9 +309,11 @@ fn list_changes(
     expected: &AccountSettings,
     device: DeviceId,
 ) -> Vec<AccountRequest> {
-    let senders = expected.blocked_senders.difference(&actual.blocked_senders);
-    let mut requests: Vec<_> =
-        senders.map(|&sender| AccountRequest::SetBlocked { sender, blocked: true }).collect();
+    let mut requests = Vec::new();
+    for &sender in expected.blocked_senders.symmetric_difference(&actual.blocked_senders) {
+        let blocked = expected.blocked_senders.contains(&sender);
+        requests.push(AccountRequest::SetBlocked { sender, blocked });
+    }
     let subscription = expected.push_subscriptions.get(&device);
     if subscription != actual.push_subscriptions.get(&device) {
         requests.push(AccountRequest::SetPushSubscription(subscription.cloned()));

@@ -89,6 +89,7 @@ impl Client {
             }
         }
         self.context.report_missed_changes(&info).await?;
+        self.context.reconcile_recovered_settings(end.incarnation).await?;
         Ok(end)
     }
 

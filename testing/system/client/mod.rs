@@ -2,6 +2,7 @@
 
 mod account_state;
 mod archives;
+mod block_history;
 mod closure;
 mod commands;
 mod conversation;

@@ -8,6 +8,7 @@ use vireo_protocol::{
     Signed, decode, encode,
 };
 
+use crate::block_history::BlockObservation;
 use crate::{RepairFailure, SentStatus};
 
 #[derive(Serialize, Deserialize)]
@@ -275,6 +276,8 @@ pub(crate) enum Notice {
     Unshown { cursors: Vec<Cursor> },
     /// From a device to its own account: `devices` have no copies of its messages up to `key`.
     CopiesOmitted { devices: Vec<DeviceId>, key: MessageKey },
+    /// From a device to its own account: what it last knew of each sender's block.
+    Blocks { observations: Vec<(AccountId, BlockObservation)> },
 }
 
 impl Notice {
@@ -286,6 +289,7 @@ impl Notice {
             Self::Offer { originals, .. } => originals.len(),
             Self::OfferAnswer { shown, missing } => shown.len() + missing.len(),
             Self::Replayed { ids, .. } | Self::NotStored { ids, .. } => ids.len(),
+            Self::Blocks { observations } => observations.len(),
             _ => 0,
         }
     }
@@ -335,7 +339,10 @@ impl Notice {
         self.is_request_to(own_device)
             || matches!(
                 self,
-                Self::RepairRequest { .. } | Self::OfferAnswer { .. } | Self::FirstRead { .. }
+                Self::RepairRequest { .. }
+                    | Self::OfferAnswer { .. }
+                    | Self::FirstRead { .. }
+                    | Self::Blocks { .. }
             )
     }
 }

@@ -3,7 +3,7 @@
 pub(crate) mod capacity;
 pub(crate) mod deferred;
 mod flows;
-mod pages;
+pub(crate) mod pages;
 pub(crate) mod positions;
 pub(crate) mod reader;
 mod replay;

@@ -11,7 +11,7 @@ use crate::Result;
 use crate::client::Context;
 use crate::session::Push;
 
-pub(super) struct PageReader<'a> {
+pub(crate) struct PageReader<'a> {
     context: &'a Context,
     limit: u32,
     has_entries: bool,

@@ -10,6 +10,7 @@ use vireo_protocol::{Cursor, Event, InvalidSignature, Message, MessageKey, Times
 use super::deferred::{defer_entry, take_deferred_entry};
 use super::flows::IncomingFlows;
 use super::replay::{EarlierResult, Replay, has_reached};
+use crate::block_history::BlockHistory;
 use crate::crypto::opener::{OpenError, Opener, Recipient, create_unreadable_error};
 use crate::crypto::payload::{
     Header, MessageId, Notice, Original, Payload, Purpose, get_key_suffix,
@@ -444,6 +445,11 @@ impl<'a> EntryReader<'a> {
                 if is_request && peer.account == self.recipient.account =>
             {
                 repairs.repeat_copies(peer.device, key)
+            }
+            Notice::Blocks { ref observations } if peer.account == self.recipient.account => {
+                BlockHistory::update_stored(self.database, |history| {
+                    history.merge_observations(observations.iter().copied())
+                })
             }
             Notice::FirstRead { id } => repairs.offer_to_omitted_devices(peer, id),
             Notice::OfferAnswer { ref shown, ref missing } => {

@@ -1,0 +1,125 @@
+//! After a recovery, the last change of a block holds, whichever device has made it.
+
+use vireo_client::{AccountId, Client, ExpiryReason, MessageStatus};
+
+use super::account_state::destroy_home;
+use super::devices::link_device;
+use super::restored_sender::flush_own_notices;
+use super::send_text;
+use crate::support::{TestFederation, apply_timeout, wait_until};
+
+const BLOCKED: MessageStatus = MessageStatus::Expired(ExpiryReason::SenderBlocked);
+
+/// An account on relay 1 with three closed profiles, and two contacts on relay 0.
+struct Scenario {
+    federation: TestFederation,
+    account: AccountId,
+    contact: Client,
+    /// Its block is never lifted.
+    spammer: Client,
+}
+
+impl Scenario {
+    async fn start() -> Self {
+        let federation = TestFederation::start(2).await;
+        let phone = federation.create_client("phone", 1).await;
+        for name in ["laptop", "tablet"] {
+            link_device(&federation, &phone, name, true).await;
+        }
+        let (contact, spammer) = tokio::join!(
+            federation.create_client("contact", 0),
+            federation.create_client("spammer", 0)
+        );
+        Self { federation, account: phone.account(), contact, spammer }
+    }
+
+    async fn set_blocked(&self, name: &str, sender: &Client, is_blocked: bool) {
+        let device = self.federation.open_client(name).await;
+        apply_timeout(device.set_blocked(sender.account(), is_blocked)).await.unwrap();
+        flush_own_notices(&device).await;
+    }
+
+    async fn recover_account(&self, name: &str) {
+        let (device, home) =
+            (self.federation.open_client(name).await, self.federation.get_relay(0));
+        let route = apply_timeout(device.recover_at(&home.url, None, &drop)).await.unwrap();
+        assert_eq!(route.incarnation, 2);
+        flush_own_notices(&device).await;
+    }
+
+    async fn synchronize_device(&self, name: &str) {
+        let device = self.federation.open_client(name).await;
+        apply_timeout(device.synchronize()).await.unwrap();
+        flush_own_notices(&device).await;
+    }
+
+    async fn send_from_contact(&self) -> MessageStatus {
+        send_text(&self.contact, self.account, "text").await
+    }
+
+    /// Runs the device `name` until its copy of the settings has the contact's block, or lacks it.
+    async fn wait_for_stored_block(&self, name: &str, is_blocked: bool) {
+        let _device = self.federation.open_client(name).await;
+        let path = self.federation.get_profile_path(name).join("profile.sqlite");
+        let (database, contact) =
+            (rusqlite::Connection::open(path).unwrap(), self.contact.account());
+        let sql = "SELECT instr(value, ?) > 0 FROM properties WHERE name = 'settings'";
+        wait_until(async || {
+            database.query_row(sql, [contact.0], |row| row.get(0)) == Ok(is_blocked)
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn device_does_not_repeat_a_block_that_another_has_lifted() {
+    // The tablet has only seen the change, and the phone never returns.
+    for recovering_name in ["phone", "tablet"] {
+        let scenario = Scenario::start().await;
+        scenario.set_blocked("laptop", &scenario.contact, true).await;
+        scenario.wait_for_stored_block("tablet", true).await;
+        scenario.set_blocked("phone", &scenario.contact, false).await;
+        scenario.wait_for_stored_block("tablet", false).await;
+        destroy_home(&scenario.federation).await;
+        scenario.recover_account(recovering_name).await;
+        scenario.synchronize_device("laptop").await;
+        assert_eq!(scenario.send_from_contact().await, MessageStatus::Delivered);
+    }
+}
+
+#[tokio::test]
+async fn recovering_device_withdraws_only_the_block_that_another_has_lifted() {
+    let scenario = Scenario::start().await;
+    for sender in [&scenario.contact, &scenario.spammer] {
+        scenario.set_blocked("laptop", sender, true).await;
+    }
+    scenario.set_blocked("phone", &scenario.contact, false).await;
+    destroy_home(&scenario.federation).await;
+    scenario.recover_account("laptop").await;
+    for name in ["phone", "laptop"] {
+        scenario.synchronize_device(name).await;
+    }
+    assert_eq!(scenario.send_from_contact().await, MessageStatus::Delivered);
+    assert_eq!(send_text(&scenario.spammer, scenario.account, "text").await, BLOCKED);
+}
+
+#[tokio::test]
+async fn block_that_follows_its_lifting_stays() {
+    for is_before_recovery in [true, false] {
+        let scenario = Scenario::start().await;
+        scenario.set_blocked("laptop", &scenario.contact, true).await;
+        scenario.set_blocked("phone", &scenario.contact, false).await;
+        if is_before_recovery {
+            scenario.set_blocked("tablet", &scenario.contact, true).await;
+        }
+        destroy_home(&scenario.federation).await;
+        scenario.recover_account("laptop").await;
+        if !is_before_recovery {
+            scenario.set_blocked("tablet", &scenario.contact, true).await;
+        }
+        for name in ["tablet", "phone", "laptop"] {
+            scenario.synchronize_device(name).await;
+        }
+        assert_eq!(scenario.send_from_contact().await, BLOCKED);
+    }
+}
