@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, mpsc, watch};
 use tokio::task::JoinSet;
@@ -252,15 +253,30 @@ impl IncompleteProfile {
                     Ok(Identity { account_seed: account_seed.or(stored.account_seed), ..stored })
                 }
                 (_, Some(account)) => {
+                    delete_abandoned_state(database)?;
                     Ok(Identity { account_seed, ..create_identity(database, account, None)? })
                 }
                 (_, None) => {
+                    delete_abandoned_state(database)?;
                     let account_key = SecretKey::generate();
                     create_identity(database, account_key.to_id(), Some(account_key.to_seed()))
                 }
             }
         });
         Ok(Self { identity: identity.await?, profile, options, creation })
+    }
+
+    /// Like [`Profile::write`]. Fails if a later call has taken the profile for another account.
+    pub async fn write<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (device_seed, directory) = (self.identity.device_seed, self.profile.directory.clone());
+        let write = self.profile.write(move |database| match Identity::load(database)? {
+            Some(stored) if stored.device_seed == device_seed => operation(database),
+            _ => Err(Error::AccountExists(directory)),
+        });
+        write.await
     }
 
     /// Like [`Self::complete`], for a device that has added itself to `previous`. Tells the account's
@@ -275,25 +291,33 @@ impl IncompleteProfile {
             (previous.map(list_active_ids).unwrap_or_default(), devices.clone());
         // An interrupted call may have added it.
         previous.remove(&self.identity.to_device().id);
-        self.profile.write(move |database| report_own_change(database, &previous, &list)).await?;
+        self.write(move |database| report_own_change(database, &previous, &list)).await?;
         self.complete(location, devices).await
     }
 
     /// Stores the account's location, starts the client and publishes its prekeys.
     pub async fn complete(self, location: Location, devices: Signed<DeviceList>) -> Result<Client> {
-        let Self { profile, identity, options, creation } = self;
-        let store = profile.write(move |database| {
+        let (identity, creation) = (self.identity.clone(), self.creation);
+        let store = self.write(move |database| {
             identity.store(database)?;
             store_device_list(database, &devices)?;
             creation.iter().try_for_each(|creation| creation.store(database))?;
             location.store(database)
         });
         store.await?;
-        let client = Client::start(profile, options).await?;
+        let client = Client::start(self.profile, self.options).await?;
         client.context.maintain_account_once().await?;
         client.context.profile.write(UnfinishedCreation::delete).await?;
         Ok(client)
     }
+}
+
+/// Deletes what an unfinished creation, import, recovery or link has stored for another account.
+fn delete_abandoned_state(database: &Connection) -> Result<()> {
+    Ok(database.execute_batch(
+        "DELETE FROM properties; DELETE FROM cursors; DELETE FROM device_lists;
+         DELETE FROM olm_accounts; DELETE FROM outbox; DELETE FROM outbox_queued",
+    )?)
 }
 
 const MAX_QUEUED_RESOLUTIONS: usize = 16 * 1024;

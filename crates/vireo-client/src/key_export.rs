@@ -70,7 +70,7 @@ impl Client {
         let added_at = AddedAt(session.wait_for_relay_time().await?);
         // An interrupted call may have listed the device, and later messages are encrypted for it.
         if !info.devices.is_active(profile.identity.to_device().id) {
-            let store = profile.profile.write(move |database| {
+            let store = profile.write(move |database| {
                 added_at.store(database)?;
                 store_cursor(database, cursor)
             });
@@ -111,7 +111,7 @@ pub(crate) async fn prepare_import(
     let account_key = SecretKey::from_seed(account_seed);
     let profile =
         IncompleteProfile::create(options, Some(account_key.to_id()), Some(account_seed)).await?;
-    let store = profile.profile.write(move |database| {
+    let store = profile.write(move |database| {
         route.map_or(Ok(()), |route| store_committed_route(database, route))?;
         match StoredSettings::load(database)? {
             Some(_) => Ok(()),

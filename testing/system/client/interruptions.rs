@@ -187,3 +187,31 @@ async fn repeated_import_keeps_the_messages_since_the_device_was_listed() {
     let laptop = apply_timeout(Client::import_key(&path, &export, "p")).await.unwrap();
     wait_for_texts(&laptop, &["between"]).await;
 }
+
+#[tokio::test]
+async fn new_account_inherits_nothing_from_a_failed_import_in_its_profile() {
+    let federation = TestFederation::start(1).await;
+    let (alice, closed) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("closed", 0));
+    apply_timeout(closed.close_account()).await.unwrap();
+    let (path, export) =
+        (federation.get_profile_path("bob"), closed.export_key("p").await.unwrap());
+    assert!(Client::recover_from_key(path, &export, "p", "no URL", None, &drop).await.is_err());
+    // An import stores this before its home lists the device.
+    federation.edit_profile("bob", "INSERT INTO cursors VALUES (1, 5, 0)");
+
+    assert_conversation(&alice, &federation.create_client("bob", 0).await, "text").await;
+}
+
+#[tokio::test]
+async fn late_approval_of_a_link_does_not_replace_the_account_that_its_profile_has_got() {
+    let federation = TestFederation::start(1).await;
+    let phone = federation.create_client("phone", 0).await;
+    let (path, url) = (federation.get_profile_path("bob"), &federation.get_relay(0).url);
+    let request = Client::request_link(path, url, phone.account(), &drop).await.unwrap();
+    let account = federation.create_client("bob", 0).await.account();
+    apply_timeout(phone.approve_link(request.code(), false)).await.unwrap();
+    let error = apply_timeout(request.wait_for_approval()).await.err();
+    assert_eq!(error.map(|error| error.to_code().to_string()).as_deref(), Some("account_exists"));
+    assert_eq!(federation.open_client("bob").await.account(), account);
+}
