@@ -20,8 +20,8 @@ and every other device before it stores the new incarnation's first entry, which
 
 Because a claim against an answering home no longer loses mail, a standby home that withholds the account gets 30 s instead of an hour.
 
-The tester of the fix (a model) found three regressions. A restored profile stored an archived message behind its application's cursor, or showed a read one again; it now reads no
-archive by itself once its home reveals the restore. And the pages used the disk space that the profile reserves for deletions.
+The tester of the fix (a model) found three regressions. A restored profile stored an archived message behind its application's cursor, or showed a read one again; it now reads only
+[what its device has not read](bug-restored-profile-ignores-archive.md). And the pages used the disk space that the profile reserves for deletions.
 
 **Cost.** A silent former home delays each attempt's caller by 3 s, and a slow one by up to 20 s. It sees the devices' addresses for up to 750 attempts.
 `fetch_archive` now usually returns 0.
@@ -30,8 +30,6 @@ archive by itself once its home reveals the restore. And the pages used the disk
 
 - With `--key-file`, only the replaced devices have the keys of the unread messages, so no fix can show them. A sender that runs the library reports them as failed.
 - If the home never returns and its takeover starts only after the claim has committed, the archive exists only on the mirror. An exporter answers no device, and that was not built.
-- A profile of an earlier release records no former home if the recovery precedes its first run after the upgrade (`clients-upgraded-profile-ignores-archive`). There was no time to test a fix.
-- A device that missed a move just before the recovery asks the wrong home. The recovering device has the messages.
 
 **Tests.** `client::archives`. The scripts `recovery-from-answering-home` and `core-recover-from-standby-home-waits` pass. Five tests of repairs had used this bug
 to lose a message; they now keep the profile from recording the former home, and assert the same.

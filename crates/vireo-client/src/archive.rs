@@ -7,6 +7,7 @@ use crate::account::discover_destination;
 use crate::client::Context;
 use crate::crypto::inheritance::FirstIncarnation;
 use crate::crypto::opener::Recipient;
+use crate::former_homes::records::load_forgotten_position;
 use crate::inbox::capacity::take_storable_items;
 use crate::inbox::deferred::find_last_placeholder;
 use crate::inbox::positions::{Item, check_positions, verify_signatures};
@@ -15,12 +16,12 @@ use crate::profile::history::{insert_entry, load_last_position, store_cursor};
 use crate::profile::properties::Property;
 use crate::session::Push;
 use crate::settings::StoredSettings;
-use crate::{Client, Entry, Error, Result};
+use crate::{Client, Entry, EntryKind, Error, Result};
 
 impl Client {
     /// Adds to the history the entries that the former home at `relay_url` holds, and that this device
-    /// had not read before a recovery. Returns their number. The client does this by itself for the
-    /// last home that it knew, so this call usually adds none.
+    /// had not read before a recovery. Returns their number. The client does this by itself,
+    /// so this call usually adds none.
     ///
     /// If the history already continues after the recovery, their old cursors get `Control` entries,
     /// and each message or failure follows at a new position. Ratchets keep the keys of 40 skipped
@@ -122,7 +123,11 @@ fn store_items(database: &Connection, recipient: Recipient, items: Vec<Item>) ->
         {
             let cursor = Cursor { incarnation: entry.incarnation, position: entry.position };
             reader.advance_to(cursor, entry.appended_at);
-            let kind = reader.open_event(entry.event, signature)?;
+            let kind = if entry.position > load_forgotten_position(database, entry.incarnation)? {
+                reader.open_event(entry.event, signature)?
+            } else {
+                EntryKind::Control
+            };
             insert_entry(database, &Entry { cursor, appended_at: entry.appended_at, kind })?;
             store_cursor(database, cursor)?;
             entry_count += 1;

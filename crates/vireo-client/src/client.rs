@@ -14,6 +14,7 @@ use crate::crypto::prekeys::create_identity;
 use crate::crypto::ratchets::Run;
 use crate::crypto::sealer::Sender;
 use crate::device_changes::{initialize_reports, list_active_ids, report_own_change};
+use crate::former_homes::records::store_initial_home;
 use crate::inbox::Inbox;
 use crate::key_fetch::MAX_CONCURRENT_QUERIES;
 use crate::outbox::priority_semaphore::PrioritySemaphore;
@@ -150,7 +151,11 @@ impl Client {
         };
         let federation = location.to_federation(options)?;
         let (account, device_key) = (identity.account, identity.to_device_key());
-        profile.write(move |database| initialize_reports(database, account)).await?;
+        let initialize = profile.write(move |database| {
+            store_initial_home(database, account, location.home)?;
+            initialize_reports(database, account)
+        });
+        initialize.await?;
         let (resolution_sender, resolutions) = mpsc::channel(MAX_QUEUED_RESOLUTIONS);
         let config = DeviceConfig {
             receipt: location.receipt,

@@ -15,6 +15,7 @@ use crate::account::{
 use crate::block_history::BlockHistory;
 use crate::devices::compute_first_version;
 use crate::former_homes::Trigger;
+use crate::former_homes::records::{ClaimedIncarnation, delete_former_homes};
 use crate::key_export::prepare_import;
 use crate::profile::Profile;
 use crate::profile::device_lists::{
@@ -58,6 +59,8 @@ impl Client {
         let route = claim.submit(relay_url, invite, on_progress).await?;
         context.session.update_route(route);
         context.maintain_account().await?;
+        // The new route has queued the notice of the former home.
+        context.outbox_wakeup.notify_one();
         context.record_recovered_devices().await?;
         context.read_former_homes(Trigger::Recovery).await?;
         Ok(route)
@@ -99,6 +102,8 @@ impl Client {
                 devices,
             )
             .await?;
+        // No archive lists this device.
+        client.context.profile.write(delete_former_homes).await?;
         // The profile is complete, so this call cannot be repeated. The client repeats the request.
         if let Err(error) = client.context.record_devices().await {
             tracing::warn!(%error, "the directory has not recorded the new device list yet");
@@ -145,7 +150,15 @@ impl Claim<'_> {
             return Ok(current);
         }
         // This device may not have seen the home that will keep the archive.
-        self.profile.write(move |database| store_committed_route(database, current)).await?;
+        let keeps_devices = self.sole_device.is_none();
+        let store = self.profile.write(move |database| {
+            store_committed_route(database, current)?;
+            if keeps_devices {
+                ClaimedIncarnation(current.incarnation).store(database)?;
+            }
+            Ok(())
+        });
+        store.await?;
         let account = current.account;
         let (mut settings, has_home_answered) = self.collect_settings(current).await?;
         if !has_home_answered {

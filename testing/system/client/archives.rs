@@ -1,10 +1,12 @@
 //! Each device reads by itself what a recovery has left at the former home.
 
-use vireo_client::EntryKind;
+use vireo_client::{Client, EntryKind};
 use vireo_faults::Fault;
 
 use super::devices::link_device;
-use super::{read_texts, send_text};
+use super::repair::wait_for_texts;
+use super::restored_sender::flush_own_notices;
+use super::{assert_conversation, read_texts, send_text};
 use crate::support::{TestFederation, apply_timeout, wait_until};
 
 /// Keeps the profile `name` from recording a former home, so that a recovery loses its unread messages.
@@ -14,12 +16,19 @@ pub(super) fn forget_former_homes(federation: &TestFederation, name: &str) {
     federation.edit_profile(name, sql);
 }
 
+/// Starts relays that keep serving while another is down.
+pub(super) async fn start_federation(relay_count: usize) -> TestFederation {
+    TestFederation::start_with(relay_count, |spec| spec.cluster.disable_mirrors()).await
+}
+
+async fn recover_account(federation: &TestFederation, client: &Client, relay_index: usize) {
+    let url = &federation.get_relay(relay_index).url;
+    assert!(apply_timeout(client.recover_at(url, None, &drop)).await.unwrap().incarnation > 1);
+}
+
 #[tokio::test]
 async fn every_device_reads_the_archive_and_keeps_the_order_unless_the_former_home_is_down() {
-    let federation = TestFederation::start_with(2, |spec| {
-        spec.cluster.relays[0].config_overrides = toml::toml! { mirror.enabled = false };
-    })
-    .await;
+    let federation = start_federation(2).await;
     let phone = federation.create_client("phone", 1).await;
     for name in ["laptop", "tablet"] {
         let device = link_device(&federation, &phone, name, false).await;
@@ -54,4 +63,68 @@ async fn every_device_reads_the_archive_and_keeps_the_order_unless_the_former_ho
     let cursor = restored.get_history_cursor().await.unwrap();
     apply_timeout(restored.synchronize()).await.unwrap();
     assert_eq!(restored.read_history(Some(cursor)).await.unwrap()[0].kind, EntryKind::Reset);
+}
+
+#[tokio::test]
+async fn device_that_missed_a_move_and_a_recovery_reads_each_archive() {
+    let federation = start_federation(2).await;
+    let phone = federation.create_client("phone", 0).await;
+    for name in ["laptop", "tablet"] {
+        link_device(&federation, &phone, name, false).await;
+    }
+    federation.move_client(&phone, 1).await;
+    // This sender stays offline, so only the archive has its message.
+    send_text(&federation.create_client("alice", 0).await, phone.account(), "first").await;
+    recover_account(&federation, &phone, 0).await;
+    send_text(&phone, phone.account(), "note").await;
+    assert_eq!(read_texts(&federation.open_client("laptop").await).await, ["first", "note"]);
+
+    federation.move_client(&phone, 1).await;
+    recover_account(&federation, &phone, 0).await;
+    // The second archive names the first.
+    wait_for_texts(&federation.open_client("tablet").await, &["note", "first"]).await;
+}
+
+#[tokio::test]
+async fn profile_of_a_release_without_a_stored_route_reads_the_archive() {
+    let federation = start_federation(2).await;
+    let phone = federation.create_client("phone", 1).await;
+    send_text(&federation.create_client("alice", 0).await, phone.account(), "unread").await;
+    // A copy gets no notice of its own device, like a device whose account an earlier release recovers.
+    federation.back_up_profile("phone", "upgraded");
+    federation.edit_profile("upgraded", "DELETE FROM properties WHERE name = 'committed_route'");
+    recover_account(&federation, &phone, 0).await;
+    drop(phone);
+    wait_for_texts(&federation.open_client("upgraded").await, &["unread"]).await;
+}
+
+#[tokio::test]
+async fn restored_profile_reads_only_the_part_of_the_archive_that_its_device_has_not_shown() {
+    let federation = start_federation(2).await;
+    let phone = federation.create_client("phone", 1).await;
+    let laptop = link_device(&federation, &phone, "laptop", false).await;
+    federation.back_up_profile("laptop", "backup");
+    let alice = federation.create_client("alice", 0).await;
+    assert_conversation(&alice, &laptop, "read").await;
+    drop(laptop);
+    send_text(&alice, phone.account(), "resent").await;
+    drop(alice);
+    send_text(&federation.create_client("dave", 0).await, phone.account(), "unread").await;
+    recover_account(&federation, &phone, 0).await;
+    drop(phone);
+
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    let (alice, laptop) =
+        (federation.open_client("alice").await, federation.open_client("laptop").await);
+    let timeline = alice.stream_timeline(None);
+    send_text(&laptop, alice.account(), "reveals the recovery").await;
+    wait_for_texts(&laptop, &["read", "resent"]).await;
+    apply_timeout(laptop.synchronize()).await.unwrap();
+    drop((timeline, alice, laptop));
+
+    federation.remove_fault(outage).await.unwrap();
+    let restored = federation.open_client("backup").await;
+    wait_for_texts(&restored, &["resent", "unread"]).await;
+    flush_own_notices(&restored).await;
+    wait_for_texts(&restored, &["resent", "unread", "follows the notices"]).await;
 }

@@ -9,6 +9,7 @@ use vireo_protocol::{
 };
 
 use crate::block_history::BlockObservation;
+use crate::former_homes::records::Archive;
 use crate::{RepairFailure, SentStatus};
 
 #[derive(Serialize, Deserialize)]
@@ -278,6 +279,11 @@ pub(crate) enum Notice {
     CopiesOmitted { devices: Vec<DeviceId>, key: MessageKey },
     /// From a device to its own account: what it last knew of each sender's block.
     Blocks { observations: Vec<(AccountId, BlockObservation)> },
+    /// From a recovering device to its own account: the home that keeps an archive for `devices`.
+    FormerHome { archive: Archive, devices: Vec<DeviceId> },
+    /// From a device to itself: it has read each of these archives only up to the given position. It
+    /// shows any further entry at a [`Notice::Placeholder`].
+    UnreadArchives { archives: Vec<(Archive, u64)> },
 }
 
 impl Notice {
@@ -326,6 +332,7 @@ impl Notice {
                 | Self::OfferAnswer { .. }
                 | Self::Replayed { .. }
                 | Self::Unshown { .. }
+                | Self::UnreadArchives { .. }
         )
     }
 

@@ -32,6 +32,7 @@ use crate::crypto::opener::Recipient;
 use crate::crypto::ratchets::delete_obsolete_keys;
 use crate::entry::START_CURSOR;
 use crate::former_homes::Trigger;
+use crate::former_homes::records::report_unread_archives;
 use crate::profile::history::{insert_entry, load_cursor, store_cursor};
 use crate::profile::properties::Property;
 use crate::profile::run_blocking;
@@ -81,9 +82,6 @@ async fn receive_entries(
         replay = context.store_login_devices().and_then(|()| Replay::fetch(context)) => replay?.map(Arc::new),
         error = context.session.wait_for_login_refusal() => return Err(error),
     };
-    if replay.is_some() {
-        context.discard_former_homes().await?;
-    }
     let mut batches = stream::poll_fn(move |context| pushes.poll_recv(context))
         .ready_chunks(MAX_BATCH_ENTRIES)
         .map(move |pushes| {
@@ -112,7 +110,9 @@ async fn receive_entries(
         if let Some(last) = items.last().filter(|last| last.get_incarnation() > incarnation) {
             incarnation = last.get_incarnation();
             // Storing the new route records the former home.
-            context.fetch_account().await?;
+            if context.fetch_account().await?.devices.devices.len() > 1 {
+                context.find_announced_home(incarnation).await?;
+            }
             context.read_former_homes(Trigger::Recovery).await?;
         }
         context.find_replayed_requests(&items).await?;
@@ -177,7 +177,13 @@ fn store_items(
         Repairs { database, own: recipient, now }.handle_timeline_gap()?;
         repeat_placeholders(database, recipient.account)?;
     }
-    if stored != load_cursor(database)? {
+    let previous = load_cursor(database)?;
+    if stored.incarnation > previous.incarnation
+        && replay.is_none_or(|replay| replay.acknowledged.incarnation < stored.incarnation)
+    {
+        report_unread_archives(database, recipient)?;
+    }
+    if stored != previous {
         store_cursor(database, stored)?;
     }
     if let (true, Some(read_through)) = (is_collecting, read_through) {

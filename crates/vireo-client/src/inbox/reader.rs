@@ -18,6 +18,7 @@ use crate::crypto::payload::{
 use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
 use crate::devices::compute_incarnation;
+use crate::former_homes::records::{has_former_homes, record_archive};
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::{JOB_RETENTION, find_job, queue_notice};
 use crate::profile::scan_cursor::load_scanned_cursor;
@@ -336,7 +337,12 @@ impl<'a> EntryReader<'a> {
             Some(EarlierResult::Shown) => {
                 self.replayed_ids.entry(peer).or_default().push(header.id);
                 let is_resend = header.original_key.is_some();
-                return Ok(repairs.skip_replayed_message(peer.account, original, is_resend)?);
+                let entry = repairs.skip_replayed_message(peer.account, original, is_resend)?;
+                // An unread archive may have another envelope of this message.
+                if has_former_homes(self.database)? {
+                    repairs.accept_content(peer.account, original)?;
+                }
+                return Ok(entry);
             }
             Some(EarlierResult::Requested) => {
                 repairs.resume_repair(peer, original, header.token)? && original.key == key
@@ -414,6 +420,13 @@ impl<'a> EntryReader<'a> {
                     return Ok(EntryKind::Control);
                 };
                 Ok(self.accept_entry(id, kind)?)
+            }
+            Notice::FormerHome { archive, devices }
+                if peer.account == self.recipient.account
+                    && devices.contains(&self.recipient.device) =>
+            {
+                record_archive(self.database, archive)?;
+                Ok(EntryKind::Control)
             }
             Notice::Replayed { device, ids } if !payload.has_only_shown_ids() => {
                 self.to_repairs().handle_ambiguous_replay(peer, device, &ids)?;

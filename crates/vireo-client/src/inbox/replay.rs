@@ -13,11 +13,12 @@ use super::positions::Item;
 use crate::Result;
 use crate::client::Context;
 use crate::crypto::payload::Notice;
+use crate::former_homes::records::{list_unread_archives, restore_former_homes};
 use crate::profile::history::load_cursor;
 
 pub(crate) struct Replay {
     /// This device's position at its home. Only a restored profile lacks entries up to it.
-    acknowledged: Cursor,
+    pub(super) acknowledged: Cursor,
     /// At most one for each entry that the home retains.
     unshown: BTreeSet<Cursor>,
 }
@@ -42,16 +43,35 @@ impl Replay {
         context.review.is_replaying.store(true, Ordering::SeqCst);
         let (own, mut unshown) = (context.to_recipient(), BTreeSet::new());
         let (mut pages, mut cursor) = (PageReader::new(context), stored);
+        // The archives from which this device had shown nothing after their positions.
+        let (mut unread_archives, mut has_placeholder) = (Vec::new(), false);
+        if stored.incarnation == acknowledged.incarnation {
+            unread_archives = context.profile.read(list_unread_archives).await?;
+        }
         while let Some(items) = pages.read_page(&mut cursor).await? {
+            if let Some(Item::Dropped { .. }) = items.first() {
+                unread_archives.clear();
+            }
             for (_, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
-                if let Notice::Unshown { cursors } = notice
-                    && envelope.message.flow.device == own.device
-                    && envelope.verify(own.federation).is_ok()
-                {
-                    unshown.extend(cursors);
+                let is_own = || {
+                    envelope.message.flow.device == own.device
+                        && envelope.verify(own.federation).is_ok()
+                };
+                match notice {
+                    Notice::Unshown { cursors } if is_own() => unshown.extend(cursors),
+                    Notice::UnreadArchives { archives } if is_own() => unread_archives = archives,
+                    Notice::Placeholder { .. } if is_own() => has_placeholder = true,
+                    _ => {}
                 }
             }
         }
+        if has_placeholder {
+            unread_archives.clear();
+        }
+        let restore = context.profile.write(move |database| {
+            restore_former_homes(database, acknowledged.incarnation, unread_archives)
+        });
+        restore.await?;
         Ok(Some(Self { acknowledged, unshown }))
     }
 

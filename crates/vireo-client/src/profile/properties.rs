@@ -10,7 +10,7 @@ use vireo_protocol::{
 
 use super::sql::{Encoded, Statements};
 use crate::Result;
-use crate::former_homes::record_former_home;
+use crate::former_homes::records::record_former_home;
 use crate::session::{Federation, SessionOptions};
 
 pub(crate) trait Property: Serialize + DeserializeOwned {
@@ -101,11 +101,10 @@ impl Property for CommittedRoute {
 pub(crate) fn store_committed_route(database: &Connection, route: CommittedRoute) -> Result<()> {
     match CommittedRoute::load(database)? {
         Some(stored) if !route.supersedes(&stored) => Ok(()),
-        Some(stored) if route.incarnation > stored.incarnation => {
-            record_former_home(database, &stored)?;
+        stored => {
+            record_former_home(database, stored.as_deref(), &route)?;
             route.store(database)
         }
-        _ => route.store(database),
     }
 }
 

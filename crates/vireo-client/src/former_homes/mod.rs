@@ -3,68 +3,24 @@
 //! A device tries that home before it reads the new incarnation, which keeps the order. If the home
 //! is down, later attempts add its messages at new positions.
 
+pub(crate) mod records;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use rusqlite::Connection;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
-use vireo_protocol::{Cursor, ErrorCode, RelayId, Route, Timestamp};
+use vireo_protocol::{Cursor, ErrorCode, Verify};
 use vireo_reliability::Backoff;
 
+use self::records::{FormerHome, FormerHomes, record_archive, update_former_home};
 use crate::client::Context;
-use crate::crypto::inheritance::FirstIncarnation;
+use crate::crypto::payload::Notice;
+use crate::inbox::pages::PageReader;
+use crate::inbox::positions::Item;
 use crate::profile::history::load_cursor;
 use crate::profile::properties::Property;
 use crate::session::CONNECTION_ROUND_TRIP_COUNT;
 use crate::{Error, Result};
-
-/// The homes whose archives this device has not read to their end, oldest first.
-#[derive(Default, Serialize, Deserialize)]
-struct FormerHomes(Vec<FormerHome>);
-
-impl Property for FormerHomes {
-    const NAME: &'static str = "former_homes";
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct FormerHome {
-    relay: RelayId,
-    incarnation: u64,
-    attempt_count: u32,
-    /// The start of the last attempt, by the home's clock.
-    attempted_at: Timestamp,
-    fetched_bytes: u64,
-}
-
-/// Records the home of `route`, the last known route of an incarnation that a recovery has ended.
-pub(crate) fn record_former_home(database: &Connection, route: &Route) -> Result<()> {
-    if FirstIncarnation::load(database)?.is_some_and(|first| route.incarnation < first.0) {
-        return Ok(());
-    }
-    let mut homes = FormerHomes::load(database)?.unwrap_or_default();
-    homes.0.push(FormerHome {
-        relay: route.home,
-        incarnation: route.incarnation,
-        attempt_count: 0,
-        attempted_at: Timestamp(0),
-        fetched_bytes: 0,
-    });
-    homes.store(database)
-}
-
-/// Applies `update` to the home of `incarnation`, and deletes that home if `update` returns false.
-/// Returns whether the home remains.
-fn update_former_home(
-    database: &Connection,
-    incarnation: u64,
-    update: impl Fn(&mut FormerHome) -> bool,
-) -> Result<bool> {
-    let mut homes = FormerHomes::load(database)?.unwrap_or_default();
-    homes.0.retain_mut(|home| home.incarnation != incarnation || update(home));
-    homes.store(database)?;
-    Ok(homes.0.iter().any(|home| home.incarnation == incarnation))
-}
 
 /// Why the former homes are tried.
 #[derive(Clone, Copy, PartialEq)]
@@ -91,8 +47,8 @@ impl Context {
     pub async fn read_former_homes(&self, trigger: Trigger) -> Result<bool> {
         let mut has_attempted = false;
         for home in self.profile.read(FormerHomes::load).await?.unwrap_or_default().0 {
+            // The inbox first finds out which messages this device has shown.
             if self.is_profile_restored().await? {
-                self.discard_former_homes().await?;
                 break;
             }
             let now = self.session.wait_for_relay_time().await?;
@@ -122,7 +78,9 @@ impl Context {
                 {
                     self.update_former_home(home, |_| false).await?;
                 }
-                result => tracing::debug!(home = %home.relay, ?result, "the archive was not read"),
+                result => {
+                    tracing::debug!(home = %home.archive.relay, ?result, "the archive was not read")
+                }
             }
         }
         Ok(has_attempted)
@@ -136,17 +94,33 @@ impl Context {
         Ok(acknowledged.position > 0 && acknowledged > self.profile.read(load_cursor).await?)
     }
 
-    /// A restored profile cannot tell which archived messages it has shown, and its readers may have
-    /// passed their cursors. It leaves those messages to their senders' offers.
-    pub async fn discard_former_homes(&self) -> Result<()> {
-        self.profile.write(FormerHomes::delete).await
+    /// Searches the start of `incarnation` for the recovering device's notice, so that the archive
+    /// can be read in order. The inbox finds a later notice.
+    pub async fn find_announced_home(&self, incarnation: u64) -> Result<()> {
+        let (own, mut pages) = (self.to_recipient(), PageReader::new(self));
+        let mut cursor = Cursor { incarnation, position: 0 };
+        for _ in 0..MAX_SEARCHED_PAGE_COUNT {
+            let Some(items) = pages.read_page(&mut cursor).await? else { break };
+            for (_, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
+                if let Notice::FormerHome { archive, devices } = notice
+                    && envelope.message.flow.sender == own.account
+                    && devices.contains(&own.device)
+                    && envelope.verify(own.federation).is_ok()
+                {
+                    let record = move |database: &_| record_archive(database, archive);
+                    return self.profile.write(record).await;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns false if `home` accepts no connection in time.
     async fn read_former_home(&self, home: FormerHome) -> Result<bool> {
         let duration =
             self.federation.add_round_trips(CONNECT_TIMEOUT, CONNECTION_ROUND_TRIP_COUNT);
-        let Ok(result) = timeout(duration, self.federation.check_connection(home.relay)).await
+        let Ok(result) =
+            timeout(duration, self.federation.check_connection(home.archive.relay)).await
         else {
             return Ok(false);
         };
@@ -154,8 +128,9 @@ impl Context {
         // The home answers `moving` until it has seen the commit of the claim.
         let retry_until = Instant::now() + duration;
         let is_retried = |error: &Error| error.is_retryable() && Instant::now() < retry_until;
-        while let Some(page) =
-            self.fetch_archive_page(home.relay, home.incarnation, is_retried).await?
+        while let Some(page) = self
+            .fetch_archive_page(home.archive.relay, home.archive.incarnation, is_retried)
+            .await?
         {
             let count_bytes = move |home: &mut FormerHome| {
                 home.fetched_bytes += page.byte_count;
@@ -173,9 +148,7 @@ impl Context {
         home: FormerHome,
         update: impl Fn(&mut FormerHome) -> bool + Send + 'static,
     ) -> Result<bool> {
-        self.profile
-            .write(move |database| update_former_home(database, home.incarnation, update))
-            .await
+        self.profile.write(move |database| update_former_home(database, home.archive, update)).await
     }
 }
 
@@ -186,6 +159,8 @@ const POLL_INTERVAL: Duration = Duration::from_mins(1);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_hours(1));
 /// The first attempts before a new incarnation ignore the backoff.
 const URGENT_ATTEMPT_COUNT: u32 = 4;
+/// Up to 341 entries, and fewer on a slow connection.
+const MAX_SEARCHED_PAGE_COUNT: usize = 5;
 /// At least 30 days.
 const MAX_ATTEMPT_COUNT: u32 = 750;
 /// Bounds what a dishonest former home can make a device store.
