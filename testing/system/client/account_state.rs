@@ -24,8 +24,12 @@ async fn start_federation() -> (TestFederation, Client, Client) {
 
 /// Ends relay 1 permanently, so that a recovery from it commits at once.
 pub(super) async fn destroy_home(federation: &TestFederation) {
-    federation.get_node(1).kill().await.unwrap();
-    let config = federation.get_node(1).config_path.to_str().unwrap();
+    destroy_relay(federation, 1).await;
+}
+
+pub(super) async fn destroy_relay(federation: &TestFederation, relay_index: usize) {
+    federation.get_node(relay_index).kill().await.unwrap();
+    let config = federation.get_node(relay_index).config_path.to_str().unwrap();
     run_cli(&["relay", "decommission", "--yes", "--discard-accounts", "--config", config], "")
         .await
         .expect_success();

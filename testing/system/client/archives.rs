@@ -9,13 +9,6 @@ use super::restored_sender::flush_own_notices;
 use super::{assert_conversation, read_texts, send_text};
 use crate::support::{TestFederation, apply_timeout, wait_until};
 
-/// Keeps the profile `name` from recording a former home, so that a recovery loses its unread messages.
-pub(super) fn forget_former_homes(federation: &TestFederation, name: &str) {
-    let sql = "CREATE TRIGGER forget_former_homes BEFORE INSERT ON properties
-               WHEN NEW.name = 'former_homes' BEGIN SELECT RAISE(IGNORE); END";
-    federation.edit_profile(name, sql);
-}
-
 /// Starts relays that keep serving while another is down.
 pub(super) async fn start_federation(relay_count: usize) -> TestFederation {
     TestFederation::start_with(relay_count, |spec| spec.cluster.disable_mirrors()).await

@@ -2,8 +2,10 @@
 
 use vireo_client::session::{DeviceConfig, DeviceSession};
 use vireo_client::{Client, Draft, RepairFailure};
+use vireo_faults::Fault;
 use vireo_protocol::AccountRequest;
 
+use super::archives::start_federation;
 use super::conversation::list_texts;
 use super::devices::import_device;
 use super::receipts::list_failures;
@@ -13,20 +15,24 @@ use crate::support::{TestFederation, apply_timeout};
 
 #[tokio::test]
 async fn archive_is_shown_on_a_device_that_does_not_know_of_the_closure() {
-    let federation = TestFederation::start(2).await;
+    let federation = start_federation(2).await;
     let (alice, bob) = start_conversation(&federation).await;
+    let laptop = import_device(&federation, &bob, "laptop").await;
     let (sender, account) = (alice.account(), bob.account());
     drop(bob);
     send_text(&alice, account, "unread").await;
     drop(alice);
-    let (bob, home) = (federation.open_client("bob").await, federation.get_relay(0));
-    super::archives::forget_former_homes(&federation, "bob");
-    apply_timeout(bob.recover_at(&home.url, None, &drop)).await.unwrap();
+    let home = federation.get_relay(0);
+    apply_timeout(laptop.recover_at(&home.url, None, &drop)).await.unwrap();
+    drop(laptop);
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    let bob = federation.open_client("bob").await;
     assert_eq!(read_texts(&bob).await, ["before"]);
 
     let config = DeviceConfig::new(account, federation.load_account_key("bob"), home.id, 0);
     let session = DeviceSession::start(&federation.client, config);
     apply_timeout(session.update_account(AccountRequest::CloseAccount)).await.unwrap();
+    federation.remove_fault(outage).await.unwrap();
     apply_timeout(bob.fetch_archive(&federation.get_relay(1).url)).await.unwrap();
     assert_eq!(read_texts(&bob).await, ["before", "unread"]);
     assert_eq!(list_texts(&bob, sender).await, ["before", "before", "unread"]);

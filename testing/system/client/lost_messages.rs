@@ -4,7 +4,8 @@ use vireo_client::{
     Client, Cursor, Draft, EntryKind, MessageKey, MessageStatus, RepairFailure, SentStatus,
 };
 
-use super::archives::forget_former_homes;
+use super::account_state::{destroy_home, destroy_relay};
+use super::archives::start_federation;
 use super::devices::link_device;
 use super::receipts::list_statuses;
 use super::repair::{
@@ -21,7 +22,7 @@ async fn deliver_text(sender: &Client, recipient: &Client, text: &'static str) -
 }
 
 /// Runs the check that `sender` otherwise makes after 10 minutes, until `recipient` has its offer.
-async fn wait_for_offer(sender: &Client, recipient: &Client) {
+async fn wait_for_offer(sender: &Client, recipient: &Client, own_notice_count: usize) {
     let count_offers = async || {
         let entries = read_entries(recipient).await.into_iter().rev();
         let current = entries.take_while(|kind| *kind != EntryKind::Reset);
@@ -29,7 +30,7 @@ async fn wait_for_offer(sender: &Client, recipient: &Client) {
     };
     wait_until(async || {
         sender.refresh_outcomes().await.unwrap();
-        count_offers().await > 0
+        count_offers().await > own_notice_count
     })
     .await;
 }
@@ -44,16 +45,18 @@ async fn assert_no_failure(client: &Client) {
 
 #[tokio::test]
 async fn sender_that_never_reads_repeats_what_each_recovery_has_lost() {
-    let federation = TestFederation::start(2).await;
+    let federation = start_federation(3).await;
     let (alice, mut bob) =
         tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
     // Bob has never heard of Alice at the first recovery, and has read one message at the second.
     let texts = ["first", "second"];
-    forget_former_homes(&federation, "bob");
     for (index, text) in texts.into_iter().enumerate() {
         deliver_text(&alice, &bob, text).await;
-        apply_timeout(bob.recover_at(&federation.get_relay(index).url, None, &drop)).await.unwrap();
-        wait_for_offer(&alice, &bob).await;
+        destroy_relay(&federation, index + 1).await;
+        let url = &federation.get_relay((index + 2) % 3).url;
+        apply_timeout(bob.recover_at(url, None, &drop)).await.unwrap();
+        // Bob's own notice lists the archives that he could not read.
+        wait_for_offer(&alice, &bob, 1).await;
         wait_for_texts(&bob, &texts[..=index]).await;
         bob.close().await.unwrap();
         bob = federation.open_client("bob").await;
@@ -70,7 +73,7 @@ async fn lost_message_that_the_sender_has_deleted_is_reported_to_both() {
     alice.refresh_outcomes().await.unwrap();
     let end = alice.synchronize().await.unwrap();
     alice.delete_history(Cursor { position: end.position + 1, ..end }).await.unwrap();
-    forget_former_homes(&federation, "bob");
+    destroy_home(&federation).await;
     apply_timeout(bob.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
     // The message carries the new device list.
     send_text(&bob, alice.account(), "recovered").await;
@@ -190,7 +193,7 @@ async fn device_with_the_sent_copy_reports_the_loss_if_the_sender_is_restored_or
             laptop.revoke_device(device).await.unwrap();
         }
 
-        forget_former_homes(&federation, "bob");
+        destroy_home(&federation).await;
         apply_timeout(bob.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
         let _timeline = bob.stream_timeline(None);
         send_text(&bob, laptop.account(), "recovered").await;
@@ -208,7 +211,7 @@ async fn linked_device_confirms_what_its_revoked_approver_has_shown() {
     let phone = link_device(&federation, &bob, "phone", true).await;
     phone.revoke_device(bob.device()).await.unwrap();
     apply_timeout(phone.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
-    wait_for_offer(&alice, &phone).await;
+    wait_for_offer(&alice, &phone, 0).await;
 
     // The first message follows the answer, and the second one any report that the answer causes.
     deliver_text(&phone, &alice, "answered").await;

@@ -2,6 +2,7 @@
 
 use vireo_client::{Client, EntryKind, RepairFailure, SentStatus};
 
+use super::account_state::destroy_home;
 use super::conversation::count_gaps;
 use super::devices::link_device;
 use super::repair::{
@@ -70,7 +71,7 @@ async fn old_copy_gets_only_the_message_without_a_receipt_and_the_sender_is_told
     send_text(&alice, account, "unread").await;
     let keys = vec![alice.read_conversation(account, None, 1).await.unwrap()[0].key];
 
-    super::archives::forget_former_homes(&federation, "copy");
+    destroy_home(&federation).await;
     let copy = federation.open_client("copy").await;
     apply_timeout(copy.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
     send_text(&copy, alice.account(), "recovered").await;
