@@ -178,6 +178,10 @@ impl TimerQueues {
         let slot_index = usize::from(get_slot(timer.account) - self.queues[0].slot);
         let queue = &mut self.queues[slot_index * TimerKind::VARIANTS.len() + timer.kind as usize];
         queue.bound = queue.bound.min(timer.due_at);
+        // Until the load ends, reads start above the parked timer's key.
+        if queue.parked_bound != Timestamp::MAX {
+            queue.parked_bound = queue.parked_bound.min(timer.due_at);
+        }
         self.idle_until = self.idle_until.min(queue.get_idle_until());
     }
 
@@ -298,3 +302,23 @@ const DUE_TIME_RESOLUTION_MS: u64 = 250;
 const MAX_TIMERS_PER_TURN: usize = 16;
 /// The longest delay of a `Resume`, `RetryPlacement` or `Delete` timer.
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::AccountId;
+
+    use super::*;
+    use crate::store::StorageId;
+
+    #[test]
+    fn timer_that_is_added_below_a_parked_one_is_read_after_the_load() {
+        let (mut timers, kind) = (TimerQueues::new(0..1), TimerKind::FlowExpiry);
+        timers.queues[kind as usize].parked_bound = Timestamp(2000);
+        let (account, storage) = (AccountId([1; 32]), StorageId::default());
+        timers.add_timer(Timer { kind, due_at: Timestamp(1000), account, storage });
+        // A poll before the load finds no row above the parked timer's key.
+        timers.queues[kind as usize].bound = Timestamp::MAX;
+        timers.resume_parked_timers();
+        assert_eq!(timers.queues[kind as usize].bound, Timestamp(1000));
+    }
+}
