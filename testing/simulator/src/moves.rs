@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use vireo_core::{AccountState, AdminQuery, AdminResponse, Input, LinkState, Output, Reachability};
 use vireo_protocol::{
-    AccountId, AccountRequest, ErrorCode, FlowId, InitialSettings, MessageKey, MoveOrRecover,
-    PeerMessage, PlacementStatus, Pull, PullResult, Route, Submit,
+    AccountId, AccountRequest, AccountResponse, Cursor, ErrorCode, FlowId, InitialSettings,
+    MessageKey, MoveOrRecover, PeerMessage, PlacementStatus, Pull, PullResult, ReadTimeline,
+    Register, RegisterOperation, Route, Submit,
 };
 
 use crate::fixtures::*;
@@ -276,6 +277,60 @@ fn move_commits_after_its_last_chunk_was_buffered_for_over_20_seconds() {
         assert!(!is_restarted, "the fence has timed out");
     });
     assert_eq!(pair.get_route(ACCOUNT).version, 2);
+}
+
+/// The directory has committed the move, but is restored before the destination learns of that.
+#[test]
+fn void_import_from_a_decommissioned_home_becomes_an_archive() {
+    let mut pair = RelayPair::new();
+    pair.send_message(ACCOUNTS[1], ACCOUNT);
+    let register = Register { fence_epoch: 1 << 60, ..pair.registers.get(ACCOUNT).unwrap() };
+    pair.move_account(ACCOUNT, |input| {
+        if matches!(input, Input::Register { register: Some(register), .. } if register.route.version == 2) {
+            *input = Input::Barrier { request_id: 0 };
+        }
+    });
+    let node = &mut pair.nodes[1];
+    node.shared.decommissioned_relay = Some(create_relay_id(0));
+    let input = Input::Register { account: ACCOUNT, register: Some(register) };
+    node.handle_input(&input, &mut Batch::default());
+    let read =
+        ReadTimeline { after: Cursor { incarnation: 1, position: 0 }, limit: 10, archived: true };
+    let result = node.read_account(ACCOUNT, AccountRequest::ReadTimeline(read));
+    assert!(
+        matches!(&result, Ok(AccountResponse::Timeline(page)) if page.entries.len() == 1),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn idle_imports_from_another_source_start_no_recovery() {
+    let mut pair = RelayPair::new();
+    for index in 0..32 {
+        let mut account = AccountId([4; 32]);
+        account.0[31] = index;
+        let route = Route::new(account, create_relay_id(2));
+        pair.registers
+            .execute_operation(route.home, &RegisterOperation::Create(sign_record(route)));
+        pair.send_placement(create_move(route.move_to(create_relay_id(1))));
+    }
+    // This move holds the one import of relay 0.
+    pair.nodes[0].runtime.has_lease = false;
+    pair.move_account(ACCOUNTS[1], |_| {});
+    let route = request_move_or_recovery(&mut pair);
+    pair.nodes[0].runtime.has_lease = true;
+    for _ in 0..40 {
+        let runtime = &mut pair.nodes[1].runtime;
+        runtime.uptime += Duration::from_secs(1);
+        runtime.now = START_TIME + runtime.uptime;
+        pair.deliver_input(1, None, |input| {
+            if matches!(input, Input::Peer { message: PeerMessage::Pull(pull), .. } if pull.chunk_index == 1) {
+                *input = Input::Barrier { request_id: 0 };
+            }
+        });
+    }
+    pair.run_for(Duration::from_secs(60));
+    assert_eq!(pair.nodes[1].get_served_route(ACCOUNT), Some(route));
 }
 
 /// Starts a move whose source stays silent until the destination has suspended it.

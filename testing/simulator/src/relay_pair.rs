@@ -20,7 +20,7 @@ pub struct RelayPair {
     pub report_count: usize,
     /// The error of the latest refused request.
     pub last_error: Option<ApiError>,
-    registers: Registers,
+    pub registers: Registers,
 }
 
 impl RelayPair {

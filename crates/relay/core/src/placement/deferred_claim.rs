@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use vireo_protocol::{ApiError, ErrorCode, MoveOrRecover, Placement, RelayId, Route};
+use vireo_protocol::{ApiError, ErrorCode, MoveOrRecover, Placement, Register, RelayId, Route};
 
 use super::PlacementHandler;
 use crate::account::{create_moving_error, validate_initial_settings};
@@ -50,8 +50,9 @@ impl PlacementHandler<'_> {
         Ok(())
     }
 
-    /// Returns whether the move from `home` can no longer be expected to complete.
-    pub(super) fn is_deferred_claim_due(&mut self, home: RelayId) -> Result<bool> {
+    /// Returns whether the move from the home in `register` can no longer be expected to complete.
+    pub(super) fn is_deferred_claim_due(&mut self, register: &Register) -> Result<bool> {
+        let home = register.route.home;
         let Some(claim) = self.deferred_claim else { return Ok(false) };
         if self.transaction.host.is_decommissioned(home) {
             return Ok(true);
@@ -64,7 +65,7 @@ impl PlacementHandler<'_> {
         let extension =
             runtime.now.duration_since(claim.due_at).min(self.transaction.service_duration);
         Ok(extension >= MAX_COPY_EXTENSION
-            || (self.is_import_idle() && !self.extend_delay(claim, home)?))
+            || (self.is_import_idle(register.get_source()) && !self.extend_delay(claim, home)?))
     }
 
     /// Returns whether `claim` waits longer, because an election has extended the lease of the silent

@@ -165,7 +165,13 @@ impl PlacementHandler<'_> {
     }
 
     /// Returns whether the import's next chunk is overdue, and this relay has served meanwhile.
-    pub(super) fn is_import_idle(&mut self) -> bool {
+    pub(super) fn is_import_idle(&mut self, source: RelayId) -> bool {
+        // The first import from a source waits behind no other.
+        if self.import.is_none()
+            && self.transfers.imports.values().all(|import| import.source != source)
+        {
+            return false;
+        }
         let Transaction { host, service_duration, .. } = &mut self.transaction;
         check_import(self.import.as_ref(), self.transfers, |import| {
             let timeout = match (import.copied_bytes, host.get_link_state(import.source)) {

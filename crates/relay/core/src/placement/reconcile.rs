@@ -294,6 +294,16 @@ impl PlacementHandler<'_> {
             && !(crate::Mutant::HopOutranksOwnRoute.is_enabled(&self.transaction)
                 && current.hop.is_some()
                 && !requested.standby);
+        // A restore of the directory may have lost the commit, after which the source deleted its copy.
+        if let Stage::Imported(release) = pending.stage
+            && is_void(&release, register)
+            && get_generation(register.fence_epoch) > get_generation(release.fence_epoch)
+            && self.transaction.host.is_decommissioned(current.home)
+        {
+            entry
+                .archives
+                .extend(pending.storage.take().map(|storage| (requested.incarnation, storage)));
+        }
         if current.route == requested
             && let Some(storage) = pending.storage.filter(|_| pending.stage != Stage::Copy)
         {
@@ -358,8 +368,7 @@ impl PlacementHandler<'_> {
             return Ok(());
         }
         self.count_source_silence();
-        let is_claim_due =
-            stage == Stage::Copy && self.is_deferred_claim_due(register.route.home)?;
+        let is_claim_due = stage == Stage::Copy && self.is_deferred_claim_due(register)?;
         // Both stages can still be aborted, and have not involved the current home.
         let is_starting = is_claim_due
             || (matches!(stage, Stage::Copy | Stage::Claim(None)) && self.import.is_none());
