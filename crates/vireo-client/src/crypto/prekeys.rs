@@ -12,6 +12,7 @@ use super::identity_keys::IdentitySecret;
 use super::prekey_retention::MAX_STORED_KEYS;
 use crate::profile::properties::{Identity, Property, PublishedPrekeys};
 use crate::profile::sql::Statements;
+use crate::repair::strangers::NeverRestored;
 use crate::{Error, Result};
 
 /// Whether the home may hold prekeys that were generated after the backup that this profile is.
@@ -36,6 +37,7 @@ pub(crate) fn create_identity(
     let identity =
         Identity { account, account_seed, device_seed: device_key.to_seed(), encryption_key };
     identity.store(database)?;
+    NeverRestored.store(database)?;
     Ok(identity)
 }
 

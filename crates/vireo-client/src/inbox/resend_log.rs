@@ -24,12 +24,17 @@ impl Context {
     /// Offers the messages whose requests in `items` were answered before the profile was restored.
     pub(super) async fn find_replayed_requests(&self, items: &[Item]) -> Result<()> {
         let (own, mut requests) = (self.to_recipient(), Vec::new());
+        let mut has_report = false;
         for (cursor, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
+            has_report |= matches!(notice, Notice::RepairAbandoned { .. });
             if let Notice::RepairRequest { device, original, .. } = notice
                 && device == own.device
             {
                 requests.push((cursor, envelope.message.flow.sender, original));
             }
+        }
+        if has_report || !requests.is_empty() {
+            self.verify_known_recipients().await?;
         }
         if requests.is_empty() {
             return Ok(());

@@ -26,7 +26,7 @@ impl Property for ReportedKey {
 pub(super) async fn check_for_gap(context: &Context) {
     let own = context.to_recipient();
     let attempt = || async {
-        let key = context.session.get_highest_key().await?;
+        let key = context.check_highest_key().await?;
         if context.profile.read(move |database| is_unknown_key(database, key)).await? {
             context.profile.write(move |database| report_gap(database, own, key)).await?;
         }

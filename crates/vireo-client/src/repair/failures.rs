@@ -152,7 +152,7 @@ impl Repairs<'_> {
         // The requester chose `original.key`, so it must not select a row.
         let Some(key) = find_key(self.database, recipient, original.id)? else {
             let (sender, key) = (self.own.account, original.key);
-            if load_record(self.database, key, false)?.is_some() {
+            if load_record(self.database, key, false)?.is_some() || self.is_stranger(recipient)? {
                 return Ok(EntryKind::Control);
             }
             return Ok(EntryKind::RepairFailed { sender, recipient, key, reason });

@@ -21,6 +21,7 @@ pub(crate) mod requester;
 pub(crate) mod resends;
 pub(crate) mod responder;
 pub(crate) mod review;
+pub(crate) mod strangers;
 #[cfg(test)]
 mod tests;
 

@@ -203,13 +203,25 @@ fn resend_cannot_claim_a_future_key_in_its_header_or_in_an_offer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn stranger_cannot_report_a_key_that_was_never_sent() {
     let fixture = Fixture::new();
     let (original, reason) = (generate_originals(1)[0], RepairFailure::Unanswered);
     let notice = Notice::RepairAbandoned { original, reason };
     let entry =
         fixture.to_repairs(Duration::ZERO).handle_notice(fixture.generate_stranger(), notice);
+    assert_eq!(entry.unwrap(), EntryKind::Control, "the claim becomes an entry");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn stranger_cannot_report_an_unsent_key_to_a_second_device() {
+    let (first, stranger) = (TestDevice::generate(), Fixture::new().generate_stranger());
+    let second = TestDevice::new_unlisted(first.account_key.clone());
+    second.set_devices(2, vec![first.identity.to_device(), second.identity.to_device()]);
+    let repairs =
+        Repairs { database: &second.database, own: second.to_recipient(), now: START_TIME };
+    let (original, reason) = (generate_originals(1)[0], RepairFailure::Unanswered);
+    let entry = repairs.handle_notice(stranger, Notice::RepairAbandoned { original, reason });
     assert_eq!(entry.unwrap(), EntryKind::Control, "known issue: the claim becomes an entry");
 }
 
