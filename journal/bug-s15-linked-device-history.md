@@ -8,8 +8,6 @@ and the new device showed the resend.
 **Fix.** A device opens a resend for another device only if it has requested that message too.
 
 **Remains.** A modified client could still decrypt it. Preventing that needs a new fallback key at each link, but an Olm account holds only two,
-and senders use one for 30 days. The window before a read receipt, and a restored outbox after a recovery, are unchanged. Treating every outbox
-that is older than a recovery as restored would close the latter, and would fail first messages that were merely queued.
-`library-restored-reader-repeats-message` shows a backup that gets a read message before its receipt.
+and senders use one for 30 days. [Backups and restored outboxes](bug-s15-backup-exposes-read-messages.md) can expose messages too.
 
 **Test.** `client::devices::linked_device_does_not_show_an_earlier_message_that_is_resent_to_its_approver`; `library-linked-device-reads-resent-history`.

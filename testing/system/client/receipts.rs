@@ -124,3 +124,21 @@ async fn request_that_arrived_before_a_block_on_another_device_is_refused() {
     }
     wait_for_texts(&bob, &["before", "between"]).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn old_copy_gets_no_read_message_before_its_receipt() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    federation.back_up_profile("bob", "copy");
+    send_text(&alice, bob.account(), "secret").await;
+    wait_for_texts(&bob, &["before", "secret"]).await;
+    drop(bob);
+    super::account_state::destroy_home(&federation).await;
+
+    let copy = federation.open_client("copy").await;
+    apply_timeout(copy.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+    send_text(&copy, alice.account(), "recovered").await;
+    wait_until(async || read_texts(&copy).await.len() + list_failures(&copy).await.len() > 1).await;
+    assert_eq!(read_texts(&copy).await, ["before"], "known issue: the copy gets the read message");
+}

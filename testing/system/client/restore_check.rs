@@ -6,8 +6,8 @@ use vireo_client::{Client, Draft};
 use vireo_faults::Fault;
 
 use super::repair::wait_for_texts;
-use super::send_text;
-use crate::support::{TestFederation, apply_timeout};
+use super::{read_texts, send_text};
+use crate::support::{TestFederation, apply_timeout, wait_until};
 
 /// Creates the profile `backup`, whose outbox holds `texts` for its own account. Returns a device
 /// that was imported after they were read.
@@ -60,4 +60,19 @@ async fn queued_job_does_not_precede_the_check() {
 
     send_text(&federation.open_client("backup").await, laptop.account(), "after").await;
     wait_for_texts(&laptop, &["after"]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn restored_outbox_exposes_no_read_message_after_a_recovery() {
+    let federation = TestFederation::start(2).await;
+    let laptop = back_up_queued_texts(&federation, &["read"]).await;
+    apply_timeout(laptop.recover_at(&federation.get_relay(1).url, None, &drop)).await.unwrap();
+    assert_eq!(read_texts(&laptop).await, [""; 0]);
+
+    let phone = federation.open_client("backup").await;
+    let _timeline = phone.stream_timeline(None);
+    send_text(&phone, laptop.account(), "after").await;
+    wait_until(async || read_texts(&laptop).await.iter().any(|text| text == "after")).await;
+    assert_eq!(read_texts(&laptop).await, ["after"], "known issue: the newer device gets history");
 }

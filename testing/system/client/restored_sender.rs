@@ -89,3 +89,26 @@ async fn former_only_device_reports_what_it_had_sent_before_a_link() {
     let alice = federation.open_client("alice backup").await;
     assert_eq!(count_gaps(&alice, alice.device()).await, 1);
 }
+
+#[tokio::test]
+async fn restored_only_device_reports_a_request_of_a_recipient_that_it_has_forgotten() {
+    for has_sent_since in [false, true] {
+        let federation = TestFederation::start(1).await;
+        let (alice, phone) = (
+            federation.create_client("alice", 0).await,
+            federation.create_client("phone", 0).await,
+        );
+        federation.back_up_profile("alice", "alice backup");
+        send_text(&alice, phone.account(), "forgotten").await;
+        drop(alice);
+        if has_sent_since {
+            flush_own_notices(&federation.open_client("alice backup").await).await;
+        }
+        let laptop = import_device(&federation, &phone, "laptop").await;
+        read_entries(&laptop).await;
+        flush_own_notices(&laptop).await;
+
+        let alice = federation.open_client("alice backup").await;
+        assert_eq!(wait_for_repair_failure(&alice).await.1, RepairFailure::NotStored);
+    }
+}
