@@ -138,3 +138,17 @@ async fn account_with_the_maximum_of_archives_can_renew_its_route_but_must_recov
     let recovery = sign_recovery(route.recover_at(federation.get_relay(1).id));
     assert_eq!(place_account(recovery).await.unwrap().incarnation, 11);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn messages_for_one_recipient_leave_outbox_quota_for_others() {
+    let (federation, alice, bob) = start_federation().await;
+    let friend = federation.create_account(0).await;
+    let _pause = federation.inject_relay_fault(Fault::ProcessPause, 1).await;
+    let large_key = alice.send_text(bob.id, &generate_large_text()).await;
+    let key = MessageKey::generate_after(large_key, Timestamp::now());
+    let mut socket = RawSocket::log_in(federation.get_relay(0), &alice).await.unwrap();
+    let result = socket.submit_envelope(&alice.sign_envelope(friend.id, key, "text")).await;
+    let code = result.err().map(|error| error.code);
+    assert_ne!(code, Some(ErrorCode::QuotaExceeded), "known issue: one flow fills the outbox");
+}
