@@ -93,6 +93,21 @@ fn discarded_sent_copy_is_not_reported_as_delivered() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn sent_copy_without_space_is_delivered_or_expired() {
+    let mut pair = create_pair(|config| config.max_timeline_bytes = 800);
+    let flow = FlowId { sender: ACCOUNT, device: create_device_id(0), recipient: ACCOUNT };
+    for key in [1, 2, 3].map(|index| MessageKey::new(START_TIME, [index; 10])) {
+        let mut envelope = create_envelope(flow, key, 0);
+        envelope.message.ciphertext = [&[3], &ACCOUNT.0[..]].concat().into();
+        let submit = Submit { envelope, after: None, incarnation: 1 };
+        pair.send_request(ACCOUNT, 0, AccountRequest::Submit(submit));
+        let status = pair.get_status(ACCOUNT, key);
+        assert_ne!(status, MessageStatus::Unknown, "known issue: the copy is discarded");
+    }
+}
+
+#[test]
 fn moves_neither_restart_nor_shorten_the_retention() {
     let mut pair = create_pair(|config| config.timeline_retention = 10 * SECOND);
     pair.send_message(ACCOUNTS[1], ACCOUNT);

@@ -297,3 +297,18 @@ async fn store_above_half_of_the_only_quota_is_copied_again_after_damage_or_an_e
     wait_for_status(node, |status| status.state == SourceState::Protected).await;
     messages.assert_survives_erasure(&federation).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn saved_message_is_on_two_machines() {
+    let federation = TestFederation::start(2).await;
+    let account = federation.create_account(0).await;
+    account.deliver_text(account.id, "saved").await;
+    let status = wait_for_status(federation.get_node(0), |status| {
+        is_protected_by(status, MirrorKind::Relay)
+    })
+    .await;
+    let relays = federation.cluster().relays();
+    let is_local = relays.iter().any(|relay| relay.id == status.mirrors[0].address.key);
+    assert!(!is_local, "known issue: the only mirror is a process on the relay's machine");
+}

@@ -309,3 +309,16 @@ async fn run_directory_command(federation: &TestFederation, arguments: &[&str]) 
 pub(super) fn set_short_delay(spec: &mut TestbedSpec) {
     spec.cluster.directory_config_overrides = toml::toml! { takeover_delay = "3s" };
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn mirror_cannot_read_its_copy_in_a_takeover() {
+    let federation = TestFederation::start(2).await;
+    federation.create_account(0).await;
+    let mirror = federation.get_relay(find_mirror(&federation).await).id.to_string();
+    let _fault = kill_relay(&federation, 0).await;
+    start_takeover(&federation).await;
+    wait_for_takeover(&federation, |takeover| takeover["remaining_count"] == 1).await;
+    let takeover = list_takeovers(&federation).await.remove(0);
+    assert_ne!(takeover["exporter"], mirror, "known issue: the mirror has decrypted the store");
+}

@@ -472,3 +472,18 @@ fn confirmed_message_is_offered_only_to_an_addressee_that_lacks_it() {
         matches!(&fixture.take_jobs()[..], [Job::Notice(Notice::Offer { devices, .. })] if *devices == [fixture.addressee.device])
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn message_of_an_outbox_that_is_restored_after_a_year_is_shown_once() {
+    let fixture = Fixture::new();
+    let original =
+        Original { id: MessageId::generate(), key: MessageKey::new(START_TIME, [0; 10]) };
+    let is_shown_after = |day_count: u64| {
+        let repairs = fixture.to_repairs(Duration::from_hours(day_count * 24));
+        delete_obsolete_rows(&fixture.database, repairs.now).unwrap();
+        repairs.accept_content(fixture.addressee.account, original).unwrap().is_some()
+    };
+    assert_eq!([0, 365].map(is_shown_after), [true, false]);
+    assert!(!is_shown_after(366), "known issue: the recipient has forgotten the message id");
+}
