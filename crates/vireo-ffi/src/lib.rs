@@ -418,9 +418,17 @@ impl Client {
         self.0.run_call(|client| async move { Ok(client.close_account().await?) }).await
     }
 
-    /// Finishes refilling prekeys. A short-lived program calls this before it exits.
+    /// Answers requests to send messages again, sends the outbox and refills prekeys, for up to 2 s
+    /// plus three round trips. A short-lived program calls this before it exits.
+    ///
+    /// The client's tasks and files stay open until it is no longer referenced.
+    async fn close(&self) -> Result<()> {
+        self.0.run_call(|client| async move { Ok(client.close().await?) }).await
+    }
+
+    /// The same as `close`.
     async fn finish_maintenance(&self) -> Result<()> {
-        self.0.run_call(|client| async move { Ok(client.clone().close().await?) }).await
+        self.close().await
     }
 }
 

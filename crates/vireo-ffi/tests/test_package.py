@@ -192,6 +192,28 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
                 (entry.kind, entry.sender, entry.key), (kind, alice.get_account_id(), saved.key)
             )
 
+    async def test_short_program_answers_a_request_in_close(self) -> None:
+        phone = await self.create_client("phone", 1)
+        script_path = Path(__file__).with_name("send_and_close.py")
+        arguments = [script_path, f"{self.directory}/job", self.urls[0], phone.get_account_id()]
+
+        async def run_job(text: str) -> None:
+            command = [sys.executable, *arguments, text]
+            await asyncio.to_thread(subprocess.check_call, command, timeout=90)
+
+        await run_job("first")
+        laptop = await vireo.Client.import_key(
+            f"{self.directory}/laptop", await phone.export_key("secret"), "secret"
+        )
+        # On a busy machine, `close` can reach its time limit.
+        for _ in range(10):
+            await laptop.synchronize()
+            messages = [entry.message for entry in await laptop.read_history() if entry.message]
+            if any(message.content == b"first" for message in messages):
+                return
+            await run_job("later")
+        self.fail("no run has sent the first message again")
+
     async def test_contact_is_listed_and_removed(self) -> None:
         alice = await self.create_client("alice", 0)
         await alice.set_contact("self", alice.get_account_id())
