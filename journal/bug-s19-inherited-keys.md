@@ -16,6 +16,7 @@ No format changes: the list has always carried that key, and released clients ta
 | A random new identity key | A backup from before the revocation could start no session, not even for a repair. The key is derived from the signing key instead |
 
 **Cost.** A new session with every contact after a revocation, and one more list version for each further device with the account key. An undecryptable first message is tried with up to 17 keys.
+A new device of 1b487a5 inherits only the current key, so it needs a repair for an unread message to an earlier one.
 
 **Limits.** Nothing protects a sender whose list lacks the new key: the home withholds it, or the approver has not run since another device's revocation. A sender of an earlier
 release continues its session until its process ends or the approver replies.
