@@ -10,6 +10,9 @@
 The new option `--discard-archives` accepts that. Needing `--discard-accounts` instead would teach operators to waive the larger loss.
 
 **Cost.** An archive is read-only, so one that was read after the recovery is refused too. The check reads the last checkpoint, because the replay of a log belongs to a start and its mirrors.
-After a kill instead of a stop, it therefore misses an archive of the last 30 s.
+After a kill instead of a stop, it therefore misses the entries of the last 30 s. Opening the store of an earlier release raises its format, also if the command is then refused.
 
-**Test.** `drain::decommission_refuses_to_discard_an_unread_archive`.
+**Second fix.** The tester of the fix (a model) showed two gaps. A relay that had not run since the recovery had no archive yet, so a hosted timeline now counts if the directory has a higher incarnation.
+An empty data directory passed, and is now refused if the relay's mirror register has segments.
+
+**Tests.** `drain::decommission_refuses_to_discard_an_unread_archive` and `drain::decommission_refuses_a_missing_store_and_one_that_has_missed_a_recovery`.

@@ -3,7 +3,7 @@
 use futures_util::future::join_all;
 use serde_json::Value;
 use vireo_cluster::find_leader;
-use vireo_faults::Fault;
+use vireo_faults::{Fault, copy_directory};
 use vireo_protocol::{AccountRequest, Cursor, ErrorCode, MessageKey, MessageStatus, Request};
 
 use crate::support::{
@@ -54,6 +54,35 @@ async fn decommission_refuses_to_discard_an_unread_archive() {
     let output = run_cli(&arguments[..5], "").await;
     assert!(format!("{output:?}").contains("keeps 1 archive"), "{output:?}");
     output.expect_error("archives_remaining");
+    run_cli(&arguments, "").await.expect_success();
+}
+
+#[tokio::test]
+async fn decommission_refuses_a_missing_store_and_one_that_has_missed_a_recovery() {
+    let federation = TestFederation::start_with(3, |spec| {
+        spec.cluster.relays[0].config_overrides = toml::toml! { mirror_host.max_relay_count = 0 };
+    })
+    .await;
+    let (account, node) = (federation.create_account(0).await, federation.get_node(0));
+    account.deliver_text(account.id, "text").await;
+    federation.cluster().wait_until_mirrored().await.unwrap();
+    let claim = account.sign_claim(federation.get_relay(1).id).await;
+    stop_node(node).await;
+    // The copy is the store of a relay that stays stopped, without a wait for the end of its lease.
+    let copy = node.root_directory.join("copy");
+    copy_directory(&node.data_directory, &copy).unwrap();
+    node.start().unwrap();
+    apply_timeout(federation.client.place_account(claim, None, drop)).await.unwrap();
+    stop_node(node).await;
+    copy_directory(&copy, &node.data_directory).unwrap();
+
+    let config = node.config_path.to_str().unwrap();
+    let arguments = ["relay", "decommission", "--yes", "--config", config, "--discard-archives"];
+    run_cli(&arguments[..5], "").await.expect_error("archives_remaining");
+    std::fs::remove_dir_all(&node.data_directory).unwrap();
+    for _repetition in 0..2 {
+        run_cli(&arguments[..5], "").await.expect_error("archives_remaining");
+    }
     run_cli(&arguments, "").await.expect_success();
 }
 

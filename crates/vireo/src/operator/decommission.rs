@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use vireo_config::{read_federation_file, read_key_file, write_key_file};
-use vireo_core::count_unread_archives;
+use vireo_core::find_unread_timelines;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_protocol::directory::{Admission, Consistency};
 use vireo_protocol::mirror::MirrorRegister;
@@ -153,16 +153,38 @@ async fn check_losses(
         None if options.discard_accounts || options.discard_archives => Ok(lock),
         None => {
             drop(lock);
-            check_archives(config)?;
+            check_archives(client, config, &register).await?;
             lock_data_directory(&config.data_directory)
         }
     }
 }
 
-fn check_archives(config: &RelayConfig) -> Result<()> {
+async fn check_archives(
+    client: &DirectoryClient,
+    config: &RelayConfig,
+    register: &MirrorRegister,
+) -> Result<()> {
     let hint = "cannot check the store for archives; if they are lost or not needed, add --discard-archives";
+    if !Database::exists(&config.data_directory).context(hint)? {
+        let detail = format!(
+            "data_directory {} has no store, and the mirror's copy may have archives with unread entries. \
+             Check that it is spelled correctly and mounted. If they are not needed, repeat this command \
+             with --discard-archives",
+            config.data_directory.display()
+        );
+        ensure!(register.segments.is_empty(), CodedError::new("archives_remaining", detail));
+        return Ok(());
+    }
     let database = Database::open(&config.data_directory, &config.storage).context(hint)?;
-    let archive_count = count_unread_archives(&mut database.reader()).context(hint)?;
+    let timelines = find_unread_timelines(&mut database.reader()).context(hint)?;
+    let accounts: Vec<_> = timelines.hosted_routes.iter().map(|route| route.account).collect();
+    let current_routes = client.read_routes(&accounts, Consistency::Linearizable).await?;
+    // A move or a takeover keeps the incarnation, and has copied the timeline.
+    let recovered =
+        timelines.hosted_routes.iter().zip(current_routes).filter(|(stored, current)| {
+            current.is_some_and(|current| current.incarnation > stored.incarnation)
+        });
+    let archive_count = timelines.archive_count + recovered.count();
     let detail = format!(
         "this relay keeps {archive_count} archive(s) with entries that were unread when their account \
          was recovered. Run this relay until those users' devices have connected again, which it does \

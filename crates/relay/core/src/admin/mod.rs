@@ -12,7 +12,7 @@ use vireo_protocol::{
 };
 
 pub(crate) use self::answer::QueryHandler;
-pub use self::stored_archives::count_unread_archives;
+pub use self::stored_archives::{UnreadTimelines, find_unread_timelines};
 pub use self::stored_routes::read_stored_routes;
 
 /// The maximum number of rows that one query reads.

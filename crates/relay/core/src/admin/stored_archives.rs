@@ -1,16 +1,25 @@
 //! Reads the archives of a stopped relay's store.
 
 use bytes::Bytes;
-use vireo_protocol::{AccountId, DeviceId};
+use vireo_protocol::{AccountId, DeviceId, Route};
 use vireo_state::{RowSource, ScanLimit};
 
 use super::MAX_ADMIN_ROWS;
 use crate::store::{StorageId, build_entry_prefix, parse_field};
 use crate::{Result, SLOT_COUNT};
 
-/// Counts the archives with an entry that no device had acknowledged before the recovery.
-pub fn count_unread_archives(source: &mut impl RowSource) -> Result<u64> {
-    let mut archive_count = 0;
+/// The timelines with an entry that no device has acknowledged.
+#[derive(Debug, Default)]
+pub struct UnreadTimelines {
+    /// The number of such archives.
+    pub archive_count: usize,
+    /// The routes of such hosted accounts, which may have been recovered since the relay stopped.
+    pub hosted_routes: Vec<Route>,
+}
+
+/// Scans all accounts of the store.
+pub fn find_unread_timelines(source: &mut impl RowSource) -> Result<UnreadTimelines> {
+    let mut timelines = UnreadTimelines::default();
     for slot in 0..SLOT_COUNT as u8 {
         let (prefix, mut cursor) = (build_entry_prefix(slot), Some(Bytes::new()));
         while let Some(after) = cursor {
@@ -19,12 +28,18 @@ pub fn count_unread_archives(source: &mut impl RowSource) -> Result<u64> {
             for (key, entry) in page.decode_rows()? {
                 let account = AccountId(parse_field(&key, prefix.len())?);
                 for (_, storage) in entry.archives {
-                    archive_count += u64::from(has_unread_entries(source, account, storage)?);
+                    timelines.archive_count +=
+                        usize::from(has_unread_entries(source, account, storage)?);
+                }
+                if let Some(hosting) = entry.hosting
+                    && has_unread_entries(source, account, hosting.storage)?
+                {
+                    timelines.hosted_routes.push(hosting.route.route);
                 }
             }
         }
     }
-    Ok(archive_count)
+    Ok(timelines)
 }
 
 fn has_unread_entries(

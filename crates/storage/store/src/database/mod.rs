@@ -112,6 +112,11 @@ impl Database {
         Ok(Self { shared, _workers: Arc::new(workers) })
     }
 
+    /// Returns whether `directory` has a database, and creates none.
+    pub fn exists(directory: &Path) -> Result<bool, StoreError> {
+        Ok(Manifest::read_from(directory)?.is_some())
+    }
+
     /// Returns a reader of the applied state.
     pub fn reader(&self) -> Reader {
         Reader { layers: self.shared.layers.clone() }
