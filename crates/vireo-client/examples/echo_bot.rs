@@ -14,7 +14,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     loop {
         let (mut replies, mut last_cursor) = (Vec::new(), None);
         for entry in timeline.next_entries().await? {
-            if let EntryKind::Message { sender, key, mut content, .. } = entry.kind {
+            // A reply to the bot's own account would be answered again.
+            if let EntryKind::Message { sender, key, mut content, .. } = entry.kind
+                && sender != client.account()
+            {
                 // A profile of an earlier release can hold a message that is too long to send.
                 content.truncate(MAX_CONTENT_BYTES);
                 // The key makes this safe to repeat if the bot is killed before `delete_history`.

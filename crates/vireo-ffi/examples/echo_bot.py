@@ -10,10 +10,13 @@ MAX_CONTENT_BYTES = 244 * 1024
 
 async def run_bot(profile: str, relay_url: str, invite: str | None = None) -> None:
     client = await vireo.Client.open_or_create(profile, relay_url, invite)
-    print(client.get_account_id(), flush=True)
+    account = client.get_account_id()
+    print(account, flush=True)
     timeline = await client.open_timeline()
     while entries := await timeline.next_entries():
-        await client.enqueue([create_reply(entry.message) for entry in entries if entry.message])
+        replies = [create_reply(entry.message) for entry in entries if entry.message]
+        # A reply to the bot's own account would be answered again.
+        await client.enqueue([reply for reply in replies if reply.recipient != account])
         await client.delete_history(entries[-1].cursor)
 
 

@@ -269,6 +269,30 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
     async def test_rust_echo_bot(self) -> None:
         await self.check_echo_bot(str(BINARY_DIRECTORY / "examples" / "echo_bot"))
 
+    async def test_echo_bots_do_not_answer_their_own_account(self) -> None:
+        commands = {
+            "python": [sys.executable, str(EXAMPLE_DIRECTORY / "echo_bot.py")],
+            "rust": [str(BINARY_DIRECTORY / "examples" / "echo_bot")],
+        }
+        for name, command in commands.items():
+            with self.subTest(name):
+                user = await self.create_client(f"{name} user", 0)
+                operator = await self.create_client(name, 1)
+                account = operator.get_account_id()
+                saved = await operator.send(account, b"note to self")
+                await operator.wait_for_outcome(saved.key)
+                await user.send(account, b"ping")
+                arguments = [*command, f"{self.directory}/{name}", self.urls[1]]
+                bot = await asyncio.create_subprocess_exec(*arguments, stdout=subprocess.DEVNULL)
+                try:
+                    message = (await anext(vireo.stream_timeline(user))).message
+                    self.assertEqual(message and message.content, b"ping")
+                finally:
+                    bot.kill()
+                    await bot.wait()
+                # This raises `key_conflict` if the bot has used the key for a reply to the note.
+                await operator.send(account, b"other", idempotency_key=f"{account}/{saved.key}")
+
     async def check_echo_bot(self, *command: str) -> None:
         """Kill the bot after every 10 replies; each message must be answered exactly once."""
         alice = await self.create_client("alice", 0)
