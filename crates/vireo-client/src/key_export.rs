@@ -3,16 +3,20 @@
 use argon2::{Algorithm, Argon2, Params, Version};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountSettings, CommittedRoute, RouteRank, SecretKey, decode, encode};
+use vireo_protocol::{
+    AccountSettings, CommittedRoute, DeviceList, MessageKey, RouteRank, SecretKey, decode, encode,
+};
 
 use crate::account::start_account_key_session;
 use crate::client::IncompleteProfile;
-use crate::crypto::payload::{decrypt_once, encrypt_once};
+use crate::crypto::payload::{Notice, decrypt_once, encrypt_once};
 use crate::devices::add_device;
 use crate::omitted_copies::AddedAt;
 use crate::profile::history::store_cursor;
+use crate::profile::outbox::queue_notice;
 use crate::profile::properties::{Location, Property, store_committed_route};
 use crate::profile::run_blocking;
+use crate::session::DeviceSession;
 use crate::settings::StoredSettings;
 use crate::{Client, ClientOptions, Cursor, Error, Result};
 
@@ -70,7 +74,10 @@ impl Client {
         let added_at = AddedAt(session.wait_for_relay_time().await?);
         // An interrupted call may have listed the device, and later messages are encrypted for it.
         if !info.devices.is_active(profile.identity.to_device().id) {
+            let (account, notice) =
+                (account_key.to_id(), fetch_only_device_key(&session, &info.devices).await?);
             let store = profile.write(move |database| {
+                notice.map_or(Ok(()), |notice| queue_notice(database, account, notice))?;
                 added_at.store(database)?;
                 store_cursor(database, cursor)
             });
@@ -85,6 +92,20 @@ impl Client {
                 devices.clone(),
             )
             .await
+    }
+}
+
+/// Returns the notice with which the account's only device detects a later restore. Once a second
+/// device sends, the home's highest key no longer reveals that.
+async fn fetch_only_device_key(
+    session: &DeviceSession,
+    list: &DeviceList,
+) -> Result<Option<Notice>> {
+    let [device] = Vec::from_iter(list.iter_active())[..] else { return Ok(None) };
+    match session.get_highest_key().await {
+        // A relay of an earlier release refuses the request.
+        Ok(MessageKey::MIN) | Err(Error::Refused(_)) => Ok(None),
+        result => result.map(|key| Some(Notice::OnlyDeviceKey { device: device.id, key })),
     }
 }
 

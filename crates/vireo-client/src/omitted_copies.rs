@@ -2,7 +2,7 @@
 //!
 //! Only the new device knows when it was added, so it decides whether they are missing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
@@ -35,9 +35,18 @@ impl Property for CopyTargets {
     const NAME: &'static str = "copy_targets";
 }
 
+/// For each added device, the last key that this device had assigned when it learned of that one.
+#[derive(Default, Serialize, Deserialize)]
+struct KeysAtAddition(BTreeMap<DeviceId, MessageKey>);
+
+impl Property for KeysAtAddition {
+    const NAME: &'static str = "keys_at_addition";
+}
+
 /// Tells the devices that the stored list has gained of the last message that was not copied to them.
 pub(crate) fn report_omitted_copies(database: &Connection, own: Recipient) -> Result<()> {
-    let active = list_active_ids(&load_own_device_list(database, own.account)?.record);
+    let list = load_own_device_list(database, own.account)?.record;
+    let active = list_active_ids(&list);
     let Some(CopyTargets(known)) = CopyTargets::load(database)? else {
         return CopyTargets(active).store(database);
     };
@@ -46,6 +55,11 @@ pub(crate) fn report_omitted_copies(database: &Connection, own: Recipient) -> Re
     }
     let devices = Vec::from_iter(&active - &known);
     if !devices.is_empty() {
+        let last_key = MessageKey::load(database)?.unwrap_or_default();
+        let mut keys = KeysAtAddition::load(database)?.unwrap_or_default();
+        keys.0.retain(|id, _| list.devices.iter().any(|device| device.id == *id));
+        keys.0.extend(devices.iter().map(|&device| (device, last_key)));
+        keys.store(database)?;
         queue_omission(database, own.account, devices)?;
     }
     CopyTargets(active).store(database)
@@ -82,6 +96,17 @@ pub(crate) fn create_omission_entry(
             && AddedAt::load(database)?.is_none_or(|added_at| added_at.0 <= key.timestamp())
     };
     Ok(if is_missing { EntryKind::SentMessagesMissing { device, key } } else { EntryKind::Control })
+}
+
+/// Returns whether the profile lacks `key`, which this device had saved before `added_device` was listed.
+pub(crate) fn is_key_forgotten(
+    database: &Connection,
+    added_device: DeviceId,
+    key: MessageKey,
+) -> Result<bool> {
+    let key_at_addition =
+        KeysAtAddition::load(database)?.unwrap_or_default().0.remove(&added_device);
+    Ok(key > key_at_addition.or(MessageKey::load(database)?).unwrap_or_default())
 }
 
 fn queue_omission(database: &Connection, account: AccountId, devices: Vec<DeviceId>) -> Result<()> {

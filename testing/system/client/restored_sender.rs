@@ -7,7 +7,7 @@ use super::devices::{import_device, link_device};
 use super::receipts::list_failures;
 use super::repair::{start_conversation, wait_for_repair_failure, wait_for_texts};
 use super::{read_entries, send_text};
-use crate::support::{TestFederation, wait_until};
+use crate::support::{TestFederation, apply_timeout, wait_until};
 
 /// Returns once the timeline has every notice that `client` has queued for its own account.
 pub(super) async fn flush_own_notices(client: &Client) {
@@ -110,5 +110,31 @@ async fn restored_only_device_reports_a_request_of_a_recipient_that_it_has_forgo
 
         let alice = federation.open_client("alice backup").await;
         assert_eq!(wait_for_repair_failure(&alice).await.1, RepairFailure::NotStored);
+    }
+}
+
+#[tokio::test]
+async fn former_only_device_reports_what_it_had_sent_before_an_import() {
+    let federation = TestFederation::start(2).await;
+    let bob = federation.create_client("bob", 1).await;
+    for (is_restored, sends_first) in [(true, false), (true, true), (false, false), (false, true)] {
+        let [name, backup, laptop] =
+            ["phone", "backup", "laptop"].map(|name| format!("{name} {is_restored} {sends_first}"));
+        let phone = federation.create_client(&name, 0).await;
+        let export = phone.export_key("p").await.unwrap();
+        federation.back_up_profile(&name, &backup);
+        send_text(&phone, bob.account(), "after the backup").await;
+        drop(phone);
+        let import = Client::import_key(federation.get_profile_path(&laptop), &export, "p");
+        let laptop = apply_timeout(import).await.unwrap();
+        flush_own_notices(&laptop).await;
+
+        let phone = federation.open_client(if is_restored { &backup } else { &name }).await;
+        if sends_first {
+            // This key exceeds the forgotten one.
+            send_text(&phone, bob.account(), "later").await;
+        }
+        assert_eq!(count_gaps(&phone, phone.device()).await, usize::from(is_restored), "{name}");
+        assert_eq!(count_gaps(&laptop, phone.device()).await, 0, "{name}");
     }
 }

@@ -284,6 +284,8 @@ pub(crate) enum Notice {
     /// From a device to itself: it has read each of these archives only up to the given position. It
     /// shows any further entry at a [`Notice::Placeholder`].
     UnreadArchives { archives: Vec<(Archive, u64)> },
+    /// From an imported device to its own account: the home's highest key while `device` was the only one.
+    OnlyDeviceKey { device: DeviceId, key: MessageKey },
 }
 
 impl Notice {

@@ -9,7 +9,7 @@ use crate::copies::update_status;
 use crate::crypto::payload::{Notice, Original};
 use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
-use crate::omitted_copies::create_omission_entry;
+use crate::omitted_copies::{create_omission_entry, is_key_forgotten};
 use crate::profile::outbox::{Job, find_job, queue_notice, repeat_notices};
 use crate::profile::sent::{
     find_key, list_unreported_failures, load_record, mark_reported, qualify_failure, raise_status,
@@ -57,6 +57,13 @@ impl Repairs<'_> {
             }
             Notice::CopiesOmitted { devices, key } if is_own_account => {
                 create_omission_entry(self, sender.device, &devices, key)
+            }
+            Notice::OnlyDeviceKey { device, key }
+                if is_own_account
+                    && device == self.own.device
+                    && is_key_forgotten(self.database, sender.device, key)? =>
+            {
+                Ok(EntryKind::SentMessagesMissing { device, key })
             }
             Notice::Resent { recipient, device, keys } if is_own_account => {
                 Ok(EntryKind::Resent { recipient, device, keys })

@@ -141,6 +141,7 @@ impl AccountTransaction<'_> {
         let is_account_key = device == self.to_key_id();
         match request {
             AccountRequest::GetAccount
+            | AccountRequest::GetHighestKey
             | AccountRequest::GetSettings(_)
             | AccountRequest::GetStandbyPolicy
             | AccountRequest::SetDevices(_)
