@@ -24,7 +24,7 @@ use crate::crypto::sealer::{Sealer, Sender};
 use crate::devices::add_device;
 use crate::entry::START_CURSOR;
 use crate::omitted_copies::{AddedAt, add_copy_target};
-use crate::pending_approvals::{APPROVAL_TIMEOUT, PendingApprovals};
+use crate::pending_approvals::{APPROVAL_TIMEOUT, ApprovalRecord, PendingApprovals};
 use crate::profile::device_lists::{load_own_device_list, store_device_list};
 use crate::profile::history::{load_cursor, store_cursor};
 use crate::profile::outbox::{RowId, insert_draft};
@@ -34,7 +34,7 @@ use crate::repair::inherited::InheritedRepairs;
 use crate::session::{DeviceConfig, DeviceSession, Federation, Push};
 use crate::{
     Client, ClientOptions, DeviceId, Draft, Error, MAX_CONTENT_BYTES, MessageStatus,
-    ProgressCallback, Result, Saved,
+    ProgressCallback, Result,
 };
 
 /// The public keys of a device that asks to join an account. It holds no secret, and is valid for
@@ -92,13 +92,34 @@ impl Client {
     /// With `share_account_key` it can also move the account and link or revoke devices, and
     /// revoking it does not take that power away. If the call is interrupted after the home has listed
     /// the device, any process that uses the profile finishes the link.
+    ///
+    /// A device opens only its first approval. So a repeated call fails if `share_account_key` differs
+    /// from that one's, or if it is set and the device was approved from another profile.
     pub async fn approve_link(&self, code: &LinkCode, share_account_key: bool) -> Result<DeviceId> {
         let approve = async {
             // A recovery discards the envelopes that were sealed before it.
-            while self.send_approval(code, share_account_key).await?.status
-                == MessageStatus::Unknown
-            {}
-            Ok(code.device.id)
+            let has_account_key = loop {
+                let record = self.queue_approval(code, share_account_key).await?;
+                if let Some(id) = record.last_row_id
+                    && self.wait_for_row(id).await?.status != MessageStatus::Unknown
+                {
+                    break record.has_account_key;
+                }
+            };
+            let detail = match (has_account_key, share_account_key) {
+                (Some(false), true) => {
+                    "did not share the account key; to share it, revoke the device and link a new profile"
+                }
+                (None, true) => {
+                    "may be from another profile and lack the account key; if the device cannot export the key, revoke it and link a new profile"
+                }
+                (Some(true), false) => "has shared the account key; that cannot be undone",
+                _ => return Ok(code.device.id),
+            };
+            let device = code.device.id;
+            Err(Error::InvalidArgument(format!(
+                "{device} is linked, but its first approval {detail}"
+            )))
         };
         tokio::select! {
             biased;
@@ -107,7 +128,11 @@ impl Client {
         }
     }
 
-    async fn send_approval(&self, code: &LinkCode, share_account_key: bool) -> Result<Saved> {
+    async fn queue_approval(
+        &self,
+        code: &LinkCode,
+        share_account_key: bool,
+    ) -> Result<ApprovalRecord> {
         let context = &self.context;
         let account_key = context.get_account_key()?;
         let now = context.session.wait_for_relay_time().await?;
@@ -128,7 +153,7 @@ impl Client {
             let state = load_link_state(database, account_seed, now)?;
             PendingApprovals::add_approval(database, pending, state, is_listed)
         };
-        let state = context.profile.write(store).await?;
+        context.profile.write(store).await?;
         let devices =
             add_device(&context.federation, &context.session, account_key, code.device).await?;
         let sender = loop {
@@ -137,12 +162,12 @@ impl Client {
                 break sender;
             }
         };
-        let code = code.clone();
-        let last_row_id = context.profile.write(move |database| {
+        let device = code.device.id;
+        let seal = context.profile.write(move |database| {
             store_device_list(database, &devices)?;
-            seal_inherited_state(database, &sender, &code, &state)
+            PendingApprovals::seal_approval(database, &sender, device)
         });
-        self.wait_for_row(last_row_id.await?).await
+        seal.await
     }
 }
 
@@ -247,7 +272,6 @@ pub(crate) fn seal_inherited_state(
 ) -> Result<RowId> {
     let device = code.device.id;
     add_copy_target(database, sender.account, device)?;
-    PendingApprovals::remove_approval(database, device)?;
     let mut sealer = Sealer::new(database, sender)?;
     // A repeated approval goes on in the first one's session, because the prekey is used once.
     for missing in sealer.select_sessions(sender.account, &[code.device])? {

@@ -1,5 +1,6 @@
 //! Finishes the approvals whose process ended between listing the device and sending it its keys.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rusqlite::Connection;
@@ -7,7 +8,10 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountInfo, DeviceId, encode};
 
 use crate::client::Context;
+use crate::crypto::sealer::Sender;
 use crate::link::{LinkState, seal_inherited_state};
+use crate::profile::device_lists::load_own_device_list;
+use crate::profile::outbox::RowId;
 use crate::profile::properties::Property;
 use crate::{LinkCode, Result};
 
@@ -19,31 +23,78 @@ impl Property for PendingApprovals {
     const NAME: &'static str = "pending_approvals";
 }
 
+/// What this profile knows about the approvals of one device.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct ApprovalRecord {
+    /// Whether the first one, which alone the device opens, has the account key. `None` if it may be
+    /// from another profile.
+    pub has_account_key: Option<bool>,
+    /// The last outbox row of the last one that this profile has sealed.
+    pub last_row_id: Option<RowId>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct ApprovalRecords(BTreeMap<DeviceId, ApprovalRecord>);
+
+impl Property for ApprovalRecords {
+    const NAME: &'static str = "approval_records";
+}
+
 impl PendingApprovals {
-    /// Returns the encoded state: that of an earlier approval if the device `is_listed`, because the
-    /// inbox may have advanced since.
+    /// Keeps the state of an earlier approval if the device `is_listed`, because the inbox may have
+    /// advanced since.
     pub fn add_approval(
         database: &Connection,
         code: LinkCode,
         mut state: LinkState,
         is_listed: bool,
-    ) -> Result<Vec<u8>> {
-        let mut pending = Self::load(database)?.unwrap_or_default();
-        let earlier =
-            pending.0.extract_if(.., |(other, _)| other.device.id == code.device.id).last();
-        if let Some((_, mut earlier)) = earlier.filter(|_| is_listed) {
-            earlier.0.account_seed = state.0.account_seed;
-            state = earlier;
+    ) -> Result<()> {
+        match Self::remove_approval(database, code.device.id)? {
+            _ if !is_listed => {}
+            Some((_, mut earlier)) => {
+                earlier.0.account_seed = state.0.account_seed;
+                state = earlier;
+            }
+            None => {
+                let mut records = ApprovalRecords::load(database)?.unwrap_or_default();
+                records.0.entry(code.device.id).or_default();
+                records.store(database)?;
+            }
         }
-        let bytes = encode(&state);
+        let mut pending = Self::load(database)?.unwrap_or_default();
         pending.0.push((code, state));
-        pending.store(database).map(|()| bytes)
+        pending.store(database)
     }
 
-    pub fn remove_approval(database: &Connection, device: DeviceId) -> Result<()> {
+    /// Seals the approval of the listed `device`, unless another task or process already has.
+    pub fn seal_approval(
+        database: &Connection,
+        sender: &Sender,
+        device: DeviceId,
+    ) -> Result<ApprovalRecord> {
+        let mut records = ApprovalRecords::load(database)?.unwrap_or_default();
+        let earlier = records.0.remove(&device);
+        let Some((code, state)) = Self::remove_approval(database, device)? else {
+            return Ok(earlier.unwrap_or_default());
+        };
+        let record = ApprovalRecord {
+            has_account_key: earlier
+                .map_or(Some(state.0.account_seed.is_some()), |earlier| earlier.has_account_key),
+            last_row_id: Some(seal_inherited_state(database, sender, &code, &encode(&state))?),
+        };
+        let list = load_own_device_list(database, sender.account)?;
+        records.0.retain(|id, _| list.is_active(*id));
+        records.0.insert(device, record);
+        records.store(database).map(|()| record)
+    }
+
+    fn remove_approval(
+        database: &Connection,
+        device: DeviceId,
+    ) -> Result<Option<(LinkCode, LinkState)>> {
         let mut pending = Self::load(database)?.unwrap_or_default();
-        pending.0.retain(|(code, _)| code.device.id != device);
-        pending.store(database)
+        let approval = pending.0.extract_if(.., |(code, _)| code.device.id == device).last();
+        pending.store(database).map(|()| approval)
     }
 }
 
@@ -62,11 +113,11 @@ impl Context {
             if database.prepare_cached(sql)?.exists([sender.account.0])? {
                 return Ok(());
             }
-            for (code, state) in PendingApprovals::load(database)?.unwrap_or_default().0 {
+            for (code, _) in PendingApprovals::load(database)?.unwrap_or_default().0 {
                 if sender.now > code.expires_at + APPROVAL_TIMEOUT {
                     PendingApprovals::remove_approval(database, code.device.id)?;
                 } else if list.is_active(code.device.id) {
-                    seal_inherited_state(database, &sender, &code, &encode(&state))?;
+                    PendingApprovals::seal_approval(database, &sender, code.device.id)?;
                 }
             }
             Ok(())

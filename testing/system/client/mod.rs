@@ -1,6 +1,7 @@
 //! The encrypted client library and the user commands.
 
 mod account_state;
+mod approvals;
 mod archives;
 mod block_history;
 mod closure;

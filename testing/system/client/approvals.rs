@@ -1,0 +1,58 @@
+//! Repeated and concurrent approvals of one link.
+
+use std::pin::pin;
+
+use futures_util::poll;
+use vireo_client::{Client, EntryKind, LinkRequest};
+
+use super::devices::link_device;
+use super::read_entries;
+use crate::support::{TestFederation, apply_timeout, wait_until};
+
+async fn request_link(federation: &TestFederation, approver: &Client, name: &str) -> LinkRequest {
+    let (path, url) = (federation.get_profile_path(name), &federation.get_relay(0).url);
+    Client::request_link(path, url, approver.account(), &drop).await.unwrap()
+}
+
+#[tokio::test]
+async fn repeated_approval_fails_if_it_cannot_apply_share_account_key() {
+    let federation = TestFederation::start(1).await;
+    let phone = federation.create_client("phone", 0).await;
+    let tablet = link_device(&federation, &phone, "tablet", true).await;
+    for (name, is_shared, second_approver) in
+        [("added", false, &phone), ("removed", true, &phone), ("other approver", false, &tablet)]
+    {
+        let request = request_link(&federation, &phone, name).await;
+        let code = request.code().clone();
+        apply_timeout(phone.approve_link(&code, is_shared)).await.unwrap();
+        apply_timeout(request.wait_for_approval()).await.unwrap();
+        for _ in 0..2 {
+            let result = apply_timeout(second_approver.approve_link(&code, !is_shared)).await;
+            assert!(result.expect_err(name).to_string().contains("first approval"));
+        }
+        apply_timeout(second_approver.approve_link(&code, is_shared)).await.unwrap();
+        assert_eq!(federation.load_keys(name).1.is_some(), is_shared);
+    }
+}
+
+#[tokio::test]
+async fn approval_that_another_process_finishes_is_sent_once() {
+    let federation = TestFederation::start(1).await;
+    let phone = federation.create_client("phone", 0).await;
+    let request = request_link(&federation, &phone, "laptop").await;
+    let (code, session) = (request.code().clone(), federation.start_device_session("phone"));
+    let mut approval = pin!(phone.approve_link(&code, true));
+    // The approval is suspended between the listing of the device and the sealing of its keys.
+    wait_until(async || {
+        assert!(poll!(&mut approval).is_pending());
+        session.get_account().await.unwrap().devices.iter_active().count() == 2
+    })
+    .await;
+    let _other_process = federation.open_client("phone").await;
+    apply_timeout(request.wait_for_approval()).await.unwrap();
+
+    let device = apply_timeout(approval).await.unwrap();
+    let is_link = |kind: &EntryKind| *kind == EntryKind::DeviceLinked { device };
+    assert_eq!(read_entries(&phone).await.into_iter().filter(is_link).count(), 1);
+    assert!(federation.load_keys("laptop").1.is_some());
+}
