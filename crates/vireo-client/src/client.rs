@@ -244,7 +244,7 @@ impl IncompleteProfile {
         account_seed: Option<[u8; 32]>,
     ) -> Result<Self> {
         let ClientOptions { directory, session: options } = options;
-        let profile = Profile::open(&directory, true).await?;
+        let mut profile = Profile::open(&directory, true).await?;
         let creation =
             (account.is_none() || account_seed.is_some()).then_some(UnfinishedCreation(account));
         let identity = profile.write(move |database| {
@@ -268,20 +268,10 @@ impl IncompleteProfile {
                 }
             }
         });
-        Ok(Self { identity: identity.await?, profile, options, creation })
-    }
-
-    /// Like [`Profile::write`]. Fails if a later call has taken the profile for another account.
-    pub async fn write<T: Send + 'static>(
-        &self,
-        operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let (device_seed, directory) = (self.identity.device_seed, self.profile.directory.clone());
-        let write = self.profile.write(move |database| match Identity::load(database)? {
-            Some(stored) if stored.device_seed == device_seed => operation(database),
-            _ => Err(Error::AccountExists(directory)),
-        });
-        write.await
+        let identity = identity.await?;
+        // A later call may take the profile for another account.
+        profile.expected_device_seed = Some(identity.device_seed);
+        Ok(Self { identity, profile, options, creation })
     }
 
     /// Like [`Self::complete`], for a device that has added itself to `previous`. Tells the account's
@@ -296,20 +286,25 @@ impl IncompleteProfile {
             (previous.map(list_active_ids).unwrap_or_default(), devices.clone());
         // An interrupted call may have added it.
         previous.remove(&self.identity.to_device().id);
-        self.write(move |database| report_own_change(database, &previous, &list)).await?;
+        self.profile.write(move |database| report_own_change(database, &previous, &list)).await?;
         self.complete(location, devices).await
     }
 
     /// Stores the account's location, starts the client and publishes its prekeys.
-    pub async fn complete(self, location: Location, devices: Signed<DeviceList>) -> Result<Client> {
+    pub async fn complete(
+        mut self,
+        location: Location,
+        devices: Signed<DeviceList>,
+    ) -> Result<Client> {
         let (identity, creation) = (self.identity.clone(), self.creation);
-        let store = self.write(move |database| {
+        let store = self.profile.write(move |database| {
             identity.store(database)?;
             store_device_list(database, &devices)?;
             creation.iter().try_for_each(|creation| creation.store(database))?;
             location.store(database)
         });
         store.await?;
+        self.profile.expected_device_seed = None;
         let client = Client::start(self.profile, self.options).await?;
         client.context.maintain_account_once().await?;
         client.context.profile.write(UnfinishedCreation::delete).await?;

@@ -76,7 +76,7 @@ impl Client {
         if !info.devices.is_active(profile.identity.to_device().id) {
             let (account, notice) =
                 (account_key.to_id(), fetch_only_device_key(&session, &info.devices).await?);
-            let store = profile.write(move |database| {
+            let store = profile.profile.write(move |database| {
                 notice.map_or(Ok(()), |notice| queue_notice(database, account, notice))?;
                 added_at.store(database)?;
                 store_cursor(database, cursor)
@@ -132,7 +132,7 @@ pub(crate) async fn prepare_import(
     let account_key = SecretKey::from_seed(account_seed);
     let profile =
         IncompleteProfile::create(options, Some(account_key.to_id()), Some(account_seed)).await?;
-    let store = profile.write(move |database| {
+    let store = profile.profile.write(move |database| {
         route.map_or(Ok(()), |route| store_committed_route(database, route))?;
         match StoredSettings::load(database)? {
             Some(_) => Ok(()),

@@ -76,8 +76,10 @@ impl Client {
             .await?;
         let identity = profile.identity.clone();
         let config = DeviceConfig::new(account, identity.to_device_key(), relay, 0);
-        let code =
-            profile.write(move |database| LinkCode::create(database, &identity, now)).await?;
+        let code = profile
+            .profile
+            .write(move |database| LinkCode::create(database, &identity, now))
+            .await?;
         Ok(LinkRequest {
             code,
             profile,
@@ -195,7 +197,7 @@ impl LinkRequest {
         );
         let stored_location = location.clone();
         // The parts can be decrypted once, so the same transaction completes the profile.
-        let open = self.profile.write(move |database| {
+        let open = self.profile.profile.write(move |database| {
             identity.account_seed = open_inherited_state(database, recipient, &parts, now)?;
             // The home hides the entries that were read between the saving of the state and the listing.
             let start =

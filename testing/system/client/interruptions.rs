@@ -144,13 +144,17 @@ async fn result_is_stored_before_send_returns() {
     }
 }
 
-/// Creates an empty profile that cannot publish prekeys until its trigger `fail` is dropped.
-async fn create_failing_profile(federation: &TestFederation, name: &str) {
+async fn create_empty_profile(federation: &TestFederation, name: &str) {
     let path = federation.get_profile_path(name);
     // Opening an empty file creates the tables.
     std::fs::create_dir(&path).unwrap();
     std::fs::write(path.join("profile.sqlite"), "").unwrap();
     assert!(Client::open(&path).await.is_err());
+}
+
+/// Creates an empty profile that cannot publish prekeys until its trigger `fail` is dropped.
+async fn create_failing_profile(federation: &TestFederation, name: &str) {
+    create_empty_profile(federation, name).await;
     let sql = "CREATE TRIGGER fail BEFORE UPDATE ON olm_accounts BEGIN SELECT raise(ABORT, 'killed'); END";
     federation.edit_profile(name, sql);
 }
@@ -214,4 +218,28 @@ async fn late_approval_of_a_link_does_not_replace_the_account_that_its_profile_h
     let error = apply_timeout(request.wait_for_approval()).await.err();
     assert_eq!(error.map(|error| error.to_code().to_string()).as_deref(), Some("account_exists"));
     assert_eq!(federation.open_client("bob").await.account(), account);
+}
+
+#[tokio::test]
+async fn recovery_from_a_key_stops_once_its_profile_has_another_account() {
+    let federation = TestFederation::start(2).await;
+    let phone = federation.create_client("phone", 1).await;
+    let alice = federation.create_client("alice", 0).await;
+    apply_timeout(phone.set_blocked(alice.account(), true)).await.unwrap();
+    let (export, url) = (phone.export_key("p").await.unwrap(), &federation.get_relay(0).url);
+    create_empty_profile(&federation, "bob").await;
+    let path = federation.get_profile_path("bob");
+    let mut recovery = Box::pin(Client::recover_from_key(path, &export, "p", url, None, &drop));
+    // The recovery is suspended once it has stored the export's settings.
+    wait_until(async || {
+        assert!(futures_util::poll!(&mut recovery).is_pending());
+        query_profile(&federation, "bob", "SELECT count(*) FROM properties WHERE name = 'settings'")
+    })
+    .await;
+    let bob = federation.create_client("bob", 0).await;
+
+    assert_eq!(apply_timeout(recovery).await.err().unwrap().to_code(), "account_exists");
+    assert_eq!(federation.look_up_route(phone.account()).await.unwrap().incarnation, 1);
+    assert_eq!(query_profile::<u32>(&federation, "bob", "SELECT count(*) FROM device_lists"), 1);
+    assert_conversation(&alice, &bob, "text").await;
 }

@@ -33,6 +33,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, TransactionBehavior};
 use tokio::sync::Mutex;
 
+use self::properties::{Identity, Property};
 use crate::{Error, Result};
 
 #[derive(Clone)]
@@ -44,6 +45,8 @@ pub(crate) struct Profile {
     /// final checkpoint if locks belong to descriptions, as in the Python package.
     writer: Arc<Mutex<Connection>>,
     is_truncation_scheduled: Arc<AtomicBool>,
+    /// If set, a write fails unless the profile still has the identity with this `device_seed`.
+    pub expected_device_seed: Option<[u8; 32]>,
 }
 
 impl Profile {
@@ -66,7 +69,13 @@ impl Profile {
             writer.execute_batch("PRAGMA cache_size = -16384")?;
             let reader = Arc::new(Mutex::new(open_connection(&path)?));
             let writer = Arc::new(Mutex::new(writer));
-            Ok(Self { directory, writer, reader, is_truncation_scheduled: Arc::default() })
+            Ok(Self {
+                directory,
+                writer,
+                reader,
+                is_truncation_scheduled: Arc::default(),
+                expected_device_seed: None,
+            })
         })
         .await
     }
@@ -76,6 +85,15 @@ impl Profile {
         &self,
         operation: impl FnOnce(&Connection) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        let expected = self.expected_device_seed.map(|seed| (seed, self.directory.clone()));
+        let operation = move |database: &Connection| {
+            if let Some((seed, directory)) = expected
+                && Identity::load(database)?.is_none_or(|stored| stored.device_seed != seed)
+            {
+                return Err(Error::AccountExists(directory));
+            }
+            operation(database)
+        };
         run_transaction(&self.writer, TransactionBehavior::Immediate, operation).await
     }
 
@@ -166,7 +184,7 @@ mod tests {
     use crate::crypto::opener::Recipient;
     use crate::entry::START_CURSOR;
     use crate::inbox::reader::EntryReader;
-    use crate::profile::properties::{Identity, Location, Property};
+    use crate::profile::properties::Location;
 
     /// Written by format version 1; every later release must open it. Its keys are for tests only.
     const VERSION_1: &[u8] = include_bytes!("../../tests/fixtures/profile-1/profile.sqlite");
