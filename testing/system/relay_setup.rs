@@ -85,6 +85,26 @@ async fn doctor_reports_exactly_the_faults_that_exist() {
 }
 
 #[tokio::test]
+async fn doctor_reports_a_closing_and_a_decommissioned_relay() {
+    let federation = TestFederation::start(1).await;
+    let node = federation.get_node(0);
+    let config = node.config_path.to_str().unwrap();
+    let assert_finding = async |severity: &str, command: &str| {
+        let findings = run_cli(&["admin", "--config", config, "doctor"], "").await.lines;
+        let finding = findings.iter().find(|finding| finding["check"] == "admission").unwrap();
+        assert_eq!(finding["severity"], severity, "{finding}");
+        assert!(finding["fix"].as_str().unwrap().contains(command), "{finding}");
+    };
+    node.run_admin_command(&["drain", "--wait"]).await.unwrap();
+    node.run_admin_command(&["drain", "--cancel"]).await.unwrap();
+    assert_finding("warning", "directory admit").await;
+
+    stop_node(node).await;
+    run_cli(&["relay", "decommission", "--yes", "--config", config], "").await.expect_success();
+    assert_finding("error", "relay reset").await;
+}
+
+#[tokio::test]
 async fn relocated_data_directory_serves_but_an_outdated_backup_does_not() {
     let federation = TestFederation::start_without_mirrors(1).await;
     let (node, account) = (federation.get_node(0), federation.create_account(0).await);

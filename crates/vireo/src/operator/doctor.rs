@@ -9,7 +9,7 @@ use indicatif::HumanBytes;
 use serde::Serialize;
 use vireo_config::{read_federation_file, read_key_file};
 use vireo_directory_client::{ClientOptions, DirectoryClient, DirectoryError};
-use vireo_protocol::directory::Admission;
+use vireo_protocol::directory::{Admission, RelayRecord};
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{RelayId, RelayInfo, Timestamp};
 use vireo_relay::RelayConfig;
@@ -219,15 +219,8 @@ async fn check_directory(
     let mut findings =
         vec![Finding::new("directory", format_args!("its leader is {leader}")), clock];
     let record = directory.list_relays().await?.into_iter().find(|record| record.relay == relay);
-    let Some(record) = record.filter(|record| record.admission == Admission::Admitted) else {
-        let fix = format!("Ask the federation's operator to run `vireo directory admit {relay}`.");
-        findings.push(
-            Finding::new("admission", "the relay is not admitted").with_fix(Severity::Error, fix),
-        );
-        return Ok(findings);
-    };
-    findings.push(Finding::new("admission", "the relay is admitted"));
-    if record.descriptor.is_some() {
+    findings.push(check_admission(relay, record.as_ref()));
+    if record.is_some_and(|record| record.descriptor.is_some()) {
         for probe in directory.probe_relay().await? {
             let address = probe.address;
             let fix = "Check the host's DNS record, and open or forward the port to the listener.";
@@ -244,6 +237,30 @@ async fn check_directory(
         }
     }
     Ok(findings)
+}
+
+fn check_admission(relay: RelayId, record: Option<&RelayRecord>) -> Finding {
+    let admit = format!("Ask the federation's operator to run `vireo directory admit {relay}`");
+    let (detail, severity, fix) = match record.map(|record| (record.admission, record.is_closing)) {
+        Some((Admission::Admitted, false)) => {
+            return Finding::new("admission", "the relay is admitted");
+        }
+        Some((Admission::Admitted, true)) => (
+            "a drain has closed the relay to new accounts",
+            Severity::Warning,
+            format!("{admit}, if you have cancelled the drain."),
+        ),
+        Some((Admission::Decommissioned, _)) => (
+            "the relay is decommissioned",
+            Severity::Error,
+            "That is permanent. `vireo relay reset` starts an empty relay with a new key."
+                .to_owned(),
+        ),
+        Some((Admission::Revoked, _)) | None => {
+            ("the relay is not admitted", Severity::Error, format!("{admit}."))
+        }
+    };
+    Finding::new("admission", detail).with_fix(severity, fix)
 }
 
 fn check_clock(local_time: Timestamp, directory_time: Timestamp) -> Finding {
