@@ -2,6 +2,7 @@
 
 use axum::http::StatusCode;
 use futures_util::future::try_join_all;
+use vireo_client::session::{DeviceConfig, DeviceSession};
 use vireo_client::{AccountId, Client, EntryKind, Error, ErrorCode, ExpiryReason, MessageStatus};
 use vireo_protocol::limits::MAX_PAGE_BLOCKED_SENDERS;
 use vireo_protocol::{AccountRequest, AccountSettings, InitialSettings, Request, SecretKey};
@@ -114,6 +115,34 @@ async fn recovery_from_a_key_takes_the_settings_from_the_export_or_from_the_old_
         recover_from_key(&federation, "watch", &export).await.get_account().await.unwrap().closed
     );
     assert_eq!(send_text(&alice, account, "closed").await, CLOSED);
+}
+
+/// Closes an account only at its home, like 3adfe4f and the HTTP API, and recovers it without that home.
+async fn assert_home_closure_survives(is_closure_repeated: bool) {
+    let (federation, alice, phone) = start_federation().await;
+    let (account, export) = (phone.account(), phone.export_key("p").await.unwrap());
+    phone.close().await.unwrap();
+    let (key, home) = (federation.load_account_key("phone"), federation.get_relay(1).id);
+    let session =
+        DeviceSession::start(&federation.client, DeviceConfig::new(account, key, home, 0));
+    apply_timeout(session.update_account(AccountRequest::CloseAccount)).await.unwrap();
+    if is_closure_repeated {
+        federation.run_user_command("phone", &["account", "close", "--yes"]).await.expect_success();
+    }
+    destroy_home(&federation).await;
+    recover_from_key(&federation, "laptop", &export).await;
+    assert_eq!(send_text(&alice, account, "closed").await, CLOSED, "the account is open again");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the account is open again")]
+async fn unsigned_closure_outlasts_its_home() {
+    assert_home_closure_survives(false).await;
+}
+
+#[tokio::test]
+async fn unsigned_closure_outlasts_its_home_once_it_is_repeated() {
+    assert_home_closure_survives(true).await;
 }
 
 #[tokio::test]
