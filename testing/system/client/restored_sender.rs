@@ -1,8 +1,8 @@
 //! A sender that is restored to before a message reports what it has lost, and nothing else.
 
-use vireo_client::{Client, RepairFailure};
+use vireo_client::{Client, Draft, RepairFailure};
 
-use super::conversation::count_gaps;
+use super::conversation::{count_gaps, list_texts};
 use super::devices::{import_device, link_device};
 use super::receipts::list_failures;
 use super::repair::{start_conversation, wait_for_repair_failure, wait_for_texts};
@@ -136,5 +136,30 @@ async fn former_only_device_reports_what_it_had_sent_before_an_import() {
         }
         assert_eq!(count_gaps(&phone, phone.device()).await, usize::from(is_restored), "{name}");
         assert_eq!(count_gaps(&laptop, phone.device()).await, 0, "{name}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "no copy and no entry")]
+async fn message_that_is_saved_just_before_a_kill_and_a_restore_is_copied_or_reported() {
+    let federation = TestFederation::start(1).await;
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 0));
+    let tablet = link_device(&federation, &alice, "tablet", false).await;
+    federation.back_up_profile("alice", "alice backup");
+    let sql = "CREATE TRIGGER fail BEFORE DELETE ON outbox_sealed BEGIN SELECT raise(ABORT, 'killed'); END";
+    federation.edit_profile("alice", sql);
+    apply_timeout(alice.send(Draft::new(bob.account(), "text"))).await.unwrap();
+    drop(alice);
+    wait_for_texts(&bob, &["text"]).await;
+
+    let alice = federation.open_client("alice backup").await;
+    flush_own_notices(&alice).await;
+    for client in [&alice, &tablet] {
+        let is_reported = count_gaps(client, alice.device()).await > 0;
+        assert!(
+            is_reported || list_texts(client, bob.account()).await == ["text"],
+            "no copy and no entry"
+        );
     }
 }
