@@ -93,7 +93,8 @@ impl Client {
     /// Returns when a slow upload or download last progressed, so that a caller's own timeout need
     /// not cancel it.
     pub fn transfer_progressed_at(&self) -> Option<std::time::Instant> {
-        self.context.session.state().borrow().transfer_progressed_at
+        let archive_time = self.context.federation.get_archive_progress_time();
+        archive_time.max(self.context.session.state().borrow().transfer_progressed_at)
     }
 
     /// Stores the home's last receipt and, if connected, first waits up to 2 s plus three round trips

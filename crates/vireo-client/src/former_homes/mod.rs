@@ -69,7 +69,21 @@ impl Context {
             has_attempted = true;
             let duration =
                 if trigger == Trigger::Timer { BACKGROUND_TIMEOUT } else { FOREGROUND_TIMEOUT };
-            match timeout(duration, self.read_former_home(home)).await {
+            let (started_at, mut read) = (Instant::now(), Box::pin(self.read_former_home(home)));
+            let mut result = timeout(duration, &mut read).await;
+            // A page is stored only as a whole, so a short-lived process must finish a slow one.
+            while result.is_err()
+                && home.attempt_count < URGENT_ATTEMPT_COUNT
+                && started_at.elapsed() < SLOW_TRANSFER_TIMEOUT
+                && self
+                    .federation
+                    .get_archive_progress_time()
+                    .is_some_and(|time| time.elapsed() < STALL_TIMEOUT)
+            {
+                result = timeout(STALL_TIMEOUT, &mut read).await;
+            }
+            drop(read);
+            match result {
                 Ok(Err(error @ Error::Profile(_))) => return Err(error),
                 Ok(Ok(true)) => drop(self.update_former_home(home, |_| false).await?),
                 // The home has no such archive, or does not list this device.
@@ -154,6 +168,10 @@ impl Context {
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const FOREGROUND_TIMEOUT: Duration = Duration::from_secs(20);
+/// The largest page at 32 kbit/s. Only the first `URGENT_ATTEMPT_COUNT` attempts get it, which bounds the
+/// delay that a dishonest former home can cause.
+const SLOW_TRANSFER_TIMEOUT: Duration = Duration::from_mins(4);
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const BACKGROUND_TIMEOUT: Duration = Duration::from_mins(10);
 const POLL_INTERVAL: Duration = Duration::from_mins(1);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_hours(1));

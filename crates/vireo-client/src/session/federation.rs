@@ -20,7 +20,7 @@ use vireo_reliability::{RoundTripEstimator, StallTimer};
 
 use super::connection::SharedConnection;
 use super::handshake::{MAX_CACHED_RELAYS, OnFollower, race_attempts};
-use super::socket::{Hello, InitialTimer, Socket};
+use super::socket::{Hello, InitialTimer, ProgressTime, Socket};
 use super::{RelayUrl, SessionOptions};
 use crate::{Error, Result};
 
@@ -36,6 +36,8 @@ struct Shared {
     round_trip: Mutex<RoundTripEstimator>,
     relays: Cache<RelayId, KnownRelay>,
     connections: Mutex<HashMap<RelayId, Weak<SharedConnection>>>,
+    /// When a slow download from an archive last progressed.
+    archive_progress_time: ProgressTime,
 }
 
 #[derive(Clone)]
@@ -62,6 +64,7 @@ impl Federation {
             round_trip: Mutex::default(),
             relays: Cache::new(MAX_CACHED_RELAYS),
             connections: Mutex::default(),
+            archive_progress_time: ProgressTime::default(),
         }))
     }
 
@@ -249,6 +252,14 @@ impl Federation {
             Box::pin(Socket::open(&url, self.options(), OnFollower::Wait, timer)).await?;
         self.0.round_trip.lock().add_sample(socket.round_trip);
         Ok((NodeConnection { socket, hello }, index))
+    }
+
+    pub(crate) fn get_archive_progress_time(&self) -> Option<std::time::Instant> {
+        *self.0.archive_progress_time.lock()
+    }
+
+    pub(super) fn track_archive_progress(&self, socket: &mut Socket) {
+        socket.progress_time = Some(self.0.archive_progress_time.clone());
     }
 
     /// Extends `timeout` by `count` round trips of the device's network.

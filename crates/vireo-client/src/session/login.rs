@@ -214,6 +214,7 @@ impl Federation {
         if connection.socket.is_closed {
             connection = prove_device().await?;
         }
+        self.track_archive_progress(&mut connection.socket);
         let read = ReadTimeline { after, limit: MAX_PAGE_ENTRIES, archived: true };
         connection.socket.send_request(call::read_timeline(read).into()).await
     }

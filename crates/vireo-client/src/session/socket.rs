@@ -37,7 +37,11 @@ pub(super) struct Socket {
     pub url: RelayUrl,
     /// Whether the relay has sent `Closing`.
     pub is_closed: bool,
+    /// Gets the time of each [`SocketEvent::Progress`].
+    pub progress_time: Option<ProgressTime>,
 }
+
+pub(super) type ProgressTime = Arc<Mutex<Option<std::time::Instant>>>;
 
 /// The stopped timer with which the next connection to a relay starts. It carries the round trips
 /// and expiries of the earlier ones.
@@ -88,6 +92,7 @@ impl Socket {
             round_trip,
             url: url.clone(),
             is_closed: false,
+            progress_time: None,
         });
         socket.timer.start(Instant::now());
         let RelayFrame::Hello { info, nonce } = socket.receive_frame().await? else {
@@ -191,6 +196,9 @@ impl Socket {
                 self.timer.record_progress(Instant::now())
             }
             SocketEvent::Ping | SocketEvent::Pong => {}
+        }
+        if let (SocketEvent::Progress, Some(time)) = (&event, &self.progress_time) {
+            *time.lock() = Some(Instant::now().into_std());
         }
         Poll::Ready(Ok(event))
     }
