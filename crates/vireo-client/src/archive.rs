@@ -1,13 +1,13 @@
 //! Reading the timeline that a former home kept after the account was recovered elsewhere.
 
 use rusqlite::Connection;
-use vireo_protocol::{Cursor, ErrorCode, RelayId, encode};
+use vireo_protocol::{Cursor, ErrorCode, encode};
 
 use crate::account::discover_destination;
 use crate::client::Context;
 use crate::crypto::inheritance::FirstIncarnation;
 use crate::crypto::opener::Recipient;
-use crate::former_homes::records::load_forgotten_position;
+use crate::former_homes::records::{Archive, load_forgotten_position};
 use crate::inbox::capacity::take_storable_items;
 use crate::inbox::deferred::find_last_placeholder;
 use crate::inbox::positions::{Item, check_positions, verify_signatures};
@@ -26,15 +26,23 @@ impl Client {
     /// If the history already continues after the recovery, their old cursors get `Control` entries,
     /// and each message or failure follows at a new position. Ratchets keep the keys of 40 skipped
     /// messages of a session, so earlier ones may be unreadable. A linked device gets no entry
-    /// from before its link.
+    /// from before its link. A revoked or replaced device can call this too.
     pub async fn fetch_archive(&self, relay_url: &str) -> Result<usize> {
         let relay = discover_destination(&self.context.federation, relay_url, &drop).await?;
         let mut entry_count = 0;
         let first = self.context.profile.read(FirstIncarnation::load).await?;
-        for incarnation in
-            first.map_or(1, |first| first.0)..self.get_account().await?.route.incarnation
-        {
-            match self.fetch_archived_incarnation(relay, incarnation).await {
+        let (route, is_active) = match self.get_account().await {
+            Err(error @ Error::LoginRefused(_)) => {
+                let federation = &self.context.federation;
+                let look_up = || federation.look_up_route(self.account());
+                let route =
+                    federation.options().retry_request(look_up, Error::is_retryable).await?;
+                (route.ok_or(error)?, false)
+            }
+            result => (result?.route, true),
+        };
+        for incarnation in first.map_or(1, |first| first.0)..route.incarnation {
+            match self.fetch_archived_incarnation(Archive { relay, incarnation }, is_active).await {
                 Err(error) if error.is_refusal(ErrorCode::NotFound) => {}
                 result => entry_count += result?,
             }
@@ -63,10 +71,10 @@ impl Client {
         }
     }
 
-    async fn fetch_archived_incarnation(&self, relay: RelayId, incarnation: u64) -> Result<usize> {
+    async fn fetch_archived_incarnation(&self, archive: Archive, is_active: bool) -> Result<usize> {
         let mut entry_count = 0;
         while let Some(page) =
-            self.context.fetch_archive_page(relay, incarnation, Error::is_retryable).await?
+            self.context.fetch_archive_page(archive, is_active, Error::is_retryable).await?
         {
             entry_count += page.entry_count;
         }
@@ -83,11 +91,12 @@ pub(crate) struct PageSize {
 }
 
 impl Context {
-    /// Stores the archive's next page of `incarnation`. Returns `None` at its end.
+    /// Stores the next page of `archive`. Returns `None` at its end. `is_active` is whether the
+    /// current home accepts this device.
     pub async fn fetch_archive_page(
         &self,
-        relay: RelayId,
-        incarnation: u64,
+        Archive { relay, incarnation }: Archive,
+        is_active: bool,
         is_retried: impl Fn(&Error) -> bool,
     ) -> Result<Option<PageSize>> {
         let position = self.profile.read(move |database| load_last_position(database, incarnation));
@@ -104,7 +113,8 @@ impl Context {
             check_positions(&mut cursor, page.entries.into_iter().map(Push::Entry).collect())?;
         // The next page starts with the items that do not fit.
         let items = take_storable_items(&self.profile, &mut items).await?;
-        let store = self.profile.write(move |database| store_items(database, recipient, items));
+        let store =
+            self.profile.write(move |database| store_items(database, recipient, items, is_active));
         let entry_count = store.await?;
         self.outbox_wakeup.notify_one();
         self.review.wakeup.notify_one();
@@ -112,10 +122,15 @@ impl Context {
     }
 }
 
-fn store_items(database: &Connection, recipient: Recipient, items: Vec<Item>) -> Result<usize> {
+fn store_items(
+    database: &Connection,
+    recipient: Recipient,
+    items: Vec<Item>,
+    is_active: bool,
+) -> Result<usize> {
     let mut reader = EntryReader::new(database, recipient)?;
-    // A closed account's timeline gets no further position.
-    reader.start_archive(!StoredSettings::load_or_default(database)?.settings.closed);
+    // A closed account and a removed device get no further position.
+    reader.start_archive(is_active && !StoredSettings::load_or_default(database)?.settings.closed);
     let mut entry_count = 0;
     for item in verify_signatures(recipient.federation, items) {
         if let Item::Entry(entry, signature) = item

@@ -142,10 +142,7 @@ impl Context {
         // The home answers `moving` until it has seen the commit of the claim.
         let retry_until = Instant::now() + duration;
         let is_retried = |error: &Error| error.is_retryable() && Instant::now() < retry_until;
-        while let Some(page) = self
-            .fetch_archive_page(home.archive.relay, home.archive.incarnation, is_retried)
-            .await?
-        {
+        while let Some(page) = self.fetch_archive_page(home.archive, true, is_retried).await? {
             let count_bytes = move |home: &mut FormerHome| {
                 home.fetched_bytes += page.byte_count;
                 home.fetched_bytes < MAX_FETCHED_BYTES

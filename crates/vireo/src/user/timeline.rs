@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
-use vireo_client::{Client, Cursor, Entry, EntryKind, Timestamp};
+use vireo_client::{Client, Cursor, Entry, EntryKind, Error, Timestamp};
 
 use super::Invocation;
 use super::contact::Contacts;
@@ -36,7 +36,16 @@ pub(super) async fn print_timeline(arguments: Arguments, invocation: &Invocation
     }
     let mut end = None;
     if !arguments.follow && !arguments.offline {
-        end = Some(invocation.wait_for("the home (try --offline)", client.synchronize()).await?);
+        let synchronize = async {
+            match client.synchronize().await {
+                Err(error @ Error::LoginRefused(_)) if arguments.former_home.is_some() => {
+                    tracing::warn!(%error, "printing only the stored entries");
+                    Ok(None)
+                }
+                result => result.map(Some),
+            }
+        };
+        end = invocation.wait_for("the home (try --offline)", synchronize).await?;
     }
     let mut after = resolve_cursor(client, &arguments).await?;
     if arguments.follow {
