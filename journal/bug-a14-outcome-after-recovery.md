@@ -17,6 +17,6 @@ A reader of the project's records (a model) listed these with it.
 | A restored sender reports `not_stored` for a request that it had answered | [Fixed](bug-a14-replayed-request.md) |
 | A device that is added and removed without notices leaves no entry | [Fixed](bug-a14-missed-device.md) if it was revoked |
 | A recovery reopens an account whose closure the directory lacks | [Fixed](bug-s10-recovery-undoes-revocation.md) |
-| A recovery loses an unread message that no device of its sender has any more: `library-recovery-loses-message-of-replaced-sender` | Open. No remaining party knows both the message and its recipient |
-| A restored reader that has also lost its home shows a message again: `library-restored-reader-repeats-message` | Open. The backup, the new home and the sender are in the same state as if the message were unread, and then it must be shown |
+| A recovery loses an unread message that no device of its sender has any more: `library-recovery-loses-message-of-replaced-sender` | [Open](bug-recovery-loses-message-of-replaced-sender.md) |
+| A restored reader that has also lost its home shows a message again: `library-restored-reader-repeats-message` | [Open](bug-restored-reader-repeats-message.md) |
 | A recovery restores a lifted block | [Fixed](bug-recovery-restores-lifted-block.md) |

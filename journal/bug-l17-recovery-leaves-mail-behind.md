@@ -28,8 +28,8 @@ The tester of the fix (a model) found three regressions. A restored profile stor
 
 **Still open.**
 
-- With `--key-file`, only the replaced devices have the keys of the unread messages, so no fix can show them. A sender that runs the library reports them as failed.
-- If the home never returns and its takeover starts only after the claim has committed, the archive exists only on the mirror. An exporter answers no device, and that was not built.
+- With `--key-file`, only the replaced devices have the keys of the unread messages, and [can read them](bug-removed-device-cannot-fetch-archive.md). A sender that runs the library reports them as failed.
+- If the home never returns and its takeover starts only after the claim has committed, the archive exists only on the mirror. That is [open](bug-late-takeover-leaves-archive.md).
 
 **Tests.** `client::archives`. The scripts `recovery-from-answering-home` and `core-recover-from-standby-home-waits` pass. Five tests of repairs had used this bug
-to lose a message; they now keep the profile from recording the former home, and assert the same.
+to lose a message; they now destroy or stop the former home, and assert the same.

@@ -121,3 +121,35 @@ async fn restored_profile_reads_only_the_part_of_the_archive_that_its_device_has
     flush_own_notices(&restored).await;
     wait_for_texts(&restored, &["resent", "unread", "follows the notices"]).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the restored profile has not read the remaining archive")]
+async fn restored_profile_continues_after_its_device_has_shown_archived_messages() {
+    let federation = start_federation(3).await;
+    let phone = federation.create_client("phone", 1).await;
+    link_device(&federation, &phone, "laptop", false).await;
+    federation.back_up_profile("laptop", "backup");
+    for (text, relay_index) in [("first", 2), ("second", 0)] {
+        send_text(&phone, phone.account(), text).await;
+        recover_account(&federation, &phone, relay_index).await;
+    }
+    let (first_outage, second_outage) = tokio::join!(
+        federation.inject_relay_fault(Fault::ProcessKill, 1),
+        federation.inject_relay_fault(Fault::ProcessKill, 2)
+    );
+    let laptop = federation.open_client("laptop").await;
+    assert_eq!(read_texts(&laptop).await, [""; 0]);
+    federation.remove_fault(second_outage).await.unwrap();
+    wait_for_texts(&laptop, &["second"]).await;
+    drop(laptop);
+
+    federation.remove_fault(first_outage).await.unwrap();
+    let restored = federation.open_client("backup").await;
+    // The archives are read after the replay.
+    apply_timeout(restored.synchronize()).await.unwrap();
+    let texts = read_texts(&restored).await;
+    assert!(
+        texts.contains(&"first".to_owned()),
+        "the restored profile has not read the remaining archive"
+    );
+}
