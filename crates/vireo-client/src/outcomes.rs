@@ -55,8 +55,7 @@ impl Client {
                 let permit = self.context.outcomes.polls.acquire(priority).await;
                 let status = match self.get_status(key).await {
                     Err(error) if error.is_refusal(ErrorCode::KeyTooOld) => {
-                        self.context.poll_outcomes().await?;
-                        self.load_outcome(key).await?.ok_or(error)?
+                        self.derive_dropped_outcome(key).await?.ok_or(error)?
                     }
                     // The home of a recovered account lacks the outcomes that the profile has stored.
                     Ok(status @ MessageStatus::Unknown) => {
@@ -84,6 +83,26 @@ impl Client {
             }
             result = poll => result,
         }
+    }
+
+    /// Returns the outcome of `key`, which the home has dropped; `None` if the profile does not list
+    /// the message as saved.
+    async fn derive_dropped_outcome(&self, key: MessageKey) -> Result<Option<MessageStatus>> {
+        let context = &self.context;
+        let _guard = context.outcomes.derivation.lock().await;
+        if let Some(status) = self.read_stored_outcome(key).await? {
+            return Ok(Some(status));
+        }
+        context.poll_outcomes().await?;
+        self.enqueue(Vec::new()).await?;
+        let stored = context.profile.read(move |database| load_status(database, key)).await?;
+        if stored != Some(SentStatus::Unknown) {
+            return self.read_stored_outcome(key).await;
+        }
+        for (key, status) in context.derive_unread_outcomes().await? {
+            context.outcomes.queue_for_storage(key, Outcome::Known(status));
+        }
+        Ok(self.load_outcome(key).await?.or(Some(MessageStatus::Unknown)))
     }
 
     /// Returns `Unknown` for an expiry if an earlier attempt may have delivered the message.
@@ -217,6 +236,8 @@ pub(crate) struct Outcomes {
     polls: PrioritySemaphore,
     /// Keeps the reads of many waiting calls from delaying other reads of the profile.
     profile_read: tokio::sync::Mutex<()>,
+    /// Lets one read of the timeline derive the dropped outcomes of all waiting calls.
+    derivation: tokio::sync::Mutex<()>,
     /// The statuses that the home has pushed, unless a caller has ever waited for one.
     unawaited_count: Mutex<Option<u32>>,
     /// One entry for each key that a caller waits for.
@@ -229,6 +250,7 @@ impl Outcomes {
             unstored: Mutex::default(),
             recent: Cache::new(MAX_RECENT_OUTCOMES),
             profile_read: Default::default(),
+            derivation: Default::default(),
             polls: PrioritySemaphore::new(MAX_CONCURRENT_POLLS),
             unawaited_count: Mutex::new(Some(0)),
             waiters: Mutex::default(),

@@ -15,6 +15,7 @@ mod interruptions;
 mod lost_messages;
 mod messaging;
 mod outbox;
+mod outcomes;
 mod processes;
 mod receipts;
 mod recovered_devices;

@@ -10,6 +10,7 @@ use vodozemac::olm::Account;
 
 use super::identity_keys::IdentitySecret;
 use super::prekey_retention::MAX_STORED_KEYS;
+use crate::profile::outbox::SharedAliasIds;
 use crate::profile::properties::{Identity, Property, PublishedPrekeys};
 use crate::profile::sql::Statements;
 use crate::repair::strangers::NeverRestored;
@@ -38,6 +39,7 @@ pub(crate) fn create_identity(
         Identity { account, account_seed, device_seed: device_key.to_seed(), encryption_key };
     identity.store(database)?;
     NeverRestored.store(database)?;
+    SharedAliasIds.store(database)?;
     Ok(identity)
 }
 

@@ -9,6 +9,7 @@ pub(crate) mod reader;
 mod replay;
 pub(crate) mod resend_log;
 mod scan;
+mod unread_outcomes;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

@@ -3,10 +3,14 @@
 //! With other devices, it would find its own copies in the timeline. Without them, every saved key of
 //! the account is its own, so the home's highest key exceeds the profile's only after a restore.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::MessageKey;
 
+use super::sealing::KeyState;
 use crate::client::Context;
 use crate::crypto::opener::Recipient;
 use crate::crypto::payload::Notice;
@@ -23,13 +27,15 @@ impl Property for ReportedKey {
 }
 
 /// Must end before the process seals a row, whose key would hide the gap.
-pub(super) async fn check_for_gap(context: &Context) {
+pub(super) async fn check_for_gap(context: &Context, keys: &Arc<Mutex<KeyState>>) {
     let own = context.to_recipient();
     let attempt = || async {
         let key = context.check_highest_key().await?;
         if context.profile.read(move |database| is_unknown_key(database, key)).await? {
-            context.profile.write(move |database| report_gap(database, own, key)).await?;
+            let keys = keys.clone();
+            context.profile.write(move |database| report_gap(database, own, key, &keys)).await?;
         }
+        keys.lock().restore_checks.is_gap_checked = true;
         Ok(())
     };
     let should_retry = |error: &Error| matches!(error, Error::Profile(_));
@@ -44,11 +50,17 @@ fn is_unknown_key(database: &Connection, key: MessageKey) -> Result<bool> {
     Ok(key > MessageKey::load(database)?.unwrap_or_default() && Some(key) != reported_key)
 }
 
-fn report_gap(database: &Connection, own: Recipient, key: MessageKey) -> Result<()> {
+fn report_gap(
+    database: &Connection,
+    own: Recipient,
+    key: MessageKey,
+    keys: &Mutex<KeyState>,
+) -> Result<()> {
     // Another process may have reported it.
     if !is_unknown_key(database, key)? {
         return Ok(());
     }
     ReportedKey(key).store(database)?;
+    keys.lock().restore_checks.mark_restored_messages(database)?;
     queue_notice(database, own.account, Notice::CopiesOmitted { devices: vec![own.device], key })
 }

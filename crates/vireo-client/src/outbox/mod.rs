@@ -274,8 +274,9 @@ impl Outbox {
         let (context, completions) = (self.context.clone(), self.completions.clone());
         self.running_check_count += 1;
         self.keys.lock().is_checking_for_gap = true;
+        let keys = self.keys.clone();
         self.fetches.spawn(async move {
-            check_for_gap(&context).await;
+            check_for_gap(&context, &keys).await;
             let _ = completions.send(Completion::GapCheck);
         });
     }

@@ -1,4 +1,5 @@
-//! Keeps a restored outbox from sending a delivered message to a device that was added since.
+//! Keeps a restored outbox from sending a delivered message to a device that was added since,
+//! and from reporting it as expired.
 //!
 //! The home's last key of a flow exceeds the profile's only if the profile is a restored backup.
 
@@ -17,7 +18,7 @@ use crate::crypto::sealer::load_flow_key;
 use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::history::load_cursor;
-use crate::profile::outbox::{QueuedRow, RowId, load_queued_row};
+use crate::profile::outbox::{ALL_ADDRESSEES, QueuedRow, RowId, load_queued_row};
 use crate::profile::properties::Property;
 use crate::profile::sql::Statements;
 use crate::{Error, Result};
@@ -30,6 +31,8 @@ pub(super) struct RestoreChecks {
     /// `None` until the home has answered.
     results: HashMap<AccountId, Option<CheckResult>>,
     unstarted: Vec<RestoreCheck>,
+    /// Whether the home has answered the gap check, which detects a restore for all recipients.
+    pub is_gap_checked: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -60,14 +63,25 @@ impl RestoreChecks {
     ) -> Result<Option<QueuedRow>> {
         let Some(last_id @ 1..) = self.start else { return Ok(None) };
         let sql = "SELECT id FROM outbox_queued CROSS JOIN outbox USING (id)
-                   WHERE recipient = ? AND id <= ? AND job IS NULL AND addressee_key IS NULL
-                   ORDER BY id LIMIT 1";
-        let row = database.query_rows::<(RowId,)>(sql, (recipient.0, last_id))?.pop();
+                   WHERE recipient = ? AND id <= ? AND job IS NULL
+                   AND nullif(addressee_key, ?) IS NULL ORDER BY id LIMIT 1";
+        let parameters = (recipient.0, last_id, ALL_ADDRESSEES.0);
+        let row = database.query_rows::<(RowId,)>(sql, parameters)?.pop();
         row.map_or(Ok(None), |(id,)| load_queued_row(database, recipient, id - 1))
     }
 
-    /// Restricts the inherited messages to the earlier addressees if they may have been sent before
-    /// and `devices` has others. Returns `false` if all rows of `recipient` must wait for a check.
+    /// Marks the queued messages that the profile may have sent before its restore: the inherited
+    /// ones, and those with an idempotency key.
+    pub fn mark_restored_messages(&mut self, database: &Connection) -> Result<()> {
+        self.initialize(database)?;
+        let sql = "UPDATE outbox_queued SET addressee_key = ? WHERE addressee_key IS NULL
+                   AND (SELECT job IS NULL AND (id <= ? OR idempotency_key IS NOT NULL)
+                   FROM outbox WHERE outbox.id = outbox_queued.id)";
+        database.execute_cached(sql, (ALL_ADDRESSEES.0, self.start)).map(drop)
+    }
+
+    /// Marks the inherited messages if they may have been sent before, and restricts them to the earlier
+    /// addressees if `devices` has others. Returns `false` if all rows of `recipient` must wait for a check.
     pub fn restrict_messages(
         &mut self,
         database: &Connection,
@@ -76,24 +90,23 @@ impl RestoreChecks {
     ) -> Result<bool> {
         let Some(last_id) = self.start else { return Ok(true) };
         let flow_key = load_flow_key(database, recipient)?;
+        let known = Addressees::load(database, recipient)?.list_devices(flow_key, &[]);
+        let has_new_device = devices.iter().any(|device| !known.contains(&device.id))
+            && load_device_list(database, recipient)?.is_some_and(|list| list.version != 1);
         match self.results.get(&recipient) {
             // Another process may have advanced the flow during the check.
             Some(Some((check, true))) if check.flow_key == flow_key => {
                 let sql =
                     "UPDATE outbox_queued SET addressee_key = ? WHERE recipient = ? AND id <= ?
-                           AND addressee_key IS NULL
+                           AND nullif(addressee_key, ?) IS NULL
                            AND (SELECT job FROM outbox WHERE outbox.id = outbox_queued.id) IS NULL";
-                database.execute_cached(sql, (flow_key.0, recipient.0, last_id))?;
+                let key = if has_new_device { flow_key } else { ALL_ADDRESSEES };
+                database.execute_cached(sql, (key.0, recipient.0, last_id, ALL_ADDRESSEES.0))?;
                 Ok(true)
             }
             Some(result) => Ok(result.is_some()),
+            None if self.is_gap_checked && !has_new_device => Ok(true),
             None => {
-                let known = Addressees::load(database, recipient)?.list_devices(flow_key, &[]);
-                if devices.iter().all(|device| known.contains(&device.id))
-                    || load_device_list(database, recipient)?.is_none_or(|list| list.version == 1)
-                {
-                    return Ok(true);
-                }
                 self.results.insert(recipient, None);
                 self.unstarted.push(RestoreCheck { recipient, flow_key });
                 Ok(false)

@@ -12,7 +12,7 @@ use crate::crypto::opener::Recipient;
 use crate::crypto::payload::Notice;
 use crate::crypto::ratchets::Peer;
 use crate::inbox::deferred::restore_deferred_entry;
-use crate::profile::outbox::{self as table, Job, RowId, SubmitResult};
+use crate::profile::outbox::{self as table, ALL_ADDRESSEES, Copies, Job, RowId, SubmitResult};
 use crate::profile::properties::{Location, Property};
 use crate::profile::sent::{
     MAX_RESEND_AGE, SentRecord, erase_deleted_records, is_unsaved, load_record, qualify_failure,
@@ -104,6 +104,11 @@ impl<'a> Results<'a> {
                 self.repeat_job(recipient, job)?;
             } else if let Job::Notice(Notice::Placeholder { id }) = job {
                 restore_deferred_entry(Repairs { database, own: self.own, now: self.now }, id)?;
+            } else if let Job::Copies(Copies { keys, devices, .. }) = job
+                && let Some(&(key, _)) = keys.iter().filter(|(_, has_content)| *has_content).max()
+            {
+                // The home of a closed account still saves notices.
+                table::queue_notice(database, recipient, Notice::CopiesOmitted { devices, key })?;
             }
             return table::store_result(database, id, &Err(error), self.now);
         }
@@ -114,9 +119,11 @@ impl<'a> Results<'a> {
         {
             table::insert_queued_row(database, id, recipient, message_id, &content)?;
             let saved_key = (error.code == ErrorCode::StaleIncarnation).then_some(key.0);
-            let sql = "UPDATE outbox_queued SET addressee_key =
-                       (SELECT coalesce(addressee_key, ?) FROM sent WHERE key = ?) WHERE id = ?";
-            return database.execute_cached(sql, (saved_key, key.0, id)).map(drop);
+            let sql = "UPDATE outbox_queued SET addressee_key = (
+                       SELECT coalesce(nullif(addressee_key, key), ?, iif(addressee_key = key, ?, NULL))
+                       FROM sent WHERE key = ?) WHERE id = ?";
+            let parameters = (saved_key, ALL_ADDRESSEES.0, key.0, id);
+            return database.execute_cached(sql, parameters).map(drop);
         }
         tracing::warn!(%key, %error, "the home refused a message");
         let (status, result) = match error.code {

@@ -240,7 +240,7 @@ impl Batch<'_> {
         &mut self,
         recipient: AccountId,
         devices: &[Device],
-        QueuedRow { id: row_id, message_id: id, job, addressee_key, mut content }: QueuedRow,
+        QueuedRow { id: row_id, message_id: id, job, addressee_key, is_restored, mut content }: QueuedRow,
     ) -> Result<()> {
         let is_deleted = self.deleted_rows.contains_row(row_id, job.as_ref());
         self.has_erased |= is_deleted;
@@ -289,6 +289,8 @@ impl Batch<'_> {
             let sql = "UPDATE sent SET is_deleted = 1 WHERE message_id = ?";
             self.database.execute_cached(sql, [id.0])?;
         }
+        // The message's own key excludes no device, and still makes a failure indefinite.
+        let addressee_key = addressee_key.or(is_restored.then_some(key));
         if addressee_key.is_some() || incarnation > 1 {
             let sql =
                 "UPDATE sent SET addressee_key = coalesce(?, addressee_key), key_incarnation = ?

@@ -1,13 +1,13 @@
 //! Transactions of the outbox around a recovery, on an in-memory profile.
 
 use vireo_protocol::{
-    CommittedRoute, Cursor, ErrorCode, MessageKey, MessageStatus, RelayId, Route, Timestamp,
+    CommittedRoute, Cursor, Digest, ErrorCode, MessageKey, MessageStatus, RelayId, Route, Timestamp,
 };
 
 use super::sealing::KeyState;
 use super::transaction::{Input, Output, run_transaction};
 use super::{Budget, listing};
-use crate::crypto::payload::Notice;
+use crate::crypto::payload::{MessageId, Notice};
 use crate::crypto::prekeys::create_prekey_upload;
 use crate::crypto::sealer::Sender;
 use crate::entry::START_CURSOR;
@@ -15,7 +15,7 @@ use crate::key_fetch::FetchedKeys;
 use crate::outcomes::Outcome;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::history::{delete_entries, insert_entry, store_cursor};
-use crate::profile::outbox::{Job, insert_draft, queue_notice};
+use crate::profile::outbox::{Job, insert_draft, load_queued_row, queue_notice};
 use crate::profile::sent::{list_pending_messages, load_record, load_status, raise_status};
 use crate::profile::sql::{Encoded, Statements};
 use crate::repair::Repairs;
@@ -59,6 +59,7 @@ impl Fixture {
             budget: Budget::default(),
         };
         edit(&mut input);
+        keys.restore_checks.is_gap_checked = true;
         run_transaction(&self.sender.database, input, &mut keys).unwrap()
     }
 
@@ -193,4 +194,46 @@ fn alias_of_an_idempotency_key_conflicts_only_for_the_same_recipient() {
         assert_eq!(insert(bob, "other", second_key), Err(ErrorCode::KeyConflict));
         assert_eq!(insert(carol, "other", &format!("key/{carol}")), Ok(2));
     }
+}
+
+const RECIPIENT: AccountId = AccountId([1; 32]);
+
+/// Returns the id that a draft with `key` gets, and restores the profile to before that draft.
+fn compute_draft_id(device: &TestDevice, key: &str) -> MessageId {
+    let transaction = device.database.unchecked_transaction().unwrap();
+    insert_draft(&transaction, &Draft::new(RECIPIENT, "text").with_key(key)).unwrap().unwrap();
+    load_queued_row(&transaction, RECIPIENT, 0).unwrap().unwrap().message_id
+}
+
+fn assert_aliases_share_an_id(device: &TestDevice) {
+    let expected = compute_draft_id(device, "key");
+    assert_ne!(compute_draft_id(device, &format!("key/{RECIPIENT}/1")), expected);
+    for alias in [format!("key/{RECIPIENT}"), format!("key/{RECIPIENT}/0")] {
+        assert_eq!(compute_draft_id(device, &alias), expected, "an alias has another message id");
+    }
+}
+
+fn generate_device_of_an_earlier_release() -> TestDevice {
+    let device = TestDevice::generate();
+    device.database.execute("DELETE FROM properties WHERE name = 'shared_alias_ids'", []).unwrap();
+    device
+}
+
+#[test]
+fn aliases_of_an_idempotency_key_share_a_message_id() {
+    assert_aliases_share_an_id(&TestDevice::generate());
+}
+
+#[test]
+#[should_panic(expected = "an alias has another message id")]
+fn aliases_share_a_message_id_on_an_upgraded_device() {
+    assert_aliases_share_an_id(&generate_device_of_an_earlier_release());
+}
+
+#[test]
+fn upgraded_device_keeps_its_message_ids() {
+    let (device, key) = (generate_device_of_an_earlier_release(), format!("key/{RECIPIENT}"));
+    let input = [&Digest::compute(&[&RECIPIENT.0, b"text"]).0, key.as_bytes()].concat();
+    let expected = Digest::compute(&[b"vireo/message-id/1", &device.identity.device_seed, &input]);
+    assert_eq!(compute_draft_id(&device, &key).0, expected.0[..16]);
 }

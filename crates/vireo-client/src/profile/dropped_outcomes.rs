@@ -4,7 +4,7 @@
 //! delivered if the timeline has neither that entry nor a gap, from the send until the drop.
 
 use rusqlite::Connection;
-use vireo_protocol::{Cursor, MessageKey, MessageStatus};
+use vireo_protocol::{Cursor, MessageKey, MessageStatus, Timestamp};
 
 use super::history::load_cursor;
 use super::sent::raise_status;
@@ -31,23 +31,46 @@ pub(crate) fn record_dropped_outcome(
 pub(crate) fn take_derived_outcomes(
     database: &Connection,
 ) -> Result<Vec<(MessageKey, MessageStatus)>> {
-    let Cursor { incarnation, position } = load_cursor(database)?;
+    let cursor = load_cursor(database)?;
+    let outcomes = derive_outcomes(database, cursor, None)?;
+    let sql = "DELETE FROM dropped_outcomes WHERE (incarnation, position) <= (?, ?)";
+    database.execute_cached(sql, (cursor.incarnation, cursor.position))?;
+    for (key, _) in &outcomes {
+        database.execute_cached("UPDATE sent SET status = x'00' WHERE key = ?", [key.0])?;
+    }
+    Ok(outcomes)
+}
+
+/// Returns the dropped outcomes that the timeline up to `through` decides, provided that it has no
+/// failure for them after the history. `unread_gap` is the cursor and the time of its last gap there.
+pub(crate) fn derive_outcomes(
+    database: &Connection,
+    through: Cursor,
+    unread_gap: Option<(Cursor, Timestamp)>,
+) -> Result<Vec<(MessageKey, MessageStatus)>> {
+    let (gap, gap_time) = unread_gap.unzip();
     // A message that was sealed again after a recovery follows that recovery's `Reset`.
     let rows = database.query_rows::<(Encoded<MessageKey>, bool, bool, u64)>(
-        "SELECT key, device IS NULL,
-         (last_gap.incarnation, last_gap.position) <= (sent.incarnation, sent.position)
+        "WITH gap (incarnation, position, stored_at) AS (SELECT coalesce(?, incarnation),
+         coalesce(?, position), coalesce(?, stored_at) FROM last_gap)
+         SELECT key, device IS NULL,
+         (gap.incarnation, gap.position) <= (sent.incarnation, sent.position)
          OR key_incarnation > sent.incarnation
-         AND (last_gap.incarnation, last_gap.position) <= (key_incarnation, 1), stored_at
-         FROM dropped_outcomes CROSS JOIN sent USING (key) CROSS JOIN last_gap
+         AND (gap.incarnation, gap.position) <= (key_incarnation, 1), stored_at
+         FROM dropped_outcomes CROSS JOIN sent USING (key) CROSS JOIN gap
          WHERE (dropped_outcomes.incarnation, dropped_outcomes.position) <= (?, ?)
          AND status = ? AND NOT is_reported",
-        (incarnation, position, Encoded(SentStatus::Unknown)),
+        (
+            gap.map(|gap| gap.incarnation),
+            gap.map(|gap| gap.position),
+            gap_time.map(|time| time.0),
+            through.incarnation,
+            through.position,
+            Encoded(SentStatus::Unknown),
+        ),
     )?;
-    let sql = "DELETE FROM dropped_outcomes WHERE (incarnation, position) <= (?, ?)";
-    database.execute_cached(sql, (incarnation, position))?;
     let mut outcomes = Vec::new();
     for (Encoded(key), is_own, follows_gap, gap_time) in rows {
-        database.execute_cached("UPDATE sent SET status = x'00' WHERE key = ?", [key.0])?;
         // The entry for a failure can precede the copy of its message.
         let is_delivered = follows_gap && (is_own || gap_time < key.timestamp().0);
         let status = if is_delivered { MessageStatus::Delivered } else { MessageStatus::Unknown };

@@ -45,8 +45,13 @@ pub(crate) struct QueuedRow {
     pub job: Option<Job>,
     /// Set if the message may have been sent before. It is then only for the addressees of this key.
     pub addressee_key: Option<MessageKey>,
+    /// Whether the message may have been sent before although it has no `addressee_key`.
+    pub is_restored: bool,
     pub content: Vec<u8>,
 }
+
+/// The stored `addressee_key` of a queued row for which [`QueuedRow::is_restored`] holds.
+pub(crate) const ALL_ADDRESSEES: MessageKey = MessageKey::MAX;
 
 /// Queues `draft`, or finds the row that has its idempotency key.
 pub(crate) fn insert_draft(
@@ -71,6 +76,8 @@ pub(crate) fn insert_draft_with_id(
                    AND (?1 = ?2 OR digest = ?3 OR keyed_recipient = ?4)";
         let mut rows = Vec::new();
         let mut aliases = list_key_aliases(key, draft.recipient);
+        let [.., base] = &aliases;
+        let id_key = if SharedAliasIds::load(database)?.is_some() { base } else { key }.clone();
         // Format 5 may have a message for each alias.
         aliases.sort_by_key(|alias| alias != key);
         for alias in aliases {
@@ -87,7 +94,7 @@ pub(crate) fn insert_draft_with_id(
             let detail = format!("key {key:?} was used with another recipient or content");
             return Ok(Err(ApiError::new(ErrorCode::KeyConflict, detail)));
         }
-        message_id = derive_message_id(database, &[&expected, key.as_bytes()].concat())?;
+        message_id = derive_message_id(database, &[&expected, id_key.as_bytes()].concat())?;
         // A restored profile may have this message's id, without its content.
         let sql = "DELETE FROM sent WHERE message_id = ? AND is_orphaned AND device IS NULL";
         database.execute_cached(sql, [message_id.0])?;
@@ -100,8 +107,17 @@ pub(crate) fn insert_draft_with_id(
     Ok(Ok(id))
 }
 
-/// Lists the forms in which one idempotency key is stored: by a call for `recipient` alone, by
-/// `send_to_many`, and by `vireo send --also-to`.
+/// Marks a device that derives one message id for all aliases of an idempotency key. A device of an
+/// earlier release keeps an id for each, because its recipients may have stored those.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SharedAliasIds;
+
+impl Property for SharedAliasIds {
+    const NAME: &'static str = "shared_alias_ids";
+}
+
+/// Lists the forms in which one idempotency key is stored: by `vireo send --also-to`, by
+/// `send_to_many`, and by a call for `recipient` alone.
 fn list_key_aliases(key: &str, recipient: AccountId) -> [String; 3] {
     let suffixes = [format!("/{recipient}/0"), format!("/{recipient}"), String::new()];
     let base = suffixes.iter().find_map(|suffix| key.strip_suffix(suffix)).unwrap_or(key);
@@ -211,7 +227,8 @@ pub(crate) fn load_queued_row(
         id,
         message_id,
         job: job.map(|job| job.0),
-        addressee_key: addressee_key.map(MessageKey),
+        addressee_key: addressee_key.map(MessageKey).filter(|key| *key != ALL_ADDRESSEES),
+        is_restored: addressee_key == Some(ALL_ADDRESSEES.0),
         content,
     }))
 }

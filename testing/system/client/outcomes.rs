@@ -1,0 +1,146 @@
+//! What the sender's devices report after a restore, an early exit or a long absence.
+
+use std::time::Duration;
+
+use vireo_client::{Client, Draft, EntryKind, ExpiryReason, MessageStatus};
+use vireo_faults::Fault;
+
+use super::conversation::{count_gaps, list_texts};
+use super::devices::link_device;
+use super::repair::{start_conversation, wait_for_texts};
+use super::restored_sender::flush_own_notices;
+use super::{read_entries, send_text};
+use crate::support::{TestFederation, apply_timeout, wait_until};
+
+const BLOCKED: MessageStatus = MessageStatus::Expired(ExpiryReason::SenderBlocked);
+
+async fn send_draft(sender: &Client, draft: Draft) -> MessageStatus {
+    let saved = apply_timeout(sender.send(draft)).await.unwrap();
+    apply_timeout(sender.wait_for_outcome(saved.key)).await.unwrap()
+}
+
+#[tokio::test]
+async fn failure_of_an_inherited_message_is_unknown_only_after_a_restore() {
+    for (has_other_device, is_restored) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let federation = TestFederation::start(2).await;
+        let (alice, bob) = start_conversation(&federation).await;
+        if has_other_device {
+            link_device(&federation, &alice, "laptop", false).await;
+        }
+        alice.close().await.unwrap();
+        let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+        let alice = federation.open_client("alice").await;
+        alice.enqueue(vec![Draft::new(bob.account(), "text")]).await.unwrap();
+        federation.back_up_profile("alice", "backup");
+        let original = is_restored.then_some(alice);
+        federation.remove_fault(outage).await.unwrap();
+        if let Some(original) = original {
+            wait_for_texts(&bob, &["before", "text"]).await;
+            original.close().await.unwrap();
+        }
+        let account = federation.load_keys("alice").0;
+        bob.set_blocked(account, true).await.unwrap();
+
+        let alice = federation.open_client("backup").await;
+        assert_eq!(send_text(&alice, bob.account(), "new").await, BLOCKED);
+        let key = alice.read_conversation(bob.account(), None, 2).await.unwrap()[1].key;
+        let expected = if is_restored { MessageStatus::Unknown } else { BLOCKED };
+        let status = apply_timeout(alice.wait_for_outcome(key)).await;
+        assert_eq!(status, Ok(expected), "has_other_device is {has_other_device}");
+        let unknown_entry = EntryKind::Unknown { recipient: bob.account(), key };
+        assert_eq!(read_entries(&alice).await.contains(&unknown_entry), is_restored);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a shown message is reported as expired")]
+async fn repetition_of_a_forgotten_idempotency_key_is_not_expired() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) = start_conversation(&federation).await;
+    federation.back_up_profile("alice", "backup");
+    let draft = Draft::new(bob.account(), "text").with_key("key");
+    assert_eq!(send_draft(&alice, draft.clone()).await, MessageStatus::Delivered);
+    bob.set_blocked(alice.account(), true).await.unwrap();
+    drop(alice);
+
+    let alice = federation.open_client("backup").await;
+    flush_own_notices(&alice).await;
+    assert_ne!(send_draft(&alice, draft).await, BLOCKED, "a shown message is reported as expired");
+}
+
+#[tokio::test]
+async fn dropped_outcomes_are_derived_from_an_unread_timeline() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.delivery_window = Duration::from_secs(8);
+        spec.cluster.disable_mirrors();
+    })
+    .await;
+    let (alice, bob) = start_conversation(&federation).await;
+    let (account, cursor) = (alice.account(), alice.synchronize().await.unwrap());
+    drop(alice);
+    // The profile stores no outcome, like that of a process that exits after `send`.
+    let sql = "CREATE TRIGGER pending BEFORE UPDATE OF status ON sent
+               BEGIN SELECT raise(IGNORE); END";
+    federation.edit_profile("alice", sql);
+    let (alice, mut outcomes) = (federation.open_client("alice").await, Vec::new());
+    for expected in [MessageStatus::Delivered, BLOCKED] {
+        bob.set_blocked(account, expected == BLOCKED).await.unwrap();
+        let key = alice.send(Draft::new(bob.account(), "text")).await.unwrap().key;
+        assert_eq!(apply_timeout(alice.wait_for_outcome(key)).await, Ok(expected));
+        outcomes.push((key, expected));
+    }
+    drop(alice);
+    let session = federation.start_device_session("alice");
+    for (key, _) in &outcomes {
+        wait_until(async || session.get_status(*key).await.is_err()).await;
+    }
+    federation.edit_profile("alice", "DROP TRIGGER pending");
+
+    let alice = federation.open_client("alice").await;
+    for (key, expected) in outcomes {
+        assert_eq!(apply_timeout(alice.wait_for_outcome(key)).await, Ok(expected));
+    }
+    assert_eq!(alice.get_history_cursor().await, Ok(cursor));
+}
+
+/// Returns the first device of the sending account, and the recipient. The closed profile `job` has
+/// sent "text", and still has its copy in the outbox.
+async fn send_without_copy(federation: &TestFederation) -> (Client, Client) {
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 0));
+    let job = link_device(federation, &alice, "job", false).await;
+    let sql = "CREATE TRIGGER delay BEFORE INSERT ON outbox_sealed
+               WHEN (SELECT substr(job, 1, 1) FROM outbox WHERE id = new.id) = x'02'
+               BEGIN SELECT raise(ABORT, 'delay'); END";
+    federation.edit_profile("job", sql);
+    apply_timeout(job.send(Draft::new(bob.account(), "text"))).await.unwrap();
+    drop(job);
+    wait_for_texts(&bob, &["text"]).await;
+    (alice, bob)
+}
+
+#[tokio::test]
+async fn copy_that_a_closed_account_cannot_send_is_reported() {
+    let federation = TestFederation::start(1).await;
+    let (alice, _) = send_without_copy(&federation).await;
+    apply_timeout(alice.close_account()).await.unwrap();
+    federation.edit_profile("job", "DROP TRIGGER delay");
+    let job = federation.open_client("job").await;
+    wait_until(async || count_gaps(&alice, job.device()).await == 1).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the conversation lacks a message without a report")]
+async fn copy_that_a_revoked_device_has_not_sent_is_reported() {
+    let federation = TestFederation::start(1).await;
+    let (alice, bob) = send_without_copy(&federation).await;
+    let job = federation.load_keys("job").2.to_id();
+    apply_timeout(alice.revoke_device(job)).await.unwrap();
+    flush_own_notices(&alice).await;
+    assert!(
+        count_gaps(&alice, job).await > 0 || list_texts(&alice, bob.account()).await == ["text"],
+        "the conversation lacks a message without a report"
+    );
+}
