@@ -133,14 +133,17 @@ async fn restored_profile_continues_after_its_device_has_shown_archived_messages
         send_text(&phone, phone.account(), text).await;
         recover_account(&federation, &phone, relay_index).await;
     }
+    // A running sender would resend both messages.
+    flush_own_notices(&phone).await;
+    drop(phone);
     let (first_outage, second_outage) = tokio::join!(
         federation.inject_relay_fault(Fault::ProcessKill, 1),
         federation.inject_relay_fault(Fault::ProcessKill, 2)
     );
     let laptop = federation.open_client("laptop").await;
-    assert_eq!(read_texts(&laptop).await, [""; 0]);
+    assert_eq!(read_texts(&laptop).await, ["follows the notices"]);
     federation.remove_fault(second_outage).await.unwrap();
-    wait_for_texts(&laptop, &["second"]).await;
+    wait_for_texts(&laptop, &["follows the notices", "second"]).await;
     drop(laptop);
 
     federation.remove_fault(first_outage).await.unwrap();
