@@ -7,11 +7,19 @@ relay's disk, no complete copy existed.
 
 **Cause.** Any listed mirror that did not answer counted as a complete copy. With two mirrors, so did one that was complete but no longer synced.
 
-**Fix.** Silent mirrors count only for what the register guarantees: the log of each segment that lists no other mirror, and the older data if that is the first segment. Any closed
+**Fix.** Silent mirrors count only for the log of each segment in which they form a quorum and that no answering mirror has lost, and the older data if that is the first segment. Any closed
 connection makes the next segment wait for the listings.
 
 The model refuted my first version. A start sends the records that only its disk has to its new mirror, so the previous mirror's log need not reach the next base.
 
+The tester of this fix (a model) found two regressions, each of which stopped commits for a whole copy although no disk had lost anything:
+
+- I had assumed a segment only if all of its mirrors were silent, so one that merely lagged behind the quorum counted as a loss. A rollback within the segment looks the same as that lag, so it is
+  undetected while the quorum is silent, as before this fix. The model's check excludes that case.
+- A check that a switch had aborted left its answers behind. If that mirror then fell silent, its outdated tail looked like a gap. Only a check that finds a loss now stores them.
+
 **Cost.** If one mirror has lost data and another is silent, commits wait for a new copy or for that mirror's answer. With several mirrors, a switch after a crash takes one more connection.
 
 **Tests.** `mirrors::switching::silent_mirror_without_a_copy_does_not_hide_…`. The mirror model tries each set of silent mirrors, and fails without `Condition::SilentMirrorBound`.
+The regressions have `silent_mirror_covers_the_lag_of_another_…` and `storage-stale-listing-stalls-commits`. The tester's script for the lag passed 9 of 10 runs after the fix.
+The other ended too early for the stall, and its log is lost, so its cause is unknown.

@@ -44,29 +44,35 @@ pub fn has_intact_copy(register: &MirrorRegister, mut copies: Vec<SegmentCopy>) 
 
 /// Like [`has_intact_copy`], if `copies` omits the mirrors for which `is_silent` holds.
 ///
-/// Those are assumed to have what the register guarantees: the log of each segment that lists only
-/// them, and the older data if that is the first segment. A later mirror may never have been complete.
+/// Those are assumed to have the log of each segment in which they form a quorum, unless an answering mirror
+/// has lost that, and the older data if it is the first segment. A later mirror may never have been complete.
 pub fn may_have_intact_copy(
     register: &MirrorRegister,
-    mut copies: Vec<SegmentCopy>,
+    copies: Vec<SegmentCopy>,
     is_silent: impl Fn(&MirrorAddress) -> bool,
 ) -> bool {
     let Some(first) = register.segments.iter().find(|segment| !segment.mirrors.is_empty()) else {
         return has_intact_copy(register, copies);
     };
+    let count_copies = |segment: &Segment| {
+        copies.iter().filter(|copy| copy.segment == segment.id && !copy.is_damaged).count()
+    };
     let is_assumed = |segment: &Segment| {
         // The mirrors of a segment are released only once the remaining ones are complete.
-        let holders = if segment.mirrors.is_empty() { &first.mirrors } else { &segment.mirrors };
-        holders.iter().all(|mirror| is_silent(&mirror.address))
+        let segment = if segment.mirrors.is_empty() { first } else { segment };
+        let silent_count =
+            segment.mirrors.iter().filter(|mirror| is_silent(&mirror.address)).count();
+        silent_count >= segment.quorum
+            && silent_count + count_copies(segment) >= segment.mirrors.len()
     };
+    let mut assumed_copies = Vec::new();
     for (index, segment) in register.segments.iter().enumerate() {
         let next = register.segments.get(index + 1).unwrap_or(segment);
         // A start may have sent the last records before its base only to its own mirrors.
-        let has_last_records = next.writer_id == segment.writer_id
-            || is_assumed(next)
-            || copies.iter().any(|copy| copy.segment == next.id && !copy.is_damaged);
+        let has_last_records =
+            next.writer_id == segment.writer_id || is_assumed(next) || count_copies(next) > 0;
         if is_assumed(segment) && has_last_records {
-            copies.push(SegmentCopy {
+            assumed_copies.push(SegmentCopy {
                 mirror_index: 0,
                 segment: segment.id,
                 epoch: segment.epoch,
@@ -78,7 +84,7 @@ pub fn may_have_intact_copy(
             });
         }
     }
-    has_intact_copy(register, copies)
+    has_intact_copy(register, [copies, assumed_copies].concat())
 }
 
 /// Returns whether the `summaries` of `node` show data of a segment that names `mirror` and not `node`.
@@ -144,4 +150,46 @@ pub fn list_replaced_damage(register: &MirrorRegister, copies: &[SegmentCopy]) -
     let Some(segment) = register.segments.last() else { return Vec::new() };
     let damaged_copies = Vec::from_iter(copies.iter().filter(|copy| copy.is_damaged).cloned());
     Coverage::compute_for_mirror(copies, segment).list_trims(&damaged_copies)
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::RelayId;
+    use vireo_protocol::mirror::{LogPosition, MirrorKind, SegmentId, SegmentMirror};
+
+    use super::*;
+
+    #[test]
+    fn silent_mirror_covers_the_lag_of_another_but_not_its_erasure() {
+        let create_mirror = |key| {
+            let (kind, key) = (MirrorKind::Relay, RelayId([key; 32]));
+            SegmentMirror {
+                address: MirrorAddress { kind, key, address: String::new() },
+                boot_id: 0,
+            }
+        };
+        let create_segment = |epoch: u64, index, keys: &[u8]| Segment {
+            id: SegmentId(epoch.into()),
+            epoch,
+            writer_id: 1,
+            base: LogPosition { index, hash: 0 },
+            mirrors: keys.iter().copied().map(create_mirror).collect(),
+            quorum: 1,
+        };
+        let segments = vec![create_segment(1, 0, &[0, 1]), create_segment(2, 10, &[2])];
+        let register = MirrorRegister { epoch: 2, segments };
+        let lagging_copy = SegmentCopy {
+            mirror_index: 0,
+            segment: SegmentId(1),
+            epoch: 1,
+            first_index: 1,
+            last_index: 8,
+            log_bytes: 0,
+            parts: Vec::new(),
+            is_damaged: false,
+        };
+        let is_silent = |mirror: &MirrorAddress| mirror.key == RelayId([1; 32]);
+        assert!(may_have_intact_copy(&register, vec![lagging_copy], is_silent));
+        assert!(!may_have_intact_copy(&register, Vec::new(), is_silent));
+    }
 }

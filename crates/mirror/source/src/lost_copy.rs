@@ -59,8 +59,10 @@ impl CopyMonitor {
                 self.set_copy_missing(false);
                 sleep(LISTING_INTERVAL).await;
             } else if Instant::now() >= next_listing_at {
-                let is_lost = self.is_copy_lost().await;
-                self.listings.lock().retain(|_, _| is_lost);
+                // Commits outdate the answers, so a check that a switch aborts must store none.
+                let mut listings = self.listings.lock().clone();
+                let is_lost = self.is_copy_lost(&mut listings).await;
+                *self.listings.lock() = if is_lost { listings } else { Listings::new() };
                 self.set_copy_missing(is_lost && self.can_copy_store());
                 next_listing_at = Instant::now() + LISTING_INTERVAL;
             }
@@ -68,7 +70,7 @@ impl CopyMonitor {
         }
     }
 
-    async fn is_copy_lost(&self) -> bool {
+    async fn is_copy_lost(&self, listings: &mut Listings) -> bool {
         let (source, register) = (&self.source, self.register.lock().clone());
         let fetch_listing = async |mirror: MirrorAddress| {
             let fetch = async {
@@ -83,7 +85,6 @@ impl CopyMonitor {
         let mut answers = FuturesUnordered::from_iter(mirrors.iter().cloned().map(&fetch_listing));
         let (mut copies, mut silent_mirrors) = (Vec::new(), mirrors.clone());
         while let Some((summaries, mirror)) = answers.next().await {
-            let mut listings = self.listings.lock();
             listings.extend(summaries.map(|summaries| (mirror.clone(), summaries)));
             let Some(summaries) = listings.get(&mirror) else { continue };
             silent_mirrors.remove(&mirror);

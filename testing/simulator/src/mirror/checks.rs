@@ -55,7 +55,19 @@ impl World {
                 silent.iter().any(|mirror| mirror.address == *address)
                     || self.lacks(Condition::SilentMirrorBound)
             };
-            if may_have_intact_copy(register, copies, is_silent) {
+            // An old disk that still has a segment looks like a mirror that lagged behind its quorum.
+            let resembles_lag = register.segments.iter().any(|segment| {
+                let indexes = segment.mirrors.iter().map(get_node_index);
+                indexes.filter(|index| silent_mask & 1 << index != 0).count() >= segment.quorum
+                    && segment.mirrors.iter().any(|mirror| {
+                        let index = get_node_index(mirror);
+                        mirror.boot_id < self.mirrors[index].rollback_boot_id
+                            && copies.iter().any(|copy| {
+                                (copy.mirror_index, copy.segment) == (index, segment.id)
+                            })
+                    })
+            });
+            if !resembles_lag && may_have_intact_copy(register, copies, is_silent) {
                 self.violation = Some("a silent mirror hides the loss of the mirrors' copy");
             }
         }
