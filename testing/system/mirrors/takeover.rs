@@ -188,6 +188,25 @@ async fn revoked_relay_that_keeps_running_is_exported_from_its_standalone_mirror
 }
 
 #[tokio::test]
+async fn connected_devices_follow_their_account_from_a_relay_that_cannot_commit() {
+    let (federation, port) = (start_federation(|_| {}).await, PortReservation::bind(0).unwrap());
+    let _mirror = start_standalone_mirror(&federation, &port, port.address()).await;
+    let mut messages = MessageLog::create(&federation).await;
+    let other_account = federation.create_account(0).await;
+    // A revoked relay does not learn of its takeover.
+    run_relay_command(&federation, &["revoke"]).await.expect_success();
+    let exporter = federation.get_relay(1).id.to_string();
+    run_relay_command(&federation, &["take-over", "--exporter", &exporter]).await.expect_success();
+    let destination = federation.get_relay(2).id;
+    messages.account.move_to(destination).await.unwrap();
+    let _submission = other_account.submit_text(other_account.id, None, "never durable");
+
+    let state = messages.account.session.state();
+    wait_until(async || state.borrow().home == destination).await;
+    messages.assert_complete().await;
+}
+
+#[tokio::test]
 async fn relay_on_a_directory_mirror_is_exported_by_a_relay_that_cannot_leave_meanwhile() {
     let federation = TestFederation::start_with(2, |spec| {
         spec.cluster.relays[1].config_overrides = toml::toml! {

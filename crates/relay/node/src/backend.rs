@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::api::{Backend, Invites, Reply, Sessions};
 use futures_util::future::BoxFuture;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use vireo_core::{Input, RequestId};
 use vireo_protocol::{
     AccountId, AccountRequest, ApiError, DeviceId, ErrorCode, InitialSettings, KeyBundle, KeyQuery,
@@ -116,13 +116,25 @@ impl Backend for Relay {
 }
 
 impl Relay {
+    /// Closes the sessions while no commit completes. Their accounts can be taken over without
+    /// this relay's knowledge, and only a device without a login looks up its route.
+    pub(crate) async fn close_stalled_sessions(self: Arc<Self>) {
+        let mut was_stalled = false;
+        loop {
+            sleep(STALL_CHECK_INTERVAL).await;
+            let is_stalled = self.lease.check_committing().is_err();
+            // A process that was paused gets one interval for its next commit.
+            if std::mem::replace(&mut was_stalled, is_stalled) && is_stalled {
+                self.sessions.close_all(&create_stall_error());
+            }
+        }
+    }
+
     fn forward_request(&self, reply: Reply, create_input: impl FnOnce(RequestId) -> Input) {
         match self.get_serving_leader() {
             // The answer would wait for a commit, and hold its session's memory until then.
             Ok(_) if self.lease.check_committing().is_err() => {
-                let detail =
-                    "the relay cannot commit, because its disk or its mirror does not answer";
-                reply.send(Err(ApiError::new(ErrorCode::Unavailable, detail)))
+                reply.send(Err(create_stall_error()))
             }
             Ok(leader) => leader.send_request(reply, create_input),
             Err(error) => reply.send(Err(error)),
@@ -130,5 +142,11 @@ impl Relay {
     }
 }
 
+fn create_stall_error() -> ApiError {
+    let detail = "the relay cannot commit, because its disk or its mirror does not answer";
+    ApiError::new(ErrorCode::Unavailable, detail)
+}
+
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Covers an election, so that a device needs one TLS handshake per node for a failover.
 const MAX_LEADERSHIP_WAIT: Duration = Duration::from_secs(3);
