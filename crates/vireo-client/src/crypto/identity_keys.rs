@@ -5,7 +5,7 @@
 //! the revoked device. A backup from before the revocation therefore has it too.
 
 use rusqlite::Connection;
-use vireo_protocol::{Device, DeviceId, Digest, EncryptionKey, SecretKey};
+use vireo_protocol::{Device, DeviceId, DeviceList, Digest, EncryptionKey, SecretKey};
 use vodozemac::olm::{
     Account, InboundCreationResult, PreKeyMessage, SessionConfig, SessionCreationError,
 };
@@ -13,7 +13,7 @@ use vodozemac::{Curve25519PublicKey, Curve25519SecretKey};
 
 use super::prekeys::{decode_pickle, encode_pickle, load_inbound_account, store_olm_account};
 use crate::Result;
-use crate::profile::device_lists::load_device_list;
+use crate::profile::device_lists::{load_device_list, load_revocations};
 use crate::profile::properties::{Identity, Property};
 
 pub(super) type IdentitySecret = [u8; 32];
@@ -27,14 +27,20 @@ pub(crate) fn replace_identity_key(devices: &mut [Device], device_key: &SecretKe
     }
 }
 
-/// Returns `None` if `devices` lists the device's first key, whose secret is in its Olm account.
+/// Returns `None` if `list` has the device's first key, whose secret is in its Olm account.
 pub(super) fn find_listed_secret(
-    devices: &[Device],
+    database: &Connection,
+    list: &DeviceList,
     device_key: &SecretKey,
-) -> Option<IdentitySecret> {
-    let listed = devices.iter().find(|device| device.id == device_key.to_id())?;
-    derive_secrets(devices, device_key)
-        .find(|secret| compute_public_key(secret) == listed.encryption_key)
+) -> Result<Option<IdentitySecret>> {
+    let Some(listed) = list.devices.iter().find(|device| device.id == device_key.to_id()) else {
+        return Ok(None);
+    };
+    // Later revocations can have displaced the key's revocation from `list`.
+    let revocations = load_revocations(database, list.account)?;
+    Ok(derive_secrets(&list.devices, device_key)
+        .chain(revocations.iter().rev().map(|revoked| derive_secret(device_key, *revoked)))
+        .find(|secret| compute_public_key(secret) == listed.encryption_key))
 }
 
 /// Returns the Olm account of `owner` for a linked device, which cannot derive its secrets.
@@ -111,7 +117,8 @@ fn load_secrets(database: &Connection, owner: DeviceId) -> Result<Vec<IdentitySe
         && owner == device_key.to_id()
     {
         secrets.extend(derive_secrets(&list.devices, &device_key));
-        let listed = find_listed_secret(&list.devices, &device_key);
+        let listed = find_listed_secret(database, &list, &device_key)?;
+        secrets.extend(listed.filter(|secret| !secrets.contains(secret)));
         secrets.sort_by_key(|secret| Some(*secret) != listed);
     }
     Ok(secrets)
@@ -124,9 +131,11 @@ fn derive_secrets(
     device_key: &SecretKey,
 ) -> impl Iterator<Item = IdentitySecret> {
     let later = devices.iter().rev().take_while(|device| device.id != device_key.to_id());
-    later.filter(|device| device.revoked).map(|revoked| {
-        Digest::compute(&[b"vireo/identity-key/1", &device_key.to_seed(), &revoked.id.0]).0
-    })
+    later.filter(|device| device.revoked).map(|revoked| derive_secret(device_key, revoked.id))
+}
+
+fn derive_secret(device_key: &SecretKey, revoked: DeviceId) -> IdentitySecret {
+    Digest::compute(&[b"vireo/identity-key/1", &device_key.to_seed(), &revoked.0]).0
 }
 
 fn compute_public_key(secret: &IdentitySecret) -> EncryptionKey {

@@ -80,7 +80,8 @@ impl<'a> Sealer<'a> {
     pub fn new(database: &'a Connection, sender: &'a Sender) -> Result<Self> {
         let sender_devices = load_own_device_list(database, sender.account)?;
         let mut ratchets = Ratchets::new(database, sender.device_key.to_id(), sender.now);
-        ratchets.identity_secret = find_listed_secret(&sender_devices.devices, &sender.device_key);
+        ratchets.identity_secret =
+            find_listed_secret(database, &sender_devices, &sender.device_key)?;
         Ok(Self {
             database,
             sender,

@@ -81,7 +81,7 @@ pub(crate) fn remove_reinstated_devices(
     Ok(list.devices.extract_if(.., is_reinstated).collect())
 }
 
-fn load_revocations(database: &Connection, account: AccountId) -> Result<Vec<DeviceId>> {
+pub(crate) fn load_revocations(database: &Connection, account: AccountId) -> Result<Vec<DeviceId>> {
     let sql = "SELECT revocations FROM device_lists WHERE account = ? AND revocations IS NOT NULL";
     Ok(database.query_value(sql, [Encoded(account)])?.unwrap_or_default())
 }
