@@ -139,7 +139,8 @@ pub(crate) async fn add_device(
     let add = |devices: &mut Vec<Device>| {
         match devices.iter().find(|listed| listed.id == device.id) {
             None => devices.push(device),
-            Some(listed) if *listed == device => {}
+            // The device may have replaced its `encryption_key`.
+            Some(listed) if !listed.revoked => {}
             Some(_) => {
                 let detail = format!("{} has been revoked; use a new profile", device.id);
                 return Err(Error::InvalidArgument(detail));

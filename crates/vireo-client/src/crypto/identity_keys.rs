@@ -118,7 +118,14 @@ fn load_secrets(database: &Connection, owner: DeviceId) -> Result<Vec<IdentitySe
     {
         secrets.extend(derive_secrets(&list.devices, &device_key));
         let listed = find_listed_secret(database, &list, &device_key)?;
-        secrets.extend(listed.filter(|secret| !secrets.contains(secret)));
+        // Maintenance replaces a displaced key before the device has read the messages for it.
+        let revocations = load_revocations(database, list.account)?;
+        let recent = revocations.iter().rev().take(MAX_REPLACED_KEY_COUNT);
+        for secret in recent.map(|revoked| derive_secret(&device_key, *revoked)).chain(listed) {
+            if !secrets.contains(&secret) {
+                secrets.push(secret);
+            }
+        }
         secrets.sort_by_key(|secret| Some(*secret) != listed);
     }
     Ok(secrets)
@@ -141,3 +148,6 @@ fn derive_secret(device_key: &SecretKey, revoked: DeviceId) -> IdentitySecret {
 fn compute_public_key(secret: &IdentitySecret) -> EncryptionKey {
     EncryptionKey(Curve25519PublicKey::from(&Curve25519SecretKey::from_slice(secret)).to_bytes())
 }
+
+/// Bounds the decryption attempts for one message.
+const MAX_REPLACED_KEY_COUNT: usize = 64;
