@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountInfo, DeviceId, encode};
+use vireo_protocol::{AccountInfo, DeviceId, Timestamp, encode};
 
 use crate::client::Context;
 use crate::crypto::sealer::Sender;
@@ -31,6 +31,8 @@ pub(crate) struct ApprovalRecord {
     pub has_account_key: Option<bool>,
     /// The last outbox row of the last one that this profile has sealed.
     pub last_row_id: Option<RowId>,
+    /// The incarnation of that approval, and the `expires_at` of its code.
+    last_request: Option<(u64, Timestamp)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -77,10 +79,17 @@ impl PendingApprovals {
         let Some((code, state)) = Self::remove_approval(database, device)? else {
             return Ok(earlier.unwrap_or_default());
         };
+        // A newer code shows that the device had opened no approval, and a recovery discards them.
+        let earlier = earlier.filter(|earlier| {
+            earlier.last_request.is_none_or(|(incarnation, expires_at)| {
+                incarnation >= sender.incarnation || expires_at >= code.expires_at
+            })
+        });
         let record = ApprovalRecord {
             has_account_key: earlier
                 .map_or(Some(state.0.account_seed.is_some()), |earlier| earlier.has_account_key),
             last_row_id: Some(seal_inherited_state(database, sender, &code, &encode(&state))?),
+            last_request: Some((sender.incarnation, code.expires_at)),
         };
         let list = load_own_device_list(database, sender.account)?;
         records.0.retain(|id, _| list.is_active(*id));
