@@ -2,7 +2,7 @@
 //!
 //! A home keeps no record of a lifted block. After a recovery, the devices therefore exchange what they
 //! have observed, and the last observation wins. Only the device that has restored a block from its
-//! profile withdraws it, so a block of unknown origin is never lifted.
+//! profile withdraws it. It cannot detect that a client without observations has renewed that block.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -167,7 +167,16 @@ pub(crate) fn record_fetched_blocks(
             let latest =
                 HomeTime { incarnation: time.incarnation - 1, timestamp: Timestamp(u64::MAX) };
             let blocked = BlockObservation { time: previous.unwrap_or(latest), is_blocked: true };
-            history.merge_observations(known.iter().map(|sender| (*sender, blocked)));
+            for sender in known {
+                // A block that an earlier recovery has copied keeps its time: a renewal sends a notice.
+                let is_copied = history.observations.get(sender).is_some_and(|last| {
+                    last.is_blocked
+                        && previous.is_some_and(|fetch| last.time.incarnation < fetch.incarnation)
+                });
+                if !is_copied {
+                    history.merge_observations([(*sender, blocked)]);
+                }
+            }
             return Vec::from_iter(history.observations.clone());
         }
         Vec::new()
