@@ -6,4 +6,8 @@
 
 **Cause.** `may_have_unreported_routes` inferred from the restored rows that the relay had never started.
 
-**Not fixed.** Left to try: counting each relay in `SKIPPED_RELAYS`. The script `directory-skipped-new-relay-has-two-homes` is expected to fail.
+**Fix.** Each relay that the operator has skipped counts, until it has reported or is decommissioned.
+
+**Cost.** A skipped relay that has really never started blocks returns and exports until it starts or is declared lost.
+
+**Tests.** `return_waits_for_a_skipped_relay_without_a_known_start` and `directory-skipped-new-relay-has-two-homes`. The simulator has no mutant for this condition.

@@ -5,13 +5,13 @@
 //! copy would replace an account.
 
 use vireo_protocol::RelayId;
-use vireo_protocol::directory::{MAX_LISTED_RELAY_COUNT, UnreportedRelays};
+use vireo_protocol::directory::{Admission, MAX_LISTED_RELAY_COUNT, UnreportedRelays};
 use vireo_protocol::takeover::{Takeover, TakeoverPhase};
 use vireo_state::ReadError;
 
 use crate::history::read_head;
 use crate::rows::{EXPORT_HOLDS, ExportHold, RELAYS, RelayRow, UNKNOWN_DEPARTURES};
-use crate::{RequestError, Transaction};
+use crate::{RequestError, Transaction, read_skipped_relays};
 
 impl Transaction<'_> {
     /// Records that the exporter has reported the routes of the relay, and returns whether it may
@@ -105,9 +105,10 @@ impl Transaction<'_> {
         &mut self,
         caller: RelayId,
     ) -> Result<UnreportedRelays, ReadError> {
+        let skipped_relays = read_skipped_relays(self.state)?.unwrap_or_default();
         let mut relays = Vec::new();
         for row in self.list_relay_rows()? {
-            if row.relay != caller && self.may_have_unreported_routes(&row)? {
+            if row.relay != caller && self.may_have_unreported_routes(&row, &skipped_relays)? {
                 relays.push(row.relay);
             }
         }
@@ -117,17 +118,27 @@ impl Transaction<'_> {
 
     /// Fails if the registers may lack accounts of `relay`, so that their count proves nothing.
     pub fn check_routes_reported(&mut self, relay: RelayId) -> Result<(), RequestError> {
+        let skipped_relays = read_skipped_relays(self.state)?.unwrap_or_default();
         match RELAYS.join(&relay.0).read(self.state)? {
-            Some(row) if self.may_have_unreported_routes(&row)? => {
+            Some(row) if self.may_have_unreported_routes(&row, &skipped_relays)? => {
                 Err(RequestError::Unreported(relay))
             }
             _ => Ok(()),
         }
     }
 
-    fn may_have_unreported_routes(&mut self, row: &RelayRow) -> Result<bool, ReadError> {
+    fn may_have_unreported_routes(
+        &mut self,
+        row: &RelayRow,
+        skipped_relays: &[RelayId],
+    ) -> Result<bool, ReadError> {
+        // The first start of a skipped relay may be in no reported snapshot.
+        let is_skipped =
+            row.admission != Admission::Decommissioned && skipped_relays.contains(&row.relay);
         Ok(self.is_unreported(row.relay)?
-            && (self.may_host_accounts(row)? || self.has_deferred_routes(row.relay)?))
+            && (is_skipped
+                || self.may_host_accounts(row)?
+                || self.has_deferred_routes(row.relay)?))
     }
 
     /// Returns whether neither `relay` nor its exporter has reported its routes to the last repair.

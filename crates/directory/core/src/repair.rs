@@ -58,7 +58,9 @@ pub fn read_requested_report(
 }
 
 /// Returns the answer to [`vireo_protocol::directory::ListSkippedRelays`].
-pub fn read_skipped_relays(source: &mut impl RowSource) -> Result<Option<Vec<RelayId>>, ReadError> {
+pub fn read_skipped_relays(
+    source: &mut (impl RowSource + ?Sized),
+) -> Result<Option<Vec<RelayId>>, ReadError> {
     SKIPPED_RELAYS.read(source)
 }
 

@@ -165,6 +165,38 @@ fn repair_waits_for_a_revoked_relay_unless_it_has_never_started() {
 }
 
 #[test]
+fn return_waits_for_a_skipped_relay_without_a_known_start() {
+    for is_lost in [false, true] {
+        let mut directory = TestDirectory::with_relays();
+        let [home, skipped] = [0, 1].map(|index| create_caller(index).relay);
+        let set_admission = |directory: &mut TestDirectory, relay, admission| {
+            directory.run_request(|transaction| transaction.set_admission(relay, admission));
+        };
+        let find_blocker = |directory: &mut TestDirectory| {
+            directory.run_request(|transaction| Ok(transaction.find_return_blocker(home)?))
+        };
+        directory.run_request(|transaction| transaction.start_term(Some(2), true));
+        let report = read_repair(&mut directory.state).unwrap().unwrap();
+        directory.skip_reports();
+        directory.run_request(|transaction| transaction.report_lease_gap(home));
+        // A relay that is admitted after the repair blocks no return.
+        set_admission(&mut directory, create_caller(3).relay, Admission::Admitted);
+        for admission in [Admission::Admitted, Admission::Revoked] {
+            set_admission(&mut directory, skipped, admission);
+            assert_eq!(find_blocker(&mut directory), Some(RequestError::ReturnHeld(skipped)));
+        }
+
+        if is_lost {
+            set_admission(&mut directory, skipped, Admission::Decommissioned);
+        } else {
+            let report = ReportId { stage: RepairStage::Routes, ..report };
+            directory.run_request(|transaction| transaction.finish_report(skipped, report));
+        }
+        assert_eq!(find_blocker(&mut directory), None);
+    }
+}
+
+#[test]
 fn lost_receipt_starts_a_repair_that_keeps_the_highest_one_of_no_withdrawn_boot() {
     let (mut directory, caller) = (TestDirectory::with_relays(), create_caller(0));
     let read_page = |directory: &mut TestDirectory| {
