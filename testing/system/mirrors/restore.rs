@@ -341,6 +341,44 @@ async fn rolled_back_directory_does_not_roll_back_the_relay() {
 }
 
 #[tokio::test]
+async fn resumed_relay_replaces_a_register_that_the_repair_has_not_restored() {
+    let federation =
+        TestFederation::start_with(2, |spec| spec.cluster.directory_voter_count = 1).await;
+    find_mirror(&federation).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    let (directory, old_disk) =
+        (&federation.cluster().directory_nodes()[0], federation.root_directory().join("old"));
+    stop_node(node).await;
+    directory.kill().await.unwrap();
+    copy_directory(&directory.data_directory, &old_disk).unwrap();
+    directory.start().unwrap();
+    let client = create_directory_client(&federation);
+    wait_until(async || client.apply_mirror_operation(MirrorOperation::Read).await.is_ok()).await;
+    drop(client);
+    // The mirror gets no snapshot with the next segment.
+    let outage = federation.inject_relay_fault(Fault::LookupOutage, 1).await;
+    let snapshots = node.data_directory.join("directory-snapshots");
+    let old_snapshots = fs::read(&snapshots).ok();
+    node.start().unwrap();
+    messages.assert_complete().await;
+    wait_until(async || fs::read(&snapshots).ok() != old_snapshots).await;
+
+    // The crash precedes the write of the relay's own snapshot.
+    node.kill().await.unwrap();
+    fs::remove_file(snapshots).unwrap();
+    directory.kill().await.unwrap();
+    copy_directory(&old_disk, &directory.data_directory).unwrap();
+    node.start().unwrap();
+    messages.assert_complete().await;
+    federation.remove_fault(outage).await.unwrap();
+    directory.start().unwrap();
+    wait_until(async || directory.read_log_tail().contains("the directory is repaired")).await;
+    messages.assert_complete().await;
+    find_mirror(&federation).await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
 async fn start_replaces_a_full_register_with_a_checkpoint() {
     let federation = TestFederation::start(1).await;
     let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);

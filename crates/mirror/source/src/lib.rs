@@ -75,6 +75,7 @@ pub struct MirrorSource {
     initial_directory_addresses: Vec<String>,
     /// The epoch to which the last known takeover has raised the register.
     takeover_epoch: watch::Sender<u64>,
+    register_check: Notify,
     /// Present if the data is another relay's.
     export: Option<ExportAccess>,
 }
@@ -160,6 +161,7 @@ impl MirrorSource {
             awaited_mirrors: watch::Sender::default(),
             link_changed: Notify::new(),
             takeover_epoch: watch::Sender::new(0),
+            register_check: Notify::new(),
             export: None,
             initial_directory_addresses: options.directory.get_federation().directory_addresses,
             suspect_segments: Mutex::default(),
@@ -196,6 +198,11 @@ impl MirrorSource {
             result = run_writers => result,
             never = self.survey_candidates() => match never {},
         }
+    }
+
+    /// Makes the writer read its register now, because a repair may not have restored its last segment.
+    pub fn handle_directory_repair(&self) {
+        self.register_check.notify_one();
     }
 
     /// Ends the writer, if it started before a takeover raised the register to `register_epoch`.

@@ -114,7 +114,7 @@ impl Supervisor<'_> {
         };
         let watch_register = async {
             loop {
-                sleep(REGISTER_INTERVAL).await;
+                let _ = timeout(REGISTER_INTERVAL, self.source.register_check.notified()).await;
                 self.check_register().await?;
             }
         };

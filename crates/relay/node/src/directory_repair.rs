@@ -190,6 +190,9 @@ impl Relay {
         match report.stage {
             RepairStage::Snapshots => self.report_snapshots().await?,
             RepairStage::Routes => {
+                if let Some(source) = &self.mirroring.source {
+                    source.handle_directory_repair();
+                }
                 self.report_own_routes().await?;
                 self.report_exported_routes(report.generation).await?
             }
