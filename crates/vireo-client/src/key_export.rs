@@ -4,7 +4,8 @@ use argon2::{Algorithm, Argon2, Params, Version};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
-    AccountSettings, CommittedRoute, DeviceList, MessageKey, RouteRank, SecretKey, decode, encode,
+    AccountSettings, CommittedRoute, DeviceList, MessageKey, RouteRank, SecretKey, StandbyPolicy,
+    decode, encode,
 };
 
 use crate::account::start_account_key_session;
@@ -39,12 +40,13 @@ impl Client {
         let settings = profile.read(StoredSettings::load_or_default).await?.settings;
         let settings = AccountSettings { push_subscriptions: Default::default(), ..settings };
         let route = profile.read(CommittedRoute::load).await?;
+        let policy = profile.read(StandbyPolicy::load).await?;
         let salt = rand::random();
         let key = derive_key(passphrase, salt).await?;
         let ciphertext = encrypt_once(
             &key,
             PREFIX.as_bytes(),
-            &encode(&(KeyExport { account_seed, location }, settings, route)),
+            &encode(&(KeyExport { account_seed, location }, settings, route, policy)),
         );
         Ok(format!("{PREFIX}{}", BASE64_STANDARD.encode([&salt[..], &ciphertext].concat())))
     }
@@ -121,7 +123,7 @@ pub(crate) async fn prepare_import(
             Error::InvalidArgument(format!("the exported key is not `{PREFIX}` followed by base64"))
         })?;
     let key = derive_key(passphrase, *salt).await?;
-    let (KeyExport { account_seed, location }, settings, route) =
+    let (KeyExport { account_seed, location }, settings, route, policy) =
         decrypt_once(&key, PREFIX.as_bytes(), ciphertext)
             .and_then(|plaintext| decode_export(&plaintext))
             .ok_or_else(|| {
@@ -134,6 +136,9 @@ pub(crate) async fn prepare_import(
         IncompleteProfile::create(options, Some(account_key.to_id()), Some(account_seed)).await?;
     let store = profile.profile.write(move |database| {
         route.map_or(Ok(()), |route| store_committed_route(database, route))?;
+        if let (Some(policy), None) = (policy, StandbyPolicy::load(database)?) {
+            policy.store(database)?;
+        }
         match StoredSettings::load(database)? {
             Some(_) => Ok(()),
             None => StoredSettings::from(settings).store(database),
@@ -143,11 +148,18 @@ pub(crate) async fn prepare_import(
     Ok((profile, account_key, location))
 }
 
-/// The settings and the route are absent from the exports of earlier releases.
-fn decode_export(plaintext: &[u8]) -> Option<(KeyExport, AccountSettings, Option<CommittedRoute>)> {
+/// The settings, the route and the policy are absent from the exports of earlier releases.
+fn decode_export(
+    plaintext: &[u8],
+) -> Option<(KeyExport, AccountSettings, Option<CommittedRoute>, Option<StandbyPolicy>)> {
     decode(plaintext)
-        .or_else(|_| decode(plaintext).map(|(export, settings)| (export, settings, None)))
-        .or_else(|_| decode(plaintext).map(|export| (export, AccountSettings::default(), None)))
+        .or_else(|_| {
+            decode(plaintext).map(|(export, settings, route)| (export, settings, route, None))
+        })
+        .or_else(|_| decode(plaintext).map(|(export, settings)| (export, settings, None, None)))
+        .or_else(|_| {
+            decode(plaintext).map(|export| (export, AccountSettings::default(), None, None))
+        })
         .ok()
 }
 

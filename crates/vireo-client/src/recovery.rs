@@ -278,7 +278,7 @@ impl Claim<'_> {
                 verify_account(self.federation, route.account, &*session.wait_for_login().await?)?;
             self.profile.write(move |database| store_device_list(database, &devices)).await?;
             let policy =
-                fetch_standby_policy(&session, self.federation, self.profile, route.account);
+                fetch_standby_policy(&session, self.federation, self.profile, route.account, true);
             let settings = stored.fetch_and_record(&session, self.profile, route.account);
             Ok(tokio::try_join!(settings, policy)?.0)
         });

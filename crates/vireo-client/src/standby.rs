@@ -26,9 +26,10 @@ impl Client {
     /// version, which revokes the previous policy and any move that has not completed.
     pub async fn set_standby_preferences(&self, preferences: &StandbyPreferences) -> Result<()> {
         let context = &self.context;
+        // A maintenance pass that repeats an earlier choice must not overtake this one.
+        let _guard = context.is_maintained.lock().await;
         let route = *context.fetch_account().await?.route;
-        context.store_standby_policy(route.move_to(route.home), preferences).await?;
-        context.renew_route(route).await
+        context.change_standby_preferences(route, preferences).await
     }
 
     /// Returns the id of the federation's relay at `relay_url`.
@@ -39,17 +40,28 @@ impl Client {
 
 impl Context {
     /// Signs the newest known preferences for `route`, unless the home has a policy for it.
+    /// Repeats them if a recovery has replaced them with older ones.
     pub async fn maintain_standby_policy(&self, route: Route) -> Result<()> {
         if self.account_key.is_none() {
             return Ok(());
         }
-        let result = match self.fetch_standby_policy().await? {
-            Some(policy) if policy.applies_to(&route) => Ok(()),
+        let fetched = self.fetch_standby_policy().await?;
+        let preferences = self.load_standby_preferences().await?;
+        let result = match fetched {
+            Some(policy) if policy.applies_to(&route) => {
+                let stored = self.profile.read(StandbyPolicy::load).await?;
+                if stored.is_some_and(|stored| is_reverted_by_recovery(&stored, &policy)) {
+                    let change = self.change_standby_preferences(route, &preferences);
+                    timeout(RENEWAL_TIMEOUT, change).await.unwrap_or(Ok(()))
+                } else {
+                    Ok(())
+                }
+            }
             // A change of the preferences was interrupted. After a timeout the next pass continues.
             Some(policy) if policy.applies_to(&route.move_to(route.home)) => {
                 timeout(RENEWAL_TIMEOUT, self.renew_route(route)).await.unwrap_or(Ok(()))
             }
-            _ => self.store_standby_policy(route, &self.load_standby_preferences().await?).await,
+            _ => self.store_standby_policy(route, &preferences).await,
         };
         // The route has changed again, or another device has signed first.
         if let Err(Error::Refused(error)) = &result {
@@ -60,7 +72,18 @@ impl Context {
     }
 
     async fn fetch_standby_policy(&self) -> Result<Option<StandbyPolicy>> {
-        fetch_standby_policy(&self.session, &self.federation, &self.profile, self.account).await
+        let Self { session, federation, profile, account, .. } = self;
+        fetch_standby_policy(session, federation, profile, *account, self.account_key.is_some())
+            .await
+    }
+
+    async fn change_standby_preferences(
+        &self,
+        route: Route,
+        preferences: &StandbyPreferences,
+    ) -> Result<()> {
+        self.store_standby_policy(route.move_to(route.home), preferences).await?;
+        self.renew_route(route).await
     }
 
     async fn load_standby_preferences(&self) -> Result<StandbyPreferences> {
@@ -77,7 +100,7 @@ impl Context {
             StandbyPolicy::sign(self.get_account_key()?, self.federation.id(), route, preferences);
         policy.check_home_count()?;
         self.session.update_account(AccountRequest::SetStandbyPolicy(policy.clone())).await?;
-        record_policy(&self.profile, policy.record).await
+        record_policy(&self.profile, policy.record, false).await
     }
 
     async fn renew_route(&self, route: Route) -> Result<()> {
@@ -93,6 +116,7 @@ pub(crate) async fn fetch_standby_policy(
     federation: &Federation,
     profile: &Profile,
     account: AccountId,
+    has_account_key: bool,
 ) -> Result<Option<StandbyPolicy>> {
     let Some(policy) = session.get_standby_policy().await? else { return Ok(None) };
     if policy.account != account {
@@ -101,17 +125,33 @@ pub(crate) async fn fetch_standby_policy(
         return Err(Error::RelayMisbehaved(detail));
     }
     let policy = federation.verify_record(policy)?.record;
-    record_policy(profile, policy.clone()).await?;
+    record_policy(profile, policy.clone(), has_account_key).await?;
     Ok(Some(policy))
 }
 
 /// Keeps the newest policy, so that neither a recovery nor a home can reset the preferences.
-async fn record_policy(profile: &Profile, policy: StandbyPolicy) -> Result<()> {
+/// With `keeps_reverted_choice`, it also keeps a choice that this device has to repeat.
+async fn record_policy(
+    profile: &Profile,
+    policy: StandbyPolicy,
+    keeps_reverted_choice: bool,
+) -> Result<()> {
     let store = profile.write(move |database| match StandbyPolicy::load(database)? {
         Some(stored) if stored == policy || stored.version > policy.version => Ok(()),
+        Some(stored) if keeps_reverted_choice && is_reverted_by_recovery(&stored, &policy) => {
+            Ok(())
+        }
         _ => policy.store(database),
     });
     store.await
+}
+
+/// Returns whether the device that signed `next` for a recovery had older preferences than `stored`.
+/// Each change of the preferences takes a route version, so none lies between the two.
+fn is_reverted_by_recovery(stored: &StandbyPolicy, next: &StandbyPolicy) -> bool {
+    next.version.checked_sub(1) == Some(stored.version)
+        && next.incarnation > stored.incarnation
+        && next.to_preferences() != stored.to_preferences()
 }
 
 impl Property for StandbyPolicy {
