@@ -40,6 +40,21 @@ async fn account_recovers_from_an_unreachable_home_and_the_conversation_resumes(
 }
 
 #[tokio::test]
+async fn connected_device_follows_a_recovery_from_a_home_without_a_lease() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.lease_period = LEASE_DURATION;
+        spec.cluster.disable_mirrors();
+    })
+    .await;
+    let (account, destination) = (federation.create_account(0).await, federation.get_relay(1).id);
+    let claim = account.sign_claim(destination).await;
+    let _fault = federation.inject_relay_fault(Fault::LookupOutage, 0).await;
+    apply_timeout(federation.client.place_account(claim, None, drop)).await.unwrap();
+    let state = account.session.state();
+    wait_until(async || state.borrow().home == destination).await;
+}
+
+#[tokio::test]
 async fn running_home_acknowledges_a_claim_without_waiting_for_its_lease() {
     let federation =
         TestFederation::start_with(3, |spec| spec.cluster.lease_period = Duration::from_hours(24))

@@ -13,6 +13,7 @@ use vireo_protocol::{
 };
 
 use crate::Relay;
+use crate::relay::create_no_lease_error;
 
 impl Backend for Relay {
     fn sessions(&self) -> &Sessions {
@@ -116,16 +117,21 @@ impl Backend for Relay {
 }
 
 impl Relay {
-    /// Closes the sessions while no commit completes. Their accounts can be taken over without
-    /// this relay's knowledge, and only a device without a login looks up its route.
+    /// Closes the sessions while no commit completes or the lease is invalid. Their accounts can
+    /// leave without this relay's knowledge, and only a device without a login looks up its route.
     pub(crate) async fn close_stalled_sessions(self: Arc<Self>) {
         let mut was_stalled = false;
         loop {
             sleep(STALL_CHECK_INTERVAL).await;
-            let is_stalled = self.lease.check_committing().is_err();
-            // A process that was paused gets one interval for its next commit.
-            if std::mem::replace(&mut was_stalled, is_stalled) && is_stalled {
-                self.sessions.close_all(&create_stall_error());
+            let error = match self.lease.check_committing() {
+                Ok(()) => (!self.lease.is_valid()).then(create_no_lease_error),
+                Err(_) => Some(create_stall_error()),
+            };
+            // A process that was paused gets one interval for its next commit and renewal.
+            if std::mem::replace(&mut was_stalled, error.is_some())
+                && let Some(error) = error
+            {
+                self.sessions.close_all(&error);
             }
         }
     }
