@@ -22,8 +22,7 @@ pub(crate) struct ServingRole {
     next_closing_check_at: Duration,
     /// As of the current batch.
     has_lease: bool,
-    /// When an export first read damaged data in this term.
-    export_damaged_at: Option<Instant>,
+    export_damage: DamagePeriod,
     held_outputs: HeldOutputs,
     durable_batches: UnboundedSender<CommittedBatch>,
 }
@@ -39,7 +38,7 @@ impl ServingRole {
             partition_index,
             next_closing_check_at: Duration::ZERO,
             has_lease: false,
-            export_damaged_at: None,
+            export_damage: DamagePeriod::default(),
             held_outputs: HeldOutputs::default(),
             durable_batches,
         }
@@ -50,9 +49,9 @@ impl ServingRole {
         let relay = &self.leader.relay;
         let source = relay.mirroring.source.as_ref();
         let has_mirror = source.is_some_and(|source| !source.get_status().mirrors.is_empty());
-        let damaged_at = self.export_damaged_at.get_or_insert_with(Instant::now);
+        let damage_age = self.export_damage.record_damage(Instant::now());
         let member_count = relay.replica.subscribe_status().borrow().members.len();
-        is_repair_expected(member_count, has_mirror, damaged_at.elapsed())
+        is_repair_expected(member_count, has_mirror, damage_age)
     }
 
     /// Returns how soon anyone needs the outputs, and marks the verdicts of offline recipients.
@@ -152,6 +151,21 @@ impl Role for ServingRole {
     }
 }
 
+/// The first and the last of a series of exports that have read damaged data.
+#[derive(Default)]
+struct DamagePeriod(Option<(Instant, Instant)>);
+
+impl DamagePeriod {
+    /// Returns the age of the series. A gap of `REPAIR_TIMEOUT` starts a new one, because later
+    /// damage may be repairable although the earlier was not.
+    fn record_damage(&mut self, now: Instant) -> Duration {
+        let period = self.0.filter(|&(_, last)| now - last < REPAIR_TIMEOUT);
+        let first = period.map_or(now, |(first, _)| first);
+        self.0 = Some((first, now));
+        now - first
+    }
+}
+
 fn is_repair_expected(member_count: usize, has_mirror: bool, damage_age: Duration) -> bool {
     (member_count > 1 || has_mirror) && damage_age < REPAIR_TIMEOUT
 }
@@ -199,5 +213,13 @@ mod tests {
             assert!(is_repair_expected(member_count, has_mirror, REPAIR_TIMEOUT / 2));
             assert!(!is_repair_expected(member_count, has_mirror, REPAIR_TIMEOUT));
         }
+    }
+
+    #[test]
+    fn damage_after_a_gap_waits_for_its_own_repair() {
+        let (mut period, start) = (DamagePeriod::default(), Instant::now());
+        let ages = [0, 3, 6, 60, 61]
+            .map(|minutes| period.record_damage(start + Duration::from_mins(minutes)));
+        assert_eq!(ages, [0, 3, 6, 0, 1].map(Duration::from_mins));
     }
 }
