@@ -9,6 +9,6 @@
 **Fix.** The destination keeps such an import as an archive. It cannot become active, because the move may also have been aborted, and the copy be outdated.
 
 **What remains.** The [repair](bug-l20-skipped-relays.md) still misses the move, whose only witness is lost. The user must recover the account, and read the archive with `timeline --former-home`.
-The import is still deleted if the destination reads the register before it knows that the source is decommissioned.
+A [second fix](bug-void-import-is-deleted-early.md) covers a destination that does not yet know that the source is decommissioned.
 
 **Test.** `moves::void_import_from_a_decommissioned_home_becomes_an_archive` in the simulator.

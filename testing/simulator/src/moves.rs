@@ -279,21 +279,70 @@ fn move_commits_after_its_last_chunk_was_buffered_for_over_20_seconds() {
     assert_eq!(pair.get_route(ACCOUNT).version, 2);
 }
 
-/// The directory has committed the move, but is restored before the destination learns of that.
 #[test]
 fn void_import_from_a_decommissioned_home_becomes_an_archive() {
     let mut pair = RelayPair::new();
-    pair.send_message(ACCOUNTS[1], ACCOUNT);
-    let register = Register { fence_epoch: 1 << 60, ..pair.registers.get(ACCOUNT).unwrap() };
-    pair.move_account(ACCOUNT, |input| {
-        if matches!(input, Input::Register { register: Some(register), .. } if register.route.version == 2) {
-            *input = Input::Barrier { request_id: 0 };
-        }
-    });
+    let register = lose_committed_move(&mut pair);
     let node = &mut pair.nodes[1];
     node.shared.decommissioned_relay = Some(create_relay_id(0));
-    let input = Input::Register { account: ACCOUNT, register: Some(register) };
-    node.handle_input(&input, &mut Batch::default());
+    node.handle_input(&register, &mut Batch::default());
+    assert_archive_has_message(node);
+}
+
+#[test]
+fn void_import_is_kept_until_its_destination_learns_that_the_home_is_decommissioned() {
+    let mut pair = RelayPair::new();
+    let register = lose_committed_move(&mut pair);
+    let node = &mut pair.nodes[1];
+    for decommissioned_relay in [None, None, Some(create_relay_id(0))] {
+        node.shared.decommissioned_relay = decommissioned_relay;
+        node.handle_input(&register, &mut Batch::default());
+        node.poll_partitions(&mut Batch::default());
+    }
+    assert_archive_has_message(node);
+}
+
+#[test]
+fn void_import_from_a_silent_home_becomes_an_archive_when_the_recovery_starts() {
+    let mut pair = RelayPair::new();
+    pair.nodes[0].runtime.has_lease = false;
+    request_move_or_recovery(&mut pair);
+    pair.nodes[0].runtime.has_lease = true;
+    let register = lose_committed_move(&mut pair);
+    let node = &mut pair.nodes[1];
+    for _ in 0..120 {
+        node.runtime.uptime += Duration::from_secs(1);
+        node.runtime.now = START_TIME + node.runtime.uptime;
+        node.handle_input(&register, &mut Batch::default());
+        node.poll_partitions(&mut Batch::default());
+    }
+    let progress = node.summarize_account(ACCOUNT).unwrap().progress;
+    assert_eq!(progress, Some(PlacementStatus::Claiming { source: create_relay_id(0) }));
+    assert_archive_has_message(node);
+}
+
+/// Commits the move of an account with one message, without the knowledge of its destination.
+/// Returns the answer of a directory that was then restored to before the move.
+fn lose_committed_move(pair: &mut RelayPair) -> Input {
+    pair.send_message(ACCOUNTS[1], ACCOUNT);
+    let register = Register { fence_epoch: 1 << 60, ..pair.registers.get(ACCOUNT).unwrap() };
+    let drop_answer = |input: &mut Input| {
+        if matches!(input, Input::Register { register: Some(register), .. } if register.route.version == 2)
+        {
+            *input = Input::Barrier { request_id: 0 };
+        }
+    };
+    pair.move_account(ACCOUNT, drop_answer);
+    // This repeats the request of a move that was already pending.
+    let runtime = &mut pair.nodes[1].runtime;
+    runtime.uptime += Duration::from_secs(1);
+    runtime.now = START_TIME + runtime.uptime;
+    pair.deliver_input(1, None, drop_answer);
+    assert_eq!(pair.get_route(ACCOUNT).version, 2);
+    Input::Register { account: ACCOUNT, register: Some(register) }
+}
+
+fn assert_archive_has_message(node: &mut Node) {
     let read =
         ReadTimeline { after: Cursor { incarnation: 1, position: 0 }, limit: 10, archived: true };
     let result = node.read_account(ACCOUNT, AccountRequest::ReadTimeline(read));

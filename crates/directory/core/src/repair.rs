@@ -239,6 +239,12 @@ impl Transaction<'_> {
         home: RelayId,
         current: Option<CommittedRoute>,
     ) -> Result<bool, ReadError> {
+        // A skipped source has deleted its copy, so its destination still keeps the import.
+        if current.is_some_and(|current| current.home == caller)
+            && self.is_report_missing(caller)?
+        {
+            return Ok(true);
+        }
         let is_unserved = match current {
             Some(current) if current.home == caller => true,
             // A destination that is not lost may have discarded an import that the repair has voided.

@@ -76,6 +76,8 @@ pub enum RepairCondition {
     DeferRoutes,
     /// A skipped relay reports when it starts.
     ReportLate,
+    /// A destination keeps an import that a repair has voided until its source answers.
+    KeepVoidImports,
 }
 
 /// Runs the walk of `seed`, completes any repair, and checks that every account is served with all

@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use vireo_core::{AccountState, Input};
 use vireo_protocol::directory::Admission;
-use vireo_protocol::{CommittedRoute, PeerMessage};
+use vireo_protocol::{CommittedRoute, PeerMessage, Pull, PullReply, PullResult};
 
 use super::actions::Action;
 use super::repair::{READABLE, RepairCondition};
@@ -20,6 +20,7 @@ pub(super) fn run_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
         World::lose_unwitnessed_takeover,
         World::skip_exporter,
         World::skip_unfinished_import,
+        World::skip_source,
     ];
     scenarios.into_iter().try_for_each(|run_scenario| {
         let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(seed), None);
@@ -140,6 +141,45 @@ impl World {
         self.is_silent = true;
         self.restore_and_repair(&[]);
         self.check_liveness()
+    }
+
+    /// Only relay 0 has learned of the move, and has deleted its copy.
+    fn skip_source(&mut self) -> Result<(), String> {
+        let account = self.commit_move().account;
+        self.stopped_relay = Some(NEW_HOME);
+        while self.nodes[0].summarize_account(account).map(|summary| summary.state)
+            != Some(AccountState::Departed)
+        {
+            self.advance_time();
+            self.deliver_all_packets();
+        }
+        (self.stopped_relay, self.is_silent, self.is_sealed) = (None, true, true);
+        self.restart_relay(NEW_HOME);
+        self.restore_and_repair(&[]);
+        for _ in 0..self.random.random_range(1..40) {
+            self.advance_time();
+            if self.omits(RepairCondition::KeepVoidImports) {
+                self.answer_pulls();
+            }
+            self.deliver_all_packets();
+        }
+        self.start_former_home();
+        (0..RELAY_COUNT).for_each(|index| _ = self.compare_accounts(index));
+        self.advance_time();
+        self.check_liveness()
+    }
+
+    /// Makes each destination believe that its source has the account.
+    fn answer_pulls(&mut self) {
+        for packet in &mut self.packets {
+            if let Packet::Message { source, target, message: PeerMessage::Pull(pull) } = *packet {
+                let Pull { route, transfer_id, chunk_index } = pull;
+                let (account, result) = (route.account, PullResult::Restart);
+                let reply = PullReply { account, transfer_id, chunk_index, result };
+                let message = PeerMessage::PullReply(reply);
+                *packet = Packet::Message { source: target, target: source, message };
+            }
+        }
     }
 
     fn start_former_home(&mut self) {

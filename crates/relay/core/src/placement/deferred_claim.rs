@@ -120,7 +120,7 @@ impl PlacementHandler<'_> {
         }
     }
 
-    /// Aborts the pending move, whose stage must be `Copy`, and starts the deferred claim.
+    /// Aborts the pending move, whose stage must be `Copy` or whose release is void, and starts the deferred claim.
     pub(super) fn start_deferred_claim(&mut self, entry: &mut AccountEntry) {
         let Some(DeferredClaim { route, storage, .. }) = self.deferred_claim.take() else { return };
         self.delete_claim_rows();

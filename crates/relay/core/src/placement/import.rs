@@ -9,6 +9,7 @@ use vireo_protocol::{
 use vireo_reliability::Backoff;
 
 use super::consistency::RowSummary;
+use super::reconcile::archive_import;
 use super::rows::parse_rows;
 use super::{PlacementHandler, Transfers};
 use crate::account::create_disk_full_error;
@@ -71,6 +72,7 @@ impl PlacementHandler<'_> {
     /// Starts to copy the account from `source`, unless a copy is in progress or must wait.
     ///
     /// Afterwards the route has a storage id, which records that this relay has accepted it.
+    /// A complete import stays until `source` answers.
     pub(super) fn start_import(
         &mut self,
         pending: &mut PendingRoute,
@@ -91,7 +93,7 @@ impl PlacementHandler<'_> {
         {
             return Ok(());
         }
-        if earlier_storage.is_some() {
+        if earlier_storage.is_some() && pending.stage == Stage::Copy {
             self.replace_storage(pending)?;
         }
         let pull = Pull {
@@ -221,9 +223,20 @@ impl PlacementHandler<'_> {
                 == (peer, reply.transfer_id, reply.chunk_index)
         };
         let import = self.import.take_if(is_expected);
+        let is_import_kept = import.is_some()
+            && entry.pending.as_ref().is_some_and(|pending| pending.stage != Stage::Copy);
+        if is_import_kept && matches!(reply.result, PullResult::Damaged) {
+            archive_import(&mut entry);
+        }
         let (Some(import), Some(pending)) = (import, entry.pending.as_deref_mut()) else {
             return Ok(());
         };
+        if is_import_kept {
+            // Any other answer shows that the import which a repair has voided is not the only copy.
+            self.transaction.record_rule(Rule::ImportDiscarded);
+            pending.stage = Stage::Copy;
+            self.replace_storage(pending)?;
+        }
         let runtime = self.transaction.runtime;
         // A source must not be able to prevent a recovery with a false estimate.
         let needed_bytes = match &reply.result {

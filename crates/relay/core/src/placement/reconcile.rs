@@ -283,7 +283,7 @@ impl PlacementHandler<'_> {
     }
 
     fn reconcile_pending_route(&mut self, entry: &mut AccountEntry, register: &Register) -> Result {
-        let Some(pending) = entry.pending.as_deref_mut() else { return Ok(()) };
+        let Some(pending) = entry.pending.as_deref() else { return Ok(()) };
         let (requested, current) = (pending.route.record, register.route);
         let is_predecessor = match pending.stage {
             Stage::Claim(_) => requested == current.recover_at(requested.home),
@@ -294,21 +294,17 @@ impl PlacementHandler<'_> {
             && !(crate::Mutant::HopOutranksOwnRoute.is_enabled(&self.transaction)
                 && current.hop.is_some()
                 && !requested.standby);
-        // A restore of the directory may have lost the commit, after which the source deleted its copy.
-        if let Stage::Imported(release) = pending.stage
-            && is_void(&release, register)
-            && get_generation(register.fence_epoch) > get_generation(release.fence_epoch)
+        if may_be_only_copy(pending, register)
             && self.transaction.host.is_decommissioned(current.home)
         {
-            entry
-                .archives
-                .extend(pending.storage.take().map(|storage| (requested.incarnation, storage)));
+            archive_import(entry);
         }
+        let Some(pending) = entry.pending.as_deref() else { return Ok(()) };
         if current.route == requested
             && let Some(storage) = pending.storage.filter(|_| pending.stage != Stage::Copy)
         {
             let stage = pending.stage;
-            entry.pending = None;
+            (entry.pending, self.import) = (None, None);
             self.activate_copy(entry, current, storage, stage)?;
             if let Stage::Imported(release) = stage {
                 self.transaction.send_message(release.source, PeerMessage::RouteUpdate(current));
@@ -322,6 +318,7 @@ impl PlacementHandler<'_> {
             self.fail_placement(entry, &create_draining_error());
         } else if requested.standby
             && matches!(pending.stage, Stage::Imported(release) if is_void(&release, register))
+            && !may_be_only_copy(pending, register)
         {
             // The directory may refuse every attempt, so only a new offer starts another.
             self.transaction.record_rule(Rule::ImportDiscarded);
@@ -333,9 +330,7 @@ impl PlacementHandler<'_> {
                 self.transaction.record_rule(Rule::ImportDiscarded);
                 if current.incarnation > requested.incarnation {
                     // The move may have been committed before the recovery, making this the only copy.
-                    entry.archives.extend(
-                        pending.storage.take().map(|storage| (requested.incarnation, storage)),
-                    );
+                    archive_import(entry);
                 }
             }
             self.fail_placement(entry, &create_conflict_error(&requested, current));
@@ -352,9 +347,11 @@ impl PlacementHandler<'_> {
 
     /// Continues a route whose predecessor is still the register's route.
     fn continue_placement(&mut self, entry: &mut AccountEntry, register: &Register) -> Result {
-        let Some(&PendingRoute { route, storage, stage }) = entry.pending.as_deref() else {
+        let Some(pending @ &PendingRoute { route, storage, stage }) = entry.pending.as_deref()
+        else {
             return Ok(());
         };
+        let is_import_kept = may_be_only_copy(pending, register);
         let source = register.get_source();
         if stage == Stage::Copy
             && self.deferred_claim.is_none()
@@ -368,15 +365,20 @@ impl PlacementHandler<'_> {
             return Ok(());
         }
         self.count_source_silence();
-        let is_claim_due = stage == Stage::Copy && self.is_deferred_claim_due(register)?;
+        let is_claim_due =
+            (stage == Stage::Copy || is_import_kept) && self.is_deferred_claim_due(register)?;
         // Both stages can still be aborted, and have not involved the current home.
         let is_starting = is_claim_due
             || (matches!(stage, Stage::Copy | Stage::Claim(None)) && self.import.is_none());
         // The device of an accepted move may be gone, so that move waits instead of failing.
-        let is_accepted = stage == Stage::Copy && storage.is_some() && !route.standby;
+        let is_accepted =
+            is_import_kept || (stage == Stage::Copy && storage.is_some() && !route.standby);
         match is_starting.then(|| self.transaction.host.check_reachability(self.account)) {
             None | Some(Reachability::Reachable) => {
                 if is_claim_due {
+                    if is_import_kept {
+                        archive_import(entry);
+                    }
                     self.start_deferred_claim(entry);
                 } else if self.is_waiting_for_space() {
                     self.postpone_deferred_claim();
@@ -396,10 +398,15 @@ impl PlacementHandler<'_> {
 
     fn advance_pending_route(&mut self, pending: &mut PendingRoute, register: &Register) -> Result {
         let (home, rank) = (register.route.home, register.route.rank());
+        if may_be_only_copy(pending, register) {
+            // The copy stays until the source's answer to a new request shows that it has the account.
+            self.import.take_if(|import| import.source != register.get_source());
+            return self.start_import(pending, register.get_source(), rank);
+        }
         let was_fenced = matches!(pending.stage, Stage::Imported(_));
         // A takeover of the home has started or ended.
         if self.import.as_ref().is_some_and(|import| {
-            import.source_rank == rank && import.source != register.get_source()
+            !was_fenced && import.source_rank == rank && import.source != register.get_source()
         }) {
             self.reset_import(pending, Rule::ImportOvertaken);
         }
@@ -446,6 +453,20 @@ fn get_generation(fence_epoch: u64) -> u64 {
 
 fn is_void(release: &Release, register: &Register) -> bool {
     register.route.rank() == release.rank && register.fence_epoch > release.fence_epoch
+}
+
+/// Returns whether a repair has voided the complete import of `pending`. The restored directory may
+/// lack the commit of its move, after which the source deleted its copy.
+fn may_be_only_copy(pending: &PendingRoute, register: &Register) -> bool {
+    pending.storage.is_some()
+        && matches!(pending.stage, Stage::Imported(release) if is_void(&release, register)
+            && get_generation(register.fence_epoch) > get_generation(release.fence_epoch))
+}
+
+/// Makes the copy of the pending route read-only and permanent.
+pub(super) fn archive_import(entry: &mut AccountEntry) {
+    let Some(pending) = &mut entry.pending else { return };
+    entry.archives.extend(pending.storage.take().map(|id| (pending.route.incarnation, id)));
 }
 
 /// Returns the lowest rank of a route that `route` can follow.

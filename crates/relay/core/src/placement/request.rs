@@ -221,7 +221,7 @@ pub(super) fn describe_progress(
 ) -> PlacementStatus {
     match (entry.pending.as_ref().map(|pending| pending.stage), import) {
         (Some(Stage::Claim(Some(source))), _) => PlacementStatus::Claiming { source },
-        (Some(Stage::Copy), Some(import)) => import.get_progress(host),
+        (Some(Stage::Copy | Stage::Imported(_)), Some(import)) => import.get_progress(host),
         _ => PlacementStatus::AwaitingDirectory,
     }
 }
