@@ -9,8 +9,7 @@
 **Fix.** If the directory shows no loss, `decommission` and `reset` open the store. They fail with `archives_remaining` if an archive has an entry that no device had acknowledged.
 The new option `--discard-archives` accepts that. Needing `--discard-accounts` instead would teach operators to waive the larger loss.
 
-**Cost.** An archive is read-only, so one that was read after the recovery is refused too. The check reads the last checkpoint, because the replay of a log belongs to a start and its mirrors.
-After a kill instead of a stop, it therefore misses the entries of the last 30 s. Opening the store of an earlier release raises its format, also if the command is then refused.
+**Cost.** An archive is read-only, so one that was read after the recovery is refused too.
 
 **Second fix.** The tester of the fix (a model) showed two gaps. A relay that had not run since the recovery had no archive yet, so a hosted timeline now counts if the directory has a higher incarnation.
 An empty data directory passed, and is now refused if the relay's mirror register has segments.

@@ -1,13 +1,15 @@
 //! A drain moves offline accounts with their timelines and flow records, and reports those it cannot move.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use serde_json::Value;
-use vireo_cluster::find_leader;
+use vireo_cluster::{Node, find_leader};
 use vireo_faults::{Fault, copy_directory};
 use vireo_protocol::{AccountRequest, Cursor, ErrorCode, MessageKey, MessageStatus, Request};
 
 use crate::support::{
-    CliOutput, RawSocket, TestAccount, TestFederation, apply_timeout, run_cli, stop_node,
+    CliOutput, RawSocket, TIMEOUT, TestAccount, TestFederation, apply_timeout, run_cli, stop_node,
     wait_until,
 };
 
@@ -84,6 +86,96 @@ async fn decommission_refuses_a_missing_store_and_one_that_has_missed_a_recovery
         run_cli(&arguments[..5], "").await.expect_error("archives_remaining");
     }
     run_cli(&arguments, "").await.expect_success();
+}
+
+#[tokio::test]
+async fn decommission_reads_the_log_of_a_killed_relay_and_refuses_an_old_or_missing_store() {
+    let federation = TestFederation::start_without_mirrors(2).await;
+    let node = federation.get_node(0);
+    let [old_copy, new_copy] = ["old", "new"].map(|name| node.root_directory.join(name));
+    stop_node(node).await;
+    copy_directory(&node.data_directory, &old_copy).unwrap();
+    node.start().unwrap();
+    node.wait_until_ready(TIMEOUT).await.unwrap();
+    create_unread_archive(&federation).await;
+    node.kill().await.unwrap();
+    copy_directory(&node.data_directory, &new_copy).unwrap();
+
+    assert_decommission_refuses(node, "keeps 1 archive").await;
+    let [manifest, expected] =
+        [&node.data_directory, &new_copy].map(|path| std::fs::read(path.join("manifest")).unwrap());
+    assert_eq!(manifest, expected);
+    copy_directory(&old_copy, &node.data_directory).unwrap();
+    assert_decommission_refuses(node, "lacks commits").await;
+    std::fs::remove_dir_all(&node.data_directory).unwrap();
+    assert_decommission_refuses(node, "has no store").await;
+    assert!(!node.data_directory.exists());
+}
+
+#[tokio::test]
+async fn decommission_reads_the_raft_log_of_a_group() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.disable_mirrors();
+        spec.cluster.relays[0].replica_count = 3;
+    })
+    .await;
+    let nodes = &federation.get_relay(0).nodes;
+    create_unread_archive(&federation).await;
+    for node in nodes {
+        node.kill().await.unwrap();
+    }
+    // A follower may lack the last commits.
+    let mut details = Vec::new();
+    for node in nodes {
+        details.push(assert_decommission_refuses(node, "--discard-archives").await);
+    }
+    assert!(details.iter().any(|detail| detail.contains("keeps 1 archive")), "{details:?}");
+}
+
+#[tokio::test]
+async fn decommission_refuses_the_unread_timeline_of_an_account_that_was_recovered_after_a_kill() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.disable_mirrors();
+        spec.cluster.lease_period = Duration::from_secs(6);
+    })
+    .await;
+    let account = federation.create_account(0).await;
+    account.deliver_text(account.id, "text").await;
+    let claim = account.sign_claim(federation.get_relay(1).id).await;
+    federation.get_node(0).kill().await.unwrap();
+    apply_timeout(federation.client.place_account(claim, None, drop)).await.unwrap();
+    assert_decommission_refuses(federation.get_node(0), "keeps 1 archive").await;
+}
+
+#[tokio::test]
+async fn decommission_and_reset_refuse_the_key_of_another_relay() {
+    let federation = TestFederation::start_without_mirrors(2).await;
+    let [node, other_node] = [0, 1].map(|index| federation.get_node(index));
+    tokio::join!(stop_node(node), stop_node(other_node));
+    copy_directory(&other_node.data_directory, &node.data_directory).unwrap();
+    let config = node.config_path.to_str().unwrap();
+    for command in ["decommission", "reset"] {
+        let arguments = ["relay", command, "--yes", "--discard-accounts", "--config", config];
+        let output = run_cli(&arguments, "").await;
+        assert!(!output.is_success && format!("{output:?}").contains("belongs to"), "{output:?}");
+    }
+}
+
+/// Recovers an account with an unread message from relay 0 at relay 1.
+async fn create_unread_archive(federation: &TestFederation) {
+    let account = federation.create_account(0).await;
+    account.deliver_text(account.id, "text").await;
+    let claim = account.sign_claim(federation.get_relay(1).id).await;
+    apply_timeout(federation.client.place_account(claim, None, drop)).await.unwrap();
+}
+
+/// Returns the detail of the refusal, which must contain `expected`.
+async fn assert_decommission_refuses(node: &Node, expected: &str) -> String {
+    let config = node.config_path.to_str().unwrap();
+    let output = run_cli(&["relay", "decommission", "--yes", "--config", config], "").await;
+    let detail = output.expect_error("archives_remaining");
+    assert!(detail.contains(expected), "{detail}");
+    detail
 }
 
 #[tokio::test]

@@ -207,6 +207,11 @@ impl LeaseClock {
         host.read_wall_clock().duration_since(self.get_directory_time(host))
     }
 
+    /// Returns how far the wall clock is behind the directory's.
+    pub fn get_clock_lag(&self, host: &impl Host) -> Duration {
+        self.get_directory_time(host).duration_since(host.read_wall_clock())
+    }
+
     fn get_directory_time(&self, host: &impl Host) -> Timestamp {
         let offset_ms = self.directory_offset_ms.load(Ordering::Relaxed);
         Timestamp(offset_ms.wrapping_add(host.read_uptime_ms()))

@@ -27,6 +27,7 @@ mod takeover;
 
 pub use config::{LimitsConfig, PeersConfig, RelayConfig};
 use leader::Leader;
+pub use lease::is_store_current;
 pub use link::create_link_codec;
 pub use node::run;
 use relay::Relay;

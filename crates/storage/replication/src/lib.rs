@@ -26,6 +26,7 @@ mod signals;
 mod startup;
 mod state_machine;
 mod status;
+mod stopped_store;
 #[cfg(test)]
 mod test_node;
 mod types;
@@ -37,3 +38,4 @@ pub use external_log::ExternalLog;
 pub use leadership::Term;
 pub use replica::Replica;
 pub use status::{Member, NotReady, Status};
+pub use stopped_store::read_stopped_store;

@@ -9,12 +9,13 @@ use serde_json::json;
 use vireo_config::{read_federation_file, read_key_file, write_key_file};
 use vireo_core::find_unread_timelines;
 use vireo_directory_client::{ClientOptions, DirectoryClient};
+use vireo_lease::{LeaseError, check_owner};
 use vireo_protocol::directory::{Admission, Consistency};
-use vireo_protocol::mirror::MirrorRegister;
+use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, MirrorRegister};
 use vireo_protocol::{RelayId, SecretKey};
-use vireo_relay::RelayConfig;
-use vireo_replication::{Bootstrap, request_bootstrap};
-use vireo_storage::{Database, DirectoryLock};
+use vireo_relay::{RelayConfig, is_store_current};
+use vireo_replication::{Bootstrap, read_stopped_store, request_bootstrap};
+use vireo_storage::DirectoryLock;
 
 use super::data_directory::{ReplacedFiles, lock_data_directory, sync_path};
 use super::dependents::{join_relay_ids, list_dependent_relays};
@@ -42,8 +43,9 @@ pub(crate) struct Options {
 
 pub(super) async fn decommission_relay(options: Options, output: Output) -> Result<()> {
     let config = RelayConfig::load(&options.config)?;
-    let lock = lock_data_directory(&config.data_directory)?;
     let (client, relay) = create_directory_client(&config)?;
+    check_store_owner(&config, relay)?;
+    let lock = lock_existing_directory(&config.data_directory)?;
     let _lock = check_losses(&client, relay, &config, &options, lock).await?;
     client.decommission_relay(None).await?;
     output.print_result(
@@ -55,8 +57,9 @@ pub(super) async fn decommission_relay(options: Options, output: Output) -> Resu
 /// Each step can be repeated, and the key file is replaced last, so an interrupted run resumes.
 pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> {
     let config = RelayConfig::load(&options.config)?;
-    let lock = lock_data_directory(&config.data_directory)?;
     let (client, old_relay) = create_directory_client(&config)?;
+    check_store_owner(&config, old_relay)?;
+    let lock = lock_existing_directory(&config.data_directory)?;
     let key_file = &config.key_file.canonicalize()?;
     let new_key_file = key_file.with_added_extension("new");
     if read_key_file(&new_key_file).is_ok_and(|key| old_relay == key.to_id()) {
@@ -65,6 +68,7 @@ pub(super) async fn reset_relay(options: Options, output: Output) -> Result<()> 
         return output.print_result(&json!({ "relay": old_relay }), text);
     }
     let lock = check_losses(&client, old_relay, &config, &options, lock).await?;
+    let lock = lock.map_or_else(|| lock_data_directory(&config.data_directory), Ok)?;
 
     // The steps that find a read-only volume precede the one that cannot be undone.
     check_writable_volume(key_file)?;
@@ -115,6 +119,22 @@ pub(super) fn create_directory_client(config: &RelayConfig) -> Result<(Directory
     Ok((DirectoryClient::new(read_federation_file(&config.federation_file)?, options), relay))
 }
 
+/// Fails if `relay` is not the owner of the store. The later checks handle a locked or unreadable one.
+fn check_store_owner(config: &RelayConfig, relay: RelayId) -> Result<()> {
+    if let Ok(Some(database)) = read_stopped_store(&config.data_directory, &config.storage)
+        && let Err(error @ LeaseError::OtherRelay { .. }) =
+            check_owner(&mut database.reader(), relay)
+    {
+        bail!(error);
+    }
+    Ok(())
+}
+
+/// Creates no directory, because `path` may be mistyped.
+fn lock_existing_directory(path: &Path) -> Result<Option<DirectoryLock>> {
+    path.exists().then(|| lock_data_directory(path)).transpose()
+}
+
 /// Fails with every loss that its own option has not waived, under the code of the first. Only
 /// if the directory shows none does it open the store, which takes `lock` meanwhile.
 async fn check_losses(
@@ -122,8 +142,8 @@ async fn check_losses(
     relay: RelayId,
     config: &RelayConfig,
     options: &Options,
-    lock: DirectoryLock,
-) -> Result<DirectoryLock> {
+    lock: Option<DirectoryLock>,
+) -> Result<Option<DirectoryLock>> {
     let register = match client.read_mirror_register(relay, Consistency::Linearizable).await? {
         // An earlier run has decommissioned the key.
         Some((Admission::Decommissioned, _)) => return Ok(lock),
@@ -153,36 +173,46 @@ async fn check_losses(
         None if options.discard_accounts || options.discard_archives => Ok(lock),
         None => {
             drop(lock);
-            check_archives(client, config, &register).await?;
-            lock_data_directory(&config.data_directory)
+            check_archives(client, config).await?;
+            lock_existing_directory(&config.data_directory)
         }
     }
 }
 
-async fn check_archives(
-    client: &DirectoryClient,
-    config: &RelayConfig,
-    register: &MirrorRegister,
-) -> Result<()> {
+/// Changes nothing in the data directory.
+async fn check_archives(client: &DirectoryClient, config: &RelayConfig) -> Result<()> {
     let hint = "cannot check the store for archives; if they are lost or not needed, add --discard-archives";
-    if !Database::exists(&config.data_directory).context(hint)? {
+    let MirrorOperationResult { register, receipt, .. } =
+        client.apply_mirror_operation(MirrorOperation::Read).await?;
+    let create_store_error = |problem: &str| {
         let detail = format!(
-            "data_directory {} has no store, and the mirror's copy may have archives with unread entries. \
-             Check that it is spelled correctly and mounted. If they are not needed, repeat this command \
-             with --discard-archives",
+            "data_directory {} {problem}, so archives with unread entries cannot be ruled out. Check \
+             that it is spelled correctly, mounted and the newest copy; in a group, use the last \
+             leader. If the archives are lost or not needed, repeat this command with --discard-archives",
             config.data_directory.display()
         );
-        ensure!(register.segments.is_empty(), CodedError::new("archives_remaining", detail));
+        CodedError::new("archives_remaining", detail)
+    };
+    let database = read_stopped_store(&config.data_directory, &config.storage).context(hint)?;
+    let Some(database) = database else {
+        let has_served = receipt.is_some() || !register.segments.is_empty();
+        ensure!(!has_served, create_store_error("has no store"));
         return Ok(());
+    };
+    let mut reader = database.reader();
+    if let Some(receipt) = receipt {
+        ensure!(
+            is_store_current(&mut reader, &receipt).context(hint)?,
+            create_store_error("lacks commits that the relay has confirmed")
+        );
     }
-    let database = Database::open(&config.data_directory, &config.storage).context(hint)?;
-    let timelines = find_unread_timelines(&mut database.reader()).context(hint)?;
+    let timelines = find_unread_timelines(&mut reader).context(hint)?;
     let accounts: Vec<_> = timelines.hosted_routes.iter().map(|route| route.account).collect();
     let current_routes = client.read_routes(&accounts, Consistency::Linearizable).await?;
     // A move or a takeover keeps the incarnation, and has copied the timeline.
     let recovered =
         timelines.hosted_routes.iter().zip(current_routes).filter(|(stored, current)| {
-            current.is_some_and(|current| current.incarnation > stored.incarnation)
+            current.is_none_or(|current| current.incarnation > stored.incarnation)
         });
     let archive_count = timelines.archive_count + recovered.count();
     let detail = format!(

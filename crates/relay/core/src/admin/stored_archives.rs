@@ -5,13 +5,13 @@ use vireo_protocol::{AccountId, DeviceId, Route};
 use vireo_state::{RowSource, ScanLimit};
 
 use super::MAX_ADMIN_ROWS;
-use crate::store::{StorageId, build_entry_prefix, parse_field};
+use crate::store::{Stage, StorageId, build_entry_prefix, parse_field};
 use crate::{Result, SLOT_COUNT};
 
 /// The timelines with an entry that no device has acknowledged.
 #[derive(Debug, Default)]
 pub struct UnreadTimelines {
-    /// The number of such archives.
+    /// The number of such archives, and of such imports whose move is undecided.
     pub archive_count: usize,
     /// The routes of such hosted accounts, which may have been recovered since the relay stopped.
     pub hosted_routes: Vec<Route>,
@@ -27,7 +27,11 @@ pub fn find_unread_timelines(source: &mut impl RowSource) -> Result<UnreadTimeli
             cursor = page.cursor.clone();
             for (key, entry) in page.decode_rows()? {
                 let account = AccountId(parse_field(&key, prefix.len())?);
-                for (_, storage) in entry.archives {
+                // The source may have deleted its copy of a complete import.
+                let import = (entry.pending.as_deref())
+                    .filter(|pending| matches!(pending.stage, Stage::Imported(_)))
+                    .and_then(|pending| pending.storage);
+                for storage in entry.archives.iter().map(|&(_, storage)| storage).chain(import) {
                     timelines.archive_count +=
                         usize::from(has_unread_entries(source, account, storage)?);
                 }

@@ -1,8 +1,8 @@
 //! The restart records of the last commit that this machine has served or applied.
 
-use vireo_lease::{LeaseError, LocalReceipt, contains_receipt, read_last_receipt};
+use vireo_lease::{LeaseError, LeaseHolder, LocalReceipt, contains_receipt, read_last_receipt};
 use vireo_protocol::{Receipt, RelayId};
-use vireo_state::ReadError;
+use vireo_state::{ReadError, RowSource};
 use vireo_storage::RestartRecord;
 
 use super::{Lease, Shared};
@@ -44,7 +44,7 @@ impl Lease {
 
     /// It belongs to the relay, so it also covers a copy with another configuration.
     pub(super) fn open_leader_record(&self) -> RestartRecord<LocalReceipt> {
-        RestartRecord::new(format!("receipt-{}", self.0.host.key.to_id::<RelayId>()))
+        open_leader_record(self.0.host.key.to_id())
     }
 
     /// It belongs to the node, because a record has one writer and nodes may share a machine.
@@ -52,4 +52,19 @@ impl Lease {
         let Shared { host, node_address, .. } = &*self.0;
         RestartRecord::new(format!("applied-{node_address}-{}", host.key.to_id::<RelayId>()))
     }
+}
+
+/// Returns whether the store of a stopped node contains the directory's `stored` receipt and the last
+/// one that this machine has served, and has recorded no rollback.
+pub fn is_store_current(source: &mut impl RowSource, stored: &Receipt) -> Result<bool, ReadError> {
+    let mut holder = LeaseHolder::new(0);
+    let local_receipt = open_leader_record(stored.relay).read_value().map(|(_, receipt)| receipt);
+    holder.set_local_receipts(local_receipt.into_iter().collect());
+    Ok(contains_receipt(source, stored)?
+        && holder.find_local_evidence(stored, source)?.is_none()
+        && holder.check_recorded_evidence(source).is_ok())
+}
+
+fn open_leader_record(relay: RelayId) -> RestartRecord<LocalReceipt> {
+    RestartRecord::new(format!("receipt-{relay}"))
 }

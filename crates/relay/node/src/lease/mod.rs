@@ -25,6 +25,7 @@ use vireo_replication::{Replica, Term};
 use self::error::LeaseTaskError;
 use self::history::{DurableReceipt, ReceiptRequest};
 use self::host::LeaseHost;
+pub use self::local_receipts::is_store_current;
 use self::resumption::LeaseRecord;
 
 /// The lease of this process. Clones share it.
@@ -213,6 +214,11 @@ impl Lease {
     /// Returns how far the wall clock is ahead of the directory's.
     pub fn get_clock_lead(&self) -> Duration {
         self.0.clock.get_clock_lead(&self.0.host)
+    }
+
+    /// Returns how far the wall clock is behind the directory's.
+    pub fn get_clock_lag(&self) -> Duration {
+        self.0.clock.get_clock_lag(&self.0.host)
     }
 
     /// Returns false if `receipt`, which a peer or device presents, proves a rollback. The node then

@@ -22,6 +22,7 @@ use vireo_storage::{LogReader, StoreError, read_checked_file, remove_durably, wr
 
 use self::index::{EntrySource, LogIndex};
 use self::progress_record::ProgressRecord;
+pub(crate) use self::replay::read_unapplied_entries;
 use self::replay::replay_log;
 use self::writer::{Command, LogWriter, MAX_MERGED_COMMANDS, Operation, Record};
 use crate::types::{Entry, LogId, Membership, NodeKey, Types, Vote};

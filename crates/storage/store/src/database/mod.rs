@@ -112,9 +112,30 @@ impl Database {
         Ok(Self { shared, _workers: Arc::new(workers) })
     }
 
-    /// Returns whether `directory` has a database, and creates none.
-    pub fn exists(directory: &Path) -> Result<bool, StoreError> {
-        Ok(Manifest::read_from(directory)?.is_some())
+    /// Opens the database in `directory`, if there is one, without background threads and without
+    /// upgrading its format. Applied commits stay in memory unless the caller writes a checkpoint.
+    pub fn open_read_only(
+        directory: &Path,
+        config: &StoreConfig,
+    ) -> Result<Option<Self>, StoreError> {
+        if !directory.is_dir() {
+            return Ok(None);
+        }
+        let directory_lock = DirectoryLock::acquire(directory)?;
+        let Some((_, manifest)) = Manifest::read_from(directory)? else { return Ok(None) };
+        let (engine_path, budget) = (manifest.get_engine_path(directory), config.compute_budget());
+        Engine::verify_table_lists(&engine_path)?;
+        let engine = Engine::open(&engine_path, budget)?;
+        engine.verify_bounds(manifest.table_bounds)?;
+        let shared = Arc::new(Shared::new(directory, budget, manifest, engine));
+        // Otherwise `apply` would wait for a checkpoint once the write buffer is full.
+        shared.request_stop();
+        let workers = Workers {
+            shared: shared.clone(),
+            threads: Vec::new(),
+            _directory_lock: directory_lock,
+        };
+        Ok(Some(Self { shared, _workers: Arc::new(workers) }))
     }
 
     /// Returns a reader of the applied state.

@@ -102,6 +102,20 @@ fn opening_an_earlier_format_raises_its_version() {
 }
 
 #[test]
+fn read_only_database_replays_the_log_of_an_earlier_format_and_changes_no_file() {
+    let (directory, store) = create_store();
+    put_row(&store, Records, b"key", b"logged");
+    let crash_image = write_files(&read_files(directory.path()));
+    write_checked_file(&crash_image.path().join("manifest"), &(1_u32, [0_u8; 4])).unwrap();
+    let expected_files = read_files(crash_image.path());
+    let database = Database::open_read_only(crash_image.path(), &CONFIG).unwrap().unwrap();
+    CommitLog::open(&database).unwrap();
+    assert_eq!(read_all_rows(&database).unwrap(), read_all_rows(store.database()).unwrap());
+    drop(database);
+    assert!(read_files(crash_image.path()) == expected_files);
+}
+
+#[test]
 fn missing_manifest_is_refused_untouched() {
     let error = open_modified_store(|manifest| fs::remove_file(manifest).unwrap());
     assert!(matches!(error, StoreError::Damaged { .. }), "{error}");
