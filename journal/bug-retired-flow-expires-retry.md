@@ -12,7 +12,14 @@ The tester suggested that a probe return the flow floor. That needs no clock, bu
 
 **Cost.** A message from around the recovery that is first submitted in the last 10 minutes of its window is refused.
 
-**What remains.** A new key must be accepted, so the margin shrinks for a delivery window below 20 minutes. With a window below the skew, the retry cannot be distinguished from a new key.
-The tester's script has a window of 5 s, so the fix does not cover it. `retry_of_a_retired_key_does_not_expire_with_a_window_below_the_clock_skew` is the expected failure.
+**Second fix.** A new key must be accepted, so that margin shrinks for a delivery window below 20 minutes, and the tester's script with its 5 s still failed. Both rules now also use the directory's clock,
+whose offset each relay measures: a record is retired only once its key is overdue by that clock, and the retry is then refused.
 
-**Test.** `recovered_senders::retry_of_a_retired_key_does_not_expire_at_a_home_with_a_slow_clock` in the simulator.
+Retaining each record 10 minutes longer was rejected, because collection would no longer follow a short window. Refusing such a window would end existing federations, whose window is fixed.
+
+**Tests.** `core-retired-flow-expires-delivered-retry`, and the `retry_of_a_retired_key` tests of `recovered_senders` in the simulator.
+
+**What remains.** With such a window, the retry still looks like a new key if the directory's clock goes back between the two decisions, as after an election, or if the recipient's home runs an earlier release with a fast clock.
+`retry_of_a_retired_key_does_not_expire_with_a_window_below_the_clock_skew` is the expected failure.
+
+Status: tried and not fixed

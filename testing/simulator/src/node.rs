@@ -54,6 +54,7 @@ pub struct SharedState {
     pub decommissioned_relay: Option<RelayId>,
     pub claim_delay: Duration,
     pub clock_lead: Duration,
+    pub clock_lag: Duration,
     pub unreported_relays: UnreportedRelays,
     pub mutant: Option<Mutant>,
     pub reachability: Reachability,
@@ -135,6 +136,7 @@ impl Node {
             decommissioned_relay: None,
             claim_delay: Duration::ZERO,
             clock_lead: Duration::ZERO,
+            clock_lag: Duration::ZERO,
             unreported_relays: UnreportedRelays::default(),
             links: BTreeMap::new(),
             mutant,
@@ -397,6 +399,10 @@ impl Host for NodeHost<'_> {
 
     fn get_clock_lead(&mut self) -> Duration {
         self.shared.clock_lead
+    }
+
+    fn get_clock_lag(&mut self) -> Duration {
+        self.shared.clock_lag
     }
 
     fn get_link_state(&mut self, peer: RelayId) -> LinkState {

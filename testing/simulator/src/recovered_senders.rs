@@ -112,7 +112,29 @@ fn retry_of_a_retired_key_does_not_expire_at_a_home_with_a_slow_clock() {
     assert_retired_key_does_not_expire(Duration::from_mins(20));
 }
 
-/// An expected failure: at that home, the key looks like a new one.
+#[test]
+fn retry_of_a_retired_key_does_not_expire_if_the_clocks_differ_from_the_directorys() {
+    let (skew, [sender, recipient, _]) = (Duration::from_mins(4), ACCOUNTS);
+    for (clock_lead, clock_lag) in [(skew, Duration::ZERO), (Duration::ZERO, skew)] {
+        let mut pair = RelayPair::new();
+        pair.nodes[0].shared.clock_lead = clock_lead;
+        pair.submit_key(sender, recipient, create_key(0));
+        pair.run_for(skew);
+        pair.nodes[1].runtime.now = pair.nodes[0].runtime.now - skew;
+        pair.nodes[1].shared.clock_lag = clock_lag;
+        pair.recover_account(sender, 1);
+        pair.submit_key(sender, recipient, create_key(0));
+        match pair.last_error.take() {
+            Some(error) => assert_eq!((error.code, clock_lag), (ErrorCode::KeyTooOld, skew)),
+            None => assert_eq!(pair.get_status(sender, create_key(0)), Unknown),
+        }
+        let key = MessageKey::new(pair.nodes[1].runtime.now + clock_lag, [1; 10]);
+        pair.submit_key(sender, recipient, key);
+        assert_eq!(pair.get_status(sender, key), Delivered);
+    }
+}
+
+/// An expected failure: neither relay has measured the skew, so the key looks like a new one.
 #[test]
 #[should_panic(expected = "a delivered message has expired")]
 fn retry_of_a_retired_key_does_not_expire_with_a_window_below_the_clock_skew() {

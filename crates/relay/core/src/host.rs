@@ -60,6 +60,11 @@ pub trait Host {
         Duration::ZERO
     }
 
+    /// Returns how far the wall clock is behind the directory's.
+    fn get_clock_lag(&mut self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Returns the state of the link to `peer`, which may be this relay.
     fn get_link_state(&mut self, peer: RelayId) -> LinkState;
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{FlowId, MessageKey, PeerMessage, RelayId};
 use vireo_reliability::Backoff;
 
@@ -156,11 +157,16 @@ impl AccountTransaction<'_> {
 
 impl IncomingFlow<'_, '_> {
     pub(super) fn confirm_retirement(&mut self, key: MessageKey) {
+        // A recovered sender refuses a retry once `key` is overdue by the directory's clock.
+        let transaction = &mut self.account.transaction;
+        let clock_lead = transaction.host.get_clock_lead().min(MAX_CLOCK_SKEW);
+        let retire_at = key.deadline(transaction.config.delivery_window) + clock_lead;
         // Without the deadline check, an unsolicited confirmation could raise the flow floor over
         // other senders' messages.
         if self.is_stored
             && key == self.record.highest_key()
-            && self.account.transaction.is_overdue(key)
+            && transaction.is_overdue(key)
+            && retire_at <= transaction.runtime.now
         {
             self.account.delete_flow_record(self.id, key);
         }

@@ -62,11 +62,17 @@ impl AccountTransaction<'_> {
     /// Returns whether an earlier incarnation may have delivered `key` and confirmed the retirement of
     /// its flow record, after which no probe finds it.
     pub(super) fn may_be_retired(&mut self, key: MessageKey) -> Result<bool> {
+        // Every submit calls this, and most accounts have never been recovered.
+        if self.route.incarnation == 1 {
+            return Ok(false);
+        }
         let (runtime, window) = (self.transaction.runtime, self.transaction.config.delivery_window);
         // The recipient's home can lead this clock by two skews. A new key must never match.
         let max_lead = window.saturating_sub(2 * MAX_CLOCK_SKEW).min(2 * MAX_CLOCK_SKEW);
+        // With a short window, only the directory's clock excludes the retirement.
+        let clock_lag = self.transaction.host.get_clock_lag().min(MAX_CLOCK_SKEW);
         Ok(runtime.is_clock_trusted
-            && key.deadline(window) <= runtime.now + max_lead
+            && key.deadline(window) <= runtime.now + max_lead.max(clock_lag)
             && key <= self.read_recovery_bound()?)
     }
 

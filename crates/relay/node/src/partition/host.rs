@@ -55,6 +55,10 @@ impl Host for ServingRole {
         self.leader.relay.lease.get_clock_lead()
     }
 
+    fn get_clock_lag(&mut self) -> Duration {
+        self.leader.relay.lease.get_clock_lag()
+    }
+
     fn get_link_state(&mut self, peer: RelayId) -> LinkState {
         self.leader.links.get_peer(peer).get_link_state()
     }
