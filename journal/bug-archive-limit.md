@@ -10,3 +10,5 @@
 Deleting the oldest would turn this refusal into a loss of unread messages. Without a limit, one account could fill the disk. Neither was built.
 
 **Test.** `account_recovers_at_one_relay_any_number_of_times`, expected to fail.
+
+Status: not reached

@@ -17,3 +17,5 @@ transit time would keep it from filling such a buffer itself; that was not built
 The script could pass without any fence, and now requires 10.
 
 **Test.** `last_chunks_overtake_other_chunks_and_keep_their_order` in the link's tests.
+
+Status: tried and not fixed

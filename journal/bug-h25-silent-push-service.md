@@ -19,4 +19,6 @@ their account then held all permits of a working service: `core-waiting-wake-ups
 Dividing the existing ones would have let fewer silent origins delay a new one. The test is `silent_services_delay_no_wake_up_for_a_service_that_answers`.
 
 **What remains.** An origin is known to be silent only after a timeout, and origins cost nothing. So with any bound on sockets, enough origins that answer and then stall delay the others,
-by 10 s for each four. The first wake-up for an origin can still wait behind silent ones. `services_that_become_silent_delay_no_other_wake_up` is the expected failure.
+by 10 s for each four. So do origins that answer just before the timeout; a shorter limit for the second pool would only move that threshold. The first wake-up for an origin can still wait behind silent ones. `services_that_become_silent_delay_no_other_wake_up` is the expected failure.
+
+Status: tried and not fixed

@@ -37,3 +37,5 @@ at the recipient prevents. Keeping the rows longer, or a probe after each move, 
 a `previous_key`, and then catches `no-skipped-key-check`, `cumulative-delivered` and `cumulative-cancelled`.
 
 The fix hid the mutant `no-previous-key-check`, whose losses became reported expiries. The checker now also refuses an expiry before the deadline, unless a home has skipped a message.
+
+Status: tried and not fixed

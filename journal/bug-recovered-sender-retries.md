@@ -24,3 +24,5 @@ after its deadline; it now becomes `unknown`. The history check found that a key
 
 **Not fixed.** `core-probe-waits-for-old-relay-clock`. A released relay with an untrusted clock would answer a `Deliver` with an impossible `previous_key`, which could serve as the
 probe. But it would not store the sender's rank, so a delayed delivery of the former home could raise the watermark after the answer. The stall is safer.
+
+Status: not reached

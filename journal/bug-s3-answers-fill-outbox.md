@@ -16,3 +16,5 @@ Only the recipient's home can rule out its delivery. A reserve for other recipie
 its whole window of submits after a refusal, so its queued answers would still hold back the rest. `messages_for_one_recipient_leave_outbox_quota_for_others` is expected to fail.
 
 **Test.** `hostile_notices::answers_to_strangers_are_bounded_in_bytes_and_stop_no_other_repair`; `guards-stranger-fills-outbox`.
+
+Status: not reached

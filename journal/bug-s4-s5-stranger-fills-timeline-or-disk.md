@@ -30,3 +30,5 @@ No division of bounded space can prevent the first: each of those accounts looks
 move the attack to the relay of the honest stranger. `many_strangers_leave_a_share_to_another_stranger` is the expected failure.
 
 **Tests.** `shares` in the simulator. `core-stranger-fills-timeline` and `core-stranger-fills-disk` pass.
+
+Status: tried and not fixed
