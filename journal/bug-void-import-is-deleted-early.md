@@ -14,3 +14,4 @@ Archiving every such import was rejected: its ciphertext would stay for ever, al
 **Cost.** After a repair, such a move stays `arriving` while its source is silent, also in a drain or takeover. A recovery with `--key-file` must then choose another relay.
 
 **Tests.** The `void_import` tests of `moves` in the simulator, and its repair condition `KeepVoidImports`.
+The fix hid the mutant of `KeepServedRoutes`, whose scenario needs a destination that has discarded its copy. That scenario now forces the discard, as in an earlier release.

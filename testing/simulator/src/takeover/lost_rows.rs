@@ -53,6 +53,8 @@ impl World {
         self.stopped_relay = None;
         for _ in 0..3 {
             self.advance_time();
+            // An earlier release discards its copy without an answer of the fenced source.
+            self.answer_pulls();
             self.deliver_all_packets();
         }
         let caller = if self.omits(RepairCondition::KeepServedRoutes) { NEW_HOME } else { HOSTILE };

@@ -170,7 +170,7 @@ impl World {
     }
 
     /// Makes each destination believe that its source has the account.
-    fn answer_pulls(&mut self) {
+    pub(super) fn answer_pulls(&mut self) {
         for packet in &mut self.packets {
             if let Packet::Message { source, target, message: PeerMessage::Pull(pull) } = *packet {
                 let Pull { route, transfer_id, chunk_index } = pull;
