@@ -8,8 +8,6 @@
 
 **Fix.** A block whose last observation is from an incarnation before that fetch keeps its time. A renewal after a recovery sends its own observation.
 
-**Cost.** A fetch no longer protects such a block if it was lifted and then [renewed by an earlier release](bug-recovery-withdraws-block-of-old-device.md) between two fetches.
+**Cost.** None, since a withdrawal [waits for silent devices](bug-recovery-withdraws-block-of-old-device.md).
 
-**Still open.** If the lifting device fetches the restored block before the second recovery, it records a later block. It cannot tell that from a renewal by an earlier release, and keeping the block is the safer error.
-
-**Tests.** `library-second-recovery-keeps-lifted-block`; `library-recovery-by-lifting-device-keeps-block` is expected to fail.
+**Test.** `library-second-recovery-keeps-lifted-block`. A second recovery [by the lifting device](bug-recovery-by-lifting-device-keeps-block.md) needed a further fix.

@@ -2,17 +2,19 @@
 //!
 //! A home keeps no record of a lifted block. After a recovery, the devices therefore exchange what they
 //! have observed, and the last observation wins. Only the device that has restored a block from its
-//! profile withdraws it. It cannot detect that a client without observations has renewed that block.
+//! profile withdraws it, once [`BlockReports`] shows that no device has renewed it without an observation.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::limits::MAX_BLOCKED_SENDERS;
-use vireo_protocol::{AccountId, Timestamp, Verify};
+use vireo_protocol::{AccountId, Cursor, DeviceId, Timestamp, Verify};
 
+use crate::block_reports::BlockReports;
 use crate::client::Context;
 use crate::crypto::payload::{MAX_NOTICE_IDS, Notice};
+use crate::crypto::ratchets::Peer;
 use crate::inbox::pages::PageReader;
 use crate::inbox::positions::Item;
 use crate::profile::device_lists::load_device_list;
@@ -52,7 +54,8 @@ pub(crate) struct BlockHistory {
     observations: BTreeMap<AccountId, BlockObservation>,
     /// When the home last had the blocks of [`StoredSettings`].
     fetched_at: Option<HomeTime>,
-    /// The blocks that this device has copied from its profile into `restored_incarnation`.
+    /// The blocks of `restored_incarnation` that this device has copied from its profile, into that
+    /// incarnation or an earlier one.
     restored_blocks: BTreeSet<AccountId>,
     restored_incarnation: u64,
 }
@@ -91,7 +94,7 @@ impl BlockHistory {
         Ok(restored_blocks)
     }
 
-    pub fn merge_observations(
+    fn merge_observations(
         &mut self,
         observations: impl IntoIterator<Item = (AccountId, BlockObservation)>,
     ) {
@@ -102,10 +105,30 @@ impl BlockHistory {
     }
 
     pub fn add_restored_blocks(&mut self, incarnation: u64, senders: BTreeSet<AccountId>) {
-        if !senders.is_empty() && incarnation != self.restored_incarnation {
-            (self.restored_incarnation, self.restored_blocks) = (incarnation, BTreeSet::new());
+        if !senders.is_empty() {
+            self.restored_incarnation = incarnation;
         }
         self.restored_blocks.extend(senders);
+    }
+
+    /// Adds the blocks with which this device claims `incarnation`. A block that the last home had despite an
+    /// earlier lifting is another device's copy or a renewal, and only that device can tell which.
+    pub fn add_claimed_blocks(&mut self, incarnation: u64, mut senders: BTreeSet<AccountId>) {
+        senders.retain(|sender| {
+            self.find_inherited_observation(sender, self.fetched_at)
+                .is_none_or(|last| last.is_blocked)
+        });
+        self.add_restored_blocks(incarnation, senders);
+    }
+
+    /// Returns the last observation of `sender` if it is from an incarnation before that of `fetched_at`.
+    fn find_inherited_observation(
+        &self,
+        sender: &AccountId,
+        fetched_at: Option<HomeTime>,
+    ) -> Option<&BlockObservation> {
+        let incarnation = fetched_at?.incarnation;
+        self.observations.get(sender).filter(|last| last.time.incarnation < incarnation)
     }
 
     pub fn remove_restored_blocks(&mut self, senders: &BTreeSet<AccountId>) {
@@ -140,23 +163,33 @@ pub(crate) fn record_block_change(
 }
 
 /// Records that the home had the settings `fetched` at `timestamp`, while the profile had `stored`.
-/// After a recovery, sends the observations to the other devices of `account`.
+/// After a recovery, reports the observations to the other devices of `own`, as soon as there is any block.
 pub(crate) fn record_fetched_blocks(
     database: &Connection,
-    account: AccountId,
+    own: Peer,
     stored: &StoredSettings,
     fetched: &StoredSettings,
     timestamp: Timestamp,
 ) -> Result<()> {
     let (known, current) = (&stored.settings.blocked_senders, &fetched.settings.blocked_senders);
     let time = HomeTime { incarnation: fetched.incarnation, timestamp };
-    let unsent = BlockHistory::update_stored(database, |history| {
+    let (observations, is_first_fetch) = BlockHistory::update_stored(database, |history| {
         let previous = history.fetched_at;
         let is_first_fetch = previous.is_none_or(|last| last.incarnation < time.incarnation);
         if is_first_fetch || !current.is_empty() {
             history.fetched_at = previous.max(Some(time));
         }
+        if is_first_fetch && history.restored_incarnation <= time.incarnation {
+            history.restored_incarnation = time.incarnation;
+            history.restored_blocks.retain(|sender| current.contains(sender));
+        }
         if stored.incarnation == time.incarnation {
+            // An earlier release has recorded no observation of its blocks.
+            if previous.is_none() && time.incarnation > 1 {
+                let blocked = BlockObservation { time, is_blocked: true };
+                let senders = stored.own_blocks.intersection(current);
+                history.merge_observations(senders.map(|sender| (*sender, blocked)));
+            }
             let lifted = BlockObservation { time, is_blocked: false };
             history.merge_observations(known.difference(current).map(|sender| (*sender, lifted)));
             if history.restored_incarnation == time.incarnation {
@@ -169,19 +202,36 @@ pub(crate) fn record_fetched_blocks(
             let blocked = BlockObservation { time: previous.unwrap_or(latest), is_blocked: true };
             for sender in known {
                 // A block that an earlier recovery has copied keeps its time: a renewal sends a notice.
-                let is_copied = history.observations.get(sender).is_some_and(|last| {
-                    last.is_blocked
-                        && previous.is_some_and(|fetch| last.time.incarnation < fetch.incarnation)
-                });
-                if !is_copied {
+                if history.find_inherited_observation(sender, previous).is_none() {
                     history.merge_observations([(*sender, blocked)]);
                 }
             }
-            return Vec::from_iter(history.observations.clone());
         }
-        Vec::new()
+        (Vec::from_iter(history.observations.clone()), is_first_fetch)
     })?;
-    queue_observations(database, account, &unsent)
+    if time.incarnation > 1
+        && !(observations.is_empty() && current.is_empty())
+        && (BlockReports::add_report(database, time.incarnation, own.device)? || is_first_fetch)
+    {
+        queue_observations(database, own.account, &observations)?;
+    }
+    Ok(())
+}
+
+/// Merges the `observations` that `device` of the account has sent in `incarnation`.
+pub(crate) fn store_block_report(
+    database: &Connection,
+    incarnation: u64,
+    device: DeviceId,
+    observations: &[(AccountId, BlockObservation)],
+) -> Result<()> {
+    BlockHistory::update_stored(database, |history| {
+        history.merge_observations(observations.iter().copied())
+    })?;
+    if observations.len() < MAX_NOTICE_IDS {
+        BlockReports::add_report(database, incarnation, device)?;
+    }
+    Ok(())
 }
 
 fn queue_observations(
@@ -190,7 +240,9 @@ fn queue_observations(
     observations: &[(AccountId, BlockObservation)],
 ) -> Result<()> {
     if load_device_list(database, account)?.is_some_and(|list| list.iter_active().count() > 1) {
-        for chunk in observations.chunks(MAX_NOTICE_IDS) {
+        // A short or empty notice ends the report.
+        let (full_chunks, rest) = observations.as_chunks::<MAX_NOTICE_IDS>();
+        for chunk in full_chunks.iter().map(|chunk| &chunk[..]).chain([rest]) {
             queue_notice(database, account, Notice::Blocks { observations: chunk.to_vec() })?;
         }
     }
@@ -203,16 +255,18 @@ impl Context {
         let (mut pages, mut cursor) =
             (PageReader::new(self), self.profile.read(load_scan_start).await?);
         while let Some(items) = pages.read_page(&mut cursor).await? {
-            for (_, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
+            for (Cursor { incarnation, .. }, envelope, notice) in
+                items.iter().filter_map(Item::decode_notice)
+            {
                 if let Notice::Blocks { observations } = notice
                     && envelope.message.flow.sender == self.account
                     && envelope.verify(self.federation.id()).is_ok()
                 {
-                    let merge =
-                        |history: &mut BlockHistory| history.merge_observations(observations);
-                    self.profile
-                        .write(|database| BlockHistory::update_stored(database, merge))
-                        .await?;
+                    let device = envelope.message.flow.device;
+                    let store = self.profile.write(move |database| {
+                        store_block_report(database, incarnation, device, &observations)
+                    });
+                    store.await?;
                 }
             }
         }

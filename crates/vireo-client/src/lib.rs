@@ -26,6 +26,7 @@
 mod account;
 mod archive;
 mod block_history;
+mod block_reports;
 mod client;
 mod conversation;
 mod copies;

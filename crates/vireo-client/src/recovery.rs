@@ -13,6 +13,7 @@ use crate::account::{
     discover_destination, report_retries, start_account_key_session, verify_account,
 };
 use crate::block_history::BlockHistory;
+use crate::crypto::ratchets::Peer;
 use crate::devices::compute_first_version;
 use crate::former_homes::Trigger;
 use crate::former_homes::records::{ClaimedIncarnation, delete_former_homes};
@@ -279,7 +280,8 @@ impl Claim<'_> {
             self.profile.write(move |database| store_device_list(database, &devices)).await?;
             let policy =
                 fetch_standby_policy(&session, self.federation, self.profile, route.account, true);
-            let settings = stored.fetch_and_record(&session, self.profile, route.account);
+            let own = Peer { account: route.account, device: self.device_key.to_id() };
+            let settings = stored.fetch_and_record(&session, self.profile, own);
             Ok(tokio::try_join!(settings, policy)?.0)
         });
         let result = fetch.await;
@@ -299,7 +301,7 @@ impl Claim<'_> {
         let (incarnation, blocks) = (route.incarnation + 1, settings.blocked_senders.clone());
         let store = self.profile.write(move |database| {
             BlockHistory::update_stored(database, |history| {
-                history.add_restored_blocks(incarnation, blocks)
+                history.add_claimed_blocks(incarnation, blocks)
             })?;
             merged.replace_if_unchanged(database, &stored)
         });

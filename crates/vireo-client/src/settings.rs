@@ -15,7 +15,9 @@ use crate::account::start_account_key_session;
 use crate::block_history::{
     BlockHistory, BlockObservation, HomeTime, record_block_change, record_fetched_blocks,
 };
+use crate::block_reports::BlockReports;
 use crate::client::Context;
+use crate::crypto::ratchets::Peer;
 use crate::profile::Profile;
 use crate::profile::properties::Property;
 use crate::session::DeviceSession;
@@ -82,8 +84,9 @@ impl Context {
     pub async fn synchronize_settings(&self) -> Result<()> {
         let device = self.device_key.to_id();
         let stored = self.profile.read(StoredSettings::load_or_default).await?;
-        let fetched = stored.fetch_and_record(&self.session, &self.profile, self.account).await?;
-        if fetched.incarnation > stored.incarnation {
+        let own = Peer { account: self.account, device };
+        let fetched = stored.fetch_and_record(&self.session, &self.profile, own).await?;
+        if fetched.incarnation > 1 {
             self.outbox_wakeup.notify_one();
         }
         let mut merged = stored.merge_into(fetched.clone(), device);
@@ -120,7 +123,9 @@ impl Context {
     pub async fn reconcile_recovered_settings(&self, incarnation: u64) -> Result<()> {
         let is_due = move |database: &_| {
             Ok(StoredSettings::load_or_default(database)?.incarnation < incarnation
-                || !BlockHistory::load_obsolete_blocks(database, incarnation)?.is_empty())
+                || !(BlockHistory::load_obsolete_blocks(database, incarnation)?.is_empty()
+                    || BlockReports::load_for_incarnation(database, incarnation)?
+                        .is_report_awaited()))
         };
         if incarnation > 1 && self.profile.read(is_due).await? {
             let _guard = self.is_maintained.lock().await;
@@ -129,7 +134,7 @@ impl Context {
         Ok(())
     }
 
-    /// Returns the lifted blocks that this device has restored, or would restore with `merged`.
+    /// Returns the lifted blocks that this device may withdraw, or would restore with `merged`.
     async fn find_obsolete_blocks(
         &self,
         fetched: &StoredSettings,
@@ -149,7 +154,11 @@ impl Context {
             })?;
             load(database)
         });
-        store.await
+        let (obsolete, current) = (store.await?, &fetched.settings.blocked_senders);
+        if obsolete.is_disjoint(current) || self.has_all_block_reports(incarnation).await? {
+            return Ok(obsolete);
+        }
+        Ok(&obsolete - current)
     }
 
     /// Makes one attempt, in case the directory has lost the closure. Each login repeats it.
@@ -204,7 +213,7 @@ pub(crate) struct StoredSettings {
     pub incarnation: u64,
     pub settings: AccountSettings,
     /// The blocks that this device repeats after a recovery.
-    own_blocks: BTreeSet<AccountId>,
+    pub own_blocks: BTreeSet<AccountId>,
 }
 
 impl Property for StoredSettings {
@@ -236,12 +245,12 @@ impl StoredSettings {
         &self,
         session: &DeviceSession,
         profile: &Profile,
-        account: AccountId,
+        own: Peer,
     ) -> Result<Self> {
         let timestamp = HomeTime::read_clock(session).await?.timestamp;
         let (stored, fetched) = (self.clone(), self.fetch_current(session).await?);
         let record = profile.write(move |database| {
-            record_fetched_blocks(database, account, &stored, &fetched, timestamp).map(|()| fetched)
+            record_fetched_blocks(database, own, &stored, &fetched, timestamp).map(|()| fetched)
         });
         record.await
     }

@@ -1,12 +1,16 @@
 //! After a recovery, the last change of a block holds, whichever device has made it.
 
+use vireo_client::session::DeviceSession;
 use vireo_client::{AccountId, Client, ExpiryReason, MessageStatus};
+use vireo_protocol::{
+    AccountRequest, Cursor, EncryptionKey, Prekey, PrekeyUpload, ReadTimeline, encode,
+};
 
 use super::account_state::destroy_home;
 use super::devices::link_device;
 use super::restored_sender::flush_own_notices;
 use super::send_text;
-use crate::support::{TestFederation, apply_timeout, wait_until};
+use crate::support::{TestAccount, TestFederation, apply_timeout, wait_until};
 
 const BLOCKED: MessageStatus = MessageStatus::Expired(ExpiryReason::SenderBlocked);
 
@@ -51,6 +55,36 @@ impl Scenario {
         let device = self.federation.open_client(name).await;
         apply_timeout(device.synchronize()).await.unwrap();
         flush_own_notices(&device).await;
+    }
+
+    /// Adds a device that never publishes prekeys, like a program that uses only the HTTP API.
+    async fn add_plain_device(&self) -> TestAccount {
+        let (_, account_key, device_key) = self.federation.load_keys("phone");
+        let route = self.federation.look_up_route(self.account).await.unwrap();
+        TestAccount::log_in(&self.federation.client, account_key.unwrap(), device_key, route)
+            .await
+            .add_device()
+            .await
+    }
+
+    /// The laptop recovers the account with the contact's block, which the phone has lifted.
+    async fn restore_lifted_block(&self) {
+        self.set_blocked("laptop", &self.contact, true).await;
+        self.set_blocked("phone", &self.contact, false).await;
+        destroy_home(&self.federation).await;
+        self.recover_account("laptop").await;
+    }
+
+    /// Connects the tablet like an earlier release, which publishes prekeys and sends no observations.
+    async fn connect_old_tablet(&self) -> DeviceSession {
+        let (device_key, session) =
+            (self.federation.load_keys("tablet").2, self.federation.start_device_session("tablet"));
+        let prekey =
+            Prekey { device: device_key.to_id(), key: EncryptionKey([9; 32]), fallback: true };
+        let prekeys = vec![device_key.sign(self.federation.client.id(), prekey)];
+        let request = AccountRequest::AddPrekeys(PrekeyUpload { sequence: 1, prekeys });
+        apply_timeout(session.update_account(request)).await.unwrap();
+        session
     }
 
     async fn send_from_contact(&self) -> MessageStatus {
@@ -122,4 +156,70 @@ async fn block_that_follows_its_lifting_stays() {
         }
         assert_eq!(scenario.send_from_contact().await, BLOCKED);
     }
+}
+
+#[tokio::test]
+async fn block_that_a_device_has_renewed_without_an_observation_stays() {
+    for has_prekeys in [true, false] {
+        let scenario = Scenario::start().await;
+        let plain_device = if has_prekeys { None } else { Some(scenario.add_plain_device().await) };
+        scenario.restore_lifted_block().await;
+        let session = match plain_device {
+            Some(device) => device.session,
+            None => scenario.connect_old_tablet().await,
+        };
+        let request =
+            AccountRequest::SetBlocked { sender: scenario.contact.account(), blocked: true };
+        apply_timeout(session.update_account(request)).await.unwrap();
+        for name in ["phone", "laptop"] {
+            scenario.synchronize_device(name).await;
+        }
+        assert_eq!(scenario.send_from_contact().await, BLOCKED, "has_prekeys is {has_prekeys}");
+    }
+}
+
+#[tokio::test]
+async fn lifted_block_is_withdrawn_once_the_last_connected_device_has_reported() {
+    let scenario = Scenario::start().await;
+    scenario.restore_lifted_block().await;
+    scenario.connect_old_tablet().await;
+    for name in ["phone", "laptop"] {
+        scenario.synchronize_device(name).await;
+    }
+    assert_eq!(scenario.send_from_contact().await, BLOCKED);
+    // The tablet has never seen a block, so its report is empty.
+    for name in ["tablet", "laptop"] {
+        scenario.synchronize_device(name).await;
+    }
+    assert_eq!(scenario.send_from_contact().await, MessageStatus::Delivered);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the lifted block still applies")]
+async fn lifted_block_is_withdrawn_although_a_device_sends_no_observations() {
+    let scenario = Scenario::start().await;
+    scenario.restore_lifted_block().await;
+    scenario.connect_old_tablet().await;
+    for name in ["phone", "laptop"] {
+        scenario.synchronize_device(name).await;
+    }
+    let status = scenario.send_from_contact().await;
+    assert_eq!(status, MessageStatus::Delivered, "the lifted block still applies");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the timeline names the contact")]
+async fn new_home_does_not_learn_of_a_lifted_block() {
+    let scenario = Scenario::start().await;
+    for is_blocked in [true, false] {
+        scenario.set_blocked("phone", &scenario.contact, is_blocked).await;
+    }
+    destroy_home(&scenario.federation).await;
+    scenario.recover_account("phone").await;
+    let after = Cursor { incarnation: 2, position: 0 };
+    let read = ReadTimeline { after, limit: 100, archived: false };
+    let session = scenario.federation.start_device_session("phone");
+    let page = encode(&apply_timeout(session.read_timeline(read)).await.unwrap());
+    let contact = scenario.contact.account().0;
+    assert!(page.windows(contact.len()).all(|id| id != contact), "the timeline names the contact");
 }

@@ -10,7 +10,7 @@ use vireo_protocol::{Cursor, Event, InvalidSignature, Message, MessageKey, Times
 use super::deferred::{defer_entry, take_deferred_entry};
 use super::flows::IncomingFlows;
 use super::replay::{EarlierResult, Replay, has_reached};
-use crate::block_history::BlockHistory;
+use crate::block_history::store_block_report;
 use crate::crypto::opener::{OpenError, Opener, Recipient, create_unreadable_error};
 use crate::crypto::payload::{
     Header, MessageId, Notice, Original, Payload, Purpose, get_key_suffix,
@@ -36,6 +36,8 @@ pub(crate) struct EntryReader<'a> {
     now: Timestamp,
     /// The position at which copies of sent messages are stored.
     cursor: Cursor,
+    /// The incarnation of the current entry, which precedes that of `cursor` in an archive.
+    entry_incarnation: u64,
     /// The last entry that a scan for requests has passed.
     scanned: Cursor,
     /// Whether that scan has passed the current entry.
@@ -65,6 +67,7 @@ impl<'a> EntryReader<'a> {
             flows: Some(IncomingFlows::new(database)),
             now: Timestamp(0),
             cursor: load_cursor(database)?,
+            entry_incarnation: 0,
             scanned: load_scanned_cursor(database)?,
             is_scanned: false,
             deferred_origin: None,
@@ -91,6 +94,7 @@ impl<'a> EntryReader<'a> {
     pub fn advance_to(&mut self, cursor: Cursor, now: Timestamp) {
         self.deferred_origin = (self.may_defer && cursor < self.cursor).then_some((cursor, now));
         self.cursor = self.cursor.max(cursor);
+        self.entry_incarnation = cursor.incarnation;
         self.is_scanned = has_reached(self.scanned, cursor);
         self.now = self.now.max(now);
         self.opener.set_time(self.now);
@@ -460,9 +464,7 @@ impl<'a> EntryReader<'a> {
                 repairs.repeat_copies(peer.device, key)
             }
             Notice::Blocks { ref observations } if peer.account == self.recipient.account => {
-                BlockHistory::update_stored(self.database, |history| {
-                    history.merge_observations(observations.iter().copied())
-                })
+                store_block_report(self.database, self.entry_incarnation, peer.device, observations)
             }
             Notice::FirstRead { id } => repairs.offer_to_omitted_devices(peer, id),
             Notice::OfferAnswer { ref shown, ref missing } => {
