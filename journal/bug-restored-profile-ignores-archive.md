@@ -13,7 +13,4 @@ A notice for each archive that *was* read would be rarer, but its absence proves
 
 **Cost.** One notice for each device at a recovery whose former home does not answer.
 
-**Limit.** If the device had already shown a part of the archive at new positions, the rest is left to the senders' offers: a placeholder does not name its entry.
-`restored_profile_continues_after_its_device_has_shown_archived_messages` is expected to fail.
-
 **Test.** `client::archives::restored_profile_reads_only_the_part_of_the_archive_that_its_device_has_not_shown`.

@@ -13,3 +13,5 @@ only shortens the window, and doubles the relays' messages.
 The repetition has the message key of the first, and the sender gets a `resent` entry.
 
 **Test.** `library-restored-reader-repeats-message` is expected to fail.
+
+Status: tried and not fixed

@@ -7,7 +7,7 @@ use crate::account::discover_destination;
 use crate::client::Context;
 use crate::crypto::inheritance::FirstIncarnation;
 use crate::crypto::opener::Recipient;
-use crate::former_homes::records::{Archive, load_forgotten_position};
+use crate::former_homes::records::{Archive, load_forgotten_position, report_unread_archives};
 use crate::inbox::capacity::take_storable_items;
 use crate::inbox::deferred::find_last_placeholder;
 use crate::inbox::positions::{Item, check_positions, verify_signatures};
@@ -73,32 +73,27 @@ impl Client {
 
     async fn fetch_archived_incarnation(&self, archive: Archive, is_active: bool) -> Result<usize> {
         let mut entry_count = 0;
-        while let Some(page) =
-            self.context.fetch_archive_page(archive, is_active, Error::is_retryable).await?
+        while let Some(page) = self.context.fetch_archive_page(archive, Error::is_retryable).await?
         {
-            entry_count += page.entry_count;
+            entry_count += self.context.store_archive_page(page, is_active).await?;
         }
         Ok(entry_count)
     }
 }
 
-/// The size of a stored page of an archive.
-#[derive(Clone, Copy)]
-pub(crate) struct PageSize {
-    /// The entries that no other task or process had stored.
-    entry_count: usize,
+/// The unverified entries that follow the stored part of an archive.
+pub(crate) struct ArchivePage {
+    pub items: Vec<Item>,
     pub byte_count: u64,
 }
 
 impl Context {
-    /// Stores the next page of `archive`. Returns `None` at its end. `is_active` is whether the
-    /// current home accepts this device.
+    /// Downloads the next page of `archive`. Returns `None` at its end.
     pub async fn fetch_archive_page(
         &self,
         Archive { relay, incarnation }: Archive,
-        is_active: bool,
         is_retried: impl Fn(&Error) -> bool,
-    ) -> Result<Option<PageSize>> {
+    ) -> Result<Option<ArchivePage>> {
         let position = self.profile.read(move |database| load_last_position(database, incarnation));
         let mut cursor = Cursor { incarnation, position: position.await? };
         let read_page =
@@ -107,18 +102,29 @@ impl Context {
         if page.entries.is_empty() {
             return Ok(None);
         }
-        let (recipient, byte_count) = (self.to_recipient(), encode(&page).len() as u64);
+        let byte_count = encode(&page).len() as u64;
         cursor.position = cursor.position.max(page.first_retained_position.saturating_sub(1));
-        let mut items =
+        let items =
             check_positions(&mut cursor, page.entries.into_iter().map(Push::Entry).collect())?;
+        Ok(Some(ArchivePage { items, byte_count }))
+    }
+
+    /// Returns the number of entries that no other task or process had stored. `is_active` is whether
+    /// the current home accepts this device.
+    pub async fn store_archive_page(
+        &self,
+        mut page: ArchivePage,
+        is_active: bool,
+    ) -> Result<usize> {
+        let recipient = self.to_recipient();
         // The next page starts with the items that do not fit.
-        let items = take_storable_items(&self.profile, &mut items).await?;
+        let items = take_storable_items(&self.profile, &mut page.items).await?;
         let store =
             self.profile.write(move |database| store_items(database, recipient, items, is_active));
         let entry_count = store.await?;
         self.outbox_wakeup.notify_one();
         self.review.wakeup.notify_one();
-        Ok(Some(PageSize { entry_count, byte_count }))
+        Ok(entry_count)
     }
 }
 
@@ -131,7 +137,7 @@ fn store_items(
     let mut reader = EntryReader::new(database, recipient)?;
     // A closed account and a removed device get no further position.
     reader.start_archive(is_active && !StoredSettings::load_or_default(database)?.settings.closed);
-    let mut entry_count = 0;
+    let (mut entry_count, last_placeholder) = (0, find_last_placeholder(database)?);
     for item in verify_signatures(recipient.federation, items) {
         if let Item::Entry(entry, signature) = item
             && entry.position > load_last_position(database, entry.incarnation)?
@@ -149,5 +155,8 @@ fn store_items(
         }
     }
     reader.store_changes()?;
+    if find_last_placeholder(database)? != last_placeholder {
+        report_unread_archives(database, recipient)?;
+    }
     Ok(entry_count)
 }

@@ -75,7 +75,33 @@ async fn device_that_missed_a_move_and_a_recovery_reads_each_archive() {
     federation.move_client(&phone, 1).await;
     recover_account(&federation, &phone, 0).await;
     // The second archive names the first.
-    wait_for_texts(&federation.open_client("tablet").await, &["note", "first"]).await;
+    wait_for_texts(&federation.open_client("tablet").await, &["first", "note"]).await;
+}
+
+#[tokio::test]
+async fn profile_that_is_restored_after_two_recoveries_repeats_no_message_at_a_new_cursor() {
+    let federation = start_federation(2).await;
+    let phone = federation.create_client("phone", 0).await;
+    link_device(&federation, &phone, "laptop", false).await;
+    federation.back_up_profile("laptop", "backup");
+    federation.move_client(&phone, 1).await;
+    // This sender stays offline, so only the archive has its message.
+    send_text(&federation.create_client("alice", 0).await, phone.account(), "text").await;
+    let list_message_cursors = async |name| {
+        let device = federation.open_client(name).await;
+        wait_until(async || read_texts(&device).await.contains(&"text".to_owned())).await;
+        let mut entries = device.read_history(None).await.unwrap();
+        entries.retain(
+            |entry| matches!(&entry.kind, EntryKind::Message { content, .. } if content == "text"),
+        );
+        Vec::from_iter(entries.iter().map(|entry| entry.cursor))
+    };
+    let cursors = list_message_cursors("laptop").await;
+    for relay_index in [0, 1] {
+        recover_account(&federation, &phone, relay_index).await;
+        flush_own_notices(&phone).await;
+    }
+    assert_eq!(list_message_cursors("backup").await, cursors);
 }
 
 #[tokio::test]
@@ -123,7 +149,6 @@ async fn restored_profile_reads_only_the_part_of_the_archive_that_its_device_has
 }
 
 #[tokio::test]
-#[should_panic(expected = "the restored profile has not read the remaining archive")]
 async fn restored_profile_continues_after_its_device_has_shown_archived_messages() {
     let federation = start_federation(3).await;
     let phone = federation.create_client("phone", 1).await;
@@ -155,4 +180,5 @@ async fn restored_profile_continues_after_its_device_has_shown_archived_messages
         texts.contains(&"first".to_owned()),
         "the restored profile has not read the remaining archive"
     );
+    assert_eq!(texts, ["follows the notices", "first"], "the device has already shown the rest");
 }

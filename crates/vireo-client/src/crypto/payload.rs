@@ -282,7 +282,7 @@ pub(crate) enum Notice {
     /// From a recovering device to its own account: the home that keeps an archive for `devices`.
     FormerHome { archive: Archive, devices: Vec<DeviceId> },
     /// From a device to itself: it has read each of these archives only up to the given position. It
-    /// shows any further entry at a [`Notice::Placeholder`].
+    /// shows any further entry at a later [`Notice::Placeholder`].
     UnreadArchives { archives: Vec<(Archive, u64)> },
     /// From an imported device to its own account: the home's highest key while `device` was the only one.
     OnlyDeviceKey { device: DeviceId, key: MessageKey },

@@ -8,11 +8,12 @@ pub(crate) mod records;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
 use vireo_protocol::{Cursor, ErrorCode, Verify};
 use vireo_reliability::Backoff;
 
-use self::records::{FormerHome, FormerHomes, record_archive, update_former_home};
+use self::records::{Archive, FormerHome, FormerHomes, record_archive, update_former_home};
 use crate::client::Context;
 use crate::crypto::payload::Notice;
 use crate::inbox::pages::PageReader;
@@ -51,53 +52,57 @@ impl Context {
             if self.is_profile_restored().await? {
                 break;
             }
-            let now = self.session.wait_for_relay_time().await?;
-            let delay = RETRY_BACKOFF.compute_delay(home.attempt_count);
-            let is_urgent =
-                trigger == Trigger::Recovery && home.attempt_count < URGENT_ATTEMPT_COUNT;
-            if !is_urgent && (home.attempted_at..home.attempted_at + delay).contains(&now) {
-                continue;
-            }
-            // This precedes the attempt, so that a silent home cannot delay every short-lived process.
-            let count_attempt = move |home: &mut FormerHome| {
-                (home.attempt_count, home.attempted_at) = (home.attempt_count + 1, now);
-                home.attempt_count <= MAX_ATTEMPT_COUNT
-            };
-            if !self.update_former_home(home, count_attempt).await? {
-                continue;
-            }
-            has_attempted = true;
-            let duration =
-                if trigger == Trigger::Timer { BACKGROUND_TIMEOUT } else { FOREGROUND_TIMEOUT };
-            let (started_at, mut read) = (Instant::now(), Box::pin(self.read_former_home(home)));
-            let mut result = timeout(duration, &mut read).await;
-            // A page is stored only as a whole, so a short-lived process must finish a slow one.
-            while result.is_err()
-                && home.attempt_count < URGENT_ATTEMPT_COUNT
-                && started_at.elapsed() < SLOW_TRANSFER_TIMEOUT
-                && self
-                    .federation
-                    .get_archive_progress_time()
-                    .is_some_and(|time| time.elapsed() < STALL_TIMEOUT)
-            {
-                result = timeout(STALL_TIMEOUT, &mut read).await;
-            }
-            drop(read);
-            match result {
-                Ok(Err(error @ Error::Profile(_))) => return Err(error),
-                Ok(Ok(true)) => drop(self.update_former_home(home, |_| false).await?),
-                // The home has no such archive, or does not list this device.
-                Ok(Err(Error::Refused(error)))
-                    if matches!(error.code, ErrorCode::NotFound | ErrorCode::Unauthorized) =>
-                {
-                    self.update_former_home(home, |_| false).await?;
-                }
-                result => {
-                    tracing::debug!(home = %home.archive.relay, ?result, "the archive was not read")
-                }
-            }
+            has_attempted |= self.attempt_former_home(home, trigger).await?;
         }
         Ok(has_attempted)
+    }
+
+    /// Returns whether the attempt was due.
+    async fn attempt_former_home(&self, home: FormerHome, trigger: Trigger) -> Result<bool> {
+        let now = self.session.wait_for_relay_time().await?;
+        let delay = RETRY_BACKOFF.compute_delay(home.attempt_count);
+        let is_urgent = trigger == Trigger::Recovery && home.attempt_count < URGENT_ATTEMPT_COUNT;
+        if !is_urgent && (home.attempted_at..home.attempted_at + delay).contains(&now) {
+            return Ok(false);
+        }
+        // This precedes the attempt, so that a silent home cannot delay every short-lived process.
+        let count_attempt = move |home: &mut FormerHome| {
+            (home.attempt_count, home.attempted_at) = (home.attempt_count + 1, now);
+            home.attempt_count <= MAX_ATTEMPT_COUNT
+        };
+        if !self.update_former_home(home, count_attempt).await? {
+            return Ok(false);
+        }
+        let duration =
+            if trigger == Trigger::Timer { BACKGROUND_TIMEOUT } else { FOREGROUND_TIMEOUT };
+        let (started_at, mut read) = (Instant::now(), Box::pin(self.read_former_home(home)));
+        let mut result = timeout(duration, &mut read).await;
+        // A page is stored only as a whole, so a short-lived process must finish a slow one.
+        while result.is_err()
+            && home.attempt_count < URGENT_ATTEMPT_COUNT
+            && started_at.elapsed() < SLOW_TRANSFER_TIMEOUT
+            && self
+                .federation
+                .get_archive_progress_time()
+                .is_some_and(|time| time.elapsed() < STALL_TIMEOUT)
+        {
+            result = timeout(STALL_TIMEOUT, &mut read).await;
+        }
+        drop(read);
+        match result {
+            Ok(Err(error @ Error::Profile(_))) => return Err(error),
+            Ok(Ok(true)) => drop(self.update_former_home(home, |_| false).await?),
+            // The home has no such archive, or does not list this device.
+            Ok(Err(Error::Refused(error)))
+                if matches!(error.code, ErrorCode::NotFound | ErrorCode::Unauthorized) =>
+            {
+                self.update_former_home(home, |_| false).await?;
+            }
+            result => {
+                tracing::debug!(home = %home.archive.relay, ?result, "the archive was not read")
+            }
+        }
+        Ok(true)
     }
 
     /// Returns whether the history lacks entries that this device has acknowledged.
@@ -108,25 +113,55 @@ impl Context {
         Ok(acknowledged.position > 0 && acknowledged > self.profile.read(load_cursor).await?)
     }
 
-    /// Searches the start of `incarnation` for the recovering device's notice, so that the archive
+    /// Searches the start of `incarnation` for the recovering devices' notices, so that the archives
     /// can be read in order. The inbox finds a later notice.
-    pub async fn find_announced_home(&self, incarnation: u64) -> Result<()> {
-        let (own, mut pages) = (self.to_recipient(), PageReader::new(self));
-        let mut cursor = Cursor { incarnation, position: 0 };
+    pub async fn find_announced_homes(&self, incarnation: u64) -> Result<()> {
+        let (mut pages, mut cursor) = (PageReader::new(self), Cursor { incarnation, position: 0 });
         for _ in 0..MAX_SEARCHED_PAGE_COUNT {
             let Some(items) = pages.read_page(&mut cursor).await? else { break };
-            for (_, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
-                if let Notice::FormerHome { archive, devices } = notice
-                    && envelope.message.flow.sender == own.account
-                    && devices.contains(&own.device)
-                    && envelope.verify(own.federation).is_ok()
-                {
-                    let record = move |database: &_| record_archive(database, archive);
-                    return self.profile.write(record).await;
-                }
+            let archives = self.record_announced_homes(&items).await?;
+            if archives.iter().any(|archive| archive.incarnation == incarnation - 1) {
+                break;
             }
         }
         Ok(())
+    }
+
+    /// Records and returns the archives that the notices in `items` name for this device.
+    async fn record_announced_homes(&self, items: &[Item]) -> Result<Vec<Archive>> {
+        let (own, mut archives) = (self.to_recipient(), Vec::new());
+        for (_, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
+            if let Notice::FormerHome { archive, devices } = notice
+                && envelope.message.flow.sender == own.account
+                && devices.contains(&own.device)
+                && envelope.verify(own.federation).is_ok()
+            {
+                self.profile.write(move |database| record_archive(database, archive)).await?;
+                archives.push(archive);
+            }
+        }
+        Ok(archives)
+    }
+
+    /// Reads the archives that `items`, the first page of `incarnation`, names. Their entries would
+    /// otherwise get new positions, at which a restored profile would show them again.
+    fn read_preceding_homes<'a>(
+        &'a self,
+        incarnation: u64,
+        items: &'a [Item],
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            if self.profile.read(load_cursor).await?.incarnation >= incarnation {
+                return Ok(());
+            }
+            let announced = self.record_announced_homes(items).await?;
+            for home in self.profile.read(FormerHomes::load).await?.unwrap_or_default().0 {
+                if home.archive.incarnation < incarnation && announced.contains(&home.archive) {
+                    self.attempt_former_home(home, Trigger::Recovery).await?;
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Returns false if `home` accepts no connection in time.
@@ -142,9 +177,12 @@ impl Context {
         // The home answers `moving` until it has seen the commit of the claim.
         let retry_until = Instant::now() + duration;
         let is_retried = |error: &Error| error.is_retryable() && Instant::now() < retry_until;
-        while let Some(page) = self.fetch_archive_page(home.archive, true, is_retried).await? {
+        while let Some(page) = self.fetch_archive_page(home.archive, is_retried).await? {
+            let byte_count = page.byte_count;
+            self.read_preceding_homes(home.archive.incarnation, &page.items).await?;
+            self.store_archive_page(page, true).await?;
             let count_bytes = move |home: &mut FormerHome| {
-                home.fetched_bytes += page.byte_count;
+                home.fetched_bytes += byte_count;
                 home.fetched_bytes < MAX_FETCHED_BYTES
             };
             if !self.update_former_home(home, count_bytes).await? {

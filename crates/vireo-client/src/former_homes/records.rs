@@ -139,7 +139,8 @@ pub(crate) fn list_unread_archives(database: &Connection) -> Result<Vec<(Archive
     Ok(archives)
 }
 
-/// Tells a backup of this profile which archives were unfinished when the history left their incarnations.
+/// Tells a backup of this profile how far the unfinished archives are read. The notice follows the start of an
+/// incarnation, and the placeholders of each page.
 pub(crate) fn report_unread_archives(database: &Connection, own: Recipient) -> Result<()> {
     let archives = list_unread_archives(database)?;
     if archives.is_empty() {

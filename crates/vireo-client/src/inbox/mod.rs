@@ -112,7 +112,7 @@ async fn receive_entries(
             incarnation = last.get_incarnation();
             // Storing the new route records the former home.
             if context.fetch_account().await?.devices.devices.len() > 1 {
-                context.find_announced_home(incarnation).await?;
+                context.find_announced_homes(incarnation).await?;
             }
             context.read_former_homes(Trigger::Recovery).await?;
         }

@@ -13,7 +13,7 @@ use super::positions::Item;
 use crate::Result;
 use crate::client::Context;
 use crate::crypto::payload::Notice;
-use crate::former_homes::records::{list_unread_archives, restore_former_homes};
+use crate::former_homes::records::{Archive, list_unread_archives, restore_former_homes};
 use crate::profile::history::load_cursor;
 
 pub(crate) struct Replay {
@@ -59,7 +59,10 @@ impl Replay {
                 };
                 match notice {
                     Notice::Unshown { cursors } if is_own() => unshown.extend(cursors),
-                    Notice::UnreadArchives { archives } if is_own() => unread_archives = archives,
+                    Notice::UnreadArchives { archives } if is_own() => {
+                        unread_archives = merge_positions(archives, &unread_archives);
+                        has_placeholder = false;
+                    }
                     Notice::Placeholder { .. } if is_own() => has_placeholder = true,
                     _ => {}
                 }
@@ -85,6 +88,18 @@ impl Replay {
             Some(EarlierResult::Shown)
         }
     }
+}
+
+/// Raises the positions of `archives` to those in `previous`: a restored outbox can send an old notice again.
+fn merge_positions(
+    mut archives: Vec<(Archive, u64)>,
+    previous: &[(Archive, u64)],
+) -> Vec<(Archive, u64)> {
+    for (archive, position) in &mut archives {
+        let known = previous.iter().filter(|(other, _)| other.incarnation == archive.incarnation);
+        *position = known.map(|(_, position)| *position).fold(*position, u64::max);
+    }
+    archives
 }
 
 /// Returns whether a reader at `cursor` has passed `entry` within its incarnation.
