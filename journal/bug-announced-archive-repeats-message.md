@@ -8,6 +8,6 @@
 
 **Fix.** Before it stores the first page of an archive, a device reads the archives that this page names. Their entries keep their cursors and their order.
 
-**Cost.** A former home that is down can be tried twice before a new incarnation, for 3 s each. If a former home does not answer, [the repetition remains](bug-restored-reader-repeats-message.md).
+**Cost.** A former home that is down can be tried twice before a new incarnation, for 3 s each. If a former home does not answer or the backup cannot decrypt the message, [the repetition remains](bug-restored-reader-repeats-message.md).
 
 **Tests.** `client::archives::profile_that_is_restored_after_two_recoveries_repeats_no_message_at_a_new_cursor`, `device_that_missed_a_move_and_a_recovery_reads_each_archive`.

@@ -1,7 +1,7 @@
 //! Reading the timeline that a former home kept after the account was recovered elsewhere.
 
 use rusqlite::Connection;
-use vireo_protocol::{Cursor, ErrorCode, encode};
+use vireo_protocol::{Cursor, ErrorCode, TimelineEntry, TimelinePage, Timestamp, encode};
 
 use crate::account::discover_destination;
 use crate::client::Context;
@@ -85,6 +85,8 @@ impl Client {
 pub(crate) struct ArchivePage {
     pub items: Vec<Item>,
     pub byte_count: u64,
+    /// The time of the first entry, which is also that of the dropped positions before it.
+    appended_at: Timestamp,
 }
 
 impl Context {
@@ -99,14 +101,15 @@ impl Context {
         let read_page =
             || self.federation.read_archive(relay, self.account, &self.device_key, cursor);
         let page = self.federation.options().retry_request(read_page, is_retried).await?;
-        if page.entries.is_empty() {
+        let Some(&TimelineEntry { appended_at, .. }) = page.entries.first() else {
             return Ok(None);
-        }
+        };
         let byte_count = encode(&page).len() as u64;
-        cursor.position = cursor.position.max(page.first_retained_position.saturating_sub(1));
-        let items =
-            check_positions(&mut cursor, page.entries.into_iter().map(Push::Entry).collect())?;
-        Ok(Some(ArchivePage { items, byte_count }))
+        let TimelinePage { first_retained_position, last_position, entries, .. } = page;
+        let start = Push::Started { incarnation, first_retained_position, last_position };
+        let pushes = std::iter::once(start).chain(entries.into_iter().map(Push::Entry));
+        let items = check_positions(&mut cursor, pushes.collect())?;
+        Ok(Some(ArchivePage { items, byte_count, appended_at }))
     }
 
     /// Returns the number of entries that no other task or process had stored. `is_active` is whether
@@ -119,8 +122,9 @@ impl Context {
         let recipient = self.to_recipient();
         // The next page starts with the items that do not fit.
         let items = take_storable_items(&self.profile, &mut page.items).await?;
-        let store =
-            self.profile.write(move |database| store_items(database, recipient, items, is_active));
+        let store = self.profile.write(move |database| {
+            store_items(database, recipient, items, page.appended_at, is_active)
+        });
         let entry_count = store.await?;
         self.outbox_wakeup.notify_one();
         self.review.wakeup.notify_one();
@@ -132,6 +136,7 @@ fn store_items(
     database: &Connection,
     recipient: Recipient,
     items: Vec<Item>,
+    dropped_at: Timestamp,
     is_active: bool,
 ) -> Result<usize> {
     let mut reader = EntryReader::new(database, recipient)?;
@@ -139,20 +144,27 @@ fn store_items(
     reader.start_archive(is_active && !StoredSettings::load_or_default(database)?.settings.closed);
     let (mut entry_count, last_placeholder) = (0, find_last_placeholder(database)?);
     for item in verify_signatures(recipient.federation, items) {
-        if let Item::Entry(entry, signature) = item
-            && entry.position > load_last_position(database, entry.incarnation)?
-        {
-            let cursor = Cursor { incarnation: entry.incarnation, position: entry.position };
-            reader.advance_to(cursor, entry.appended_at);
-            let kind = if entry.position > load_forgotten_position(database, entry.incarnation)? {
-                reader.open_event(entry.event, signature)?
-            } else {
-                EntryKind::Control
-            };
-            insert_entry(database, &Entry { cursor, appended_at: entry.appended_at, kind })?;
-            store_cursor(database, cursor)?;
-            entry_count += 1;
+        let cursor = item.get_cursor();
+        let first_position = load_last_position(database, cursor.incarnation)? + 1;
+        if cursor.position < first_position {
+            continue;
         }
+        let (appended_at, kind) = match item {
+            Item::Dropped { .. } => (dropped_at, EntryKind::Dropped { first_position }),
+            Item::Entry(entry, signature) => {
+                reader.advance_to(cursor, entry.appended_at);
+                let kind = if entry.position > load_forgotten_position(database, entry.incarnation)?
+                {
+                    reader.open_event(entry.event, signature)?
+                } else {
+                    EntryKind::Control
+                };
+                (entry.appended_at, kind)
+            }
+        };
+        insert_entry(database, &Entry { cursor, appended_at, kind })?;
+        store_cursor(database, cursor)?;
+        entry_count += 1;
     }
     reader.store_changes()?;
     if find_last_placeholder(database)? != last_placeholder {

@@ -155,8 +155,8 @@ pub(crate) fn record_block_change(
         history.restored_blocks.remove(&sender);
         history.observations.insert(sender, observation);
     })?;
-    // Another device may have restored the same block, and must not withdraw it now.
-    if observation.is_blocked && observation.time.incarnation > 1 {
+    // Another device must neither withdraw a renewed block nor repeat a lifted one.
+    if observation.time.incarnation > 1 {
         queue_observations(database, account, &[(sender, observation)])?;
     }
     Ok(())

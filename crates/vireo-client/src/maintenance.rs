@@ -18,7 +18,7 @@ use crate::crypto::prekeys::{create_prekey_upload, raise_upload_sequence};
 use crate::profile::device_lists::store_device_list;
 use crate::profile::outbox::delete_finished_rows;
 use crate::profile::properties::{Location, Property, store_committed_route};
-use crate::settings::StoredSettings;
+use crate::settings::{StoredSettings, UsedIncarnation};
 
 impl Context {
     /// Maintains the account after each login and periodically.
@@ -100,7 +100,9 @@ impl Context {
         let info = self.session.get_account().await?;
         let devices = verify_account(&self.federation, self.account, &info)?;
         let (route, is_closed) = (info.route, info.closed);
+        let login = self.session.state().borrow().login.clone();
         let store = self.profile.write(move |database| {
+            login.iter().try_for_each(|login| UsedIncarnation::record_login(database, login))?;
             if is_closed {
                 StoredSettings::store_closure(database)?;
             }

@@ -25,7 +25,7 @@ use crate::profile::device_lists::{
 use crate::profile::history::load_cursor;
 use crate::profile::properties::{Location, Property, store_committed_route};
 use crate::session::{CONNECTION_ROUND_TRIP_COUNT, DeviceConfig, DeviceSession, Federation};
-use crate::settings::StoredSettings;
+use crate::settings::{StoredSettings, UsedIncarnation};
 use crate::standby::fetch_standby_policy;
 use crate::{Client, ClientOptions, Error, ProgressCallback, Result};
 
@@ -286,8 +286,9 @@ impl Claim<'_> {
         });
         let result = fetch.await;
         let has_answered = matches!(result, Ok(Ok(_)));
+        let used = self.profile.read(UsedIncarnation::load).await?;
         let mut merged = match result {
-            Ok(Ok(fetched)) => stored.merge_into(fetched, self.device_key.to_id()),
+            Ok(Ok(fetched)) => stored.merge_into(fetched, self.device_key.to_id(), used),
             Ok(Err(error @ Error::Profile(_))) => return Err(error),
             _ => {
                 tracing::warn!(

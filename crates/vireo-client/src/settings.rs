@@ -7,8 +7,8 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::limits::{MAX_BLOCKED_SENDERS, MAX_PAGE_BLOCKED_SENDERS};
 use vireo_protocol::{
-    AccountId, AccountRequest, AccountSettings, DeviceId, PushSubscription, RouteRank,
-    SettingsQuery,
+    AccountId, AccountInfo, AccountRequest, AccountSettings, CommittedRoute, DeviceId,
+    PushSubscription, RouteRank, SettingsQuery,
 };
 
 use crate::account::start_account_key_session;
@@ -89,7 +89,8 @@ impl Context {
         if fetched.incarnation > 1 {
             self.outbox_wakeup.notify_one();
         }
-        let mut merged = stored.merge_into(fetched.clone(), device);
+        let used = self.profile.read(UsedIncarnation::load).await?;
+        let mut merged = stored.merge_into(fetched.clone(), device, used);
         let obsolete = self.find_obsolete_blocks(&fetched, &merged).await?;
         for senders in [&mut merged.settings.blocked_senders, &mut merged.own_blocks] {
             senders.retain(|sender| !obsolete.contains(sender));
@@ -206,6 +207,28 @@ impl Context {
     }
 }
 
+/// An incarnation in which this device had connected before its profile was restored to an earlier one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct UsedIncarnation(u64);
+
+impl Property for UsedIncarnation {
+    const NAME: &'static str = "used_incarnation";
+}
+
+impl UsedIncarnation {
+    /// Must precede the storing of the route of `login`. A profile stores that before it publishes prekeys,
+    /// and a recovery discards them.
+    pub fn record_login(database: &Connection, login: &AccountInfo) -> Result<()> {
+        let incarnation = login.route.incarnation;
+        if login.has_fallback_prekey
+            && CommittedRoute::load(database)?.is_some_and(|route| route.incarnation < incarnation)
+        {
+            Self(incarnation).store(database)?;
+        }
+        Ok(())
+    }
+}
+
 /// The settings as this device last saw or changed them.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredSettings {
@@ -278,9 +301,15 @@ impl StoredSettings {
         Err(Error::RelayMisbehaved(format!("got more than {MAX_BLOCKED_SENDERS} blocked senders")))
     }
 
-    /// Returns `current`, with the settings of `device` from this copy if a recovery lies in between.
-    pub fn merge_into(&self, mut current: Self, device: DeviceId) -> Self {
-        if current.incarnation > self.incarnation {
+    /// Returns `current`, with the settings of `device` from this copy if a recovery lies in between,
+    /// unless the device has already repeated them in the incarnation `used`.
+    pub fn merge_into(
+        &self,
+        mut current: Self,
+        device: DeviceId,
+        used: Option<UsedIncarnation>,
+    ) -> Self {
+        if current.incarnation > self.incarnation.max(used.map_or(0, |used| used.0)) {
             current.settings.blocked_senders.extend(&self.own_blocks);
             let subscription = self.settings.push_subscriptions.get(&device).cloned();
             // A copy that was never fetched does not show that the device has no subscription.

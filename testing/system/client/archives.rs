@@ -1,13 +1,13 @@
 //! Each device reads by itself what a recovery has left at the former home.
 
-use vireo_client::{Client, EntryKind};
+use vireo_client::{Client, Cursor, EntryKind};
 use vireo_faults::Fault;
 
 use super::devices::link_device;
 use super::repair::wait_for_texts;
 use super::restored_sender::flush_own_notices;
 use super::{assert_conversation, read_texts, send_text};
-use crate::support::{TestFederation, apply_timeout, wait_until};
+use crate::support::{TestAccount, TestFederation, apply_timeout, wait_until};
 
 /// Starts relays that keep serving while another is down.
 pub(super) async fn start_federation(relay_count: usize) -> TestFederation {
@@ -181,4 +181,35 @@ async fn restored_profile_continues_after_its_device_has_shown_archived_messages
         "the restored profile has not read the remaining archive"
     );
     assert_eq!(texts, ["follows the notices", "first"], "the device has already shown the rest");
+}
+
+#[tokio::test]
+async fn entries_that_an_archive_hides_from_a_device_are_reported_as_dropped() {
+    let federation = start_federation(2).await;
+    let phone = federation.create_client("phone", 1).await;
+    let laptop = link_device(&federation, &phone, "laptop", false).await;
+    let start = apply_timeout(laptop.synchronize()).await.unwrap();
+    laptop.close().await.unwrap();
+    send_text(&phone, phone.account(), "read").await;
+    apply_timeout(phone.synchronize()).await.unwrap();
+    drop(phone);
+    // The home hides the read entries from a device that is listed again.
+    let (account, account_key, device_key) = federation.load_keys("phone");
+    let route = federation.look_up_route(account).await.unwrap();
+    let editor =
+        TestAccount::log_in(&federation.client, account_key.unwrap(), device_key, route).await;
+    let mut removed = Vec::new();
+    editor.update_devices(|devices| removed = devices.split_off(1)).await;
+    editor.update_devices(|devices| devices.extend(removed)).await;
+    let phone = federation.open_client("phone").await;
+    send_text(&phone, account, "unread").await;
+    recover_account(&federation, &phone, 0).await;
+    drop(phone);
+
+    let laptop = federation.open_client("laptop").await;
+    apply_timeout(laptop.synchronize()).await.unwrap();
+    let entries = laptop.read_history(Some(start)).await.unwrap();
+    assert_eq!(entries[0].kind, EntryKind::Dropped { first_position: start.position + 1 });
+    let last_dropped = entries[0].cursor;
+    assert_eq!(entries[1].cursor, Cursor { position: last_dropped.position + 1, ..start });
 }

@@ -1,9 +1,11 @@
 //! After a recovery, the last change of a block holds, whichever device has made it.
 
+use axum::http::StatusCode;
 use vireo_client::session::DeviceSession;
 use vireo_client::{AccountId, Client, ExpiryReason, MessageStatus};
 use vireo_protocol::{
-    AccountRequest, Cursor, EncryptionKey, Prekey, PrekeyUpload, ReadTimeline, encode,
+    AccountRequest, Cursor, EncryptionKey, Prekey, PrekeyUpload, ReadTimeline, SettingsQuery,
+    encode,
 };
 
 use super::account_state::destroy_home;
@@ -11,6 +13,7 @@ use super::devices::link_device;
 use super::restored_sender::flush_own_notices;
 use super::send_text;
 use crate::support::{TestAccount, TestFederation, apply_timeout, wait_until};
+use crate::web_push::PushService;
 
 const BLOCKED: MessageStatus = MessageStatus::Expired(ExpiryReason::SenderBlocked);
 
@@ -222,4 +225,38 @@ async fn new_home_does_not_learn_of_a_lifted_block() {
     let page = encode(&apply_timeout(session.read_timeline(read)).await.unwrap());
     let contact = scenario.contact.account().0;
     assert!(page.windows(contact.len()).all(|id| id != contact), "the timeline names the contact");
+}
+
+#[tokio::test]
+async fn device_does_not_repeat_a_block_that_was_lifted_after_the_recovery() {
+    let scenario = Scenario::start().await;
+    scenario.set_blocked("phone", &scenario.contact, true).await;
+    scenario.wait_for_stored_block("laptop", true).await;
+    destroy_home(&scenario.federation).await;
+    scenario.recover_account("laptop").await;
+    scenario.set_blocked("laptop", &scenario.contact, false).await;
+    scenario.synchronize_device("phone").await;
+    assert_eq!(scenario.send_from_contact().await, MessageStatus::Delivered);
+}
+
+#[tokio::test]
+async fn restored_profile_repeats_no_setting_if_its_device_has_used_the_new_home() {
+    let federation = TestFederation::start(2).await;
+    let (phone, contact) =
+        tokio::join!(federation.create_client("phone", 1), federation.create_client("contact", 0));
+    apply_timeout(phone.set_blocked(contact.account(), true)).await.unwrap();
+    federation.back_up_profile("phone", "backup");
+    apply_timeout(phone.set_blocked(contact.account(), false)).await.unwrap();
+    apply_timeout(phone.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+    let subscription = PushService::listen(StatusCode::CREATED).await.to_subscription();
+    apply_timeout(phone.set_push_subscription(Some(subscription.clone()))).await.unwrap();
+    drop(phone);
+
+    let restored = federation.open_client("backup").await;
+    apply_timeout(restored.synchronize()).await.unwrap();
+    let query = SettingsQuery { after: None, known_digest: None };
+    let session = federation.start_device_session("backup");
+    let settings = apply_timeout(session.get_settings(query)).await.unwrap().settings.unwrap();
+    assert_eq!(settings.blocked_senders, [].into());
+    assert_eq!(settings.push_subscriptions, [(restored.device(), subscription)].into());
 }

@@ -108,8 +108,9 @@ async fn receive_entries(
         if is_collecting && !items.is_empty() {
             collect_at = Instant::now() + COLLECTION_INTERVAL;
         }
-        if let Some(last) = items.last().filter(|last| last.get_incarnation() > incarnation) {
-            incarnation = last.get_incarnation();
+        if let Some(last) = items.last().filter(|last| last.get_cursor().incarnation > incarnation)
+        {
+            incarnation = last.get_cursor().incarnation;
             // Storing the new route records the former home.
             if context.fetch_account().await?.devices.devices.len() > 1 {
                 context.find_announced_homes(incarnation).await?;

@@ -17,10 +17,13 @@ pub(crate) enum Item {
 }
 
 impl Item {
-    pub fn get_incarnation(&self) -> u64 {
-        match self {
-            Self::Entry(entry, _) => entry.incarnation,
-            Self::Dropped { last, .. } => last.incarnation,
+    /// Returns the last position that this item covers.
+    pub fn get_cursor(&self) -> Cursor {
+        match *self {
+            Self::Entry(TimelineEntry { incarnation, position, .. }, _) => {
+                Cursor { incarnation, position }
+            }
+            Self::Dropped { last, .. } => last,
         }
     }
 

@@ -11,8 +11,9 @@ use crate::client::Context;
 use crate::crypto::payload::{MessageId, Notice, Original};
 use crate::crypto::ratchets::Peer;
 use crate::profile::outbox::{Job, queue_job, queue_notice};
+use crate::profile::properties::Property;
 use crate::profile::sql::{Encoded, Statements};
-use crate::settings::StoredSettings;
+use crate::settings::{StoredSettings, UsedIncarnation};
 use crate::{RepairFailure, Result};
 
 impl Context {
@@ -35,7 +36,9 @@ impl Context {
         }
         // Another device may have blocked the requester.
         let stored = self.profile.read(StoredSettings::load_or_default).await?;
-        let current = stored.merge_into(stored.fetch_current(&self.session).await?, own.device);
+        let used = self.profile.read(UsedIncarnation::load).await?;
+        let current =
+            stored.merge_into(stored.fetch_current(&self.session).await?, own.device, used);
         let queue = self.profile.write(move |database| {
             Repairs { database, own, now }.queue_due_resends(&current.settings.blocked_senders)
         });
