@@ -30,3 +30,5 @@ after a plain reboot without that commit, so a rule that elects one of them lose
 
 **Tests.** `voters_restart_while_another_is_down_unless_their_machine_has_rebooted`, `restart_record_is_not_used_after_a_later_start_has_reached_the_other_voter`,
 and `rollback_model.rs`, which catches five mutants of the record and its confirmation. `restart-with-voter-down` passes.
+
+Status: tried and not fixed

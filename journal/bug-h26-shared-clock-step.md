@@ -26,8 +26,8 @@ and the next process continues the delay from its first renewal. If the clocks w
 | Case | Why | Expected failure |
 |---|---|---|
 | Both clocks step while the relay is down, so messages expire early. | The store and both clocks are exactly as after a long downtime. Not counting downtime would break every deadline after a real one. | `step_while_the_relay_is_down_delays_expiry` |
-| A device that sends during an accepted, wrong step gets `key_in_future` afterwards. | Its keys must rise. If its home accepted them, every recipient's home would defer them, without an error. If those accepted them too, any device could keep deduplication state for ever. | `device_sends_after_the_correction_of_an_accepted_clock_step` |
-| A wrong clock on the directory's leader suspends all submits. | A relay sees the same after a pause of its own virtual machine, when its clock is the wrong one. I rejected a directory that ignores its own steps for the same reason. A transfer of leadership after a step would also follow each correction, and would have to outrank the rule that keeps leadership from a node that relays cannot reach. A time from a majority of the voters was not built. | `wrong_clock_of_the_directory_leader_suspends_no_submit` |
+
+Two more cases are open: a [device that sends during a wrong step](bug-device-blocked-after-clock-step.md), and a [wrong clock on the directory's leader](bug-leader-clock-suspends-submits.md).
 
 A backward step of both clocks delays expiry by its size. That is no bug: a deadline is a time on those clocks, and if the step is a correction, the monotonic clock would expire later messages early.
 

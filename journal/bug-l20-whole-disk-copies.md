@@ -38,3 +38,5 @@ the relays for every decision, which would prevent a takeover in a federation of
 
 `directory::repair::start_of_all_nodes_waits_for_a_majority_of_the_relays_or_the_operator`, a unit test of the majority, and the simulator's conditions
 `WaitForMajority` and `RecordStart`. The other parts of this bug are in [bug-l20-skipped-relays.md](bug-l20-skipped-relays.md).
+
+Status: not reached

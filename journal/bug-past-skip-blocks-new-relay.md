@@ -6,11 +6,14 @@
 
 **Cause.** Only a later repair without a skip deletes `SKIPPED_RELAYS`. Until then, an empty register may be that of an erased relay which is newer than the backup, so the start asks every directory node.
 
-**Rejected by reasoning.** Both changes would let such a relay start without its saved messages:
+**Failed attempt.** Deleting the row after the last late report made the script pass. But an erased relay that is newer than the backup then started without the messages on a stopped directory node.
 
-- Deleting the row after the late reports. Those contain routes but no snapshots, so the register stays empty.
+**Not built.**
+
+- Snapshots in late reports. A relay that is declared lost sends none, so the wait would remain after most skips.
 - Omitting nodes that the directory does not list. A restored directory also omits those that have not joined yet.
-
-**Left to try.** Snapshots in late reports, and a list of removed nodes for relays.
+- A report by each directory node of the relays whose copies it holds. That would cover all cases, with two new requests and a new table.
 
 **Test.** `directory-past-skip-blocks-new-relay`, expected to fail.
+
+Status: tried and not fixed

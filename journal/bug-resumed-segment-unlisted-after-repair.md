@@ -6,8 +6,8 @@
 
 **Cause.** It had crashed before any relay stored the snapshot with its last segment, and had resumed that segment from its restart record. A writer read its register only once a minute, so it committed to the unlisted segment for that long.
 
-**Fix.** The writer reads its register when the repair asks for routes, which follows the restore of the registers. The existing rule then replaces a register that is rolled back. The report does not wait for that check, so a window of one directory read and one start remains.
+**Fix.** The writer reads its register when the repair asks for routes, which follows the restore of the registers. The existing rule then replaces a register that is rolled back. At first the report did not wait for that check, so a repair could end while the relay was `protected` by the unlisted segment. It now waits until the writer has left that segment.
 
-**Cost.** One directory read for each relay in a repair.
+**Cost.** Two directory reads for each relay in a repair.
 
 **Test.** `mirrors::restore::resumed_relay_replaces_a_register_that_the_repair_has_not_restored`.

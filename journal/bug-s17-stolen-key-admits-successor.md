@@ -22,3 +22,5 @@ files; `stolen_key_cannot_decommission_a_stopped_relay` is expected to fail. App
 ## Tests
 
 `successor_needs_an_admission_and_cannot_be_used_to_close_another_relay`.
+
+Status: tried and not fixed

@@ -23,11 +23,7 @@ replaces it in three steps: all nodes accept the new key, use it, and refuse the
 
 Cost: a node that is down during a removal needs a copy of the key file. The test of the membership had ended with the removed node rejoining; it now copies that file first.
 
-Still open: released relays and devices pin the federation's key, so every node must hold it. A removed node can pose as the directory to a client that
-dials it, and forge the evidence that starts and decides a repair. A node that also obtains a relay mirror's files can decrypt them: the directory must be able to give their key to any exporter that its operator names.
-
-A replacement of that key would be no fix for released programs: it is the federation's id, which every signature covers and every profile pins. A separate signing key needs a new federation file,
-and a way to revoke it that reaches a client which dials only the removed node. The two `stolen_keys::removed_node_…` tests are expected to fail.
+Still open: a removed node can [pose as the directory](bug-removed-node-poses-as-directory.md), and [decrypt a mirror's files](bug-removed-node-decrypts-mirror.md).
 
 ## Tests
 

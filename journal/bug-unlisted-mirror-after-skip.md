@@ -15,3 +15,5 @@ If the relay was newer than the backup and its mirror a directory node that had 
 Asking every skipped relay on an empty register would let one of them block each new relay for good.
 
 **Tests.** The three `skipped_relays::erased_relay_…`, of which `erased_relay_waits_for_a_mirror_that_is_newer_than_the_backup` is expected to fail.
+
+Status: not reached

@@ -1,13 +1,13 @@
-# The upgrade steps left a federation of 9da5c7d waiting for its relays
+# After an upgrade from 9da5c7d, the directory waits for a majority of upgraded relays (open)
 
 **Found by** the operator tester (a model).
 
-**Symptom.** After the directory's upgrade, the first upgraded relay of three stayed unready.
+**Symptom.** After the directory's upgrade, the first upgraded relay of three stays unready until `repair --confirm-current`, which the upgrade steps prescribe.
 
-**Cause.** Relays of protocol 1 cannot connect, so the directory always enters `awaiting_relays`. The steps asked for `repair --confirm-current` only if relays are down.
+**Cause.** Relays of protocol 1 cannot connect, so they present nothing to the check of the history.
 
-**Fix.** The steps require it in each upgrade from 9da5c7d. Skipping the wait for such disks would also accept an old copy of them, which only the operator can rule out.
+**Rejected by reasoning.** Skipping the check for such disks would also accept an old copy of them, restored after the upgrade while the upgraded relays are down. Telling those cases apart needs a listener for protocol 1.
 
-**Cost.** One command.
+**Test.** `operator-upgrade-from-protocol-1-awaits-relays`, expected to fail. `upgrade-filled-federation` follows the steps.
 
-**Test.** `upgrade-filled-federation` follows the steps.
+Status: not reached

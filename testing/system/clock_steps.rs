@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use toml::toml;
+use vireo_cluster::find_leader;
 use vireo_faults::{Fault, Target};
 use vireo_protocol::{AccountRequest, Cursor, MessageStatus, Timestamp};
 
@@ -82,18 +83,37 @@ async fn reboot_after_a_step_of_all_clocks_expires_no_message_early() {
 async fn wrong_clock_of_the_directory_leader_suspends_no_submit() {
     let federation = TestFederation::start(1).await;
     let alice = federation.create_account(0).await;
-    let fault = Fault::ClockOffset { offset_ms: DAY_MS };
-    let _step = federation.inject_fault(fault, &[Target::DirectoryLeader]).await.unwrap();
+    let nodes = federation.cluster().directory_nodes();
+    let step_leader = async {
+        // An election repeats the step on the new leader.
+        let mut renewal_count = 0.0;
+        while renewal_count < 20.0 {
+            let leader = find_leader(nodes).await.unwrap();
+            let index = nodes.iter().position(|node| node.name == leader.name).unwrap();
+            let fault = Fault::ClockOffset { offset_ms: DAY_MS };
+            let step = federation.inject_fault(fault, &[Target::DirectoryNode(index)]).await;
+            let name = "vireo_directory_lease_renewals_total";
+            let initial_count = leader.fetch_metrics().await.unwrap().sum(name);
+            wait_until(async || {
+                let metrics = leader.fetch_metrics().await.unwrap();
+                renewal_count = metrics.sum(name) - initial_count;
+                renewal_count >= 20.0 || metrics.sum("vireo_leader") == 0.0
+            })
+            .await;
+            federation.remove_fault(step.unwrap()).await.unwrap();
+        }
+    };
     let submit_texts = async {
-        for _ in 0..100 {
-            alice.send_text(alice.id, "text").await;
-            tokio::time::sleep(Duration::from_millis(200)).await;
+        while federation.get_rule_count(0, "submit_suspended").await == 0 {
+            let submit = alice.send_text(alice.id, "text");
+            tokio::select! {
+                _ = submit => tokio::time::sleep(Duration::from_millis(200)).await,
+                () = federation.wait_for_rule(0, "submit_suspended") => {}
+            }
         }
     };
     tokio::select! {
-        () = submit_texts => {}
-        _ = federation.wait_for_rule(0, "submit_suspended") => {
-            panic!("one wrong clock has suspended submits")
-        }
+        () = step_leader => {}
+        () = submit_texts => panic!("one wrong clock has suspended submits"),
     }
 }

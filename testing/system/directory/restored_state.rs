@@ -6,12 +6,14 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use vireo_client::Client;
 use vireo_cluster::{Node, PortReservation};
+use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_faults::{Fault, copy_directory};
 use vireo_protocol::RelayId;
+use vireo_protocol::directory::{Consistency, ReadDeviceList};
 
 use super::repair::{run_command, wait_for_repair};
 use crate::mirrors::{find_mirror, start_standalone_mirror};
-use crate::support::{TestFederation, apply_timeout, run_cli, stop_node, wait_until};
+use crate::support::{TIMEOUT, TestFederation, apply_timeout, run_cli, stop_node, wait_until};
 
 #[tokio::test]
 async fn repeated_export_waits_for_the_skipped_destination() {
@@ -162,6 +164,68 @@ async fn account_of_a_decommissioned_relay_recovers_from_its_profile_or_key() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "no mirror restores the relay")]
+async fn relay_is_restored_during_the_replacement_of_a_rolled_back_register() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.directory_voter_count = 1;
+        spec.cluster.directory_config_overrides = toml::toml! { mirror_host.max_relay_count = 0 };
+        spec.cluster.relays[1].config_overrides = toml::toml! { mirror.enabled = false };
+    })
+    .await;
+    let (node, account) = (get_directory_node(&federation), federation.create_account(0).await);
+    let ([home, mirror], id) =
+        ([0, 1].map(|index| federation.get_node(index)), federation.get_relay(0).id);
+    stop_node(home).await;
+    write_backup(node).await;
+    home.start().unwrap();
+    account.deliver_text(account.id, "unread").await;
+
+    // No relay has stored a snapshot with the last segment.
+    for relay in [home, mirror] {
+        relay.kill().await.unwrap();
+        let _ = fs::remove_file(relay.data_directory.join("directory-snapshots"));
+    }
+    crate::rollback::simulate_reboot(&federation, 0);
+    restore_backup(node).await;
+    home.start().unwrap();
+    skip_snapshots_except(node, id).await;
+    let client =
+        DirectoryClient::new(federation.cluster().federation().clone(), Default::default());
+    wait_until(async || {
+        let result = client.read_mirror_register(id, Consistency::Linearizable).await;
+        matches!(result, Ok(Some((_, register))) if register.segments.is_empty())
+    })
+    .await;
+
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    mirror.start().unwrap();
+    federation.remove_fault(erasure).await.unwrap();
+    wait_until(async || home.exit_status().is_some() || home.is_ready().await).await;
+    assert!(home.exit_status().is_none(), "no mirror restores the relay");
+    assert_eq!(account.read_texts().await, ["unread"]);
+}
+
+#[tokio::test]
+async fn repair_restores_a_device_list_with_a_revocation() {
+    let federation = start_without_mirrors().await;
+    let node = get_directory_node(&federation);
+    write_backup(node).await;
+    let (account, unchanged) =
+        (federation.create_account(0).await, federation.create_account(0).await);
+    account.add_device().await;
+    account.update_devices(|devices| devices[1].revoked = true).await;
+    let expected = apply_timeout(account.session.get_account()).await.unwrap().devices;
+
+    restore_backup(node).await;
+    wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
+    let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
+    let client = DirectoryClient::new(federation.cluster().federation().clone(), options);
+    for (account, expected) in [(account.id, Some(expected)), (unchanged.id, None)] {
+        assert_eq!(client.execute_request(ReadDeviceList(account)).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
 async fn relay_that_is_restored_with_the_directory_finds_its_unlisted_segments() {
     let federation =
         TestFederation::start_with(1, |spec| spec.cluster.directory_voter_count = 1).await;
@@ -209,10 +273,14 @@ pub(super) async fn restore_backup(node: &Node) {
 
 /// Ends the repair with the reports of `running`.
 pub(super) async fn skip_all_except(node: &Node, running: RelayId) {
+    skip_snapshots_except(node, running).await;
+    wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
+}
+
+async fn skip_snapshots_except(node: &Node, running: RelayId) {
     let has_reported = |status: &Value| {
         status["stage"] == "snapshots" && !status.to_string().contains(&running.to_string())
     };
     wait_until(async || run_command(node, &["repair"]).await.lines.iter().any(has_reported)).await;
     run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
-    wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
 }

@@ -72,7 +72,8 @@ async fn return_does_not_replace_the_account_of_a_lost_destination_of_a_skipped_
     home.start().unwrap();
     skip_all_except(node, federation.get_relay(0).id).await;
     exporter.start().unwrap();
-    wait_until(async || exporter.read_log_tail().contains("stage=Routes")).await;
+    wait_until(async || fs::read_to_string(exporter.log_path()).unwrap().contains("stage=Routes"))
+        .await;
     let command =
         ["declare-lost", &lost.to_string(), "--with-mirrors", "--discard-accounts", "--yes"];
     wait_until(async || run_command(node, &command).await.is_success).await;
@@ -104,6 +105,53 @@ async fn erased_relay_restores_from_a_skipped_mirror_that_the_backup_does_not_li
     wait_for_unlisted_mirror(&federation).await;
     skipped.nodes[0].start().unwrap();
     assert_eq!(account.read_texts().await, ["before", "after"]);
+}
+
+#[tokio::test]
+async fn declared_loss_of_a_skipped_mirror_omits_the_running_mirror() {
+    let (federation, account) = skip_relay_beside_erased_relay().await;
+    let command = ["mirror", "declare-lost", "--yes"];
+    let lines = federation.get_node(0).run_admin_command(&command).await.unwrap();
+    let is_declared =
+        |index| json!(lines).to_string().contains(&federation.get_relay(index).id.to_string());
+    assert_eq!([1, 2].map(is_declared), [false, true], "{lines:?}");
+    wait_for_repair(
+        get_directory_node(&federation),
+        json!({ "stage": null, "missing_relays": [] }),
+    )
+    .await;
+    federation.get_node(2).start().unwrap();
+    federation.get_node(0).wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(account.read_texts().await, ["unread"]);
+}
+
+#[tokio::test]
+async fn declared_loss_of_a_skipped_relay_ends_the_repair_that_waits_for_an_erased_relay() {
+    let (federation, account) = skip_relay_beside_erased_relay().await;
+    let skipped = federation.get_relay(2).id.to_string();
+    let command = ["declare-lost", &skipped, "--with-mirrors", "--discard-accounts", "--yes"];
+    wait_until(async || run_command(get_directory_node(&federation), &command).await.is_success)
+        .await;
+    federation.get_node(0).wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(account.read_texts().await, ["unread"]);
+}
+
+/// Returns once the erased relay 0, whose mirror is relay 1, waits for the skipped relay 2.
+async fn skip_relay_beside_erased_relay() -> (TestFederation, TestAccount) {
+    let federation = start_federation(3, 1).await;
+    let (node, account) = (get_directory_node(&federation), federation.create_account(0).await);
+    find_mirror(&federation).await;
+    write_backup(node).await;
+    account.deliver_text(account.id, "unread").await;
+    let erasure = federation.inject_relay_fault(Fault::DiskErase, 0).await;
+    stop_node(federation.get_node(2)).await;
+    restore_backup(node).await;
+    federation.remove_fault(erasure).await.unwrap();
+    let missing_relays = [federation.get_relay(2).id];
+    wait_for_repair(node, json!({ "stage": "snapshots", "missing_relays": missing_relays })).await;
+    run_command(node, &["repair", "--skip-missing", "--yes"]).await.expect_success();
+    wait_for_unlisted_mirror(&federation).await;
+    (federation, account)
 }
 
 #[tokio::test]

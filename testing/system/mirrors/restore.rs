@@ -336,8 +336,15 @@ async fn rolled_back_directory_does_not_roll_back_the_relay() {
     directory.start().unwrap();
     node.start().unwrap();
     messages.assert_complete().await;
+    wait_for_repair_end(directory).await;
     find_mirror(&federation).await;
     messages.assert_survives_erasure(&federation).await;
+}
+
+/// The report of each relay follows the replacement of its rolled-back register.
+async fn wait_for_repair_end(directory: &Node) {
+    let read_log = || fs::read_to_string(directory.log_path()).unwrap();
+    wait_until(async || read_log().contains("the directory is repaired")).await;
 }
 
 #[tokio::test]
@@ -372,7 +379,11 @@ async fn resumed_relay_replaces_a_register_that_the_repair_has_not_restored() {
     messages.assert_complete().await;
     federation.remove_fault(outage).await.unwrap();
     directory.start().unwrap();
-    wait_until(async || directory.read_log_tail().contains("the directory is repaired")).await;
+    wait_for_repair_end(directory).await;
+    let client = create_directory_client(&federation);
+    let register = client.apply_mirror_operation(MirrorOperation::Read).await.unwrap().register;
+    drop(client);
+    assert!(!register.segments.last().unwrap().mirrors.is_empty(), "{register:?}");
     messages.assert_complete().await;
     find_mirror(&federation).await;
     messages.assert_survives_erasure(&federation).await;

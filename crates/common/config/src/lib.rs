@@ -83,17 +83,22 @@ pub fn read_federation_file(path: &Path) -> Result<FederationInfo, ConfigError> 
 }
 
 /// Writes `current` beside the federation file at `path`, if it has a directory address that
-/// [`read_federation_file`] lacks. Returns whether it has.
+/// [`read_federation_file`] lacks, or lacks a recorded one. Returns whether it has written it.
 pub fn record_directory_addresses(
     path: &Path,
     current: &FederationInfo,
 ) -> Result<bool, ConfigError> {
     let known = read_federation_file(path)?.directory_addresses;
     let is_new = current.directory_addresses.iter().any(|address| !known.contains(address));
-    if is_new {
-        create_file(&build_record_path(path), &format_federation_file(current), 0o644, true)?;
+    let record_path = build_record_path(path);
+    let is_removed = |address| !current.directory_addresses.contains(address);
+    let has_changed = is_new
+        || (record_path.exists()
+            && parse_federation_file(&record_path)?.directory_addresses.iter().any(is_removed));
+    if has_changed {
+        create_file(&record_path, &format_federation_file(current), 0o644, true)?;
     }
-    Ok(is_new)
+    Ok(has_changed)
 }
 
 fn build_record_path(federation_file: &Path) -> PathBuf {
@@ -227,6 +232,13 @@ mod tests {
                 [&current.directory_addresses[..], &original.directory_addresses].concat();
             assert_eq!(read_federation_file(&path).unwrap().directory_addresses, expected);
         }
+        current.directory_addresses.push("removed:1".to_owned());
+        assert!(record_directory_addresses(&path, &current).unwrap());
+        current.directory_addresses.pop();
+        for expected in [true, false] {
+            assert_eq!(record_directory_addresses(&path, &current).unwrap(), expected);
+        }
+        assert_eq!(parse_federation_file(&build_record_path(&path)).unwrap(), current);
         let other = FederationInfo { id: SecretKey::from_seed([9; 32]).to_id(), ..original };
         fs::remove_file(&path).unwrap();
         write_federation_file(&path, &other).unwrap();

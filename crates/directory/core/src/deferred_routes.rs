@@ -8,7 +8,7 @@ use vireo_protocol::{CommittedRoute, RelayId};
 use vireo_state::{ReadError, ScanLimit};
 
 use crate::history::read_head;
-use crate::rows::{DEFERRED_ROUTES, EXPORT_HOLDS};
+use crate::rows::DEFERRED_ROUTES;
 use crate::{RequestError, Transaction};
 
 impl Transaction<'_> {
@@ -54,8 +54,7 @@ impl Transaction<'_> {
         }
         // A former home that has served since the repair has messages that the destination lacks.
         self.store_routes(&routes, |transaction, _, current| {
-            let Some(current) = current else { return Ok(true) };
-            Ok(EXPORT_HOLDS.join(&current.home.0).read(transaction.state)?.is_some())
+            current.map_or(Ok(true), |current| transaction.is_held(current.home))
         })?;
         Ok(())
     }

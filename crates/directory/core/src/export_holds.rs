@@ -18,7 +18,7 @@ impl Transaction<'_> {
     /// release accounts. Otherwise its renewals omit `takeover`, which the caller writes.
     pub(crate) fn admit_export(&mut self, takeover: &mut Takeover) -> Result<bool, ReadError> {
         let key = EXPORT_HOLDS.join(&takeover.relay.0);
-        if matches!(key.read(self.state)?, None | Some(ExportHold::Released)) {
+        if !self.is_held(takeover.relay)? {
             // A skipped relay can end its return before its report.
             if self.is_unreported(takeover.relay)? {
                 key.write(self.state, &ExportHold::Released);
@@ -42,6 +42,12 @@ impl Transaction<'_> {
         Ok(is_released)
     }
 
+    /// Returns whether `relay` has neither returned from the last repair nor been released for export.
+    pub(crate) fn is_held(&mut self, relay: RelayId) -> Result<bool, ReadError> {
+        let hold = EXPORT_HOLDS.join(&relay.0).read(self.state)?;
+        Ok(matches!(hold, Some(ExportHold::Unreported | ExportHold::Waiting)))
+    }
+
     /// Gives a waiting export of `relay` back to its exporter, unless a report is still missing.
     pub(crate) fn resume_export(&mut self, relay: RelayId) -> Result<(), ReadError> {
         if EXPORT_HOLDS.join(&relay.0).read(self.state)? == Some(ExportHold::Waiting)
@@ -63,12 +69,22 @@ impl Transaction<'_> {
     ) -> Result<(), ReadError> {
         let key = UNKNOWN_DEPARTURES.join(&relay.0);
         match (key.read(self.state)?, is_set) {
-            (None, true) => {
+            (None | Some(NO_DEPARTURE_GENERATION), true) => {
                 let generation = read_head(self.state)?.get_generation();
                 key.write(self.state, &generation)
             }
             (Some(_), false) => key.delete(self.state),
             _ => {}
+        }
+        Ok(())
+    }
+
+    /// Makes the snapshot of the skipped `relay` tell later repairs that it may have started. The
+    /// row lasts until its next lease, and does not delay its own return.
+    pub(crate) fn record_possible_start(&mut self, relay: RelayId) -> Result<(), ReadError> {
+        let key = UNKNOWN_DEPARTURES.join(&relay.0);
+        if key.read(self.state)?.is_none() {
+            key.write(self.state, &NO_DEPARTURE_GENERATION);
         }
         Ok(())
     }
@@ -147,3 +163,6 @@ impl Transaction<'_> {
         Ok(matches!(hold, None | Some(ExportHold::Unreported)) && self.is_report_missing(relay)?)
     }
 }
+
+/// A value of [`UNKNOWN_DEPARTURES`] that no repair follows.
+const NO_DEPARTURE_GENERATION: u64 = u64::MAX;

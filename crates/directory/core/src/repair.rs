@@ -7,7 +7,9 @@ use vireo_protocol::directory::{
     Admission, Change, GENERATION_SHIFT, MAX_LISTED_RELAY_COUNT, MAX_RELAY_COUNT, RelaySnapshot,
     RepairStage, RepairStatus, ReportId, Request,
 };
-use vireo_protocol::takeover::{EPOCHS_PER_GENERATION, REPAIR_EPOCH_STEP, TakeoverPhase};
+use vireo_protocol::takeover::{
+    DeclareLoss, EPOCHS_PER_GENERATION, Loss, REPAIR_EPOCH_STEP, TakeoverPhase,
+};
 use vireo_protocol::{CommittedRoute, Register, RelayId, Signed, Verified};
 use vireo_state::{ReadError, RowSource, ScanLimit};
 
@@ -27,19 +29,29 @@ pub fn read_repair(source: &mut (impl RowSource + ?Sized)) -> Result<Option<Repo
 /// Fails if `request` must wait for a repair.
 pub fn check_request(source: &mut impl RowSource, request: &Request) -> Result<(), RequestError> {
     let Some(report) = read_repair(source)? else { return Ok(()) };
-    let is_needed_for_start = matches!(
-        request,
-        Request::ReadRelay(_)
-            | Request::ListRelays(_)
-            | Request::PublishDescriptor(_)
-            | Request::ReadMirrorRegister(_)
-            | Request::MirrorOperation(_)
-            | Request::RecordTail(_)
-            | Request::ReadReceipts(_)
-            | Request::ListSkippedRelays(_)
-    );
+    // The start of an erased relay waits for each skipped one, which may be its mirror.
+    let is_loss_of_skipped_relay = match request {
+        &Request::DeclareLoss(DeclareLoss { relay, loss: Loss::RelayAndMirrors }) => {
+            read_skipped_relays(source)?.is_some_and(|relays| relays.contains(&relay))
+                && REPORTS.join(&relay.0).read(source)? != Some(report)
+        }
+        _ => false,
+    };
+    let is_needed_for_start = is_loss_of_skipped_relay
+        || matches!(
+            request,
+            Request::ReadRelay(_)
+                | Request::ListRelays(_)
+                | Request::PublishDescriptor(_)
+                | Request::ReadMirrorRegister(_)
+                | Request::MirrorOperation(_)
+                | Request::RecordTail(_)
+                | Request::ReadReceipts(_)
+                | Request::ListSkippedRelays(_)
+        );
     let is_allowed = !request.needs_current_history()
-        || (report.stage == RepairStage::Routes && is_needed_for_start);
+        || (report.stage == RepairStage::Routes
+            && (is_needed_for_start || matches!(request, Request::RecordDeviceList(_))));
     is_allowed.then_some(()).ok_or(RequestError::Repairing)
 }
 
@@ -167,12 +179,19 @@ impl Transaction<'_> {
         self.advance_head(head, head.sequence + 1);
         if repair_stage.is_none() {
             for row in self.list_relay_rows()? {
+                // The destinations and the exporter report for a complete takeover, whose copy may be deleted.
+                let is_complete = self.read_takeover(row.relay)?.phase == TakeoverPhase::Complete;
+                let hold = if is_complete { ExportHold::Waiting } else { ExportHold::Unreported };
+                EXPORT_HOLDS.join(&row.relay.0).write(self.state, &hold);
                 self.start_repair_epoch(row.relay)?;
             }
         } else {
             match self.list_missing_relays(report)? {
                 (relays, true) if relays.is_empty() => SKIPPED_RELAYS.delete(self.state),
-                (relays, _) => SKIPPED_RELAYS.write(self.state, &relays),
+                (relays, _) => {
+                    SKIPPED_RELAYS.write(self.state, &relays);
+                    relays.into_iter().try_for_each(|relay| self.record_possible_start(relay))?;
+                }
             }
         }
         Ok(())
@@ -221,6 +240,7 @@ impl Transaction<'_> {
         Ok(row.admission != Admission::Decommissioned
             && (row.descriptor.is_some()
                 || RECEIPTS.join(&row.relay.0).read(self.state)?.is_some()
+                || UNKNOWN_DEPARTURES.join(&row.relay.0).read(self.state)?.is_some()
                 || self.read_mirrors(row.relay)?.epoch > 0))
     }
 
@@ -293,8 +313,6 @@ impl Transaction<'_> {
             takeover.phase = TakeoverPhase::Returning;
         }
         let is_complete = takeover.phase == TakeoverPhase::Complete;
-        let hold = if is_complete { ExportHold::Waiting } else { ExportHold::Unreported };
-        EXPORT_HOLDS.join(&relay.0).write(self.state, &hold);
         self.set_export_listed(&takeover, !is_complete)?;
         self.write_takeover(&takeover);
         self.append_change(Change::Relay(relay))

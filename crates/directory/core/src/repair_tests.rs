@@ -7,8 +7,7 @@ use vireo_protocol::directory::{
     ReportRollback,
 };
 use vireo_protocol::mirror::MirrorOperation;
-use vireo_protocol::takeover::ExportOffer;
-use vireo_protocol::takeover::TakeoverPhase;
+use vireo_protocol::takeover::{DeclareLoss, ExportOffer, Loss, TakeoverPhase};
 use vireo_protocol::{
     CommittedRoute, Receipt, RegisterOperation, RelayDescriptor, Route, SecretKey, Signed, Verify,
 };
@@ -194,6 +193,26 @@ fn return_waits_for_a_skipped_relay_without_a_known_start() {
         }
         assert_eq!(find_blocker(&mut directory), None);
     }
+}
+
+#[test]
+fn repair_accepts_only_the_loss_of_a_skipped_relay_without_a_report() {
+    let mut directory = TestDirectory::with_relays();
+    let relays @ [reported, skipped] = [0, 1].map(|index| create_caller(index).relay);
+    let check_losses = |directory: &mut TestDirectory| {
+        let requests =
+            relays.map(|relay| DeclareLoss { relay, loss: Loss::RelayAndMirrors }.into());
+        requests.map(|request| check_request(&mut directory.state, &request).is_ok())
+    };
+    directory.run_request(|transaction| transaction.start_term(Some(2), true));
+    let report = read_repair(&mut directory.state).unwrap().unwrap();
+    directory.run_request(|transaction| transaction.finish_report(reported, report));
+    assert_eq!(check_losses(&mut directory), [false, false]);
+    directory.run_request(|transaction| transaction.end_repair_stage(report));
+    assert_eq!(check_losses(&mut directory), [false, true]);
+    let report = ReportId { stage: RepairStage::Routes, ..report };
+    directory.run_request(|transaction| transaction.finish_report(skipped, report));
+    assert_eq!(check_losses(&mut directory), [false, false]);
 }
 
 #[test]

@@ -6,26 +6,36 @@ use std::time::Duration;
 
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use vireo_config::record_directory_addresses;
+use vireo_config::{read_federation_file, record_directory_addresses};
 use vireo_directory_client::DirectoryClient;
 use vireo_protocol::directory::{Consistency, ReadRoutes};
 
 /// Records the directory's nodes beside `federation_file`, where they outlast the data directory.
+/// Removes no address unless `can_remove` is true: a restored directory lists only the nodes that have joined.
 pub async fn track_directory_addresses(
     directory: &DirectoryClient,
     federation_file: &Path,
+    can_remove: impl Fn() -> bool,
 ) -> Infallible {
     let mut previous = None;
     loop {
         sleep(CHECK_INTERVAL).await;
-        let current = directory.get_federation();
-        if previous.replace(current.clone()).as_ref() == Some(&current) {
+        let input = (directory.get_federation(), can_remove());
+        if previous.replace(input.clone()).as_ref() == Some(&input) {
             continue;
         }
-        let path = federation_file.to_owned();
-        match spawn_blocking(move || record_directory_addresses(&path, &current)).await {
+        let (path, (mut current, can_remove)) = (federation_file.to_owned(), input);
+        let record_addresses = move || {
+            if !can_remove {
+                let mut known = read_federation_file(&path)?.directory_addresses;
+                known.retain(|address| !current.directory_addresses.contains(address));
+                current.directory_addresses.extend(known);
+            }
+            record_directory_addresses(&path, &current)
+        };
+        match spawn_blocking(record_addresses).await {
             Ok(Ok(true)) => tracing::warn!(
-                "the directory has new nodes; replace any saved copy of federation_file with {}.current",
+                "the directory's nodes have changed; replace any saved copy of federation_file with {}.current",
                 federation_file.display()
             ),
             Ok(Err(error)) => tracing::warn!(

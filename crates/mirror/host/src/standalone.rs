@@ -103,7 +103,7 @@ pub async fn run(config: StandaloneConfig, shutdown: CancellationToken) -> anyho
         () = shutdown.cancelled() => Ok(()),
         () = accept_connections => Ok(()),
         never = poll_directory_leader(&directory) => match never {},
-        never = track_directory_addresses(&directory, &config.federation_file) => match never {},
+        never = track_directory_addresses(&directory, &config.federation_file, || true) => match never {},
         result = serve_metrics => Ok(result?),
     }
 }

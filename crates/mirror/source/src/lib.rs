@@ -40,6 +40,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use vireo_directory_client::{DescriptorCache, DirectoryClient, DirectoryError};
 use vireo_mirror_rules::{ChainKey, Cipher, MaskKey};
+use vireo_protocol::directory::Consistency;
 use vireo_protocol::mirror::{MirrorOperation, MirrorOperationResult, Segment};
 use vireo_protocol::{Blob, ErrorCode, Receipt, RelayId, SecretKey, Signed};
 use vireo_reliability::Backoff;
@@ -201,8 +202,13 @@ impl MirrorSource {
     }
 
     /// Makes the writer read its register now, because a repair may not have restored its last segment.
-    pub fn handle_directory_repair(&self) {
+    /// Returns false until the writer has left a segment that is newer than the register.
+    pub async fn check_repaired_register(&self) -> Result<bool, DirectoryError> {
         self.register_check.notify_one();
+        let Some(link) = self.list_links().pop() else { return Ok(true) };
+        let (directory, relay) = (&self.options.directory, self.options.key.to_id());
+        let stored = directory.read_mirror_register(relay, Consistency::Linearizable).await?;
+        Ok(stored.is_none_or(|(_, register)| register.epoch >= link.handle.epoch))
     }
 
     /// Ends the writer, if it started before a takeover raised the register to `register_epoch`.

@@ -60,11 +60,23 @@ impl MirrorSource {
         });
     }
 
+    /// Replaces the mirrors that a declaration covers. Call it only once the start depends on them:
+    /// each attempt briefly awaits running mirrors too.
     pub(crate) fn set_awaited_mirrors(&self, startup: &Startup, local: LocalState) {
-        self.update_awaited_mirrors(|mirrors| mirrors.awaited = list_awaited(startup, local));
+        self.update_awaited_mirrors(|mirrors| {
+            (mirrors.awaited, mirrors.unanswered) = (list_awaited(startup, local), Vec::new());
+        });
     }
 
-    /// Awaits the first of `failures` whose mirror is not declared lost, and returns it.
+    /// Stops awaiting the mirrors on which `startup` no longer depends.
+    pub(crate) fn remove_answered_mirrors(&self, startup: &Startup, local: LocalState) {
+        let indexes = startup.list_awaited_mirrors(local);
+        self.update_awaited_mirrors(|mirrors| {
+            mirrors.awaited.retain(|index, _| indexes.contains(index));
+        });
+    }
+
+    /// Awaits only the first of `failures` whose mirror is not declared lost, and returns it.
     pub(crate) fn await_unanswered_mirror(
         &self,
         mut failures: Vec<(MirrorAddress, MirrorError)>,
@@ -73,6 +85,9 @@ impl MirrorSource {
             let lost = mirrors.declared_lost.values().chain(&mirrors.ignored);
             failures.retain(|(mirror, _)| lost.clone().all(|lost| lost != mirror));
             mirrors.unanswered = Vec::from_iter(failures.first().map(|item| item.0.clone()));
+            if !failures.is_empty() {
+                mirrors.awaited.clear();
+            }
         });
         failures.into_iter().next()
     }
@@ -140,13 +155,15 @@ impl<'a> Seals<'a> {
                 self.causes.insert(index, "it has lost its copy of the last commits".into());
             }
             Ok(Some((index, Err(error)))) => _ = self.causes.insert(index, error.to_string()),
-            Ok(None) => return Err(StartError::Wait(self.describe_wait(startup, local))),
-            Err(_) => self.source.set_wait_reason(self.describe_wait(startup, local)),
+            Ok(None) => return Err(StartError::Wait(self.begin_wait(startup, local))),
+            Err(_) => self.source.set_wait_reason(self.begin_wait(startup, local)),
         }
         Ok(())
     }
 
-    fn describe_wait(&self, startup: &Startup, local: LocalState) -> String {
+    /// Lets the operator declare the awaited mirrors lost, and returns the reason that names them.
+    fn begin_wait(&self, startup: &Startup, local: LocalState) -> String {
+        self.source.set_awaited_mirrors(startup, local);
         let describe_mirror = |(index, mirror)| match self.causes.get(&index) {
             Some(cause) => format!("{mirror} ({cause})"),
             None => format!("{mirror} ({})", MirrorError::Silent),

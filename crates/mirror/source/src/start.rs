@@ -154,13 +154,16 @@ impl<'a, N: SourceNode> Start<'a, N> {
             self.source.apply_declared_losses(&mut startup);
             let has_receipt = receipt.map_or(Ok(true), |item| self.node.contains_receipt(item));
             let local = self.read_local_state(matches!(has_receipt, Ok(true)));
-            self.source.set_awaited_mirrors(&startup, local);
+            self.source.remove_answered_mirrors(&startup, local);
             let epoch = startup.register().epoch;
             let step = startup.choose_step(local);
-            if step != StartStep::Seal && std::mem::take(&mut is_register_suspect) {
-                self.source
-                    .append_lost_segments(startup.register(), log, needs_restore, true)
-                    .await?;
+            if step != StartStep::Seal {
+                if std::mem::take(&mut is_register_suspect) {
+                    self.source
+                        .append_lost_segments(startup.register(), log, needs_restore, true)
+                        .await?;
+                }
+                self.source.set_awaited_mirrors(&startup, local);
             }
             match step {
                 StartStep::Seal => seals.receive_answer(&mut startup, local).await?,

@@ -31,12 +31,15 @@ impl Relay {
         feed.wait_until_started().await;
         // Descriptors need the directory's leader, for which route changes must not wait.
         let changed_relays = ChangedRelays::default();
+        // Until its report, a start asks every known directory node for lost mirror segments.
+        let report = self.evidence.witness.subscribe_requested_report();
+        let can_remove = || self.lease.is_valid() && report.borrow().is_none();
         match tokio::join!(
             self.read_changes(feed, &changed_relays),
             self.refresh_descriptors(&changed_relays),
             self.record_renewals(),
             self.announce_directory_nodes(),
-            track_directory_addresses(&self.directory, &self.config.federation_file)
+            track_directory_addresses(&self.directory, &self.config.federation_file, can_remove)
         ) {}
     }
 

@@ -73,6 +73,22 @@ impl Relay {
         std::future::pending().await
     }
 
+    /// Publishes the addresses during a repair of the directory, which grants no lease until the
+    /// relays that this one mirrors have found it and started.
+    pub(crate) async fn publish_descriptor_without_lease(&self) -> Result<(), DirectoryError> {
+        if self.lease.is_valid()
+            || self.directory.apply_mirror_operation(MirrorOperation::Read).await?.has_running_copy
+        {
+            return Ok(());
+        }
+        let descriptor = self.build_descriptor(&self.replica.subscribe_status().borrow());
+        match self.publish_descriptor(descriptor).await {
+            // `maintain_descriptor` logs a refusal, which must not delay the repair.
+            Ok(_) | Err(DirectoryError::Refused(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     fn build_descriptor(&self, status: &Status) -> RelayDescriptor {
         let member_addresses =
             status.members.iter().filter_map(|member| member.service_addresses.first_chunk());

@@ -10,14 +10,15 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use vireo_core::{AdminQuery, SLOT_COUNT, read_stored_routes};
+use vireo_core::{AdminQuery, SLOT_COUNT, read_reduced_device_lists, read_stored_routes};
 use vireo_directory_client::{DirectoryClient, DirectoryError, Witness};
 use vireo_protocol::directory::*;
 use vireo_protocol::{Blob, CommittedRoute, FederationId, RelayId, Signed, Verify, encode};
-use vireo_storage::{StoreError, read_checked_file, write_checked_file};
+use vireo_storage::{Reader, StoreError, read_checked_file, write_checked_file};
 
 use crate::Relay;
 use crate::drain::{DrainHost, LeaderDrainHost};
@@ -190,10 +191,8 @@ impl Relay {
         match report.stage {
             RepairStage::Snapshots => self.report_snapshots().await?,
             RepairStage::Routes => {
-                if let Some(source) = &self.mirroring.source {
-                    source.handle_directory_repair();
-                }
                 self.report_own_routes().await?;
+                self.report_device_lists().await?;
                 self.report_exported_routes(report.generation).await?
             }
         }
@@ -230,27 +229,63 @@ impl Relay {
             let is_current = relay != self.id || self.lease.check_receipt(receipt);
             ensure!(is_current, "the store lacks the directory's receipt");
         }
-        match leader {
-            Some(leader) => report_routes(&LeaderDrainHost(&leader), &self.directory).await,
-            None => self.report_stored_routes().await,
+        let Some(leader) = leader else { return self.report_stored_routes().await };
+        self.publish_descriptor_without_lease().await?;
+        // After the report, a start no longer searches for segments that the register lacks.
+        if let Some(source) = &self.mirroring.source {
+            ensure!(source.check_repaired_register().await?, "the mirror register is rolled back");
         }
+        report_routes(&LeaderDrainHost(&leader), &self.directory).await
     }
 
     /// Needs no commit, which the mirrors of a revoked relay refuse.
     async fn report_stored_routes(&self) -> anyhow::Result<()> {
+        self.report_stored_pages(read_stored_routes, |routes| async move {
+            send_routes(&routes, &self.directory).await
+        })
+        .await
+    }
+
+    /// The directory stores a list only after its account's route.
+    async fn report_device_lists(&self) -> anyhow::Result<()> {
+        let send_list =
+            async |list| match self.directory.execute_request(RecordDeviceList(list)).await {
+                // An account must not delay the repair by recording a list each second.
+                Ok(_) | Err(DirectoryError::Refused(_)) => Ok(()),
+                Err(error) => Err(error),
+            };
+        let send_page = |lists| {
+            stream::iter(lists)
+                .map(Ok)
+                .try_for_each_concurrent(MAX_CONCURRENT_LIST_COUNT, send_list)
+        };
+        self.report_stored_pages(read_reduced_device_lists, send_page).await
+    }
+
+    async fn report_stored_pages<
+        T: Send + 'static,
+        F: Future<Output = Result<(), DirectoryError>>,
+    >(
+        &self,
+        read_page: PageReader<T>,
+        send_page: impl Fn(Vec<T>) -> F,
+    ) -> anyhow::Result<()> {
         for slot in 0..SLOT_COUNT as u8 {
             let mut next_cursor = Some(Blob::default());
             while let Some(cursor) = next_cursor {
                 let mut reader = self.replica.database().reader();
-                let read_page = move || read_stored_routes(&mut reader, slot, &cursor);
-                let (routes, cursor) = tokio::task::spawn_blocking(read_page).await??;
-                send_routes(&routes, &self.directory).await?;
+                let read_page = move || read_page(&mut reader, slot, &cursor);
+                let (page, cursor) = tokio::task::spawn_blocking(read_page).await??;
+                send_page(page).await?;
                 next_cursor = cursor;
             }
         }
         Ok(())
     }
 }
+
+type PageReader<T> =
+    fn(&mut Reader, u8, &[u8]) -> Result<(Vec<T>, Option<Blob>), vireo_state::ReadError>;
 
 /// Sends the newest stored route of every account that `host` serves or has served.
 pub(crate) async fn report_routes(
@@ -292,6 +327,7 @@ pub(crate) async fn send_routes(
     try_join_all(calls).await.map(drop)
 }
 
+const MAX_CONCURRENT_LIST_COUNT: usize = 64;
 const RECEIPT_PAGE_FILE_NAME: &str = "relay-receipts";
 /// The interval of lease renewals, which replace the receipts.
 const RECEIPT_PAGE_INTERVAL: Duration = Duration::from_secs(1);

@@ -130,6 +130,7 @@ pub mod directory {
         /// By relay id: the last report that it has finished for a repair.
         REPORTS = Queues, *b"o";
         /// By relay id: the generation since which an account may have left without its knowledge.
+        /// `u64::MAX` for any other relay that a repair has skipped, until its next lease.
         UNKNOWN_DEPARTURES = Queues, *b"u";
         /// One row: the generation of the last repair to which a relay with data has reported.
         EVIDENCE_GENERATION = Queues, *b"G";

@@ -8,6 +8,7 @@ mod actions;
 mod checks;
 mod disk_copies;
 mod elections;
+mod late_changes;
 mod lost_rows;
 mod repair;
 mod skipped_home;

@@ -78,6 +78,12 @@ pub enum RepairCondition {
     ReportLate,
     /// A destination keeps an import that a repair has voided until its source answers.
     KeepVoidImports,
+    /// The snapshot of a skipped relay records that it may have started.
+    RecordSkippedRelays,
+    /// No deferred route replaces a home that has served since the repair.
+    KeepServingHomes,
+    /// No relay waits for the routes of one whose takeover was complete.
+    ExemptCompleteTakeovers,
 }
 
 /// Runs the walk of `seed`, completes any repair, and checks that every account is served with all
@@ -105,6 +111,7 @@ pub fn run_repair_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
     result.and_then(|()| world.check_liveness()).map_err(|error| format!("{trace:?}\n{error}"))?;
     super::stopped_destination::run_seed(seed, without)?;
     super::skipped_home::run_seed(seed, without)?;
+    super::late_changes::run_seed(seed, without)?;
     super::lost_rows::run_seed(seed, without)?;
     super::disk_copies::run_seed(seed, without)
 }

@@ -68,6 +68,14 @@ impl World {
     }
 
     fn lose_unwitnessed_recovery(&mut self) -> Result<(), String> {
+        self.recover_without_witness();
+        self.restore_and_repair(&[]);
+        self.start_former_home();
+        self.check_old_copies()
+    }
+
+    /// Recovers an account at relay 2 while no other relay runs, and stops relay 2.
+    pub(super) fn recover_without_witness(&mut self) {
         (self.is_silent, self.stopped_relay) = (true, Some(EXPORTER));
         let route = self.read_register(create_account_id(ACCOUNT_COUNT - 1)).route;
         let placement = create_initial_placement(route.recover_at(create_relay_id(NEW_HOME)));
@@ -79,9 +87,6 @@ impl World {
             self.deliver_all_packets();
         }
         self.stopped_relay = Some(NEW_HOME);
-        self.restore_and_repair(&[]);
-        self.start_former_home();
-        self.check_old_copies()
     }
 
     /// Relay 0 is cut off but keeps its lease, and the exporter has not stored the snapshot.
@@ -182,7 +187,7 @@ impl World {
         }
     }
 
-    fn start_former_home(&mut self) {
+    pub(super) fn start_former_home(&mut self) {
         self.restart_relay(0);
         self.send_report(0);
         self.finish_return();
@@ -229,7 +234,7 @@ impl World {
         running.for_each(|index| _ = self.compare_accounts(index));
     }
 
-    fn run_beside_stopped_home(&mut self) -> Result<(), String> {
+    pub(super) fn run_beside_stopped_home(&mut self) -> Result<(), String> {
         for _ in 0..self.random.random_range(1..40) {
             self.advance_time();
             self.apply_action(Action::SubmitMessage);
@@ -261,6 +266,9 @@ pub(super) const NEW_HOME: usize = 2;
 
 #[cfg(test)]
 mod tests {
+    use vireo_state::prefixes::directory::{RECEIPTS, RELAYS};
+
+    use super::super::late_changes::build_relay_key;
     use super::*;
 
     #[test]
@@ -292,5 +300,51 @@ mod tests {
             transaction.set_admission(route.home, Admission::Decommissioned)
         });
         (0..8).try_for_each(|_| world.run_beside_stopped_home()).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "relay 0 serves an older copy")]
+    fn former_home_serves_no_copy_after_a_recovery_whose_only_witness_is_lost() {
+        let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
+        world.repair.backups.push(world.directory_state.clone());
+        world.recover_without_witness();
+        world.restore_and_repair(&[]);
+        world.run_transaction(|transaction| {
+            transaction.set_admission(create_relay_id(NEW_HOME), Admission::Decommissioned)
+        });
+        world.start_former_home();
+        world.run_beside_stopped_home().unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "relay 0 serves an older copy")]
+    fn former_home_serves_no_copy_after_a_recovery_at_a_relay_that_no_report_names() {
+        let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
+        // The admission of relay 2 follows the backup and the last renewals of the others.
+        let mut backup = world.directory_state.clone();
+        for prefix in [RELAYS, RECEIPTS] {
+            build_relay_key(prefix, NEW_HOME).delete(&mut backup);
+        }
+        world.repair.backups.push(backup);
+        for evidence in &mut world.repair.evidence {
+            evidence.snapshots.remove(&create_relay_id(NEW_HOME));
+        }
+        world.recover_without_witness();
+        world.restore_and_repair(&[]);
+        world.start_former_home();
+        world.run_beside_stopped_home().unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "relay 0 waits for the skipped relay")]
+    fn restarted_relay_serves_while_an_unrelated_relay_is_skipped() {
+        let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(0), None);
+        world.repair.backups.push(world.directory_state.clone());
+        (world.is_silent, world.stopped_relay) = (true, Some(NEW_HOME));
+        world.restore_and_repair(&[]);
+        world.time = world.lease_ends[0];
+        world.start_former_home();
+        world.advance_time();
+        assert!(world.can_serve(0), "relay 0 waits for the skipped relay");
     }
 }

@@ -13,7 +13,7 @@ use vireo_protocol::{
 
 pub(crate) use self::answer::QueryHandler;
 pub use self::stored_archives::{UnreadTimelines, find_unread_timelines};
-pub use self::stored_routes::read_stored_routes;
+pub use self::stored_routes::{read_reduced_device_lists, read_stored_routes};
 
 /// The maximum number of rows that one query reads.
 pub const MAX_ADMIN_ROWS: usize = 512;

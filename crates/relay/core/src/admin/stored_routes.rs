@@ -1,11 +1,12 @@
-//! Reads the routes of a store whose partitions cannot commit, and so answer no query.
+//! Reads what a directory repair needs directly from a store, whose partitions may be unable to commit.
 
-use vireo_protocol::{Blob, CommittedRoute};
+use vireo_protocol::directory::RecordDeviceList;
+use vireo_protocol::{Blob, CommittedRoute, DeviceList, Signed};
 use vireo_state::{RowSource, ScanLimit};
 
 use super::MAX_ADMIN_ROWS;
 use crate::Result;
-use crate::store::build_entry_prefix;
+use crate::store::{AccountEntry, build_entry_prefix};
 
 /// Returns the newest routes of one page of the accounts of `slot`, and the cursor of the next page.
 pub fn read_stored_routes(
@@ -13,9 +14,35 @@ pub fn read_stored_routes(
     slot: u8,
     cursor: &[u8],
 ) -> Result<(Vec<CommittedRoute>, Option<Blob>)> {
+    let (entries, cursor) = read_entries(source, slot, cursor)?;
+    Ok((entries.iter().filter_map(AccountEntry::get_newest_route).collect(), cursor))
+}
+
+/// Like [`read_stored_routes`], for the readable device lists of the hosted accounts from which a
+/// revocation or a recovery may have removed a device.
+pub fn read_reduced_device_lists(
+    source: &mut impl RowSource,
+    slot: u8,
+    cursor: &[u8],
+) -> Result<(Vec<Signed<DeviceList>>, Option<Blob>)> {
+    let (entries, cursor) = read_entries(source, slot, cursor)?;
+    let lists = entries.into_iter().filter_map(|entry| {
+        let hosting = entry.hosting?;
+        let list = hosting.storage.devices_key().read(source).ok()??;
+        let has_revocation = list.devices.iter().any(|device| device.revoked);
+        let is_recordable = list.devices.len() <= RecordDeviceList::MAX_DEVICE_COUNT;
+        (is_recordable && (has_revocation || hosting.route.incarnation > 1)).then_some(list)
+    });
+    Ok((lists.collect(), cursor))
+}
+
+fn read_entries(
+    source: &mut impl RowSource,
+    slot: u8,
+    cursor: &[u8],
+) -> Result<(Vec<AccountEntry>, Option<Blob>)> {
     let limit = ScanLimit::from_row_count(MAX_ADMIN_ROWS);
     let page = build_entry_prefix(slot).scan(source, cursor, limit)?;
     let cursor = page.cursor.as_ref().map(|key| key.to_vec().into());
-    let routes = page.decode_rows()?.into_iter().filter_map(|(_, entry)| entry.get_newest_route());
-    Ok((routes.collect(), cursor))
+    Ok((page.decode_rows()?.into_iter().map(|(_, entry)| entry).collect(), cursor))
 }
