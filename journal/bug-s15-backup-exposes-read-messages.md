@@ -1,12 +1,12 @@
-# S15: a backup or a restored outbox exposes read messages
+# S15: a backup can fetch a read message before its receipt
 
-**Found by** a reader of the project's records (a model). It is not fixed. In both cases, the party that decides sees the same state as in a case in which it must send the message.
+**Found by** a reader of the project's records (a model).
 
-| Case | Looks the same as | Refusing both would |
-|---|---|---|
-| A backup recovers the account and requests a message whose receipt has not been sent | The device, whose home has lost that message unread | Lose the unread messages of every recovery |
-| A restored outbox sends a delivered message after a recovery has destroyed the flow's last key | An outbox that was closed during the recovery | Fail first messages, and withhold others from a recipient that now uses only a new device |
+**Symptom.** A backup recovers the account, and requests a message whose receipt has not been sent.
 
-A receipt for each message would shorten the first window but not close it, because a device can stop after it has shown a message. It would double the relays' messages.
+**Why no fix is possible.** The sender sees the same as from the device itself, if its home has lost that message unread. Refusing both would lose the unread messages of every recovery.
+A receipt for each message would shorten the window but not close it, because a device can stop after it has shown a message. It would double the relays' messages.
 
-**Tests.** `old_copy_gets_no_read_message_before_its_receipt` and `restored_outbox_exposes_no_read_message_after_a_recovery` are expected to fail.
+**Test.** `old_copy_gets_no_read_message_before_its_receipt` is expected to fail.
+
+Status: tried and not fixed
