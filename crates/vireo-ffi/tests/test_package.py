@@ -110,6 +110,7 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_attach_is_refused_without_description_locks(self) -> None:
         output = await self.open_own_profile("attach")
+        self.assertIn(output, (b"opened\n", b"refused\n"))
         # Expected to fail: `ATTACH` raises no audit event.
         with self.assertRaisesRegex(AssertionError, "known issue"):
             self.assertEqual(output, b"refused\n", "known issue: the profile is attached")
@@ -197,22 +198,23 @@ class PackageTest(unittest.IsolatedAsyncioTestCase):
         script_path = Path(__file__).with_name("send_and_close.py")
         arguments = [script_path, f"{self.directory}/job", self.urls[0], phone.get_account_id()]
 
-        async def run_job(text: str) -> None:
+        async def run_job(text: str) -> float:
             command = [sys.executable, *arguments, text]
-            await asyncio.to_thread(subprocess.check_call, command, timeout=90)
+            return float(await asyncio.to_thread(subprocess.check_output, command, timeout=90))
 
         await run_job("first")
         laptop = await vireo.Client.import_key(
             f"{self.directory}/laptop", await phone.export_key("secret"), "secret"
         )
-        # On a busy machine, `close` can reach its time limit.
-        for _ in range(10):
+        complete_run_count, deadline = 0, time.monotonic() + 300
+        while complete_run_count < 10 and time.monotonic() < deadline:
             await laptop.synchronize()
             messages = [entry.message for entry in await laptop.read_history() if entry.message]
             if any(message.content == b"first" for message in messages):
                 return
-            await run_job("later")
-        self.fail("no run has sent the first message again")
+            # On a busy machine, `close` can reach its timeout of at least 2 s.
+            complete_run_count += await run_job("later") < 2
+        self.fail(f"the first message was not sent again in {complete_run_count} complete runs")
 
     async def test_contact_is_listed_and_removed(self) -> None:
         alice = await self.create_client("alice", 0)
