@@ -8,7 +8,6 @@
 
 **Fix.** The record has the incarnation and the expiry of the code. An approval of a newer code in a later incarnation replaces it.
 
-**Limits.** The approver infers which approval the device opens. It is still wrong if a recovery lies between the creation of a code and a repeated approval with the other option:
-for the same code if the device was suspended throughout, and, by reading, for a newer code if the device has opened the first approval meanwhile.
+That inference was still [wrong for a code from before the recovery](bug-approval-of-suspended-link-misreports-key.md).
 
-**Tests.** `clients-approval-after-recovery-misreports-key`; `clients-approval-of-suspended-link-misreports-key` is expected to fail.
+**Test.** `clients-approval-after-recovery-misreports-key`.

@@ -8,4 +8,5 @@
 
 **Cost.** None.
 
-**Test.** `client::approvals::approval_that_another_process_finishes_is_sent_once`.
+**Test.** `client::approvals::approval_that_another_process_finishes_is_sent_once`. That one can miss the moment after the listing;
+`repeated_approval_that_another_process_finishes_is_sent_once` cannot, and fails if the call seals its own copy.

@@ -375,7 +375,7 @@ impl FromStr for LinkCode {
 }
 
 const CODE_PREFIX: Hrp = Hrp::parse_unchecked("link");
-const CODE_LIFETIME: Duration = Duration::from_secs(600);
+pub(crate) const CODE_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_QUEUED_ENTRIES: usize = 64;
 
 #[cfg(test)]

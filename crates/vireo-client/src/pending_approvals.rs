@@ -9,10 +9,10 @@ use vireo_protocol::{AccountInfo, DeviceId, Timestamp, encode};
 
 use crate::client::Context;
 use crate::crypto::sealer::Sender;
-use crate::link::{LinkState, seal_inherited_state};
+use crate::link::{CODE_LIFETIME, LinkState, seal_inherited_state};
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::RowId;
-use crate::profile::properties::Property;
+use crate::profile::properties::{Identity, Property};
 use crate::{LinkCode, Result};
 
 /// Each approved code, and the state for its device from before the home listed it.
@@ -26,12 +26,12 @@ impl Property for PendingApprovals {
 /// What this profile knows about the approvals of one device.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct ApprovalRecord {
-    /// Whether the first one, which alone the device opens, has the account key. `None` if it may be
-    /// from another profile.
+    /// Whether the first one has the account key. The later ones have it too, because a recovery can
+    /// discard the first. `None` if that may be from another profile.
     pub has_account_key: Option<bool>,
-    /// The last outbox row of the last one that this profile has sealed.
+    /// The last outbox row of the last one that this profile has sealed. `None` after a recovery.
     pub last_row_id: Option<RowId>,
-    /// The incarnation of that approval, and the `expires_at` of its code.
+    /// The incarnation of that approval or recovery, and the `expires_at` of a code of that time.
     last_request: Option<(u64, Timestamp)>,
 }
 
@@ -40,6 +40,22 @@ struct ApprovalRecords(BTreeMap<DeviceId, ApprovalRecord>);
 
 impl Property for ApprovalRecords {
     const NAME: &'static str = "approval_records";
+}
+
+impl ApprovalRecords {
+    /// Marks the approvals that the recovery into `incarnation` has discarded by `now`. Returns whether
+    /// a record has changed.
+    fn mark_discarded(&mut self, incarnation: u64, now: Timestamp) -> bool {
+        let mut has_changed = false;
+        for record in self.0.values_mut() {
+            if record.last_request.is_some_and(|(earlier, _)| earlier < incarnation) {
+                record.last_row_id = None;
+                record.last_request = Some((incarnation, now + CODE_LIFETIME));
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
 }
 
 impl PendingApprovals {
@@ -76,15 +92,18 @@ impl PendingApprovals {
     ) -> Result<ApprovalRecord> {
         let mut records = ApprovalRecords::load(database)?.unwrap_or_default();
         let earlier = records.0.remove(&device);
-        let Some((code, state)) = Self::remove_approval(database, device)? else {
+        let Some((code, mut state)) = Self::remove_approval(database, device)? else {
             return Ok(earlier.unwrap_or_default());
         };
-        // A newer code shows that the device had opened no approval, and a recovery discards them.
+        // A code from after a recovery shows that the device has opened none of the discarded approvals.
         let earlier = earlier.filter(|earlier| {
-            earlier.last_request.is_none_or(|(incarnation, expires_at)| {
-                incarnation >= sender.incarnation || expires_at >= code.expires_at
-            })
+            earlier.last_row_id.is_some()
+                || earlier.last_request.is_none_or(|(_, expires_at)| expires_at >= code.expires_at)
         });
+        if let Some(has_account_key) = earlier.and_then(|earlier| earlier.has_account_key) {
+            let account_seed = Identity::load(database)?.and_then(|identity| identity.account_seed);
+            state.0.account_seed = account_seed.filter(|_| has_account_key);
+        }
         let record = ApprovalRecord {
             has_account_key: earlier
                 .map_or(Some(state.0.account_seed.is_some()), |earlier| earlier.has_account_key),
@@ -110,6 +129,7 @@ impl PendingApprovals {
 impl Context {
     /// Sends the keys to each approved device that `info` lists. It adds no device to the list.
     pub async fn finish_approvals(&self, info: &AccountInfo) -> Result<()> {
+        self.mark_discarded_approvals(info.route.incarnation).await?;
         let pending = self.profile.read(PendingApprovals::load).await?.unwrap_or_default();
         let Some(sender) = self.get_sender().filter(|_| !pending.0.is_empty()) else {
             return Ok(());
@@ -132,6 +152,20 @@ impl Context {
             Ok(())
         });
         finish.await.map(|()| self.outbox_wakeup.notify_one())
+    }
+
+    async fn mark_discarded_approvals(&self, incarnation: u64) -> Result<()> {
+        let mut records = self.profile.read(ApprovalRecords::load).await?.unwrap_or_default();
+        let now = self.session.state().borrow().get_min_relay_time();
+        let Some(now) = now.filter(|now| records.mark_discarded(incarnation, *now)) else {
+            return Ok(());
+        };
+        let mark = self.profile.write(move |database| {
+            let mut records = ApprovalRecords::load(database)?.unwrap_or_default();
+            records.mark_discarded(incarnation, now);
+            records.store(database)
+        });
+        mark.await
     }
 }
 

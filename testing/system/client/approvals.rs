@@ -56,3 +56,61 @@ async fn approval_that_another_process_finishes_is_sent_once() {
     assert_eq!(read_entries(&phone).await.into_iter().filter(is_link).count(), 1);
     assert!(federation.load_keys("laptop").1.is_some());
 }
+
+/// Unlike a first approval, this one is always suspended in time, because its device is already listed.
+#[tokio::test]
+async fn repeated_approval_that_another_process_finishes_is_sent_once() {
+    let federation = TestFederation::start(1).await;
+    let phone = federation.create_client("phone", 0).await;
+    let code = request_link(&federation, &phone, "laptop").await.code().clone();
+    apply_timeout(phone.approve_link(&code, true)).await.unwrap();
+    let path = federation.get_profile_path("phone").join("profile.sqlite");
+    let database = rusqlite::Connection::open(path).unwrap();
+    let load_property = |name: &str| -> Vec<u8> {
+        let sql = "SELECT value FROM properties WHERE name = ?";
+        database.query_row(sql, [name], |row| row.get(0)).unwrap()
+    };
+    let [pending, records] = ["pending_approvals", "approval_records"].map(load_property);
+    let is_sealed = || load_property("approval_records") != records;
+    let mut approval = pin!(phone.approve_link(&code, true));
+    // A request to the home, which one poll cannot finish, lies between the storing and the sealing.
+    wait_until(async || {
+        assert!(poll!(&mut approval).is_pending());
+        load_property("pending_approvals") != pending || is_sealed()
+    })
+    .await;
+    let _other_process = federation.open_client("phone").await;
+    wait_until(async || is_sealed()).await;
+
+    let device = apply_timeout(approval).await.unwrap();
+    let is_link = |kind: &EntryKind| *kind == EntryKind::DeviceLinked { device };
+    assert_eq!(read_entries(&phone).await.into_iter().filter(is_link).count(), 2);
+}
+
+#[tokio::test]
+async fn approval_after_a_recovery_reports_whether_the_device_has_the_account_key() {
+    let federation = TestFederation::start(2).await;
+    let cases = [false, true].map(|is_shared| [(is_shared, false), (is_shared, true)]);
+    for (is_shared, is_opened_first) in cases.concat() {
+        let name = format!("shared {is_shared}, opened first {is_opened_first}");
+        let phone = federation.create_client(&format!("approver of {name}"), 0).await;
+        let first_code = request_link(&federation, &phone, &name).await.code().clone();
+        apply_timeout(phone.approve_link(&first_code, is_shared)).await.unwrap();
+        let code = if is_opened_first {
+            let request = request_link(&federation, &phone, &name).await;
+            let code = request.code().clone();
+            apply_timeout(request.wait_for_approval()).await.unwrap();
+            code
+        } else {
+            first_code
+        };
+        apply_timeout(phone.recover_at(&federation.get_relay(1).url, None, &drop)).await.unwrap();
+        let result = apply_timeout(phone.approve_link(&code, !is_shared)).await;
+        if !is_opened_first {
+            let request = request_link(&federation, &phone, &name).await;
+            apply_timeout(request.wait_for_approval()).await.unwrap();
+        }
+        let has_key = federation.load_keys(&name).1.is_some();
+        assert_eq!(result.is_ok(), has_key != is_shared, "{name}: {result:?}");
+    }
+}
