@@ -1,5 +1,7 @@
 //! Changing the account's device list.
 
+use std::time::Duration;
+
 use vireo_protocol::{
     AccountInfo, AccountRequest, Device, DeviceId, DeviceList, ErrorCode, SecretKey, Signed,
 };
@@ -9,9 +11,9 @@ use crate::client::Context;
 use crate::crypto::identity_keys::replace_identity_key;
 use crate::device_changes::{list_active_ids, report_own_change};
 use crate::profile::device_lists::{
-    load_own_device_list, remove_reinstated_devices, store_device_list,
+    load_own_device_list, load_revocations, remove_reinstated_devices, store_device_list,
 };
-use crate::session::{DeviceSession, Federation};
+use crate::session::{CONNECTION_ROUND_TRIP_COUNT, DeviceSession, Federation};
 use crate::{Client, Error, Result};
 
 impl Client {
@@ -73,8 +75,9 @@ impl Context {
 
     /// Replaces this device's identity key if another device has made a revocation.
     pub async fn maintain_identity_key(&self, info: &AccountInfo) -> Result<()> {
+        let revocations = self.load_own_revocations().await?;
         let replace = |devices: &mut Vec<Device>| {
-            replace_identity_key(devices, &self.device_key);
+            replace_identity_key(devices, &self.device_key, &revocations);
             Ok(())
         };
         let mut expected = info.devices.devices.clone();
@@ -84,6 +87,12 @@ impl Context {
         {
             update_devices(&self.federation, &self.session, account_key, replace).await?;
             self.fetch_account().await?;
+            // A recovery would sign the directory's list, with the replaced key. After a failure,
+            // `run_device_records` repeats this.
+            let duration = self
+                .federation
+                .add_round_trips(KEY_RECORD_TIMEOUT, CONNECTION_ROUND_TRIP_COUNT + 1);
+            drop(tokio::time::timeout(duration, self.record_devices()).await);
         }
         Ok(())
     }
@@ -95,8 +104,15 @@ impl Context {
         self.profile.write(move |database| store_device_list(database, &devices)).await
     }
 
+    async fn load_own_revocations(&self) -> Result<Vec<DeviceId>> {
+        let account = self.account;
+        self.profile.read(move |database| load_revocations(database, account)).await
+    }
+
     async fn revoke_device(&self, device: DeviceId) -> Result<()> {
-        let revoke = |devices: &mut _| apply_revocation(devices, device, &self.device_key);
+        let revocations = self.load_own_revocations().await?;
+        let revoke =
+            |devices: &mut _| apply_revocation(devices, device, &self.device_key, &revocations);
         let list = update_devices(&self.federation, &self.session, self.get_account_key()?, revoke)
             .await?;
         let previous = list_active_ids(&list).into_iter().chain([device]).collect();
@@ -111,6 +127,7 @@ pub(crate) fn apply_revocation(
     devices: &mut Vec<Device>,
     device: DeviceId,
     device_key: &SecretKey,
+    revocations: &[DeviceId],
 ) -> Result<()> {
     let index = devices.iter().position(|listed| listed.id == device).ok_or_else(|| {
         Error::InvalidArgument(format!("{device} is not a device of this account"))
@@ -125,7 +142,7 @@ pub(crate) fn apply_revocation(
         }
         devices.push(revoked);
     }
-    replace_identity_key(devices, device_key);
+    replace_identity_key(devices, device_key, revocations);
     Ok(())
 }
 
@@ -190,5 +207,7 @@ pub(crate) fn compute_incarnation(version: u64) -> u64 {
 const MAX_TIMESTAMP_VERSION: u64 = 1 << 48;
 /// Keeps the versions of 500 million incarnations below 2^53, so that they are exact in JSON.
 const VERSIONS_PER_INCARNATION: u64 = 1 << 24;
+/// Bounds the delay of the other maintenance during a directory outage.
+const KEY_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the list that each message carries.
 pub(crate) const MAX_REVOKED_DEVICES: usize = 16;

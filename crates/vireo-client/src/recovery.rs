@@ -14,13 +14,14 @@ use crate::account::{
 };
 use crate::block_history::BlockHistory;
 use crate::crypto::ratchets::Peer;
-use crate::devices::compute_first_version;
+use crate::devices::{apply_revocation, compute_first_version};
 use crate::former_homes::Trigger;
 use crate::former_homes::records::{ClaimedIncarnation, delete_former_homes};
 use crate::key_export::prepare_import;
 use crate::profile::Profile;
 use crate::profile::device_lists::{
-    load_device_list, load_own_device_list, remove_reinstated_devices, store_device_list,
+    load_device_list, load_own_device_list, load_revocations, remove_reinstated_devices,
+    store_device_list,
 };
 use crate::profile::history::load_cursor;
 use crate::profile::properties::{Location, Property, store_committed_route};
@@ -310,8 +311,8 @@ impl Claim<'_> {
         Ok((settings, has_answered))
     }
 
-    /// Returns the newer of the profile's list and the directory's, without any device that is known
-    /// to be reinstated.
+    /// Returns the newer of the profile's list and the directory's, in which each device that is known
+    /// to be reinstated is revoked.
     async fn collect_devices(
         &self,
         account: AccountId,
@@ -320,10 +321,15 @@ impl Claim<'_> {
         let attempt = || self.federation.fetch_recorded_devices(account);
         let recorded =
             self.federation.options().retry_request(attempt, report_retries(on_progress)).await?;
+        let device_key = self.device_key.clone();
         let list = self.profile.write(move |database| {
             recorded.iter().try_for_each(|list| store_device_list(database, list))?;
             let mut list = load_own_device_list(database, account)?.record;
-            remove_reinstated_devices(database, &mut list)?;
+            let revocations = load_revocations(database, account)?;
+            // A listed revocation makes the other devices replace the identity keys that it had inherited.
+            for device in remove_reinstated_devices(database, &mut list.clone())? {
+                apply_revocation(&mut list.devices, device.id, &device_key, &revocations)?;
+            }
             Ok(list)
         });
         let (list, device) = (list.await?, self.device_key.to_id());

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use vireo_client::{Client, EntryKind};
 use vireo_faults::{Fault, Target, copy_directory};
-use vireo_protocol::{Timestamp, encode};
+use vireo_protocol::{Timestamp, decode, encode};
 
-use super::account_state::destroy_home;
+use super::account_state::{destroy_home, destroy_relay};
 use super::devices::link_device;
 use super::{assert_conversation, read_entries, send_text};
 use crate::support::{TestFederation, apply_timeout, wait_until};
@@ -179,4 +179,52 @@ async fn device_that_a_key_has_replaced_cannot_recover_from_a_lost_home() {
     let recovery = phone.recover_at(&federation.get_relay(0).url, None, &drop);
     let error = apply_timeout(recovery).await.unwrap_err();
     assert!(error.to_string().contains("replaced"), "{error}");
+}
+
+#[tokio::test]
+async fn recovery_that_removes_a_reinstated_device_replaces_the_inherited_identity_key() {
+    let federation = TestFederation::start(3).await;
+    let (laptop, revoked) = revoke_while_phone_is_offline(&federation, false).await;
+    let revoked_id = revoked.device();
+    drop((laptop, revoked));
+    destroy_home(&federation).await;
+    let phone = federation.open_client("phone").await;
+    apply_timeout(phone.recover_at(&federation.get_relay(2).url, None, &drop)).await.unwrap();
+    let reinstating = apply_timeout(phone.list_devices()).await.unwrap();
+    assert!(reinstating.iter().any(|device| device.id == revoked_id && !device.revoked));
+    drop(phone);
+    destroy_relay(&federation, 2).await;
+
+    let laptop = federation.open_client("laptop").await;
+    apply_timeout(laptop.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+    assert!(!laptop.get_account().await.unwrap().devices.is_active(revoked_id));
+    let _phone = federation.open_client("phone").await;
+    let is_replaced = async || {
+        laptop.list_devices().await.unwrap()[0].encryption_key != reinstating[0].encryption_key
+    };
+    wait_until(is_replaced).await;
+}
+
+#[tokio::test]
+async fn recovery_from_a_lost_home_keeps_the_replaced_identity_key_of_another_device() {
+    let federation = TestFederation::start(2).await;
+    let (laptop, _) = revoke_while_phone_is_offline(&federation, true).await;
+    let revocation_version = apply_timeout(laptop.get_account()).await.unwrap().devices.version;
+    drop(laptop);
+    let phone = federation.open_client("phone").await;
+    let path = federation.get_profile_path("phone").join("profile.sqlite");
+    let database = rusqlite::Connection::open(path).unwrap();
+    let load_recorded_version = || {
+        let sql = "SELECT value FROM properties WHERE name = 'recorded_device_list'";
+        let value: Vec<u8> = database.query_row(sql, [], |row| row.get(0)).ok()?;
+        Some(decode::<(u64, Timestamp)>(&value).unwrap().0)
+    };
+    wait_until(async || load_recorded_version() > Some(revocation_version)).await;
+    let expected = apply_timeout(phone.list_devices()).await.unwrap()[0];
+    drop(phone);
+    destroy_home(&federation).await;
+
+    let laptop = federation.open_client("laptop").await;
+    apply_timeout(laptop.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+    assert_eq!(apply_timeout(laptop.list_devices()).await.unwrap()[0], expected);
 }

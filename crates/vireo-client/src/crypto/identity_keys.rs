@@ -18,9 +18,18 @@ use crate::profile::properties::{Identity, Property};
 
 pub(super) type IdentitySecret = [u8; 32];
 
-/// Lists the key for the last revocation in `devices`, for the device of `device_key`.
-pub(crate) fn replace_identity_key(devices: &mut [Device], device_key: &SecretKey) {
-    let secret = derive_secrets(devices, device_key).next();
+/// Lists the key for the newest revocation in `devices`, for the device of `device_key`.
+///
+/// `revocations` has the order in which the profile saw them, and one that it lacks is newer. The order
+/// of `devices` is unreliable, because 1b487a5 moves a repeated revocation to the end.
+pub(crate) fn replace_identity_key(
+    devices: &mut [Device],
+    device_key: &SecretKey,
+    revocations: &[DeviceId],
+) {
+    let newest = iter_later_revocations(devices, device_key)
+        .min_by_key(|id| revocations.iter().rev().position(|known| known == id));
+    let secret = newest.map(|revoked| derive_secret(device_key, revoked));
     let listed = devices.iter_mut().find(|device| device.id == device_key.to_id());
     if let (Some(secret), Some(listed)) = (secret, listed) {
         listed.encryption_key = compute_public_key(&secret);
@@ -131,14 +140,21 @@ fn load_secrets(database: &Connection, owner: DeviceId) -> Result<Vec<IdentitySe
     Ok(secrets)
 }
 
-/// Yields one secret for each revocation since the device was added, newest first. An addition and a
-/// revocation each put their device at the end of `devices`.
 fn derive_secrets(
     devices: &[Device],
     device_key: &SecretKey,
 ) -> impl Iterator<Item = IdentitySecret> {
+    iter_later_revocations(devices, device_key).map(|revoked| derive_secret(device_key, revoked))
+}
+
+/// Yields the revocations since the device was added, last first. An addition and a revocation each
+/// put their device at the end of `devices`.
+fn iter_later_revocations(
+    devices: &[Device],
+    device_key: &SecretKey,
+) -> impl Iterator<Item = DeviceId> {
     let later = devices.iter().rev().take_while(|device| device.id != device_key.to_id());
-    later.filter(|device| device.revoked).map(|revoked| derive_secret(device_key, revoked.id))
+    later.filter(|device| device.revoked).map(|revoked| revoked.id)
 }
 
 fn derive_secret(device_key: &SecretKey, revoked: DeviceId) -> IdentitySecret {

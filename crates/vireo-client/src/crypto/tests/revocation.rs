@@ -1,15 +1,19 @@
 //! What a revoked device can decrypt if its home gives it the envelopes.
 
+use vireo_protocol::{Device, EncryptionKey};
+
 use super::*;
+use crate::crypto::identity_keys::replace_identity_key;
 use crate::devices::apply_revocation;
 use crate::inbox::reader::EntryReader;
-use crate::profile::device_lists::store_device_list;
+use crate::profile::device_lists::{load_revocations, store_device_list};
 
 impl TestDevice {
     fn revoke_device(&self, revoked: &Self) {
         let mut list = load_own_device_list(&self.database, self.identity.account).unwrap().record;
         let (device, device_key) = (revoked.identity.to_device().id, self.identity.to_device_key());
-        apply_revocation(&mut list.devices, device, &device_key).unwrap();
+        let revocations = load_revocations(&self.database, list.account).unwrap();
+        apply_revocation(&mut list.devices, device, &device_key, &revocations).unwrap();
         self.set_devices(list.version + 1, list.devices);
     }
 
@@ -112,4 +116,42 @@ fn device_and_its_linked_devices_read_messages_for_each_identity_key() {
         let account = load_olm_account(&device.database, phone.identity.to_device().id).unwrap();
         assert_eq!(account.stored_one_time_key_count(), 0);
     }
+}
+
+/// Returns a device that has revoked two linked devices, the key that the second has inherited, and a
+/// list in which a device of 1b487a5 has revoked the first again.
+fn repeat_revocation_on_an_earlier_release() -> (TestDevice, EncryptionKey, Vec<Device>) {
+    let phone = TestDevice::generate();
+    let load_devices =
+        || load_own_device_list(&phone.database, phone.identity.account).unwrap().record.devices;
+    phone.revoke_device(&phone.link_device());
+    let inherited_key = load_devices()[0].encryption_key;
+    phone.revoke_device(&phone.link_device());
+    let mut devices = load_devices();
+    devices.swap(1, 2);
+    (phone, inherited_key, devices)
+}
+
+/// Returns the identity key that the maintenance of `phone` lists after it has fetched `devices`.
+fn select_identity_key(phone: &TestDevice, mut devices: Vec<Device>) -> EncryptionKey {
+    phone.set_devices(100, devices.clone());
+    let revocations = load_revocations(&phone.database, phone.identity.account).unwrap();
+    replace_identity_key(&mut devices, &phone.identity.to_device_key(), &revocations);
+    devices[0].encryption_key
+}
+
+#[test]
+fn revocation_that_an_earlier_release_repeats_changes_no_key() {
+    let (phone, _, devices) = repeat_revocation_on_an_earlier_release();
+    assert_eq!(select_identity_key(&phone, devices.clone()), devices[0].encryption_key);
+}
+
+#[test]
+#[should_panic(expected = "the inherited key is listed again")]
+fn restored_profile_lists_no_inherited_key_after_a_repeated_revocation() {
+    let (phone, inherited_key, devices) = repeat_revocation_on_an_earlier_release();
+    // The backup is older than both links.
+    phone.database.execute("DELETE FROM device_lists", []).unwrap();
+    let key = select_identity_key(&phone, devices);
+    assert_ne!(key, inherited_key, "the inherited key is listed again");
 }
