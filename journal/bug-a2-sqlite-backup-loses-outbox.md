@@ -33,3 +33,5 @@ selects this path on 64-bit Linux, and fails without it. It has not run on eithe
 | A helper process that holds the shared lock | It keeps the log, but a transaction can still lose its write lock |
 
 **Remains.** `ATTACH` and native code raise no audit event. `test_attach_is_refused_without_description_locks` is expected to fail.
+
+Status: tried and not fixed

@@ -13,3 +13,5 @@ first complete approval, so an approver can neither tell them apart nor send one
 | Revoke a device that has published no prekeys in time | A device that has completed its link and lost its connection looks the same, and a revocation is permanent |
 
 **Test.** `clients-link-to-old-release-leaves-device-listed` is expected to fail. Its control, with 1b487a5, passes.
+
+Status: tried and not fixed

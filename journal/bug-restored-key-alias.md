@@ -6,8 +6,9 @@
 
 **Fix.** A new device derives the id from the base. This has no cost.
 
-**Remains.** A device that an earlier release has created keeps an id for each form. Its restored backup cannot know which release has sent a forgotten
-message, so changing its ids would duplicate the more common repetition of an identical command.
+**Upgraded devices.** A device that an earlier release has created keeps an id for each form, because changing its ids would duplicate the more common repetition of an identical command.
+Its envelope names the ids of the two other forms, and a recipient that has shown either does not show it. That costs 75 bytes for each such message with a key, and tells relays that it has one.
+A recipient of an earlier release skips the extension.
 
 **Test.** `outbox::tests::aliases_of_an_idempotency_key_share_a_message_id` and `upgraded_device_keeps_its_message_ids`.
-`aliases_share_a_message_id_on_an_upgraded_device` is expected to fail.
+`client::outcomes::alias_of_a_forgotten_idempotency_key_is_shown_once_from_an_upgraded_device` replaces a test that had required equal ids.

@@ -16,3 +16,5 @@ every envelope, so only making all keyed failures `unknown` after a restore woul
 a recovery, or with several devices one that is older than the delivery window.
 
 **Test.** `client::outcomes::failure_of_an_inherited_message_is_unknown_only_after_a_restore`. `repetition_of_a_forgotten_idempotency_key_is_not_expired` is expected to fail.
+
+Status: tried and not fixed

@@ -8,3 +8,5 @@
 choose its program's allocator. The upgrade alone will not clear a client's memory: the stored form of a ratchet also passes through buffers of this library and of SQLite.
 
 **Test.** `ratchet_step_leaves_no_root_key_in_freed_memory` finds the root key in a freed block, and is expected to fail.
+
+Status: not reached

@@ -28,3 +28,5 @@ theirs, so any finite total can be used up. Without a total, the same accounts w
 `any_number_of_strangers_cannot_stop_the_repair_for_a_new_contact` is expected to fail.
 
 **Test.** The module `repair::tests::hostile_notices`, and `format_5_tests` for the migration; `guards-stranger-exhausts-repair-quota`.
+
+Status: tried and not fixed

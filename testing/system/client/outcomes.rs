@@ -9,7 +9,7 @@ use super::conversation::{count_gaps, list_texts};
 use super::devices::link_device;
 use super::repair::{start_conversation, wait_for_texts};
 use super::restored_sender::flush_own_notices;
-use super::{read_entries, send_text};
+use super::{read_entries, read_texts, send_text};
 use crate::support::{TestFederation, apply_timeout, wait_until};
 
 const BLOCKED: MessageStatus = MessageStatus::Expired(ExpiryReason::SenderBlocked);
@@ -68,6 +68,31 @@ async fn repetition_of_a_forgotten_idempotency_key_is_not_expired() {
     let alice = federation.open_client("backup").await;
     flush_own_notices(&alice).await;
     assert_ne!(send_draft(&alice, draft).await, BLOCKED, "a shown message is reported as expired");
+}
+
+#[tokio::test]
+async fn alias_of_a_forgotten_idempotency_key_is_shown_once_from_an_upgraded_device() {
+    let federation = TestFederation::start(1).await;
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 0));
+    drop(alice);
+    federation.edit_profile("alice", "DELETE FROM properties WHERE name = 'shared_alias_ids'");
+    let account = bob.account();
+    let keys = [
+        format!("key/{account}"),
+        "key".to_owned(),
+        format!("key/{account}/0"),
+        "other".to_owned(),
+    ];
+    for (index, key) in keys.into_iter().enumerate() {
+        let name = format!("backup {index}");
+        federation.back_up_profile("alice", &name);
+        let draft = Draft::new(account, "text").with_key(key);
+        let alice = federation.open_client(&name).await;
+        assert_eq!(send_draft(&alice, draft).await, MessageStatus::Delivered);
+        let expected_count = if index < 3 { 1 } else { 2 };
+        assert_eq!(read_texts(&bob).await, vec!["text"; expected_count], "key {index}");
+    }
 }
 
 #[tokio::test]

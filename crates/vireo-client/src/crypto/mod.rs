@@ -9,6 +9,7 @@ pub(crate) mod payload;
 pub(crate) mod prekey_retention;
 pub(crate) mod prekeys;
 pub(crate) mod ratchets;
+pub(crate) mod repetition_keys;
 pub(crate) mod sealer;
 #[cfg(test)]
 mod tests;

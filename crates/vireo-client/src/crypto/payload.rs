@@ -91,6 +91,13 @@ impl Payload {
         })
     }
 
+    pub fn decode_alias_ids(&self) -> Option<[MessageId; 2]> {
+        self.iter_extensions().find_map(|extension| match extension {
+            Extension::AliasIds(ids) => Some(ids),
+            _ => None,
+        })
+    }
+
     pub fn has_only_shown_ids(&self) -> bool {
         self.iter_extensions().any(|extension| matches!(extension, Extension::OnlyShownIds))
     }
@@ -145,6 +152,8 @@ pub(crate) enum Extension {
     OnlyShownIds,
     /// The addressees of these [`Purpose::Copies`] for which the sender has no session and no prekey.
     UnreachableDevices(Vec<DeviceId>),
+    /// The ids that the message has under the other forms of its idempotency key.
+    AliasIds([MessageId; 2]),
 }
 
 impl Extension {

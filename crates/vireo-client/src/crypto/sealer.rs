@@ -18,6 +18,7 @@ use super::payload::{
 };
 use super::prekeys::load_published_prekeys;
 use super::ratchets::{Peer, Ratchets, Run};
+use super::repetition_keys::generate_repetition_key;
 use crate::Result;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{RowId, store_envelope};
@@ -44,6 +45,8 @@ pub(crate) struct Label {
     pub original_key: Option<MessageKey>,
     /// Whether any device that gets the envelope may request the content.
     pub has_token: bool,
+    /// Whether the message may have been delivered under an earlier key.
+    pub is_repetition: bool,
 }
 
 impl From<Purpose> for Label {
@@ -53,6 +56,7 @@ impl From<Purpose> for Label {
             id: MessageId::generate(),
             original_key: None,
             has_token: purpose == Purpose::Message,
+            is_repetition: false,
         }
     }
 }
@@ -202,8 +206,12 @@ impl<'a> Sealer<'a> {
         label: impl Into<Label>,
         content: &[u8],
     ) -> Result<MessageKey> {
-        let Label { purpose, id: message_id, original_key, has_token } = label.into();
-        self.last_key = MessageKey::generate_after(self.last_key, self.sender.now);
+        let Label { purpose, id: message_id, original_key, has_token, is_repetition } =
+            label.into();
+        self.last_key = match is_repetition {
+            true => generate_repetition_key(self.last_key, self.sender.now),
+            false => MessageKey::generate_after(self.last_key, self.sender.now),
+        };
         let key = self.last_key;
         let flow = FlowId {
             sender: self.sender.account,

@@ -10,7 +10,7 @@ use vireo_protocol::{AccountId, Cursor, Message, Prekey, SecretKey, Timestamp, d
 use vodozemac::olm::{OlmMessage, PreKeyMessage};
 
 use super::fallback::{HomeState, record_publication, rotate_fallback_key};
-use super::payload::{Payload, Purpose};
+use super::payload::{Extension, MAX_ENVELOPE_RECEIPTS, MessageId, Payload, Purpose, ReadReceipt};
 use super::prekeys::{
     create_prekey_upload, generate_one_time_keys, load_olm_account, load_outbound_account,
 };
@@ -195,7 +195,16 @@ fn largest_message_to_the_most_devices_fits_an_envelope() {
     );
     let text = "x".repeat(MAX_CONTENT_BYTES);
     let message = alice.seal_messages(&Vec::from_iter(&devices), &text, 1).remove(0);
-    assert!(message.ciphertext.len() <= MAX_CIPHERTEXT_BYTES);
+    let (device, incarnation, key) = ([0; 8], u32::MAX, message.key);
+    let receipt = ReadReceipt { device, incarnation, first_key: key, last_key: key };
+    let extensions = [
+        Extension::Receipts(vec![receipt; MAX_ENVELOPE_RECEIPTS]),
+        Extension::TransientSessions(vec![[0; 8]; MAX_ACTIVE_DEVICES]),
+        Extension::AliasIds([MessageId::generate(); 2]),
+    ];
+    let extension_bytes = encode(&extensions.map(|extension| extension.to_wrapped_key())).len();
+    let byte_count = message.ciphertext.len() + extension_bytes;
+    assert!(byte_count <= MAX_CIPHERTEXT_BYTES, "the envelope has {byte_count} bytes");
     assert!(devices.iter().all(|device| device.open_message(&message).unwrap() == text));
 }
 

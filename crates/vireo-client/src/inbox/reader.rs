@@ -168,6 +168,10 @@ impl<'a> EntryReader<'a> {
         if let (Ok(()), Some(header)) = (&order, header) {
             self.opener.record_header(peer, header, message.key);
         }
+        if let (Some(header), Some(alias_ids)) = (header, payload.decode_alias_ids()) {
+            let original = header.to_original(message.key);
+            self.to_repairs().accept_if_alias_is_shown(peer.account, original, alias_ids)?;
+        }
         // The sender can repeat a message that a relay has reordered.
         if let (Err(_), Purpose::Message, Some(header)) = (&order, payload.purpose, header) {
             self.request_repair(peer, message.key, &payload, header)?;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, Device, KeyQuery};
+use vireo_protocol::{AccountId, Device, KeyQuery, MessageKey};
 
 use super::budget::{Budget, MAX_BATCH_BYTES, compute_cost};
 use super::causal_order::find_preceding_key;
@@ -20,7 +20,7 @@ use crate::profile::device_lists::{
     has_recent_refresh_failure, load_active_devices, record_refresh_failure, store_device_list,
 };
 use crate::profile::history::load_cursor;
-use crate::profile::outbox::{self as table, Job, QueuedRow};
+use crate::profile::outbox::{self as table, Job, QueuedRow, SharedAliasIds};
 use crate::profile::properties::Property;
 use crate::profile::sent::{Anchor, SentRecord, store_own_record};
 use crate::profile::sql::Statements;
@@ -37,6 +37,9 @@ pub(super) struct KeyState {
     pub restore_checks: RestoreChecks,
     /// While it is set, keys are fetched and no row is sealed.
     pub is_checking_for_gap: bool,
+    /// The home may refuse the sealed rows up to this key, which then need new keys. `None` makes it the
+    /// last sealed key: at the start, when the profile may be a backup, and after a refusal.
+    pub doubtful_through: Option<MessageKey>,
     pub fetching: HashSet<AccountId>,
     /// Fetched and not yet used.
     pub fetched: HashMap<AccountId, FetchedKeys>,
@@ -47,6 +50,20 @@ pub(super) struct KeyState {
 }
 
 impl KeyState {
+    /// Lists the recipients for which a row that is sealed now could overtake a refused message.
+    fn list_waiting_recipients(&mut self, database: &Connection) -> Result<HashSet<AccountId>> {
+        let last_key = match self.doubtful_through {
+            Some(key) => key,
+            None => {
+                let sql = "SELECT key FROM outbox_sealed ORDER BY key DESC LIMIT 1";
+                *self.doubtful_through.insert(database.query_value(sql, [])?.unwrap_or_default())
+            }
+        };
+        let sql = "SELECT DISTINCT recipient FROM outbox_sealed CROSS JOIN sent USING (key) WHERE key <= ?";
+        let rows = database.query_rows(sql, [last_key.0])?;
+        Ok(rows.into_iter().map(|(account,)| AccountId(account)).collect())
+    }
+
     /// After a rollback, the next transaction must store the fetched lists again.
     pub fn finish_transaction(&mut self, is_committed: bool) {
         for (account, fetched) in self.uncommitted.drain().filter(|_| !is_committed) {
@@ -67,6 +84,13 @@ pub(super) fn seal_queued_rows(
 ) -> Result<()> {
     let mut recipients = table::list_queued_recipients(database)?;
     keys.fetched.retain(|recipient, _| recipients.binary_search(recipient).is_ok());
+    let queued_count = recipients.len();
+    if queued_count > 0 {
+        let waiting = keys.list_waiting_recipients(database)?;
+        recipients.retain(|recipient| !waiting.contains(recipient));
+        // Each answer then starts a transaction.
+        output.is_budget_exhausted |= recipients.len() < queued_count;
+    }
     recipients.retain(|recipient| !keys.fetching.contains(recipient));
     if keys.is_checking_for_gap {
         recipients.retain(|recipient| !keys.fetched.contains_key(recipient));
@@ -88,6 +112,7 @@ pub(super) fn seal_queued_rows(
         anchor,
         deleted_rows,
         has_erased: false,
+        needs_alias_ids: SharedAliasIds::load(database)?.is_none(),
         absent_recipient: None,
     };
     let mut free_bytes = budget.get_free_bytes().min(MAX_BATCH_BYTES);
@@ -116,6 +141,7 @@ struct Batch<'a> {
     deleted_rows: DeletedRows,
     /// Whether one of `deleted_rows` has left the queue.
     has_erased: bool,
+    needs_alias_ids: bool,
     /// The last recipient that its fetch has found unregistered or closed.
     absent_recipient: Option<AccountId>,
 }
@@ -250,12 +276,14 @@ impl Batch<'_> {
                 id,
                 original_key: None,
                 has_token: addressee_key.is_none(),
+                is_repetition: addressee_key.is_some() || is_restored,
             },
             Some(Job::Resend { original, .. }) => Label {
                 purpose: Purpose::Message,
                 id: original.id,
                 original_key: Some(original.key),
                 has_token: false,
+                is_repetition: false,
             },
             Some(Job::Copies(_)) => Purpose::Copies.into(),
             Some(Job::Notice(notice)) => {
@@ -263,6 +291,11 @@ impl Batch<'_> {
                 Purpose::Notice.into()
             }
         };
+        if self.needs_alias_ids
+            && let Some(ids) = table::derive_alias_ids(self.database, row_id, recipient)?
+        {
+            self.sealer.add_extension(Extension::AliasIds(ids));
+        }
         let key = self.sealer.encrypt_row(row_id, recipient, devices, label, &content)?;
         let Sender { account, incarnation, .. } = *self.sender;
         if let Some(Job::Resend { original, device }) = job {

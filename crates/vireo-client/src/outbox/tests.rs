@@ -1,7 +1,8 @@
 //! Transactions of the outbox around a recovery, on an in-memory profile.
 
 use vireo_protocol::{
-    CommittedRoute, Cursor, Digest, ErrorCode, MessageKey, MessageStatus, RelayId, Route, Timestamp,
+    ApiError, CommittedRoute, Cursor, Digest, ErrorCode, ExpiryReason, FlowId, MessageKey,
+    MessageStatus, RelayId, Route, Timestamp,
 };
 
 use super::sealing::KeyState;
@@ -15,7 +16,7 @@ use crate::key_fetch::FetchedKeys;
 use crate::outcomes::Outcome;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::history::{delete_entries, insert_entry, store_cursor};
-use crate::profile::outbox::{Job, insert_draft, load_queued_row, queue_notice};
+use crate::profile::outbox::{Job, derive_alias_ids, insert_draft, load_queued_row, queue_notice};
 use crate::profile::sent::{list_pending_messages, load_record, load_status, raise_status};
 use crate::profile::sql::{Encoded, Statements};
 use crate::repair::Repairs;
@@ -44,6 +45,10 @@ impl Fixture {
     }
 
     fn run_transaction(&self, mut keys: KeyState, edit: impl FnOnce(&mut Input)) -> Output {
+        self.run_with_keys(&mut keys, edit)
+    }
+
+    fn run_with_keys(&self, keys: &mut KeyState, edit: impl FnOnce(&mut Input)) -> Output {
         let mut input = Input {
             own: self.sender.to_recipient(),
             now: Some(Timestamp::now()),
@@ -60,11 +65,10 @@ impl Fixture {
         };
         edit(&mut input);
         keys.restore_checks.is_gap_checked = true;
-        run_transaction(&self.sender.database, input, &mut keys).unwrap()
+        run_transaction(&self.sender.database, input, keys).unwrap()
     }
 
-    /// Provides the recipient's keys, and returns the key that the row gets.
-    fn seal_row(&self) -> MessageKey {
+    fn fetch_keys(&self) -> KeyState {
         let TestDevice { database, identity, .. } = &self.recipient;
         let upload = create_prekey_upload(database, FEDERATION, &identity.to_device_key(), 1);
         let fetched = FetchedKeys {
@@ -75,7 +79,12 @@ impl Fixture {
         };
         let mut keys = KeyState::default();
         keys.fetched.insert(identity.account, fetched);
-        let sealed = self.run_transaction(keys, |_| ()).sealed;
+        keys
+    }
+
+    /// Provides the recipient's keys, and returns the key that the row gets.
+    fn seal_row(&self) -> MessageKey {
+        let sealed = self.run_transaction(self.fetch_keys(), |_| ()).sealed;
         sealed.iter().find(|(id, ..)| *id == 1).unwrap().1.message.key
     }
 
@@ -225,9 +234,17 @@ fn aliases_of_an_idempotency_key_share_a_message_id() {
 }
 
 #[test]
-#[should_panic(expected = "an alias has another message id")]
-fn aliases_share_a_message_id_on_an_upgraded_device() {
-    assert_aliases_share_an_id(&generate_device_of_an_earlier_release());
+fn upgraded_device_names_the_ids_of_the_aliases_that_it_has_not_stored() {
+    let device = generate_device_of_an_earlier_release();
+    let aliases = [format!("key/{RECIPIENT}/0"), format!("key/{RECIPIENT}")];
+    let expected = aliases.each_ref().map(|alias| compute_draft_id(&device, alias));
+    let draft = Draft::new(RECIPIENT, "text").with_key("key");
+    let id = insert_draft(&device.database, &draft).unwrap().unwrap();
+    assert_eq!(derive_alias_ids(&device.database, id, RECIPIENT), Ok(Some(expected)));
+
+    let sql = "INSERT INTO outbox (idempotency_key, digest) SELECT ?, digest FROM outbox";
+    device.database.execute(sql, [&aliases[0]]).unwrap();
+    assert_eq!(derive_alias_ids(&device.database, id, RECIPIENT), Ok(None));
 }
 
 #[test]
@@ -236,4 +253,55 @@ fn upgraded_device_keeps_its_message_ids() {
     let input = [&Digest::compute(&[&RECIPIENT.0, b"text"]).0, key.as_bytes()].concat();
     let expected = Digest::compute(&[b"vireo/message-id/1", &device.identity.device_seed, &input]);
     assert_eq!(compute_draft_id(&device, &key).0, expected.0[..16]);
+}
+
+#[test]
+fn failure_of_a_resealed_message_is_unknown_on_a_device_without_its_record() {
+    let (fixture, other_device) = (Fixture::new(), TestDevice::generate());
+    let (own, expired) =
+        (other_device.to_recipient(), SentStatus::Expired(ExpiryReason::SenderBlocked));
+    let repairs = Repairs { database: &other_device.database, own, now: Timestamp::now() };
+    let recipient = fixture.recipient.identity.account;
+    let flow =
+        FlowId { sender: own.account, device: fixture.sender.to_recipient().device, recipient };
+    let entry = repairs.handle_undelivered(flow, fixture.first_key, expired).unwrap();
+    assert!(matches!(entry, EntryKind::Expired { .. }), "{entry:?}");
+    let key = fixture.seal_row();
+    assert_eq!(
+        repairs.handle_undelivered(flow, key, expired),
+        Ok(EntryKind::Unknown { recipient, key })
+    );
+}
+
+#[test]
+fn no_message_overtakes_a_sealed_one_that_the_home_refuses() {
+    for is_inherited in [true, false] {
+        let fixture = Fixture::new();
+        let create_draft = || Draft::new(fixture.recipient.identity.account, "text");
+        let first_key = fixture.seal_row();
+        fixture.store_saved_result(first_key);
+        let mut keys = fixture.fetch_keys();
+        let sealed =
+            fixture.run_with_keys(&mut keys, |input| input.drafts = vec![create_draft(); 3]).sealed;
+        let ids = Vec::from_iter(sealed.iter().map(|(id, ..)| *id));
+        assert_eq!(ids.len(), 3);
+        if is_inherited {
+            keys = fixture.fetch_keys();
+            let output =
+                fixture.run_with_keys(&mut keys, |input| input.drafts.push(create_draft()));
+            assert_eq!(output.sealed.len(), 3, "a later message is sealed before the answers");
+        }
+        let mut resealed_ids = Vec::new();
+        for (id, envelope, _) in &sealed {
+            let error = ApiError::new(ErrorCode::KeyOutOfOrder, "");
+            let output = fixture.run_with_keys(&mut keys, |input| {
+                input.results.push((*id, envelope.message.key, Err(error)));
+                input.submitted_through = sealed[2].1.message.key;
+            });
+            assert_eq!(resealed_ids, [0; 0], "a message is sealed before the last answer");
+            resealed_ids.extend(output.sealed.iter().map(|(id, ..)| *id));
+        }
+        assert_eq!(resealed_ids.len(), 3 + usize::from(is_inherited));
+        assert_eq!(resealed_ids[..3], ids);
+    }
 }

@@ -77,6 +77,9 @@ pub(super) fn run_transaction(
         store_device_list(database, list)?;
         report_omitted_copies(database, input.own)?;
     }
+    if input.results.iter().any(|(.., result)| result.is_err()) {
+        keys.doubtful_through = None;
+    }
     if let Some(now) = input.now {
         store_results(database, &mut input, now, &mut output)?;
         Repairs { database, own: input.own, now }.review_changed_recipients()?;

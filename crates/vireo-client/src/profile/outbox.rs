@@ -94,7 +94,7 @@ pub(crate) fn insert_draft_with_id(
             let detail = format!("key {key:?} was used with another recipient or content");
             return Ok(Err(ApiError::new(ErrorCode::KeyConflict, detail)));
         }
-        message_id = derive_message_id(database, &[&expected, id_key.as_bytes()].concat())?;
+        message_id = derive_keyed_id(database, &expected, &id_key)?;
         // A restored profile may have this message's id, without its content.
         let sql = "DELETE FROM sent WHERE message_id = ? AND is_orphaned AND device IS NULL";
         database.execute_cached(sql, [message_id.0])?;
@@ -114,6 +114,32 @@ pub(crate) struct SharedAliasIds;
 
 impl Property for SharedAliasIds {
     const NAME: &'static str = "shared_alias_ids";
+}
+
+/// Returns the ids under which a device without [`SharedAliasIds`] may have sent row `id` before a restore.
+pub(crate) fn derive_alias_ids(
+    database: &Connection,
+    id: RowId,
+    recipient: AccountId,
+) -> Result<Option<[MessageId; 2]>> {
+    let sql =
+        "SELECT idempotency_key, digest FROM outbox WHERE id = ? AND idempotency_key IS NOT NULL";
+    let Some((key, digest)) = database.query_rows::<(String, [u8; 32])>(sql, [id])?.pop() else {
+        return Ok(None);
+    };
+    let mut ids = Vec::new();
+    for alias in list_key_aliases(&key, recipient).iter().filter(|alias| **alias != key) {
+        // Format 5 has accepted such a row as another message.
+        let sql = "SELECT 1 FROM outbox WHERE idempotency_key = ? AND digest = ?";
+        if !database.prepare_cached(sql)?.exists((alias, digest))? {
+            ids.push(derive_keyed_id(database, &digest, alias)?);
+        }
+    }
+    Ok(ids.try_into().ok())
+}
+
+fn derive_keyed_id(database: &Connection, digest: &[u8; 32], key: &str) -> Result<MessageId> {
+    derive_message_id(database, &[digest, key.as_bytes()].concat())
 }
 
 /// Lists the forms in which one idempotency key is stored: by `vireo send --also-to`, by

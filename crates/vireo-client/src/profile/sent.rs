@@ -11,6 +11,7 @@ use super::space::ROW_BYTES;
 use super::sql::{Encoded, Statements};
 use super::unsaved_erasure::DeletedRows;
 use crate::crypto::payload::MessageId;
+use crate::crypto::repetition_keys::is_repetition_key;
 use crate::{Result, SentStatus};
 
 /// A sent message. Its encoding is part of the format of copies.
@@ -152,8 +153,8 @@ pub(crate) fn qualify_failure(
     status: SentStatus,
 ) -> Result<SentStatus> {
     let sql = "SELECT 1 FROM sent WHERE key = ? AND addressee_key IS NOT NULL";
-    let is_indefinite =
-        is_definite_failure(status) && database.prepare_cached(sql)?.exists([key.0])?;
+    let is_indefinite = is_definite_failure(status)
+        && (is_repetition_key(key) || database.prepare_cached(sql)?.exists([key.0])?);
     Ok(if is_indefinite { SentStatus::Unknown } else { status })
 }
 

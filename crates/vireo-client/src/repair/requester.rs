@@ -58,6 +58,24 @@ impl Repairs<'_> {
         self.advance_offer_window(repair.sender).map(|()| Some(repair.original.key))
     }
 
+    /// Records `original` as shown if this device has shown it under one of `alias_ids`.
+    pub fn accept_if_alias_is_shown(
+        self,
+        sender: AccountId,
+        original: Original,
+        alias_ids: [MessageId; 2],
+    ) -> Result<()> {
+        for alias_id in alias_ids {
+            // A requested message has an `Unreadable` entry, which the content must follow.
+            if self.is_shown(sender, alias_id)?
+                && !self.is_shown_or_requested(sender, original.id)?
+            {
+                self.accept_content(sender, original)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Asks for an unreadable message. Returns `false` if the history already has an entry for it.
     pub fn start_repair(
         self,

@@ -185,8 +185,13 @@ fn resend_cannot_claim_a_future_key_in_its_header_or_in_an_offer() {
         let offer = encode(&Notice::Offer { devices: vec![listed.id], originals });
         sealer.encrypt_row(1, account, &[], Purpose::Notice, &offer).unwrap();
         assert_eq!(sealer.select_sessions(account, &[listed]), Ok(Vec::new()));
-        let label =
-            Label { purpose: Purpose::Message, id, original_key: Some(key), has_token: false };
+        let label = Label {
+            purpose: Purpose::Message,
+            id,
+            original_key: Some(key),
+            has_token: false,
+            is_repetition: false,
+        };
         sealer.encrypt_row(2, account, &[listed], label, b"text").unwrap();
         sealer.store_changes().unwrap();
 
