@@ -7,6 +7,7 @@ tests:
       - { series: 'vireo_leader{job="vireo"}', values: 1x40 0x60 }
       - { series: 'vireo_serving{job="vireo"}', values: 1x40 0x60 }
       - { series: 'vireo_directory_awaiting_relays{job="vireo"}', values: 0x40 1x60 }
+      - { series: 'vireo_directory_repairing{job="vireo"}', values: 0x40 1x60 }
       - { series: 'vireo_lease_remaining_seconds{job="vireo"}', values: 86400x40 86340-60x60 }
       - { series: 'vireo_disk_available_bytes{job="vireo"}', values: 1e10x40 1e9x60 }
       - { series: 'vireo_damaged_reads_total{job="vireo"}', values: 0x40 1x60 }
@@ -29,4 +30,4 @@ tests:
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 90m
-        exp_samples: [{ labels: "{}", value: 17 }]
+        exp_samples: [{ labels: "{}", value: 18 }]
