@@ -416,6 +416,21 @@ pub(crate) async fn verify_old_disk_waits(
     wait_until(async || is_served().await).await;
 }
 
+#[tokio::test]
+async fn node_with_another_relay_key_is_told_to_check_its_key_file() {
+    let (federation, _) = start_replicated_relay().await;
+    let node = &federation.get_relay(0).nodes[2];
+    node.kill().await.unwrap();
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    let key_file = federation.get_node(1).root_directory.join("node.key").display().to_string();
+    node.update_config(toml! { key_file = key_file }).unwrap();
+    node.start().unwrap();
+    wait_until(async || node.read_log_tail().contains("not the expected key")).await;
+    let log = node.read_log_tail();
+    let warning = log.lines().rfind(|line| line.contains("not the expected key")).unwrap();
+    assert!(warning.contains("`key_file`") && !warning.contains("replication enable"), "{warning}");
+}
+
 /// Configures `node` as one of `members`, with the key of the first.
 pub(crate) fn configure_replication(node: &Node, members: &[&Node]) {
     let addresses: Vec<_> = members

@@ -12,7 +12,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::identity::{Identity, PublicKey, start_client_config};
 use crate::socket::{configure_stream, create_socket};
-use crate::verifier::ServerVerifier;
+use crate::verifier::{ServerVerifier, UNEXPECTED_KEY};
 use crate::{MonitoredStream, NODE_RESOLVER, ProxyRules, Resolver, Tunnel};
 
 /// The dialing end of a connection.
@@ -156,6 +156,8 @@ pub enum DialError {
         "{address:?} does not support {protocol}: it is another service, or one side needs an upgrade"
     )]
     UnsupportedProtocol { address: String, protocol: String },
+    #[error("cannot connect to {address:?}: {UNEXPECTED_KEY}")]
+    UnexpectedKey { address: String },
     #[error("cannot connect to {address:?}: {cause}")]
     Io { address: String, cause: io::Error },
 }
@@ -166,6 +168,9 @@ impl DialError {
         match cause.get_ref().and_then(|source| source.downcast_ref()) {
             Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
                 Self::UnsupportedProtocol { address, protocol: protocol.escape_ascii().to_string() }
+            }
+            Some(rustls::Error::General(text)) if text == UNEXPECTED_KEY => {
+                Self::UnexpectedKey { address }
             }
             _ if cause.kind() == io::ErrorKind::TimedOut => Self::Timeout { address, timeout },
             _ => Self::Io { address, cause },

@@ -59,9 +59,7 @@ impl ServerCertVerifier for ServerVerifier {
         let key = parse_certificate_key(certificate);
         match *self {
             Self::Node(expected_key) if key == Some(expected_key) => {}
-            Self::Node(_) => {
-                return Err(Error::General("the server's key is not the expected key".into()));
-            }
+            Self::Node(_) => return Err(Error::General(UNEXPECTED_KEY.into())),
             Self::Device { expected_key } => {
                 if !crate::device::is_trusted_key(key, expected_key, server_name) {
                     crate::device::verify_web_pki(certificate, intermediates, server_name, now)?;
@@ -96,3 +94,5 @@ impl ClientCertVerifier for ClientVerifier {
 
     implement_signature_verification!();
 }
+
+pub(crate) const UNEXPECTED_KEY: &str = "the server's key is not the expected key";

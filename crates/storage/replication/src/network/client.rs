@@ -29,6 +29,8 @@ use crate::{MemberKeys, ReplicaOptions, ReplicationConfig};
 pub(crate) struct Connector {
     policy: DialPolicy,
     pub member_keys: watch::Receiver<MemberKeys>,
+    /// Whether `member_keys` come from a key file of their own, as in a directory.
+    pub has_member_key_file: bool,
     group_key: PublicKey,
     own_address: String,
     /// The round trip and the failed attempts of each address, which extend its next attempt.
@@ -48,6 +50,7 @@ impl Connector {
         );
         Self {
             member_keys: options.member_keys.clone().unwrap_or(connector.member_keys),
+            has_member_key_file: options.member_keys.is_some(),
             ..connector
         }
     }
@@ -70,6 +73,7 @@ impl Connector {
             group_key,
             policy,
             member_keys: watch::channel(MemberKeys { identity, accepted_keys: vec![group_key] }).1,
+            has_member_key_file: false,
             own_address,
             dial_timers: Arc::default(),
             timeout,

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use vireo_transport::DialError;
 
 pub(crate) use self::confirmation::{Confirmations, measure_time_without_start, refresh_record};
 use self::confirmation::{request_confirmation, request_early_confirmations};
@@ -87,7 +88,7 @@ async fn run_round(
                 *phase = Phase::CallersKnown;
             }
             Decision::WithdrawRequest { .. } => remove_request(directory)?,
-            Decision::Retry(reason) => return Ok(Err(describe_retry(reason, errors))),
+            Decision::Retry(reason) => return Ok(Err(describe_retry(node, reason, errors))),
             Decision::RefuseUnreplicatedData => {
                 let problem = "holds the data of an unreplicated node, which joining a group would \
                                overwrite. To keep the data, start the node without [replication], add \
@@ -197,16 +198,27 @@ fn summarize_report(report: Report) -> MemberReport<String, Progress> {
     }
 }
 
-fn describe_retry(reason: RetryReason<String>, errors: BTreeMap<String, io::Error>) -> String {
+fn describe_retry(
+    node: &Node,
+    reason: RetryReason<String>,
+    errors: BTreeMap<String, io::Error>,
+) -> String {
     use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
     // A failed dial has another kind, so these follow a complete handshake.
-    let is_key_refused = errors
-        .values()
-        .any(|error| matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof));
+    let is_key_refused = node.connector.has_member_key_file
+        && errors
+            .values()
+            .any(|error| matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof));
+    let mut causes = errors.values().filter_map(|error| error.get_ref()?.downcast_ref());
+    let has_other_key = causes.any(|cause| matches!(cause, DialError::UnexpectedKey { .. }));
     let errors = BTreeMap::from_iter(
         errors.into_iter().map(|(address, error)| (address, error.to_string())),
     );
     match reason {
+        _ if has_other_key => format!(
+            "a running node has another key than this one; give all nodes of the group the same \
+             `key_file`, or correct that node's address in replication.peers; errors: {errors:?}"
+        ),
         _ if is_key_refused => format!(
             "a running node closes the connection, so it probably refuses this node's member key; \
              copy the current `.members.key` file from that node, and restart this one; errors: {errors:?}"
