@@ -7,7 +7,6 @@ takeover. By reading, one is correct if the restart within either test takes lon
 
 **`mirrors::crash_points`** showed no failure on one core beside 12 and 80 busy loops, but most did not finish within the 5 minutes of that experiment.
 
-**`relay_that_outgrows_its_mirror_…`** failed once. By its log, the slow relay returned to the small mirror while its store still fitted, and then caught the directory node up. By reading, the short segment between those then
-stays in the register without mirrors, and a mirror deletes only unlisted segments. Deleting released ones would be unsafe: a mirror that is chosen again could count one before it reads the release.
+**`relay_that_outgrows_its_mirror_…`** failed once, because of [a bug](bug-released-mirror-keeps-segment.md) that is fixed.
 
 No test was changed.

@@ -19,6 +19,7 @@ fn removing_any_condition_gives_a_violation() {
         Condition::BarrierRoundTrip,
         Condition::KeepCompletedParts,
         Condition::KeepDamagedSegment,
+        Condition::KeepReleasedForLaterSegment,
         Condition::AnswersBeforeMissing,
     ];
     // These need restart records, which only the walks from seed 2000 on have.

@@ -10,7 +10,9 @@ use vireo_faults::{Fault, Target};
 use vireo_mirror_source::SourceState;
 use vireo_protocol::mirror::MirrorKind;
 
-use super::{MessageLog, fetch_status_in, find_mirror, is_protected_by, wait_for_status};
+use super::{
+    MessageLog, fetch_status_in, find_mirror, is_protected_by, list_block_files, wait_for_status,
+};
 use crate::rollback::configure_copy;
 use crate::support::{BINARY, RawSocket, TIMEOUT, TestFederation, wait_until};
 
@@ -56,6 +58,35 @@ async fn restarted_mirror_gets_only_the_missed_commits_and_then_suffices_for_a_r
     }
     let _partition =
         federation.inject_fault(Fault::MirrorPartition, &[Target::Directory]).await.unwrap();
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
+async fn replacement_deletes_its_segment_after_the_former_mirror_has_caught_up() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.directory_voter_count = 1;
+        // The backfill to the replacement takes about a minute.
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_bandwidth_mbit_s = 1 };
+        spec.cluster.relays[1].config_overrides = toml! { mirror.enabled = false };
+    })
+    .await;
+    find_mirror(&federation).await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    for _ in 0..6 {
+        messages.save_messages(20, 60_000).await;
+    }
+    let replacement = &federation.cluster().directory_nodes()[0];
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    wait_until(async || {
+        messages.save_messages(1, 20_000).await;
+        let status = wait_for_status(node, |_| true).await;
+        status.mirrors.iter().any(|mirror| mirror.address.kind == MirrorKind::Directory)
+            && !list_block_files(replacement).is_empty()
+    })
+    .await;
+    federation.remove_fault(outage).await.unwrap();
+    find_mirror(&federation).await;
+    wait_until(async || list_block_files(replacement).is_empty()).await;
     messages.assert_survives_erasure(&federation).await;
 }
 

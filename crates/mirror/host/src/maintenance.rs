@@ -53,9 +53,10 @@ async fn save_catalog(service: &Service) -> anyhow::Result<()> {
 }
 
 /// Reads each source's register at intervals that grow with the time since its last activity, and
-/// deletes what it no longer lists.
+/// deletes what it no longer lists for this mirror.
 async fn poll_registers(service: &Service) -> Infallible {
     let (mut read_times, mut reported_epochs) = (HashMap::new(), HashMap::new());
+    let own_key = service.shared.options.key.to_id();
     loop {
         sleep(MIN_REGISTER_INTERVAL).await;
         let sources = service.disk.borrow().rules.catalog().list_sources();
@@ -78,6 +79,7 @@ async fn poll_registers(service: &Service) -> Infallible {
             {
                 read_times.insert(source, now);
                 service.disk.borrow_mut().rules.delete_unlisted(source, &register);
+                service.disk.borrow_mut().rules.delete_released(source, &register, own_key);
                 if reported_epochs.get(&source) != Some(&register.epoch)
                     && service.report_export_consent(source, &register).await.is_some()
                 {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::RelayId;
 use vireo_protocol::mirror::{
-    BlockHeader, MAX_SEGMENT_COUNT, MirrorRefusal, MirrorRegister, SegmentHandle, SegmentId,
-    StoredPart,
+    BlockHeader, MAX_SEGMENT_COUNT, MirrorRefusal, MirrorRegister, Segment, SegmentHandle,
+    SegmentId, StoredPart,
 };
 
 use crate::{BlockLayout, Catalog, Change, FileEffect, SegmentKey};
@@ -252,7 +252,32 @@ impl Mirror {
             stored.epoch <= register.epoch
                 && register.segments.iter().all(|segment| segment.id != *id)
         });
-        for id in segments.map(|(id, _)| id).collect::<Vec<_>>() {
+        self.delete_segments(source, segments.map(|(id, _)| id).collect());
+    }
+
+    /// Deletes the segments that `register` keeps only for other mirrors, if it names `own_key` in no
+    /// stored one. `register` may be out of date.
+    ///
+    /// A writer that returns to this mirror counts those segments again. It first opens a segment
+    /// with a later epoch, so any such segment prevents the deletion.
+    pub fn delete_released(
+        &mut self,
+        source: RelayId,
+        register: &MirrorRegister,
+        own_key: RelayId,
+    ) {
+        let is_stored = |segment: &&Segment| self.catalog.get_epoch((source, segment.id)).is_some();
+        let segments = register.segments.iter().filter(is_stored);
+        let mut mirrors = segments.clone().flat_map(|segment| &segment.mirrors);
+        if self.catalog.find_last_epoch(source) <= Some(register.epoch)
+            && mirrors.all(|mirror| mirror.address.key != own_key)
+        {
+            self.delete_segments(source, segments.map(|segment| segment.id).collect());
+        }
+    }
+
+    fn delete_segments(&mut self, source: RelayId, ids: Vec<SegmentId>) {
+        for id in ids {
             self.open_handles.remove(&(source, id));
             self.record_change((source, id), Change::Delete);
         }

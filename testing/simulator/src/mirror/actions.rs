@@ -3,6 +3,7 @@
 use vireo_mirror_rules::{
     Adoption, Catalog, LocalLog, Mirror, RegisterOutcome, Source, apply_operation, has_intact_copy,
 };
+use vireo_protocol::RelayId;
 use vireo_protocol::mirror::{LogPosition, MirrorOperation, MirrorRegister, SegmentId};
 
 use super::Condition;
@@ -309,6 +310,11 @@ impl World {
                     register.epoch = u64::MAX;
                 }
                 self.mirrors[mirror].rules.delete_unlisted(RELAY, &register);
+                if self.lacks(Condition::KeepReleasedForLaterSegment) {
+                    register.epoch = u64::MAX;
+                }
+                let own_key = RelayId([mirror as u8; 32]);
+                self.mirrors[mirror].rules.delete_released(RELAY, &register, own_key);
             }
             Action::RestartMirror { mirror } => {
                 self.restart_mirror(mirror, self.mirrors[mirror].rules.catalog().clone());

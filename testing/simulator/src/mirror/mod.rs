@@ -113,6 +113,8 @@ pub enum Condition {
     KeepDamagedSegment,
     /// A mirror deletes a segment only once the register has reached its epoch.
     DeleteAfterDecision,
+    /// A released mirror keeps its segments if it stores one beyond the register's epoch.
+    KeepReleasedForLaterSegment,
     /// An exporter trusts the tail of one mirror only if that has not restarted.
     TakeoverWitness,
     /// A mirror seals a segment before it records the tail.
@@ -239,6 +241,8 @@ const WALK_BOUNDS: MirrorBounds = MirrorBounds {
 
 #[cfg(test)]
 mod tests {
+    use vireo_mirror_rules::may_have_intact_copy;
+
     use super::actions::Action::*;
     use super::world::Disk;
     use super::*;
@@ -290,32 +294,68 @@ mod tests {
     #[test]
     fn complete_copy_before_a_gap_stays_during_the_next_backfill() {
         let (machine, slot) = (0, 0);
-        let commit = |segment| {
-            [
-                Write { machine, is_barrier: false },
-                SyncLocal { machine },
-                DeliverAppend { segment, slot },
-                DeliverAcknowledgement { segment, slot },
-            ]
-        };
-        let switch = |segment, mirrors| {
-            [
-                Switch { machine, mirrors },
-                DeliverProposal { segment },
-                ReadRegister { machine, is_stale: false },
-            ]
-        };
         let actions = [
-            &commit(0)[..],
-            &switch(1, 0b10),
+            &create_commit(0)[..],
+            &create_switch(1, 0b10),
             &[Backfill { machine, slot, is_partial: false }, DropSegments { machine }],
-            &switch(2, 0b01),
-            &commit(2),
-            &switch(3, 0b10),
+            &create_switch(2, 0b01),
+            &create_commit(2),
+            &create_switch(3, 0b10),
             &[Backfill { machine, slot, is_partial: true }],
             &[Crash { machine }, RollBack { disk: Disk::Relay, is_erased: true }],
         ];
         assert_condition_is_needed(Condition::KeepCompletedParts, &actions.concat());
+    }
+
+    #[test]
+    fn released_mirror_deletes_its_segment_unless_the_writer_has_returned() {
+        let (machine, slot, mirror) = (0, 0, 1);
+        let create_catch_up = |segment, mirrors| {
+            [&[CatchUp { machine, mirrors }], &create_switch(segment, mirrors)[1..]].concat()
+        };
+        let release = [
+            &create_commit(0)[..],
+            &create_switch(1, 0b10),
+            &create_commit(1),
+            &[Backfill { machine, slot, is_partial: false }],
+            &create_catch_up(2, 0b01),
+            &[DropSegments { machine }],
+        ]
+        .concat();
+        let mut world = World::new(MirrorBounds { mirror_count: 2, ..WALK_BOUNDS });
+        release.iter().for_each(|&action| world.apply_action(action));
+        world.apply_action(DeleteUnlisted { mirror, is_stale: false });
+        assert_eq!((world.violation, world.register.segments.len()), (None, 3));
+        assert!(!world.mirrors[mirror].rules.catalog().has_source(world::RELAY));
+
+        let actions = [
+            &release[..],
+            &create_catch_up(3, 0b10),
+            &[DropSegments { machine }, DeleteUnlisted { mirror, is_stale: true }],
+            &[Crash { machine }, RollBack { disk: Disk::Relay, is_erased: true }],
+        ];
+        assert_condition_is_needed(Condition::KeepReleasedForLaterSegment, &actions.concat());
+    }
+
+    /// The case that `check_silent_mirrors` excludes.
+    #[test]
+    #[should_panic(expected = "the silent mirror hides the rollback")]
+    fn rollback_within_a_segment_is_detected_while_a_lagging_mirror_is_silent() {
+        let bounds = MirrorBounds { mirror_count: 3, segment_mirror_count: 2, ..WALK_BOUNDS };
+        let (mut world, disk) = (World::new(bounds), Disk::Mirror(0));
+        let actions = [
+            &[TakeSnapshot(disk)][..],
+            &create_commit(0),
+            &[RollBack { disk, is_erased: false }],
+            &create_switch(1, 0b101),
+        ];
+        actions.concat().into_iter().for_each(|action| world.apply_action(action));
+        assert_eq!((world.violation, world.confirmed.index), (None, 1));
+        assert!(!world.can_restore(&world.register, Default::default(), world.confirmed));
+        let silent = &world.list_mirrors(0b010)[0].address;
+        let copies = world.list_copies(&world.register, [0, 2]);
+        let is_assumed = may_have_intact_copy(&world.register, copies, |mirror| mirror == silent);
+        assert!(!is_assumed, "the silent mirror hides the rollback");
     }
 
     #[test]
@@ -421,6 +461,26 @@ mod tests {
             check_start(mirror_count, None).unwrap_or_else(|trace| panic!("{trace}"));
             check_start(mirror_count, Some(Condition::AnswersBeforeMissing)).unwrap_err();
         }
+    }
+
+    /// Returns the actions by which machine 0 confirms a record with the first mirror of `segment`.
+    fn create_commit(segment: usize) -> [Action; 4] {
+        let (machine, slot) = (0, 0);
+        [
+            Write { machine, is_barrier: false },
+            SyncLocal { machine },
+            DeliverAppend { segment, slot },
+            DeliverAcknowledgement { segment, slot },
+        ]
+    }
+
+    fn create_switch(segment: usize, mirrors: u8) -> [Action; 3] {
+        let machine = 0;
+        [
+            Switch { machine, mirrors },
+            DeliverProposal { segment },
+            ReadRegister { machine, is_stale: false },
+        ]
     }
 
     /// For the orders of events that too few walks reach.
