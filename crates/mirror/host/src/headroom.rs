@@ -43,6 +43,11 @@ impl Headroom {
             .min(compute_max_headroom(size))
     }
 
+    /// Returns whether `source` has less than the full headroom for `size`.
+    pub fn is_depleted(&self, source: RelayId, size: u64) -> bool {
+        self.get_remaining_bytes(source, size) < compute_max_headroom(size)
+    }
+
     /// Records that `source` is offered `available_bytes`, and forgets the sources that `sizes` lacks.
     pub fn record_offer(
         &mut self,

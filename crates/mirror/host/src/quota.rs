@@ -52,6 +52,15 @@ impl Service {
         available_bytes
     }
 
+    /// Precedes a fall of the quota, because a source may have outgrown its headroom since its last offer.
+    pub fn renew_headroom(&self) {
+        for (source, size) in self.list_sizes() {
+            if self.headroom.borrow().is_depleted(source, size) {
+                self.offer_available_bytes(source);
+            }
+        }
+    }
+
     fn get_available_bytes(&self, source: RelayId) -> u64 {
         let (sizes, headroom) = (self.list_sizes(), self.headroom.borrow());
         let free_bytes = self.volume_bytes.get().saturating_sub(self.get_used_bytes());

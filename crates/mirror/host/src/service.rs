@@ -126,10 +126,14 @@ impl Service {
     pub fn update_status(&self) {
         let free_bytes = get_available_bytes(&self.directory).unwrap_or(0) + self.get_used_bytes();
         let node_bytes = self.shared.node_needs.lock().reserved_bytes;
-        self.volume_bytes.set(free_bytes.saturating_sub((node_bytes / 2).max(MIN_FREE_BYTES)));
         let unreserved_bytes = free_bytes.saturating_sub(node_bytes.max(MIN_RESERVED_BYTES));
         let share = unreserved_bytes as f64 * self.limits.free_space_fraction;
-        self.quota_bytes.set(self.limits.disk_bytes.min(share as u64));
+        let quota_bytes = self.limits.disk_bytes.min(share as u64);
+        if quota_bytes < self.quota_bytes.get().min(2 * self.get_used_bytes()) {
+            self.renew_headroom();
+        }
+        self.quota_bytes.set(quota_bytes);
+        self.volume_bytes.set(free_bytes.saturating_sub((node_bytes / 2).max(MIN_FREE_BYTES)));
         let mut status = self.shared.status.lock();
         (status.stored_bytes, status.quota_bytes) = (self.get_used_bytes(), self.quota_bytes.get());
         status.relay_count = self.count_mirrored_relays();
