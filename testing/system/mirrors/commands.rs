@@ -184,6 +184,23 @@ async fn drained_mirror_is_released_although_the_remaining_one_shared_its_segmen
 }
 
 #[tokio::test]
+async fn drained_mirror_is_released_without_a_replacement_if_a_quorum_remains() {
+    let federation = TestFederation::start_with(3, |spec| {
+        spec.cluster.relays[0].config_overrides = toml! { mirror.count = 2 };
+    })
+    .await;
+    let mut messages = MessageLog::create(&federation).await;
+    wait_for_two_mirrors(&federation).await;
+    wait_until(async || {
+        let progress = federation.get_node(1).run_admin_command(&["drain", "--wait"]).await;
+        progress.unwrap()[0]["mirrored_relays"] == json!([])
+    })
+    .await;
+    let _loss = kill_relay(&federation, 1).await;
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
 async fn removal_of_a_node_names_the_relays_that_it_mirrors() {
     let federation = start_with_group(3).await;
     let (host, other) = find_mirror_node(&federation).await;
@@ -228,6 +245,35 @@ async fn new_group_keeps_its_mirror_and_confirms_nothing_until_it_has_a_second_v
     enable_replication().await;
     messages.assert_complete().await;
     wait_until(async || list_block_files(federation.get_node(1)).is_empty()).await;
+}
+
+#[tokio::test]
+async fn conversion_with_disabled_mirrors_keeps_the_copy_until_it_is_discarded() {
+    let federation = start_with_spare_addresses().await;
+    let nodes @ [node, _] = [0, 2].map(|index| federation.get_node(index));
+    let mut messages = MessageLog::create(&federation).await;
+    find_mirror(&federation).await;
+    node.update_config(toml! { mirror.enabled = false }).unwrap();
+    configure_replication(node, &[node]);
+    let error = node.run_admin_command(&["replication", "enable"]).await.unwrap_err();
+    assert!(error.to_string().contains("must name another voter"), "{error}");
+
+    configure_replication(node, &nodes);
+    node.run_admin_command(&["replication", "enable"]).await.unwrap();
+    configure_replication(node, &[node]);
+    stop_node(node).await;
+    node.start().unwrap();
+    wait_until(async || {
+        assert!(!node.is_ready().await, "one voter serves without mirror.discard_copies");
+        let reason = fetch_status(node).await.and_then(|status| status.unavailable_reason);
+        reason.is_some_and(|reason| reason.contains("second voter"))
+    })
+    .await;
+
+    stop_node(node).await;
+    node.update_config(toml! { mirror.discard_copies = true }).unwrap();
+    node.start().unwrap();
+    messages.assert_complete().await;
 }
 
 #[tokio::test]

@@ -227,6 +227,13 @@ impl Placement {
         });
         let mut best: Vec<_> =
             group.into_iter().flatten().take(count).map(|(address, _)| address.clone()).collect();
+        // A draining mirror offers nothing, and waits until the relay has left it.
+        let has_room = |address: &MirrorAddress| {
+            self.candidates[address].offer.as_ref().is_none_or(|offer| offer.available_bytes > 0)
+        };
+        if best.iter().filter(|address| has_room(address)).count() >= self.quorum {
+            best.retain(has_room);
+        }
         // A mirror on this machine answers first, and so would confirm most commits.
         if best.iter().filter(|address| self.is_remote(address)).count() >= self.quorum {
             best.retain(|address| self.is_on_own_machine(address) != Some(true));

@@ -69,7 +69,7 @@ impl Mirroring {
         descriptors: &DescriptorCache,
     ) -> anyhow::Result<Self> {
         // Until `release_mirrors`, the mirrors' copy must contain every confirmed commit.
-        replica.require_second_voter(config.mirror.enabled);
+        replica.require_second_voter(needs_second_copy(config));
         let blocklist = config.peers.blocklist.clone();
         let source = config.replication.is_none().then(|| {
             MirrorSource::new(SourceOptions {
@@ -141,7 +141,7 @@ impl Relay {
 
     async fn release_mirrors(&self) -> anyhow::Result<()> {
         let check_register = async {
-            while self.config.mirror.enabled && has_mirror(&self.directory).await? {
+            while needs_second_copy(&self.config) && has_mirror(&self.directory).await? {
                 // The voter renews no lease while it waits, and must not be taken over.
                 if self.replica.is_voter().await {
                     let _ = self.directory.execute_request(ReportLiveness).await;
@@ -216,6 +216,11 @@ impl Relay {
             self.config.data_directory.display()
         ))
     }
+}
+
+/// Returns whether a group must have a second voter before it releases the mirrors that it had.
+fn needs_second_copy(config: &RelayConfig) -> bool {
+    config.mirror.enabled || (config.replication.is_some() && !config.mirror.discard_copies)
 }
 
 /// Blocks until the file system of `directory` has synced a write.

@@ -46,7 +46,8 @@ pub(super) async fn run_command(node: &Node, command: Command) -> Result<()> {
         Command::Status => return print_members(node).await,
         Command::Enable => {
             let config = get_config(node)?;
-            if node.config.mirror.enabled {
+            // The file may have changed since the start of the node.
+            if node.config.mirror.enabled || node.get_status().await?.mirror.is_some() {
                 check_mirrored_conversion(node, config).await?;
             }
             node.post::<()>("/replication/enable", config).await?;
