@@ -123,6 +123,16 @@ async fn relay_that_outgrows_its_mirror_never_exceeds_the_quota_and_moves_on() {
 }
 
 #[tokio::test]
+async fn first_relays_mirror_each_other_if_the_directory_accepts_no_copy() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
+    })
+    .await;
+    assert_eq!(find_mirror(&federation).await, 1);
+    MessageLog::create(&federation).await.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
 async fn directory_node_does_not_replace_one_of_two_mirrors() {
     let federation = TestFederation::start_with(3, |spec| {
         spec.cluster.relays[0].config_overrides = toml! { mirror.count = 2 };

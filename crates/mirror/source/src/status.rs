@@ -125,6 +125,11 @@ pub(crate) struct Progress {
 }
 
 impl MirrorSource {
+    /// Returns whether commits wait, and the last search has found no mirror.
+    pub fn is_without_candidates(&self) -> bool {
+        self.placement.lock().is_last_resort
+    }
+
     /// Returns the current status.
     pub fn get_status(&self) -> SourceStatus {
         let links = self.list_links();

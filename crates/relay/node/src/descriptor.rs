@@ -46,15 +46,17 @@ impl Relay {
     }
 
     /// Publishes the addresses of a single node whose start waits for its mirror, and never returns.
-    /// That mirror may be waiting for this node at a former address.
+    /// That mirror may be waiting for this node at a former address, or be a new relay that needs this one as its own.
     pub(crate) async fn publish_descriptor_during_start(self: Arc<Self>) -> anyhow::Result<()> {
+        let source = self.mirroring.source.as_ref();
         let publish = async {
             loop {
                 tokio::time::sleep(PUBLISH_RETRY_DELAY).await;
                 if let Ok(result) =
                     self.directory.apply_mirror_operation(MirrorOperation::Read).await
                     && !result.has_running_copy
-                    && !result.register.segments.is_empty()
+                    && (!result.register.segments.is_empty()
+                        || source.is_some_and(|source| source.is_without_candidates()))
                     && self
                         .publish_descriptor(self.build_descriptor(&Status::default()))
                         .await
