@@ -14,12 +14,18 @@ The model refuted my first version. A start sends the records that only its disk
 
 The tester of this fix (a model) found two regressions, each of which stopped commits for a whole copy although no disk had lost anything:
 
-- I had assumed a segment only if all of its mirrors were silent, so one that merely lagged behind the quorum counted as a loss. A rollback within the segment looks the same as that lag, so it is
-  undetected while the quorum is silent, as before this fix. The model's check excludes that case.
+- I had assumed a segment only if all of its mirrors were silent, so one that merely lagged behind the quorum counted as a loss. A rollback within the segment looks the same as that lag, and
+  [stays undetected](bug-silent-mirror-hides-rollback.md).
 - A check that a switch had aborted left its answers behind. If that mirror then fell silent, its outdated tail looked like a gap. Only a check that finds a loss now stores them.
 
 **Cost.** If one mirror has lost data and another is silent, commits wait for a new copy or for that mirror's answer. With several mirrors, a switch after a crash takes one more connection.
 
 **Tests.** `mirrors::switching::silent_mirror_without_a_copy_does_not_hide_…`. The mirror model tries each set of silent mirrors, and fails without `Condition::SilentMirrorBound`.
-The regressions have `silent_mirror_covers_the_lag_of_another_…` and `storage-stale-listing-stalls-commits`. The tester's script for the lag passed 9 of 10 runs after the fix.
-The other ended too early for the stall, and its log is lost, so its cause is unknown.
+The regressions have `silent_mirror_covers_the_lag_of_another_…`, `storage-mirror-restarts-stall-commits` and `storage-stale-listing-stalls-commits`.
+
+Two of these checks were wrong at first:
+
+- The script for the lag failed in 7 of 72 runs on two overloaded cores, before its first fault. It filled the store through mirrors with limited bandwidth, which the relay left as slow, so it
+  had only one. The limit now follows the fill.
+- The exhaustive search reported a hidden loss for a superseded writer, whose successor had deleted its segments from intact mirrors. The check of silent mirrors now applies to the register's last
+  segment. The check that no commit is confirmed without a copy still applies to every writer.

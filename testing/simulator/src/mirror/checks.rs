@@ -40,6 +40,10 @@ impl World {
     /// The mirrors of `register` have no complete copy. A writer must notice that if those that have lost
     /// data answer, whichever others do not.
     pub fn check_silent_mirrors(&mut self, register: &MirrorRegister) {
+        // A successor deletes the segments of a superseded writer from mirrors that have lost nothing.
+        if register.segments.last().is_none_or(|last| last.id != self.get_last_segment().id) {
+            return;
+        }
         let (mut listed_mask, mut faulty_mask) = (0, 0);
         for mirror in register.segments.iter().flat_map(|segment| &segment.mirrors) {
             let index = get_node_index(mirror);
@@ -56,6 +60,7 @@ impl World {
                     || self.lacks(Condition::SilentMirrorBound)
             };
             // An old disk that still has a segment looks like a mirror that lagged behind its quorum.
+            // `rollback_within_a_segment_is_detected_while_a_lagging_mirror_is_silent` shows that bug.
             let resembles_lag = register.segments.iter().any(|segment| {
                 let indexes = segment.mirrors.iter().map(get_node_index);
                 indexes.filter(|index| silent_mask & 1 << index != 0).count() >= segment.quorum
