@@ -19,3 +19,5 @@ copy, replaces the store with an empty one, and restores again. That costs two m
 `storage-damaged-store-blocks-restore` is expected to fail.
 
 **Test.** `reached_threshold_frees_deleted_bodies_before_the_call_returns` in `free_space.rs`. Only the reproduction `storage-restore-exceeds-volume` fills a real volume.
+
+Status: not reached

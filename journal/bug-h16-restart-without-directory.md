@@ -29,3 +29,5 @@ violation without each of five conditions. It does not model the lease's record,
 
 `mirrored_relays_deliver_without_the_directory_and_resume_after_a_restart_without_it` still asserted that the restarted relay is not ready
 after 3 s, which now depended on timing. It simulates a reboot, with the same assertions.
+
+Status: tried and not fixed

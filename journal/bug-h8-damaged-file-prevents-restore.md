@@ -16,3 +16,5 @@ A bit that flips while the node runs still causes one exit, after which the star
 
 **Still open.** A node exits once recurring damage has quarantined 190 runs. The table list of `lsm-tree` counts a level's runs in one byte, so a second quarantined level would only postpone that. I did not build it.
 Each new damaged block pins a run, and dropping one would let older rows return. `store_keeps_running_with_recurring_damage` is expected to fail.
+
+Status: not reached

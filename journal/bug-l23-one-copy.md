@@ -30,3 +30,5 @@ store is damaged too, or the quota refuses the copy.
 **Not changed: a mirror that does not answer.** The relay cannot tell a destroyed machine from a restarting one. Waiting in that case would stop every relay for each outage of its mirror, against the promise
 that commits resume on the next one, which `restarted_mirror_gets_only_the_missed_commits_…` tests. It would not save the older messages either: they were on two disks, both of which are lost before any
 third copy can be complete. `mirror.count = 2` covers the loss of two disks. `relay_is_restored_during_the_replacement_of_a_silent_mirror` shows the case, and is expected to fail.
+
+Status: not reached

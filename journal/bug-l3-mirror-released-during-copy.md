@@ -25,3 +25,5 @@ One signal remains untried: such a relay trims its current segment only on a com
 **Tests.** In `mirrors::commands`: `drained_mirror_is_needed_until_…`, `removal_of_a_node_names_the_relays_that_it_mirrors`, and, for the release,
 `drained_mirror_is_released_although_…`.
 The mirror model now restores only from listed mirrors, and fails without `Condition::BackfillBeforeRelease`.
+
+Status: not reached

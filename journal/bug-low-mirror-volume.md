@@ -14,3 +14,5 @@
 partition has already applied them. Preallocated space would only postpone this, because a program that fills the volume also takes what is released.
 
 **Tests.** `storage-low-mirror-volume-stops-reads`. `relay_serves_reads_while_every_write_of_its_only_mirror_fails` is expected to fail.
+
+Status: not reached

@@ -14,8 +14,6 @@
 sends its parts there, after which the old one is dropped. That costs a quiet relay one more upload of its store every six days. Trimming the last file instead would have needed a new format, and an upgraded mirror.
 `short_log_is_expired_once_…` in `refresh.rs` tests the decision. In one run each on real processes, with the relay's clock advanced by four days, the first log file stayed before the fix and was gone after it.
 
-**Still open.** A quarantined keyspace and a full disk keep deleted data, as the documents state. Removing a row means rewriting its file, which a damaged block or the lack of space prevents.
-Overwriting a body in place would break the checksums by which a later compaction reads its blob file, and a damaged table no longer tells where its bodies are. The two tests
-`purge_removes_a_deleted_body_…` are expected to fail.
+**Still open.** A [quarantined keyspace](bug-quarantine-keeps-deleted-bodies.md) and a [full disk](bug-full-disk-keeps-deleted-bodies.md) keep deleted data.
 
 **Test.** `age_of_a_segment_includes_the_time_before_the_last_start` in `log/mod.rs`. No test covers the mirror's call of it.
