@@ -6,7 +6,7 @@
 
 **Cause.** A placeholder does not name its entry, so one placeholder made all reported positions obsolete.
 
-**Fix.** The transaction that queues the placeholders of a page also queues `UnreadArchives` with the new positions. A restored profile uses the last such notice unless a placeholder follows it.
+**Fix.** The transaction that queues the placeholders of a page also queues `UnreadArchives` with the new positions. A restored profile uses the last such notice unless a placeholder follows it or is unacknowledged.
 Positions only rise, because a restored outbox can repeat an old notice.
 
 **Cost.** One notice for each page of late messages, while an archive is unfinished.

@@ -1,18 +1,19 @@
 //! Reading the timeline that a former home kept after the account was recovered elsewhere.
 
 use rusqlite::Connection;
-use vireo_protocol::{Cursor, ErrorCode, TimelineEntry, TimelinePage, Timestamp, encode};
+use vireo_protocol::{Cursor, ErrorCode, TimelineEntry, TimelinePage, Timestamp, Verify, encode};
 
 use crate::account::discover_destination;
 use crate::client::Context;
 use crate::crypto::inheritance::FirstIncarnation;
 use crate::crypto::opener::Recipient;
+use crate::crypto::payload::Notice;
 use crate::former_homes::records::{Archive, load_forgotten_position, report_unread_archives};
 use crate::inbox::capacity::take_storable_items;
 use crate::inbox::deferred::find_last_placeholder;
 use crate::inbox::positions::{Item, check_positions, verify_signatures};
 use crate::inbox::reader::EntryReader;
-use crate::profile::history::{insert_entry, load_last_position, store_cursor};
+use crate::profile::history::{insert_entry, load_last_position, raise_cursors, store_cursor};
 use crate::profile::properties::Property;
 use crate::session::Push;
 use crate::settings::StoredSettings;
@@ -96,7 +97,10 @@ impl Context {
         Archive { relay, incarnation }: Archive,
         is_retried: impl Fn(&Error) -> bool,
     ) -> Result<Option<ArchivePage>> {
-        let position = self.profile.read(move |database| load_last_position(database, incarnation));
+        let position = self.profile.write(move |database| {
+            raise_cursors(database)?;
+            load_last_position(database, incarnation)
+        });
         let mut cursor = Cursor { incarnation, position: position.await? };
         let read_page =
             || self.federation.read_archive(relay, self.account, &self.device_key, cursor);
@@ -143,6 +147,7 @@ fn store_items(
     // A closed account and a removed device get no further position.
     reader.start_archive(is_active && !StoredSettings::load_or_default(database)?.settings.closed);
     let (mut entry_count, last_placeholder) = (0, find_last_placeholder(database)?);
+    let unshown = list_unshown_cursors(recipient, &items);
     for item in verify_signatures(recipient.federation, items) {
         let cursor = item.get_cursor();
         let first_position = load_last_position(database, cursor.incarnation)? + 1;
@@ -153,11 +158,12 @@ fn store_items(
             Item::Dropped { .. } => (dropped_at, EntryKind::Dropped { first_position }),
             Item::Entry(entry, signature) => {
                 reader.advance_to(cursor, entry.appended_at);
-                let kind = if entry.position > load_forgotten_position(database, entry.incarnation)?
-                {
-                    reader.open_event(entry.event, signature)?
+                let is_forgotten =
+                    entry.position <= load_forgotten_position(database, entry.incarnation)?;
+                let kind = if is_forgotten && !unshown.contains(&cursor) {
+                    reader.open_forgotten_event(entry.event, signature)?
                 } else {
-                    EntryKind::Control
+                    reader.open_event(entry.event, signature)?
                 };
                 (entry.appended_at, kind)
             }
@@ -171,4 +177,18 @@ fn store_items(
         report_unread_archives(database, recipient)?;
     }
     Ok(entry_count)
+}
+
+/// Lists the entries whose message this device had only requested, according to its notices in `items`.
+fn list_unshown_cursors(own: Recipient, items: &[Item]) -> Vec<Cursor> {
+    let mut unshown = Vec::new();
+    for (_, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
+        if let Notice::Unshown { cursors } = notice
+            && envelope.message.flow.device == own.device
+            && envelope.verify(own.federation).is_ok()
+        {
+            unshown.extend(cursors);
+        }
+    }
+    unshown
 }

@@ -200,7 +200,8 @@ pub(crate) fn record_fetched_blocks(
             let latest =
                 HomeTime { incarnation: time.incarnation - 1, timestamp: Timestamp(u64::MAX) };
             let blocked = BlockObservation { time: previous.unwrap_or(latest), is_blocked: true };
-            for sender in known {
+            // No home has shown this device the other blocks of an imported key.
+            for sender in if stored.incarnation == 0 { &stored.own_blocks } else { known } {
                 // A block that an earlier recovery has copied keeps its time: a renewal sends a notice.
                 if history.find_inherited_observation(sender, previous).is_none() {
                     history.merge_observations([(*sender, blocked)]);

@@ -5,7 +5,7 @@ use rusqlite::Connection;
 use vireo_protocol::{AccountId, Cursor, DeviceId, MessageKey, Timestamp};
 
 use crate::crypto::opener::Recipient;
-use crate::profile::history::load_entries;
+use crate::profile::history::{load_entries, raise_cursors};
 use crate::profile::sql::{Encoded, Statements};
 use crate::{Client, Entry, EntryKind, Result, SentStatus};
 
@@ -63,6 +63,7 @@ impl Client {
 
 /// Adds one page of the history to the index by sender. Returns `false` if none was missing.
 fn index_history_page(database: &Connection) -> Result<bool> {
+    raise_cursors(database)?;
     let sql = "SELECT incarnation, indexed_position, position FROM cursors
                WHERE indexed_position < position LIMIT 1";
     let Some((incarnation, position, last_position)) = database.query_rows(sql, [])?.pop() else {

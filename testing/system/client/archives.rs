@@ -1,6 +1,6 @@
 //! Each device reads by itself what a recovery has left at the former home.
 
-use vireo_client::{Client, Cursor, EntryKind};
+use vireo_client::{Client, Cursor, Entry, EntryKind, RepairFailure};
 use vireo_faults::Fault;
 
 use super::devices::link_device;
@@ -17,6 +17,16 @@ pub(super) async fn start_federation(relay_count: usize) -> TestFederation {
 async fn recover_account(federation: &TestFederation, client: &Client, relay_index: usize) {
     let url = &federation.get_relay(relay_index).url;
     assert!(apply_timeout(client.recover_at(url, None, &drop)).await.unwrap().incarnation > 1);
+}
+
+/// Returns the only stored entry with `text`.
+async fn find_message(client: &Client, text: &str) -> Entry {
+    let mut entries = client.read_history(None).await.unwrap();
+    entries.retain(
+        |entry| matches!(&entry.kind, EntryKind::Message { content, .. } if content == text),
+    );
+    assert_eq!(entries.len(), 1, "{entries:?}");
+    entries.remove(0)
 }
 
 #[tokio::test]
@@ -87,21 +97,17 @@ async fn profile_that_is_restored_after_two_recoveries_repeats_no_message_at_a_n
     federation.move_client(&phone, 1).await;
     // This sender stays offline, so only the archive has its message.
     send_text(&federation.create_client("alice", 0).await, phone.account(), "text").await;
-    let list_message_cursors = async |name| {
+    let find_message_cursor = async |name| {
         let device = federation.open_client(name).await;
         wait_until(async || read_texts(&device).await.contains(&"text".to_owned())).await;
-        let mut entries = device.read_history(None).await.unwrap();
-        entries.retain(
-            |entry| matches!(&entry.kind, EntryKind::Message { content, .. } if content == "text"),
-        );
-        Vec::from_iter(entries.iter().map(|entry| entry.cursor))
+        find_message(&device, "text").await.cursor
     };
-    let cursors = list_message_cursors("laptop").await;
+    let cursor = find_message_cursor("laptop").await;
     for relay_index in [0, 1] {
         recover_account(&federation, &phone, relay_index).await;
         flush_own_notices(&phone).await;
     }
-    assert_eq!(list_message_cursors("backup").await, cursors);
+    assert_eq!(find_message_cursor("backup").await, cursor);
 }
 
 #[tokio::test]
@@ -125,6 +131,7 @@ async fn restored_profile_reads_only_the_part_of_the_archive_that_its_device_has
     federation.back_up_profile("laptop", "backup");
     let alice = federation.create_client("alice", 0).await;
     assert_conversation(&alice, &laptop, "read").await;
+    let read_entry = find_message(&laptop, "read").await;
     drop(laptop);
     send_text(&alice, phone.account(), "resent").await;
     drop(alice);
@@ -143,9 +150,10 @@ async fn restored_profile_reads_only_the_part_of_the_archive_that_its_device_has
 
     federation.remove_fault(outage).await.unwrap();
     let restored = federation.open_client("backup").await;
-    wait_for_texts(&restored, &["resent", "unread"]).await;
+    wait_until(async || read_texts(&restored).await.contains(&"unread".to_owned())).await;
     flush_own_notices(&restored).await;
-    wait_for_texts(&restored, &["resent", "unread", "follows the notices"]).await;
+    wait_for_texts(&restored, &["read", "resent", "unread", "follows the notices"]).await;
+    assert_eq!(find_message(&restored, "read").await, read_entry);
 }
 
 #[tokio::test]
@@ -169,6 +177,7 @@ async fn restored_profile_continues_after_its_device_has_shown_archived_messages
     assert_eq!(read_texts(&laptop).await, ["follows the notices"]);
     federation.remove_fault(second_outage).await.unwrap();
     wait_for_texts(&laptop, &["follows the notices", "second"]).await;
+    apply_timeout(laptop.synchronize()).await.unwrap();
     drop(laptop);
 
     federation.remove_fault(first_outage).await.unwrap();
@@ -180,7 +189,8 @@ async fn restored_profile_continues_after_its_device_has_shown_archived_messages
         texts.contains(&"first".to_owned()),
         "the restored profile has not read the remaining archive"
     );
-    assert_eq!(texts, ["follows the notices", "first"], "the device has already shown the rest");
+    // The device has already shown "second", which therefore gets no new position.
+    assert_eq!(texts, ["second", "follows the notices", "first"]);
 }
 
 #[tokio::test]
@@ -212,4 +222,37 @@ async fn entries_that_an_archive_hides_from_a_device_are_reported_as_dropped() {
     assert_eq!(entries[0].kind, EntryKind::Dropped { first_position: start.position + 1 });
     let last_dropped = entries[0].cursor;
     assert_eq!(entries[1].cursor, Cursor { position: last_dropped.position + 1, ..start });
+}
+
+#[tokio::test]
+async fn restored_profile_reports_an_archived_message_that_its_device_has_shown() {
+    let federation = start_federation(2).await;
+    let (alice, phone) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("phone", 1));
+    let laptop = link_device(&federation, &phone, "laptop", false).await;
+    federation.back_up_profile("laptop", "backup");
+    // The ratchet step of the answer makes the next message unreadable for the backup.
+    assert_conversation(&alice, &laptop, "question").await;
+    assert_conversation(&alice, &laptop, "text").await;
+    let Entry { cursor, kind: EntryKind::Message { sender, key, .. }, .. } =
+        find_message(&laptop, "text").await
+    else {
+        unreachable!()
+    };
+    drop((alice, laptop));
+    recover_account(&federation, &phone, 0).await;
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 1).await;
+    apply_timeout(federation.open_client("laptop").await.synchronize()).await.unwrap();
+    federation.remove_fault(outage).await.unwrap();
+
+    let (restored, mut kind) = (federation.open_client("backup").await, None);
+    wait_until(async || {
+        apply_timeout(restored.synchronize()).await.unwrap();
+        let mut entries = restored.read_history(None).await.unwrap().into_iter();
+        kind = entries.find(|entry| entry.cursor == cursor).map(|entry| entry.kind);
+        kind.is_some()
+    })
+    .await;
+    let (recipient, reason) = (restored.account(), RepairFailure::AlreadyRead);
+    assert_eq!(kind, Some(EntryKind::RepairFailed { sender, recipient, key, reason }));
 }

@@ -260,3 +260,17 @@ async fn restored_profile_repeats_no_setting_if_its_device_has_used_the_new_home
     assert_eq!(settings.blocked_senders, [].into());
     assert_eq!(settings.push_subscriptions, [(restored.device(), subscription)].into());
 }
+
+#[tokio::test]
+async fn imported_key_revives_no_lifted_block() {
+    let scenario = Scenario::start().await;
+    scenario.set_blocked("phone", &scenario.contact, true).await;
+    let export = scenario.federation.open_client("phone").await.export_key("p").await.unwrap();
+    scenario.set_blocked("laptop", &scenario.contact, false).await;
+    destroy_home(&scenario.federation).await;
+    scenario.recover_account("laptop").await;
+    let path = scenario.federation.get_profile_path("watch");
+    flush_own_notices(&apply_timeout(Client::import_key(path, &export, "p")).await.unwrap()).await;
+    scenario.synchronize_device("phone").await;
+    assert_eq!(scenario.send_from_contact().await, MessageStatus::Delivered);
+}

@@ -6,7 +6,7 @@ use super::conversation::{count_gaps, list_texts};
 use super::devices::{import_device, link_device};
 use super::receipts::list_failures;
 use super::repair::{start_conversation, wait_for_repair_failure, wait_for_texts};
-use super::{read_entries, send_text};
+use super::{assert_conversation, read_entries, send_text};
 use crate::support::{TestFederation, apply_timeout, wait_until};
 
 /// Returns once the timeline has every notice that `client` has queued for its own account.
@@ -162,4 +162,28 @@ async fn message_that_is_saved_just_before_a_kill_and_a_restore_is_copied_or_rep
             "no copy and no entry"
         );
     }
+}
+
+#[tokio::test]
+async fn restored_reader_does_not_show_the_repetition_of_a_message_that_its_device_has_shown() {
+    let federation = TestFederation::start(1).await;
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 0));
+    federation.back_up_profile("alice", "alice backup");
+    federation.back_up_profile("bob", "bob backup");
+    // The ratchet step of the answer makes the next message unreadable for Bob's backup.
+    assert_conversation(&alice, &bob, "question").await;
+    let draft = Draft::new(bob.account(), "text").with_key("key");
+    apply_timeout(alice.send(draft.clone())).await.unwrap();
+    wait_for_texts(&bob, &["question", "text"]).await;
+    apply_timeout(bob.synchronize()).await.unwrap();
+    drop((alice, bob));
+
+    let bob = federation.open_client("bob backup").await;
+    apply_timeout(bob.synchronize()).await.unwrap();
+    let alice = federation.open_client("alice backup").await;
+    apply_timeout(alice.send(draft)).await.unwrap();
+    let _timeline = alice.stream_timeline(None);
+    send_text(&alice, bob.account(), "last").await;
+    wait_for_texts(&bob, &["question", "last"]).await;
 }

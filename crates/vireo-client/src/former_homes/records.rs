@@ -120,10 +120,6 @@ pub(crate) fn record_archive(database: &Connection, archive: Archive) -> Result<
     add_former_home(database, archive)
 }
 
-pub(crate) fn has_former_homes(database: &Connection) -> Result<bool> {
-    Ok(FormerHomes::load(database)?.is_some_and(|homes| !homes.0.is_empty()))
-}
-
 pub(crate) fn delete_former_homes(database: &Connection) -> Result<()> {
     FormerHomes::delete(database)
 }

@@ -146,7 +146,8 @@ fn store_items(
     replay: Option<&Replay>,
     is_collecting: bool,
 ) -> Result<(Cursor, bool)> {
-    let mut stored = load_cursor(database)?;
+    let previous = load_cursor(database)?;
+    let mut stored = previous;
     let mut reader = EntryReader::new(database, recipient)?;
     reader.set_replay(replay);
     let mut read_through = None;
@@ -172,6 +173,9 @@ fn store_items(
         has_only_messages &= matches!(entry.kind, EntryKind::Message { .. });
         has_gap |= matches!(entry.kind, EntryKind::Reset | EntryKind::Dropped { .. });
         insert_entry(database, &entry)?;
+        if entry.cursor.incarnation > stored.incarnation && stored != previous {
+            store_cursor(database, stored)?;
+        }
         stored = entry.cursor;
     }
     reader.store_changes()?;
@@ -179,7 +183,6 @@ fn store_items(
         Repairs { database, own: recipient, now }.handle_timeline_gap()?;
         repeat_placeholders(database, recipient.account)?;
     }
-    let previous = load_cursor(database)?;
     if stored.incarnation > previous.incarnation
         && replay.is_none_or(|replay| replay.acknowledged.incarnation < stored.incarnation)
     {
@@ -220,3 +223,43 @@ const MAX_BATCH_ENTRIES: usize = 256;
 const MAX_VERIFYING_BATCHES: usize = 4;
 const RESTART_DELAY: Duration = Duration::from_secs(2);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::Event;
+
+    use super::*;
+    use crate::profile::history::{load_last_position, raise_cursors};
+    use crate::test_device::TestDevice;
+
+    #[test]
+    fn batch_that_spans_a_recovery_stores_the_cursor_of_each_incarnation() {
+        let (device, now) = (TestDevice::generate(), Timestamp::now());
+        let items = [(1, 1), (1, 2), (2, 1)].map(|(incarnation, position)| {
+            let entry =
+                TimelineEntry { incarnation, position, appended_at: now, event: Event::Reset };
+            Item::Entry(entry, Ok(()))
+        });
+        let database = &device.database;
+        store_items(database, device.to_recipient(), items.into(), now, None, false).unwrap();
+        database.execute_batch("DELETE FROM history").unwrap();
+        assert_eq!(
+            [1, 2].map(|incarnation| load_last_position(database, incarnation)),
+            [Ok(2), Ok(1)]
+        );
+    }
+
+    #[test]
+    fn cursor_that_an_earlier_release_has_left_behind_is_raised() {
+        let database = TestDevice::generate().database;
+        for (incarnation, position) in [(1, 1), (1, 2), (3, 1), (4, 1)] {
+            let cursor = Cursor { incarnation, position };
+            let entry = Entry { cursor, appended_at: Timestamp(0), kind: EntryKind::Control };
+            insert_entry(&database, &entry).unwrap();
+        }
+        database.execute_batch("REPLACE INTO cursors VALUES (1, 1, 0), (4, 5, 0)").unwrap();
+        raise_cursors(&database).unwrap();
+        let positions = [1, 2, 3, 4].map(|incarnation| load_last_position(&database, incarnation));
+        assert_eq!(positions, [2, 0, 1, 5].map(Ok));
+    }
+}

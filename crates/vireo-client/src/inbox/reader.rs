@@ -18,7 +18,7 @@ use crate::crypto::payload::{
 use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
 use crate::devices::compute_incarnation;
-use crate::former_homes::records::{has_former_homes, record_archive};
+use crate::former_homes::records::record_archive;
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::{JOB_RETENTION, find_job, queue_notice};
 use crate::profile::scan_cursor::load_scanned_cursor;
@@ -46,6 +46,8 @@ pub(crate) struct EntryReader<'a> {
     /// may have passed it.
     deferred_origin: Option<(Cursor, Timestamp)>,
     may_defer: bool,
+    /// Whether this device had read the current entry of an archive before its profile was restored.
+    is_forgotten: bool,
     /// `None` unless the profile has been restored.
     replay: Option<&'a Replay>,
     /// The entries for this device whose message it has requested in this transaction.
@@ -72,6 +74,7 @@ impl<'a> EntryReader<'a> {
             is_scanned: false,
             deferred_origin: None,
             may_defer: false,
+            is_forgotten: false,
             replay: None,
             unshown_cursors: Vec::new(),
             replayed_ids: HashMap::new(),
@@ -95,6 +98,7 @@ impl<'a> EntryReader<'a> {
         self.deferred_origin = (self.may_defer && cursor < self.cursor).then_some((cursor, now));
         self.cursor = self.cursor.max(cursor);
         self.entry_incarnation = cursor.incarnation;
+        self.is_forgotten = false;
         self.is_scanned = has_reached(self.scanned, cursor);
         self.now = self.now.max(now);
         self.opener.set_time(self.now);
@@ -121,6 +125,25 @@ impl<'a> EntryReader<'a> {
         let Some(origin) = self.deferred_origin.filter(|_| is_for_readers) else { return Ok(kind) };
         defer_entry(self.database, self.recipient.account, None, &kind, origin)
             .map(|()| EntryKind::Control)
+    }
+
+    /// Opens an entry of an archive that this device had read before its profile was restored. A message
+    /// keeps its cursor and is not requested, and a notice is not answered again.
+    pub fn open_forgotten_event(
+        &mut self,
+        event: Event,
+        signature: Result<(), InvalidSignature>,
+    ) -> Result<EntryKind> {
+        (self.is_forgotten, self.deferred_origin) = (true, None);
+        match &event {
+            Event::Message(envelope)
+                if decode::<Payload>(&envelope.message.ciphertext)
+                    .is_ok_and(|payload| payload.purpose == Purpose::Message) =>
+            {
+                self.convert_event(event, signature)
+            }
+            _ => Ok(EntryKind::Control),
+        }
     }
 
     fn convert_event(
@@ -320,6 +343,7 @@ impl<'a> EntryReader<'a> {
         if let Some(Header { id, original_key: None, token: None, .. }) = header
             && is_addressee
             && earlier_result.is_none()
+            && !self.is_forgotten
         {
             self.to_repairs().report_first_read(peer.account, id, payload)?;
         }
@@ -341,15 +365,16 @@ impl<'a> EntryReader<'a> {
             (Err(error), _) => return Err(error),
         };
         let (repairs, original) = (self.to_repairs(), header.to_original(key));
+        if self.is_forgotten && is_addressee {
+            // The device may only have requested it, so its id is not recorded and an offer finds it missing.
+            return Ok(repairs.skip_replayed_message(peer.account, original)?);
+        }
         let needs_entry = match earlier_result.filter(|_| is_addressee) {
             Some(EarlierResult::Shown) => {
                 self.replayed_ids.entry(peer).or_default().push(header.id);
-                let is_resend = header.original_key.is_some();
-                let entry = repairs.skip_replayed_message(peer.account, original, is_resend)?;
-                // An unread archive may have another envelope of this message.
-                if has_former_homes(self.database)? {
-                    repairs.accept_content(peer.account, original)?;
-                }
+                let entry = repairs.skip_replayed_message(peer.account, original)?;
+                // A restored sender or an unread archive may have another envelope of this message.
+                repairs.accept_content(peer.account, original)?;
                 return Ok(entry);
             }
             Some(EarlierResult::Requested) => {

@@ -45,6 +45,7 @@ impl Replay {
         let (mut pages, mut cursor) = (PageReader::new(context), stored);
         // The archives from which this device had shown nothing after their positions.
         let (mut unread_archives, mut has_placeholder) = (Vec::new(), false);
+        let mut has_unread_placeholder = false;
         if stored.incarnation == acknowledged.incarnation {
             unread_archives = context.profile.read(list_unread_archives).await?;
         }
@@ -52,7 +53,7 @@ impl Replay {
             if let Some(Item::Dropped { .. }) = items.first() {
                 unread_archives.clear();
             }
-            for (_, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
+            for (notice_cursor, envelope, notice) in items.iter().filter_map(Item::decode_notice) {
                 let is_own = || {
                     envelope.message.flow.device == own.device
                         && envelope.verify(own.federation).is_ok()
@@ -63,12 +64,16 @@ impl Replay {
                         unread_archives = merge_positions(archives, &unread_archives);
                         has_placeholder = false;
                     }
-                    Notice::Placeholder { .. } if is_own() => has_placeholder = true,
+                    Notice::Placeholder { .. } if is_own() => {
+                        has_placeholder = true;
+                        // The device may not have shown its entry, which must then not keep its old cursor.
+                        has_unread_placeholder |= notice_cursor > acknowledged;
+                    }
                     _ => {}
                 }
             }
         }
-        if has_placeholder {
+        if has_placeholder || has_unread_placeholder {
             unread_archives.clear();
         }
         let restore = context.profile.write(move |database| {

@@ -32,6 +32,21 @@ pub(crate) fn store_cursor(database: &Connection, cursor: Cursor) -> Result<()> 
     Ok(())
 }
 
+/// Raises the cursor of each incarnation to its last entry. Releases up to 016f423 left it behind if one
+/// transaction also stored entries of the next incarnation.
+pub(crate) fn raise_cursors(database: &Connection) -> Result<()> {
+    let sql = "WITH RECURSIVE incarnations(number) AS (
+                   SELECT min(incarnation) FROM history UNION ALL
+                   SELECT (SELECT min(incarnation) FROM history WHERE incarnation > number)
+                   FROM incarnations WHERE number IS NOT NULL
+               )
+               INSERT INTO cursors
+               SELECT number, (SELECT max(position) FROM history WHERE incarnation = number), 0
+               FROM incarnations WHERE number IS NOT NULL
+               ON CONFLICT DO UPDATE SET position = excluded.position WHERE position < excluded.position";
+    database.execute_cached(sql, []).map(drop)
+}
+
 pub(crate) fn insert_entry(database: &Connection, entry: &Entry) -> Result<()> {
     let parameters = (entry.cursor.incarnation, entry.cursor.position, Encoded(entry));
     database.execute_cached("INSERT INTO history VALUES (?, ?, ?)", parameters)?;
@@ -72,6 +87,7 @@ pub(crate) fn load_entries(database: &Connection, after: Cursor) -> Result<Vec<E
 }
 
 pub(crate) fn delete_entries(database: &Connection, through: Cursor) -> Result<usize> {
+    raise_cursors(database)?;
     if through > load_cursor(database)? {
         DeletedRows::add_queued_rows(database, true)?;
     }
@@ -86,6 +102,7 @@ pub(crate) fn delete_first_entries(
     through: Cursor,
     budget_bytes: u64,
 ) -> Result<(usize, bool)> {
+    raise_cursors(database)?;
     let (mut budget_bytes, mut entry_count) = (budget_bytes.max(1), 0);
     // The entry at `through` selects the sent messages, so they go first.
     delete_records(database, through, find_append_time(database, through)?, &mut budget_bytes)?;

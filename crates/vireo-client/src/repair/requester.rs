@@ -128,15 +128,10 @@ impl Repairs<'_> {
 
     /// Returns the entry for a message that this device cannot decrypt, and that it had shown
     /// before its profile was restored. The application may have processed it, so it is not requested.
-    pub fn skip_replayed_message(
-        self,
-        sender: AccountId,
-        original: Original,
-        is_resend: bool,
-    ) -> Result<EntryKind> {
+    pub fn skip_replayed_message(self, sender: AccountId, original: Original) -> Result<EntryKind> {
         let (recipient, reason) = (self.own.account, RepairFailure::AlreadyRead);
         Ok(match self.fail_repair(sender, original.id, reason)? {
-            EntryKind::Control if !is_resend && !self.is_shown(sender, original.id)? => {
+            EntryKind::Control if !self.is_shown(sender, original.id)? => {
                 EntryKind::RepairFailed { sender, recipient, key: original.key, reason }
             }
             entry => entry,
