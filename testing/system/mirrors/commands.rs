@@ -201,6 +201,24 @@ async fn drained_mirror_is_released_without_a_replacement_if_a_quorum_remains() 
 }
 
 #[tokio::test]
+async fn relay_restarts_while_its_only_possible_mirror_drains() {
+    let federation = TestFederation::start_with(2, |spec| {
+        spec.cluster.directory_config_overrides = toml! { mirror_host.max_relay_count = 0 };
+        spec.cluster.relays[1].config_overrides = toml! { mirror.enabled = false };
+    })
+    .await;
+    let (node, mut messages) = (federation.get_node(0), MessageLog::create(&federation).await);
+    messages.save_messages(5, 60_000).await;
+    federation.get_node(1).run_admin_command(&["drain"]).await.unwrap();
+    wait_for_status(node, |status| status.mirrors.iter().any(|item| item.available_bytes == 0))
+        .await;
+    stop_node(node).await;
+    node.start().unwrap();
+    node.wait_until_ready(TIMEOUT).await.unwrap();
+    messages.assert_survives_erasure(&federation).await;
+}
+
+#[tokio::test]
 async fn removal_of_a_node_names_the_relays_that_it_mirrors() {
     let federation = start_with_group(3).await;
     let (host, other) = find_mirror_node(&federation).await;

@@ -180,8 +180,7 @@ impl Backfill<'_> {
             return Ok(is_applied);
         }
         let statistics = database.collect_statistics();
-        // About half of a commit's bytes reach the tables.
-        let store_bytes = statistics.disk_bytes + statistics.unflushed_bytes / 2;
+        let store_bytes = statistics.estimate_store_bytes();
         let min_log_index = match register.segments.len() > MAX_IDLE_SEGMENT_COUNT {
             true => checkpoint_index,
             false => target_index.unwrap_or(0).max(database.get_expired_index()),

@@ -166,6 +166,15 @@ impl Placement {
         Ok(())
     }
 
+    /// Returns whether `offer` may be that of a draining mirror with the relay's copy, and no other was found.
+    pub fn may_use_draining_mirror(&self, offer: &MirrorOffer) -> bool {
+        let minimal_offer = MirrorOffer { available_bytes: MIN_AVAILABLE_BYTES, ..offer.clone() };
+        self.is_last_resort
+            && offer.available_bytes == 0
+            && offer.stored_bytes > 0
+            && self.check_offer(&minimal_offer).is_ok()
+    }
+
     /// Returns the candidates that are due for a probe, those that have waited longest first.
     pub fn list_due_probes(&self, now: Instant) -> Vec<MirrorAddress> {
         let candidates = self.candidates.iter();
@@ -291,7 +300,7 @@ fn get_host(address: &str) -> &str {
 
 pub(crate) const MAX_CANDIDATE_COUNT: usize = 1024;
 const MAX_ATTEMPT_COUNT: usize = 8;
-const MIN_AVAILABLE_BYTES: u64 = 1 << 20;
+pub(crate) const MIN_AVAILABLE_BYTES: u64 = 1 << 20;
 /// All shorter round trips rank alike.
 const NEAR_ROUND_TRIP: Duration = Duration::from_millis(4);
 const PENALTY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_hours(1));

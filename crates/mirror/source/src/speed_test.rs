@@ -74,7 +74,7 @@ impl MirrorSource {
 
     /// Returns the time in which a mirror syncs the start of a part and receives `byte_count` bytes
     /// of it. The part is never finished, so the mirror discards it with the connection.
-    async fn measure_transfer(
+    pub(crate) async fn measure_transfer(
         &self,
         address: &MirrorAddress,
         handle: SegmentHandle,

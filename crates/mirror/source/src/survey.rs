@@ -16,7 +16,7 @@ use vireo_protocol::mirror::{
 
 use crate::client::{Connection, MirrorError};
 use crate::config::MAX_LABEL_BYTES;
-use crate::placement::{MAX_CANDIDATE_COUNT, get_group_index};
+use crate::placement::{MAX_CANDIDATE_COUNT, MIN_AVAILABLE_BYTES, get_group_index};
 use crate::{MirrorSource, SourceOptions};
 
 /// A mirror that has synced the creation of a segment.
@@ -70,8 +70,7 @@ impl MirrorSource {
 
     /// Reads the candidates from the configuration, the descriptors and the directory's members.
     pub(crate) fn update_candidates(&self) {
-        let SourceOptions { config, descriptors, directory, blocklist, key, database, .. } =
-            &self.options;
+        let SourceOptions { config, descriptors, directory, blocklist, key, .. } = &self.options;
         let create_address =
             |kind, key, address: &String| MirrorAddress { kind, key, address: address.clone() };
         let federation = directory.get_federation();
@@ -92,14 +91,17 @@ impl MirrorSource {
         addresses.retain(|mirror| {
             mirror.address.len() <= MAX_MIRROR_ADDRESS_BYTES && !blocklist.contains(&mirror.key)
         });
-        let store_bytes = database.collect_statistics().disk_bytes;
-        let mut placement = self.placement.lock();
-        placement.store_bytes = store_bytes;
-        placement.update_candidates(addresses, |mirror| {
+        self.update_store_bytes();
+        self.placement.lock().update_candidates(addresses, |mirror| {
             let descriptor = descriptors.get_cached(mirror.key);
             fixed.contains(mirror)
                 || descriptor.is_some_and(|known| known.peer_addresses.contains(&mirror.address))
         });
+    }
+
+    fn update_store_bytes(&self) {
+        let store_bytes = self.options.database.collect_statistics().estimate_store_bytes();
+        self.placement.lock().store_bytes = store_bytes;
     }
 
     /// Creates segment `id` on the first of `candidates` that answer: `mirror.count` of
@@ -184,8 +186,18 @@ impl MirrorSource {
     ) -> Result<OpenMirror, MirrorError> {
         let mut connection = self.connect(address).await?;
         let offer = self.fetch_offer(&mut connection, address).await?;
-        self.placement.lock().check_offer(&offer).map_err(MirrorError::Unsuitable)?;
         let handle = SegmentHandle { id, epoch, boot_id: offer.boot_id };
+        self.update_store_bytes();
+        let result = self.placement.lock().check_offer(&offer);
+        if let Err(reason) = result {
+            // A draining mirror offers as little as a full one, but accepts data.
+            let may_be_draining = self.placement.lock().may_use_draining_mirror(&offer);
+            let byte_count = MIN_AVAILABLE_BYTES as usize;
+            if !may_be_draining || self.measure_transfer(address, handle, byte_count).await.is_err()
+            {
+                return Err(MirrorError::Unsuitable(reason));
+            }
+        }
         connection.append_blocks(handle, Vec::new()).await?;
         Ok(OpenMirror { address: address.clone(), handle, connection })
     }

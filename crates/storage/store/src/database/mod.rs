@@ -63,6 +63,14 @@ pub struct Statistics {
     pub is_damaged: bool,
 }
 
+impl Statistics {
+    /// Returns about the size of the table files after a checkpoint.
+    pub fn estimate_store_bytes(&self) -> u64 {
+        // About half of a commit's bytes reach the tables.
+        self.disk_bytes + self.unflushed_bytes / 2
+    }
+}
+
 /// Stops the background threads, and then releases the directory lock.
 struct Workers {
     shared: Arc<Shared>,
