@@ -1,8 +1,10 @@
 //! Each change of the device list is an entry on all of the account's devices.
 
 use vireo_client::{Client, DeviceId, EntryKind};
+use vireo_faults::Fault;
 use vireo_protocol::{AccountRequest, Device, SecretKey};
 
+use super::devices::link_device;
 use super::{read_entries, send_text};
 use crate::support::{TestFederation, apply_timeout, wait_until};
 
@@ -75,4 +77,33 @@ async fn device_that_is_added_and_revoked_without_notices_is_reported_once() {
         wait_for_changes(&phone, &[(&[id], &[id])]).await;
         send_text(&phone, phone.account(), "follows any further notice").await;
     }
+}
+
+#[tokio::test]
+async fn link_in_a_late_archive_follows_the_cursor_of_a_reader() {
+    let federation = super::archives::start_federation(2).await;
+    let laptop = federation.create_client("laptop", 0).await;
+    let phone = link_device(&federation, &laptop, "phone", false).await;
+    apply_timeout(phone.synchronize()).await.unwrap();
+    phone.close().await.unwrap();
+    let tablet = link_device(&federation, &laptop, "tablet", false).await.device();
+    apply_timeout(laptop.recover_at(&federation.get_relay(1).url, None, &drop)).await.unwrap();
+
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    let phone = federation.open_client("phone").await;
+    // `synchronize` would report the change before the archive does.
+    let mut entries = phone.stream_timeline(None);
+    while apply_timeout(entries.next_entry()).await.unwrap().kind != EntryKind::Reset {}
+    federation.remove_fault(outage).await.unwrap();
+    apply_timeout(phone.fetch_archive(&federation.get_relay(0).url)).await.unwrap();
+    apply_timeout(phone.synchronize()).await.unwrap();
+
+    let history = phone.read_history(None).await.unwrap();
+    let later = history.iter().skip_while(|entry| entry.kind != EntryKind::Reset);
+    let reports = later.filter(|entry| match &entry.kind {
+        EntryKind::DeviceLinked { device } => *device == tablet,
+        EntryKind::DevicesChanged { added, .. } => added.contains(&tablet),
+        _ => false,
+    });
+    assert_eq!(reports.count(), 1, "{history:?}");
 }

@@ -29,6 +29,9 @@ pub(crate) enum Trigger {
     /// The history is about to continue in a new incarnation.
     Recovery,
     Synchronization,
+    /// A resend is due, and an archive may report that its message has expired. Only the first
+    /// attempts delay it.
+    Resend,
     /// No caller waits for the attempt.
     Timer,
 }
@@ -61,8 +64,13 @@ impl Context {
     async fn attempt_former_home(&self, home: FormerHome, trigger: Trigger) -> Result<bool> {
         let now = self.session.wait_for_relay_time().await?;
         let delay = RETRY_BACKOFF.compute_delay(home.attempt_count);
-        let is_urgent = trigger == Trigger::Recovery && home.attempt_count < URGENT_ATTEMPT_COUNT;
-        if !is_urgent && (home.attempted_at..home.attempted_at + delay).contains(&now) {
+        let is_early = home.attempt_count < URGENT_ATTEMPT_COUNT;
+        let is_due = match trigger {
+            Trigger::Resend => is_early,
+            Trigger::Recovery if is_early => true,
+            _ => !(home.attempted_at..home.attempted_at + delay).contains(&now),
+        };
+        if !is_due {
             return Ok(false);
         }
         // This precedes the attempt, so that a silent home cannot delay every short-lived process.

@@ -114,14 +114,8 @@ impl<'a> EntryReader<'a> {
         signature: Result<(), InvalidSignature>,
     ) -> Result<EntryKind> {
         let kind = self.convert_event(event, signature)?;
-        let is_for_readers = !matches!(
-            kind,
-            EntryKind::Control
-                | EntryKind::Reset
-                | EntryKind::Unreadable { .. }
-                | EntryKind::DeviceLinked { .. }
-                | EntryKind::DevicesChanged { .. }
-        );
+        let is_for_readers =
+            !matches!(kind, EntryKind::Control | EntryKind::Reset | EntryKind::Unreadable { .. });
         let Some(origin) = self.deferred_origin.filter(|_| is_for_readers) else { return Ok(kind) };
         defer_entry(self.database, self.recipient.account, None, &kind, origin)
             .map(|()| EntryKind::Control)
@@ -203,8 +197,11 @@ impl<'a> EntryReader<'a> {
         match payload.purpose {
             Purpose::DeviceLink { part_index: 1.., .. } => Ok(EntryKind::Control),
             Purpose::DeviceLink { device, .. } => {
-                apply_changes(self.database, peer.account, vec![device], Vec::new())?;
-                Ok(EntryKind::DeviceLinked { device })
+                match apply_changes(self.database, peer.account, vec![device], Vec::new())? {
+                    // A later entry has reported the device of this archived link.
+                    EntryKind::Control if self.deferred_origin.is_some() => Ok(EntryKind::Control),
+                    _ => Ok(EntryKind::DeviceLinked { device }),
+                }
             }
             Purpose::Notice => self.open_notice(peer, message.key, &payload),
             Purpose::Copies => {

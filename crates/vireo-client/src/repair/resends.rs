@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rusqlite::Connection;
 use vireo_protocol::{AccountId, MessageKey};
@@ -10,6 +11,7 @@ use super::Repairs;
 use crate::client::Context;
 use crate::crypto::payload::{MessageId, Notice, Original};
 use crate::crypto::ratchets::Peer;
+use crate::former_homes::Trigger;
 use crate::profile::outbox::{Job, queue_job, queue_notice};
 use crate::profile::properties::Property;
 use crate::profile::sql::{Encoded, Statements};
@@ -33,6 +35,10 @@ impl Context {
             self.profile.read(move |database| Repairs { database, own, now }.list_due_resends());
         if due.await?.is_empty() {
             return Ok(());
+        }
+        // An inbox has tried the archives before it stored the request.
+        if !self.review.is_inbox_started.load(Ordering::Relaxed) {
+            self.read_former_homes(Trigger::Resend).await?;
         }
         // Another device may have blocked the requester.
         let stored = self.profile.read(StoredSettings::load_or_default).await?;

@@ -65,7 +65,10 @@ impl Repairs<'_> {
         reason: RepairFailure,
     ) -> Result<()> {
         self.queue_refusal(requester, original.id, reason)?;
-        if reason == RepairFailure::AlreadyRead {
+        let key = find_key(self.database, requester.account, original.id)?;
+        if reason == RepairFailure::AlreadyRead
+            || key.map_or(Ok(false), |key| self.has_expired(key))?
+        {
             return Ok(());
         }
         queue_failure_report(self.database, self.own.account, requester.account, original, reason)
