@@ -213,8 +213,9 @@ impl Pipeline {
             state.groups.push_back(PendingGroup { sequence, group, commit: commit.clone() });
             drop(state);
             self.entry_added.send_replace(());
-            if let Some((_, batch)) = commit {
-                log.append(&batch)?;
+            match commit {
+                Some((_, batch)) => log.append(&batch).map(drop)?,
+                None => log.purge_checkpointed()?,
             }
             self.update_rules(|rules| rules.handle_local_sync(sequence));
         }

@@ -39,7 +39,7 @@ impl CommitLog {
     }
 
     /// Returns the commits with `indexes`, if the log of `database` still has all of them and their total
-    /// length is at most `max_bytes`. Only an append removes those that a checkpoint covers. Blocks.
+    /// length is at most `max_bytes`. Only a later commit removes those that a checkpoint covers. Blocks.
     pub fn find_payloads(
         database: &Database,
         indexes: Range<u64>,
@@ -50,10 +50,16 @@ impl CommitLog {
 
     /// Makes `payload` durable, waiting while the disk is full, and returns its index.
     pub fn append(&mut self, payload: &[u8]) -> Result<u64, StoreError> {
+        self.purge_checkpointed()?;
         let Self { log, database } = self;
-        database.check_failure()?;
-        log.purge_through(database.last_checkpoint().index)?;
         Ok(database.shared.retry_while_disk_full(|| log.append(payload))?.index)
+    }
+
+    /// Releases the commits that the last checkpoint covers. Call it for an empty commit too: a
+    /// relay that refuses messages appends nothing, and may need the space of the spare segments.
+    pub fn purge_checkpointed(&mut self) -> Result<(), StoreError> {
+        self.database.check_failure()?;
+        self.log.purge_through(self.database.last_checkpoint().index)
     }
 
     /// Writes a checkpoint and removes the log, so that the next [`Self::open`] starts a new one

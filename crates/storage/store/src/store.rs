@@ -83,7 +83,7 @@ fn commit_payload(
     payload: &Bytes,
 ) -> Result<(), StoreError> {
     if payload.is_empty() {
-        return database.check_failure();
+        return log.purge_checkpointed();
     }
     database.apply(log.append(payload)?, payload, Bytes::new())
 }

@@ -23,12 +23,14 @@ pub(crate) use record::get_encoded_length;
 use segment::SegmentFile;
 pub use segment::{enable_direct_io, sync_and_evict};
 
-use crate::StoreError;
 use crate::files::{create_directory, list_numbered_entries};
+use crate::{StoreError, compute_reserved_bytes, get_available_bytes};
 
 const SEGMENT_PREFIX: &str = "segment-";
 /// Purged segments that are kept for reuse: slightly more than one checkpoint releases.
 const MAX_SPARE_SEGMENTS: usize = 10;
+/// Those that are kept on a nearly full disk, so that the commits that free it still fit.
+const MIN_SPARE_SEGMENTS: usize = 2;
 /// A quiet log would otherwise keep purged records, and the messages in them, for months.
 const MAX_REUSE_DURATION: Duration = Duration::from_hours(24);
 
@@ -180,8 +182,12 @@ impl Log {
         let spare_count = self.count_spare_segments();
         let expired_count =
             self.segments.partition_point(|&first| first < self.first_reusable_index);
+        let is_space_low = spare_count > MIN_SPARE_SEGMENTS
+            && get_available_bytes(&self.reader.directory)
+                .is_ok_and(|bytes| bytes < compute_reserved_bytes(0) / 2 * 3);
+        let kept_count = if is_space_low { MIN_SPARE_SEGMENTS } else { MAX_SPARE_SEGMENTS };
         let surplus_count =
-            spare_count.saturating_sub(MAX_SPARE_SEGMENTS).max(expired_count.min(spare_count));
+            spare_count.saturating_sub(kept_count).max(expired_count.min(spare_count));
         let segments = self.segments.drain(..surplus_count);
         SurplusSegments(segments.map(|segment| self.reader.get_segment_path(segment)).collect())
     }
