@@ -116,19 +116,28 @@ impl Transaction<'_> {
         Ok(self.list_unreported_relays(relay)?.relays.pop().map(RequestError::ReturnHeld))
     }
 
-    /// Returns the relays other than `caller` whose routes the registers may lack.
+    /// Returns the relays other than `caller` whose routes the registers may lack. The last
+    /// one has not reported.
     pub fn list_unreported_relays(
         &mut self,
         caller: RelayId,
     ) -> Result<UnreportedRelays, ReadError> {
         let skipped_relays = read_skipped_relays(self.state)?.unwrap_or_default();
-        let mut relays = Vec::new();
-        for row in self.list_relay_rows()? {
-            if row.relay != caller && self.may_have_unreported_routes(&row, &skipped_relays)? {
+        let (mut relays, mut reported_relays, mut has_deferral) = (Vec::new(), Vec::new(), false);
+        for row in self.list_relay_rows()?.into_iter().filter(|row| row.relay != caller) {
+            if self.may_have_unreported_routes(&row, &skipped_relays)? {
+                has_deferral |= self.has_deferred_routes(row.relay)?;
                 relays.push(row.relay);
+            } else {
+                reported_relays.push(row.relay);
             }
         }
         relays.truncate(MAX_LISTED_RELAY_COUNT);
+        // A deferred route may be part of any report, so no report ends a fence meanwhile.
+        if has_deferral {
+            reported_relays.truncate(MAX_LISTED_RELAY_COUNT - relays.len());
+            relays.splice(..0, reported_relays);
+        }
         Ok(UnreportedRelays { epoch: self.read_takeover(caller)?.epoch, relays })
     }
 

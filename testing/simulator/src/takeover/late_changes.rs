@@ -18,6 +18,7 @@ pub(super) fn run_seed(seed: u64, without: Option<RepairCondition>) -> Result<()
         World::revoke_skipped_relay,
         World::defer_route_of_serving_home,
         World::restore_complete_takeover,
+        World::skip_two_moves,
     ];
     scenarios.into_iter().try_for_each(|run_scenario| {
         let mut world = World::new(Xoshiro256PlusPlus::seed_from_u64(seed), None);
@@ -66,6 +67,36 @@ impl World {
             true => Ok(()),
             false => Err(format!("a deferred route has replaced a serving home: {actual:?}")),
         }
+    }
+
+    /// Relay 0 keeps its lease, and is still fenced when the account has moved from relay 2 to relay 1.
+    /// The repair skips both, and relay 2 reports first.
+    fn skip_two_moves(&mut self) -> Result<(), String> {
+        let account = self.commit_move().account;
+        self.is_sealed = true;
+        self.deliver_all_packets();
+        let input = self.create_placement(account, EXPORTER);
+        self.run_node(EXPORTER, Some(input));
+        self.deliver_all_packets();
+        (self.is_sealed, self.stopped_relay) = (false, Some(EXPORTER));
+        self.restore_and_repair(&[]);
+        if self.omits(RepairCondition::HoldFencesForDeferredRoutes) {
+            self.finish_late_report(NEW_HOME);
+        }
+        self.send_report(NEW_HOME);
+        for _ in 0..40 {
+            self.advance_time();
+            self.deliver_all_packets();
+            let is_active = |index: usize| self.nodes[index].get_served_route(account).is_some();
+            if [0, EXPORTER].into_iter().all(is_active) && self.can_serve(0) {
+                return Err(format!("relay 0 has ended its fence of {account}"));
+            }
+        }
+        self.stopped_relay = None;
+        self.send_report(EXPORTER);
+        (0..RELAY_COUNT).for_each(|index| _ = self.compare_accounts(index));
+        self.advance_time();
+        self.check_liveness()
     }
 
     /// Relay 0 has no accounts left. Its copy may be deleted, so only a skipped relay delays others.

@@ -84,6 +84,8 @@ pub enum RepairCondition {
     KeepServingHomes,
     /// No relay waits for the routes of one whose takeover was complete.
     ExemptCompleteTakeovers,
+    /// A fence waits while the report of its destination has a deferred route.
+    HoldFencesForDeferredRoutes,
 }
 
 /// Runs the walk of `seed`, completes any repair, and checks that every account is served with all

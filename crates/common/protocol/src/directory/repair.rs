@@ -175,6 +175,7 @@ pub struct RestoreRoutes(pub Vec<CommittedRoute>);
 pub struct FinishReport(pub ReportId);
 
 /// From a relay: lists the other relays that a repair has skipped, and that have not reported since.
+/// While a reported route to one of those is deferred, it lists all other relays.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListUnreportedRelays;
 
