@@ -13,3 +13,5 @@ and its copy together. A random workload has twice shown the same gap after a ki
 Why the repeated command left no copy is not known.
 
 **Test.** `client::outcomes::copy_that_a_closed_account_cannot_send_is_reported`. `copy_that_a_revoked_device_has_not_sent_is_reported` is expected to fail.
+
+Status: not reached

@@ -5,6 +5,7 @@ use std::time::Duration;
 use vireo_client::{Client, Draft, EntryKind, ExpiryReason, MessageStatus};
 use vireo_faults::Fault;
 
+use super::account_state::destroy_home;
 use super::conversation::{count_gaps, list_texts};
 use super::devices::link_device;
 use super::repair::{start_conversation, wait_for_texts};
@@ -93,6 +94,51 @@ async fn alias_of_a_forgotten_idempotency_key_is_shown_once_from_an_upgraded_dev
         let expected_count = if index < 3 { 1 } else { 2 };
         assert_eq!(read_texts(&bob).await, vec!["text"; expected_count], "key {index}");
     }
+}
+
+/// A message expires while its device lacks the home's answer, and another device recovers the account.
+async fn assert_expired_message_is_not_resent(is_home_lost: bool) {
+    let federation = TestFederation::start(2).await;
+    let (bob, phone) =
+        tokio::join!(federation.create_client("bob", 0), federation.create_client("phone", 1));
+    let laptop = link_device(&federation, &phone, "laptop", true).await;
+    let account = phone.account();
+    bob.set_blocked(account, true).await.unwrap();
+    let sql = "CREATE TRIGGER fail BEFORE DELETE ON outbox_sealed
+               WHEN old.key IN (SELECT key FROM sent) BEGIN SELECT raise(ABORT, 'killed'); END";
+    federation.edit_profile("phone", sql);
+    let key = apply_timeout(phone.send(Draft::new(bob.account(), "expired"))).await.unwrap().key;
+    drop(phone);
+    let count_expiries = async |client: &Client| {
+        let is_expiry = |kind: &EntryKind| matches!(kind, EntryKind::Expired { key: failed, .. } if *failed == key);
+        read_entries(client).await.into_iter().filter(is_expiry).count()
+    };
+    wait_until(async || count_expiries(&laptop).await == 1).await;
+    bob.set_blocked(account, false).await.unwrap();
+    if is_home_lost {
+        destroy_home(&federation).await;
+    }
+    apply_timeout(laptop.recover_at(&federation.get_relay(0).url, None, &drop)).await.unwrap();
+    federation.edit_profile("phone", "DROP TRIGGER fail");
+
+    let phone = federation.open_client("phone").await;
+    send_text(&phone, bob.account(), "after").await;
+    let texts = read_texts(&bob).await;
+    assert!(texts.ends_with(&["after".to_owned()]), "{texts:?}");
+    assert!(!texts.contains(&"expired".to_owned()), "an expired message is shown");
+    flush_own_notices(&phone).await;
+    assert_eq!([count_expiries(&phone).await, count_expiries(&laptop).await], [1, 1]);
+}
+
+#[tokio::test]
+async fn message_that_has_expired_at_the_former_home_is_not_resent() {
+    assert_expired_message_is_not_resent(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "an expired message is shown")]
+async fn message_that_has_expired_at_a_lost_home_is_not_resent() {
+    assert_expired_message_is_not_resent(true).await;
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@
 
 mod budget;
 mod causal_order;
+mod expiry_check;
 mod future_keys;
 mod gap_check;
 mod incarnation;
@@ -30,6 +31,7 @@ use vireo_protocol::{
 };
 
 use self::budget::{Budget, compute_cost};
+use self::expiry_check::search_archives;
 use self::gap_check::check_for_gap;
 use self::restore_check::CheckResult;
 use self::sealing::KeyState;
@@ -66,6 +68,7 @@ enum Completion {
     FailedAttempt(AccountId),
     RestoreCheck(CheckResult),
     GapCheck,
+    ExpiryCheck,
 }
 
 struct Outbox {
@@ -129,7 +132,7 @@ pub(crate) async fn run_outbox(
                         outbox.has_backlog || outbox.has_waiter(*id)
                     }
                     Completion::Submit { result, .. } => matches!(result, Err(Error::Refused(_))),
-                    Completion::Fetch(..) | Completion::RestoreCheck(_) | Completion::GapCheck => true,
+                    Completion::Fetch(..) | Completion::RestoreCheck(_) | Completion::GapCheck | Completion::ExpiryCheck => true,
                     Completion::FailedAttempt(_) => false,
                 };
                 outbox.handle_completion(completion);
@@ -193,6 +196,10 @@ impl Outbox {
             Completion::GapCheck => {
                 self.running_check_count -= 1;
                 self.keys.lock().is_checking_for_gap = false;
+            }
+            Completion::ExpiryCheck => {
+                self.running_check_count -= 1;
+                self.keys.lock().expiry_check.finish_search();
             }
             Completion::FailedAttempt(account) => {
                 self.expected_fetches.remove(&account);
@@ -351,6 +358,14 @@ impl Outbox {
             self.running_check_count += 1;
             self.fetches.spawn(async move {
                 let _ = completions.send(Completion::RestoreCheck(check.run(&context).await));
+            });
+        }
+        if let Some(keys) = self.keys.lock().expiry_check.unstarted.take() {
+            let (context, completions) = (self.context.clone(), self.completions.clone());
+            self.running_check_count += 1;
+            self.fetches.spawn(async move {
+                search_archives(&context, keys).await;
+                let _ = completions.send(Completion::ExpiryCheck);
             });
         }
     }

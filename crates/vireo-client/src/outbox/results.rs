@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use rusqlite::Connection;
-use vireo_protocol::{AccountId, ApiError, ErrorCode, MessageKey, MessageStatus, Timestamp};
+use vireo_protocol::{
+    AccountId, ApiError, ErrorCode, ExpiryReason, MessageKey, MessageStatus, Timestamp,
+};
 
 use super::restore_check::skip_refused_keys;
 use super::transaction::Output;
@@ -31,11 +33,19 @@ pub(crate) struct Results<'a> {
     /// The changed messages, and whether each is newly saved.
     changed_keys: BTreeMap<MessageKey, bool>,
     finished: Vec<(RowId, Result<Saved>)>,
+    expired_keys: Vec<MessageKey>,
 }
 
 impl<'a> Results<'a> {
     pub fn new(database: &'a Connection, own: Recipient, now: Timestamp) -> Self {
-        Self { database, own, now, changed_keys: BTreeMap::new(), finished: Vec::new() }
+        Self {
+            database,
+            own,
+            now,
+            changed_keys: BTreeMap::new(),
+            finished: Vec::new(),
+            expired_keys: Vec::new(),
+        }
     }
 
     /// Stores the answer to the envelope of `key`, unless another process already has.
@@ -67,10 +77,29 @@ impl<'a> Results<'a> {
         Ok(())
     }
 
+    /// Finishes the queued row `id`, whose earlier `key` has expired at a former home.
+    pub fn finish_expired_row(
+        &mut self,
+        id: RowId,
+        key: MessageKey,
+        reason: ExpiryReason,
+    ) -> Result<()> {
+        self.database.execute_cached("DELETE FROM outbox_queued WHERE id = ?", [id])?;
+        self.expired_keys.push(key);
+        let status = MessageStatus::Expired(reason);
+        self.finish_row(id, key, Ok(Saved { key, status }), status.into())
+    }
+
     /// Queues the copies for the account's other devices, and passes the finished rows to `output`.
-    pub(super) fn store_changes(self, output: &mut Output) -> Result<()> {
+    pub(super) fn store_changes(mut self, output: &mut Output) -> Result<()> {
         if !self.changed_keys.is_empty() {
-            copy_to_other_devices(self.database, self.own, self.changed_keys)?;
+            copy_to_other_devices(self.database, self.own, std::mem::take(&mut self.changed_keys))?;
+            // The history may never get the archive's entry. After the copy, no device shows both.
+            for &key in &self.expired_keys {
+                if let Some(record) = load_record(self.database, key, false)? {
+                    self.report_failure(record.recipient, key, None, record.status)?;
+                }
+            }
             output.has_erased |= erase_deleted_records(self.database)?;
         }
         output.finished = self.finished;

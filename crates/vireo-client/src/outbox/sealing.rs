@@ -9,6 +9,7 @@ use vireo_protocol::{AccountId, Device, KeyQuery, MessageKey};
 
 use super::budget::{Budget, MAX_BATCH_BYTES, compute_cost};
 use super::causal_order::find_preceding_key;
+use super::expiry_check::ExpiryCheck;
 use super::restore_check::RestoreChecks;
 use super::transaction::Output;
 use crate::crypto::payload::{Extension, Purpose};
@@ -35,6 +36,7 @@ use crate::{RepairFailure, Result, SentStatus};
 #[derive(Default)]
 pub(super) struct KeyState {
     pub restore_checks: RestoreChecks,
+    pub expiry_check: ExpiryCheck,
     /// While it is set, keys are fetched and no row is sealed.
     pub is_checking_for_gap: bool,
     /// The home may refuse the sealed rows up to this key, which then need new keys. `None` makes it the
@@ -91,7 +93,9 @@ pub(super) fn seal_queued_rows(
         // Each answer then starts a transaction.
         output.is_budget_exhausted |= recipients.len() < queued_count;
     }
-    recipients.retain(|recipient| !keys.fetching.contains(recipient));
+    recipients.retain(|recipient| {
+        !keys.fetching.contains(recipient) && !keys.expiry_check.recipients.contains(recipient)
+    });
     if keys.is_checking_for_gap {
         recipients.retain(|recipient| !keys.fetched.contains_key(recipient));
     }

@@ -305,3 +305,25 @@ fn no_message_overtakes_a_sealed_one_that_the_home_refuses() {
         assert_eq!(resealed_ids[..3], ids);
     }
 }
+
+#[test]
+fn requeued_message_waits_for_one_search_and_is_finished_if_it_has_expired() {
+    let (sender, recipient) = (TestDevice::generate(), TestDevice::generate());
+    let draft = Draft::new(recipient.identity.account, "text");
+    let mut fixture = Fixture { sender, recipient, incarnation: 1, first_key: MessageKey::MIN };
+    fixture.run_transaction(KeyState::default(), |input| input.drafts.push(draft));
+    let (key, mut keys) = (fixture.seal_row(), fixture.fetch_keys());
+    fixture.incarnation = 2;
+    for _ in 0..2 {
+        assert!(fixture.run_with_keys(&mut keys, |_| ()).sealed.is_empty());
+    }
+    assert_eq!(keys.expiry_check.unstarted.take(), Some([key].into()));
+
+    let status = MessageStatus::Expired(ExpiryReason::SenderBlocked);
+    raise_status(&fixture.sender.database, key, status.into()).unwrap();
+    keys.expiry_check.finish_search();
+    let output = fixture.run_with_keys(&mut keys, |_| ());
+    assert_eq!(output.finished, [(1, Ok(Saved { key, status }))]);
+    assert!(output.sealed.iter().all(|(id, ..)| *id != 1) && fixture.has_failure_report());
+    assert_eq!(keys.expiry_check.unstarted, None);
+}

@@ -81,7 +81,7 @@ pub(super) fn run_transaction(
         keys.doubtful_through = None;
     }
     if let Some(now) = input.now {
-        store_results(database, &mut input, now, &mut output)?;
+        store_results(database, &mut input, now, keys, &mut output)?;
         Repairs { database, own: input.own, now }.review_changed_recipients()?;
     }
     let first_id = MessageId::generate();
@@ -107,6 +107,7 @@ fn store_results(
     database: &Connection,
     input: &mut Input,
     now: Timestamp,
+    keys: &mut KeyState,
     output: &mut Output,
 ) -> Result<()> {
     let mut results = Results::new(database, input.own, now);
@@ -132,6 +133,13 @@ fn store_results(
     {
         let error = ApiError::new(ErrorCode::StaleIncarnation, "the account has been recovered");
         results.store_answer(id, envelope.message.key, Err(error))?;
+    }
+    if let Some(sender) = &input.sender {
+        for (id, key, reason) in
+            keys.expiry_check.list_expired_rows(database, sender.incarnation)?
+        {
+            results.finish_expired_row(id, key, reason)?;
+        }
     }
     results.store_changes(output)
 }
