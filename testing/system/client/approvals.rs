@@ -114,3 +114,22 @@ async fn approval_after_a_recovery_reports_whether_the_device_has_the_account_ke
         assert_eq!(result.is_ok(), has_key != is_shared, "{name}: {result:?}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the approval succeeds without the account key")]
+async fn approval_fails_if_another_profile_has_approved_without_the_key_after_a_recovery() {
+    let federation = TestFederation::start(2).await;
+    let phone = federation.create_client("phone", 0).await;
+    let tablet = link_device(&federation, &phone, "tablet", true).await;
+    let code = request_link(&federation, &phone, "laptop").await.code().clone();
+    apply_timeout(phone.approve_link(&code, true)).await.unwrap();
+    apply_timeout(tablet.recover_at(&federation.get_relay(1).url, None, &drop)).await.unwrap();
+    let request = request_link(&federation, &tablet, "laptop").await;
+    let code = request.code().clone();
+    apply_timeout(tablet.approve_link(&code, false)).await.unwrap();
+    apply_timeout(request.wait_for_approval()).await.unwrap();
+
+    let result = apply_timeout(phone.approve_link(&code, true)).await;
+    let has_key = federation.load_keys("laptop").1.is_some();
+    assert!(has_key || result.is_err(), "the approval succeeds without the account key");
+}
