@@ -12,8 +12,5 @@ with `not_admitted` and both sizes. Without a device, the move keeps waiting, at
 **Second fix.** The move of `account recover` ignores the first estimate, or a hostile home could prevent the recovery with a false one. So it still waited for ever.
 It now fails in the same way once its copy has really met a full disk, and the account exceeds the space that is free afterwards. It starts no recovery, because another relay may have room for the mail.
 
-A reviewer (a model) suspected that this fails a move that fits. It can, while other data or the discarded copy still occupies the disk. The error then states the true free space,
-the source keeps the account, and a repeated command starts again, so nothing was changed. Adding the discarded bytes to the free space would let an oversized move wait for ever again.
-
 **Tests.** `shares::move_that_exceeds_the_free_space_copies_nothing_and_fails_at_the_next_request` and
 `moves::move_of_a_recovery_that_has_filled_the_disk_fails_at_the_next_request` in the simulator.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use vireo_core::{AdminQuery, Input};
 use vireo_protocol::MessageStatus::{Delivered, Pending};
 use vireo_protocol::*;
 
@@ -132,6 +133,99 @@ fn move_that_exceeds_the_free_space_copies_nothing_and_fails_at_the_next_request
         pair.nodes[1].runtime.free_bytes = 3_000_000;
         pair.run_for(Duration::from_secs(30));
         assert_eq!(pair.nodes[1].get_served_route(RECIPIENT).is_none(), has_device);
+    }
+}
+
+#[test]
+fn discarded_copy_fails_no_move_before_its_space_is_reclaimed() {
+    for restarted_index in [0, 1] {
+        for (final_free_bytes, expected) in
+            [(3_000_000, None), (1_000_000, Some(ErrorCode::NotAdmitted))]
+        {
+            let mut pair = start_large_move();
+            assert!(withhold_chunk(&mut pair, 3).is_some());
+            pair.nodes[restarted_index].disk.sync();
+            pair.nodes[restarted_index].restart_process(1);
+            pair.nodes[1].runtime.free_bytes = 1_000_000;
+            for _ in 0..40 {
+                pair.run_for(Duration::from_secs(1));
+                assert!(!pair.move_account(RECIPIENT, |_| {}));
+                assert_eq!(pair.last_error, None);
+            }
+            pair.nodes[1].runtime.free_bytes = final_free_bytes;
+            pair.run_for(Duration::from_secs(if expected.is_none() { 3 } else { 120 }));
+            assert_eq!(pair.move_account(RECIPIENT, |_| {}), expected.is_none());
+            assert_eq!(pair.last_error.map(|error| error.code), expected);
+        }
+    }
+}
+
+#[test]
+fn running_copy_does_not_count_against_its_own_move() {
+    let mut pair = start_large_move();
+    let chunk = withhold_chunk(&mut pair, 1);
+    pair.nodes[1].runtime.has_disk_space = false;
+    pair.deliver_input(1, chunk, |_| {});
+    pair.nodes[1].runtime.has_disk_space = true;
+    let chunk = withhold_chunk(&mut pair, 3);
+    pair.nodes[1].runtime.free_bytes = 1_000_000;
+    pair.move_account(RECIPIENT, |_| {});
+    assert_eq!(pair.last_error, None);
+    pair.deliver_input(1, chunk, |_| {});
+    assert!(pair.nodes[1].get_served_route(RECIPIENT).is_some());
+}
+
+#[test]
+fn offered_accounts_are_copied_together_only_if_all_fit() {
+    for (free_bytes, expected_second_copy) in [(5_000_000, false), (9_000_000, true)] {
+        let (mut pair, destination) = (RelayPair::new(), create_relay_id(1));
+        pair.nodes[1].runtime.free_bytes = free_bytes;
+        let chunks = [RECIPIENT, ACCOUNTS[2]].map(|account| {
+            let flow = FlowId { sender: account, device: create_device_id(0), recipient: account };
+            for index in 0..8 {
+                let mut envelope =
+                    create_envelope(flow, MessageKey::new(START_TIME, [index; 10]), 0);
+                envelope.message.ciphertext = vec![0; 250_000].into();
+                let submit = Submit { envelope, after: None, incarnation: 1 };
+                pair.send_request(account, 0, AccountRequest::Submit(submit));
+            }
+            pair.send_request(account, 0, create_policy_request(pair.get_route(account)));
+            let (query, mut chunk) = (AdminQuery::OfferMove { account, destination }, None);
+            pair.deliver_input(0, Some(Input::Admin { request_id: 0, query }), |input| {
+                take_chunk(input, account, 1, &mut chunk)
+            });
+            chunk
+        });
+        assert_eq!(chunks.map(|chunk| chunk.is_some()), [true, expected_second_copy]);
+    }
+}
+
+/// Returns a pair whose relay 1 has accepted the move of an account of 2 MB, and has 3 MB free.
+fn start_large_move() -> RelayPair {
+    let mut pair = RelayPair::new();
+    send_messages(&mut pair, ACCOUNTS[1], 8, 250_000);
+    (pair.nodes[0].runtime.has_lease, pair.nodes[1].runtime.free_bytes) = (false, 3_000_000);
+    pair.move_account(RECIPIENT, |_| {});
+    pair.nodes[0].runtime.has_lease = true;
+    pair
+}
+
+/// Runs relay 1 until the chunk with `chunk_index` is in transit, and returns that.
+fn withhold_chunk(pair: &mut RelayPair, chunk_index: u64) -> Option<Input> {
+    (0..10).find_map(|_| {
+        let (runtime, mut chunk) = (&mut pair.nodes[1].runtime, None);
+        runtime.uptime += Duration::from_secs(1);
+        runtime.now = START_TIME + runtime.uptime;
+        pair.deliver_input(1, None, |input| take_chunk(input, RECIPIENT, chunk_index, &mut chunk));
+        chunk
+    })
+}
+
+fn take_chunk(input: &mut Input, account: AccountId, chunk_index: u64, chunk: &mut Option<Input>) {
+    if let Input::Peer { message: PeerMessage::PullReply(reply), .. } = input
+        && (reply.account, reply.chunk_index) == (account, chunk_index)
+    {
+        *chunk = Some(std::mem::replace(input, Input::Barrier { request_id: 0 }));
     }
 }
 

@@ -90,6 +90,14 @@ pub trait Host {
     /// After returning `Unknown`, the host finds out, and then reads the account's register.
     fn check_reachability(&mut self, account: AccountId) -> Reachability;
 
+    /// Sets the disk space that this partition's imports of offered accounts need.
+    fn set_reserved_bytes(&mut self, _byte_count: u64) {}
+
+    /// Returns the sum of [`Self::set_reserved_bytes`] over the relay's other partitions.
+    fn sum_other_reservations(&mut self) -> u64 {
+        0
+    }
+
     /// Returns a uniformly distributed number.
     fn generate_random(&mut self) -> u64;
 

@@ -112,6 +112,7 @@ impl Partition {
             self.unavailable_at = context.runtime.uptime;
         }
         self.run_transaction(context, StateMachines::run_due_work);
+        context.host.set_reserved_bytes(self.machines.transfers.sum_reserved_bytes());
         self.machines.get_poll_delay(&context.runtime)
     }
 

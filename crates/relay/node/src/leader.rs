@@ -32,6 +32,8 @@ pub struct Leader {
     pub(crate) invites: Arc<Invites>,
     pub(crate) exports: Exports,
     pub(crate) input_queues: Vec<SharedQueue>,
+    /// For each partition, see [`vireo_core::Host::set_reserved_bytes`].
+    pub(crate) import_reservations: Vec<AtomicU64>,
     lookups: mpsc::Sender<(u64, AccountId)>,
     operations: mpsc::Sender<RegisterOperation>,
     next_request_id: AtomicU64,
@@ -55,6 +57,7 @@ impl Leader {
             exports: Exports::default(),
             invites: Arc::new(Invites::new(commit_queue.create_writer(), relay.clone())),
             input_queues: (0..relay.partition_count).map(|_| SharedQueue::default()).collect(),
+            import_reservations: (0..relay.partition_count).map(|_| AtomicU64::new(0)).collect(),
             relay,
             lookups,
             operations,

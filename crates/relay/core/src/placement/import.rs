@@ -34,6 +34,8 @@ pub(super) struct Import {
     digest: Digest,
     copied_bytes: u64,
     estimated_bytes: u64,
+    /// Whether an earlier copy of unknown size may still occupy a scarce disk.
+    follows_discard: bool,
     summary: RowSummary,
 }
 
@@ -42,6 +44,18 @@ impl Import {
         let Self { source, copied_bytes, estimated_bytes, .. } = *self;
         let source_reachable = host.get_link_state(source) == LinkState::Up;
         PlacementStatus::Copying { source, source_reachable, copied_bytes, estimated_bytes }
+    }
+
+    /// Returns the space that other offered accounts must leave. The copied rows still count,
+    /// because the free space shows them late. A silent source reserves nothing.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        let is_reserved = self.pull.route.standby && self.repeat_count < STALLED_PULL_COUNT;
+        if is_reserved { compute_reservation(self.estimated_bytes) } else { 0 }
+    }
+
+    /// Records that this import replaces a copy which has just been discarded.
+    pub fn record_discard(&mut self, runtime: &RuntimeStatus) {
+        self.follows_discard = runtime.free_bytes < MAX_IMPORT_BYTES;
     }
 
     fn refuse_export(&self, cause: &str) -> Result<(), ApiError> {
@@ -53,18 +67,40 @@ impl Import {
 
 /// The backoff of a copy that has met a full disk. It may have filled the disk itself, which
 /// suspends every account's submits, so each further pause is four times as long.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct ImportPause {
     duration: Duration,
     ends_at: Duration,
     /// The size of the account, if that exceeded the free space or its copy has met a full disk.
     needed_bytes: Option<u64>,
+    /// Whether only the estimate has stopped the copy, which then resumes as soon as it fits.
+    is_estimated: bool,
+    /// A bound on the space that discarded copies occupy until `reclaimed_at`.
+    discarded_bytes: u64,
+    reclaimed_at: Duration,
 }
 
 impl ImportPause {
     /// Returns whether the next attempt has had enough time to end.
     pub fn is_obsolete(&self, uptime: Duration) -> bool {
         uptime >= self.ends_at + Duration::from_hours(24)
+    }
+
+    fn get_discarded_bytes(&self, uptime: Duration) -> u64 {
+        if uptime < self.reclaimed_at { self.discarded_bytes } else { 0 }
+    }
+
+    /// Starts the next pause, in which the copy of `import` is discarded.
+    fn restart(&mut self, import: &Import, uptime: Duration) {
+        self.duration = Duration::from_secs((import.copied_bytes / PAUSED_BYTES_PER_SECOND).max(1))
+            .max(4 * self.duration)
+            .min(MAX_IMPORT_PAUSE);
+        self.ends_at = uptime + self.duration;
+        let byte_count = if import.follows_discard { u64::MAX } else { import.copied_bytes };
+        if byte_count > 0 {
+            self.discarded_bytes = self.get_discarded_bytes(uptime).saturating_add(byte_count);
+            self.reclaimed_at = uptime + RECLAMATION_DELAY;
+        }
     }
 }
 
@@ -101,7 +137,7 @@ impl PlacementHandler<'_> {
             transfer_id: self.transaction.host.generate_random(),
             chunk_index: 0,
         };
-        let import = Import {
+        let mut import = Import {
             source,
             source_rank,
             pull,
@@ -112,8 +148,15 @@ impl PlacementHandler<'_> {
             digest: INITIAL_DIGEST,
             copied_bytes: 0,
             estimated_bytes: 0,
+            follows_discard: false,
             summary: RowSummary::new(self.transaction.host.generate_random()),
         };
+        // A pause has counted the copy that it has discarded.
+        if earlier_storage.is_some()
+            && self.import_pause.is_none_or(|pause| pause.needed_bytes.is_none())
+        {
+            import.record_discard(self.transaction.runtime);
+        }
         self.import = Some(import);
         self.repeat_pull();
         Ok(())
@@ -122,22 +165,33 @@ impl PlacementHandler<'_> {
     pub(super) fn is_waiting_for_space(&self) -> bool {
         let runtime = self.transaction.runtime;
         !runtime.has_disk_space
-            || self.import_pause.is_some_and(|pause| runtime.uptime < pause.ends_at)
+            || self.import_pause.is_some_and(|pause| {
+                runtime.uptime < pause.ends_at
+                    && !(pause.is_estimated && pause.needed_bytes <= Some(runtime.free_bytes))
+            })
     }
 
     /// Ends the pause of a move whose account still exceeds the free space, and returns its error.
     pub(super) fn take_size_error(&mut self) -> Option<ApiError> {
-        let RuntimeStatus { free_bytes, has_disk_space, .. } = *self.transaction.runtime;
-        // The discarded copy may still occupy the disk.
+        let RuntimeStatus { free_bytes, has_disk_space, uptime, .. } = *self.transaction.runtime;
         if !has_disk_space {
             return None;
         }
-        let pause = self.import_pause.take_if(|pause| pause.needed_bytes > Some(free_bytes))?;
+        let pause = self.import_pause.take_if(|pause| {
+            pause.needed_bytes > Some(free_bytes.saturating_add(pause.get_discarded_bytes(uptime)))
+        })?;
         let detail = format!(
             "the account has {} bytes, and the destination has space for {free_bytes}; choose another relay",
             pause.needed_bytes?
         );
         Some(ApiError::new(ErrorCode::NotAdmitted, detail))
+    }
+
+    /// Reserves space for an offered account until the next poll. Returns the relay's reservations.
+    fn reserve_import_space(&mut self, estimated_bytes: u64) -> u64 {
+        let byte_count = self.transfers.sum_reserved_bytes() + compute_reservation(estimated_bytes);
+        self.transaction.host.set_reserved_bytes(byte_count);
+        byte_count + self.transaction.host.sum_other_reservations()
     }
 
     /// Discards the partial copy of `pending`, and keeps the route.
@@ -241,7 +295,11 @@ impl PlacementHandler<'_> {
         // A source must not be able to prevent a recovery with a false estimate.
         let needed_bytes = match &reply.result {
             PullResult::Chunk(chunk) if reply.chunk_index == 0 && self.deferred_claim.is_none() => {
-                Some(chunk.estimated_bytes)
+                let byte_count = match pending.route.standby {
+                    true => self.reserve_import_space(chunk.estimated_bytes),
+                    false => chunk.estimated_bytes,
+                };
+                Some(byte_count)
                     .filter(|bytes| runtime.has_disk_space && *bytes > runtime.free_bytes)
             }
             _ => None,
@@ -253,19 +311,21 @@ impl PlacementHandler<'_> {
                 Err(create_disk_full_error())
             }
             PullResult::Chunk(chunk) if !has_disk_space => {
-                let needed_bytes =
+                let pause = self.import_pause.get_or_insert_default();
+                pause.restart(&import, runtime.uptime);
+                pause.is_estimated = needed_bytes.is_some();
+                pause.needed_bytes =
                     needed_bytes.or((import.copied_bytes > 0).then_some(chunk.estimated_bytes));
-                let previous = self.import_pause.map_or(Duration::ZERO, |pause| pause.duration);
-                let duration =
-                    Duration::from_secs((import.copied_bytes / PAUSED_BYTES_PER_SECOND).max(1))
-                        .max(4 * previous)
-                        .min(MAX_IMPORT_PAUSE);
-                let ends_at = self.transaction.runtime.uptime + duration;
-                self.import_pause = Some(ImportPause { duration, ends_at, needed_bytes });
                 self.replace_storage(pending)?;
                 Ok(())
             }
-            PullResult::Chunk(chunk) => self.apply_chunk(pending, import, chunk)?,
+            PullResult::Chunk(chunk) => {
+                // The free space no longer says whether the account fits, because the copy uses it.
+                if let Some(pause) = &mut self.import_pause {
+                    pause.needed_bytes = None;
+                }
+                self.apply_chunk(pending, import, chunk)?
+            }
             PullResult::Restart => {
                 self.start_import(pending, peer, import.source_rank)?;
                 Ok(())
@@ -372,6 +432,11 @@ impl PlacementHandler<'_> {
     }
 }
 
+/// The log holds the newest rows of a copy a second time.
+fn compute_reservation(estimated_bytes: u64) -> u64 {
+    estimated_bytes.min(MAX_IMPORT_BYTES) + estimated_bytes.min(MAX_LOGGED_BYTES)
+}
+
 /// Returns whether `condition` holds for an account's `import`, or for all that it waits behind.
 fn check_import(
     import: Option<&Import>,
@@ -387,9 +452,13 @@ fn check_import(
 /// Bounds the chunks in transit to one partition, which is the moves' share of memory and links.
 const MAX_IMPORTS: usize = 32;
 const MAX_IMPORT_BYTES: u64 = 64 << 30;
+/// About two write buffers.
+const MAX_LOGGED_BYTES: u64 = 256 << 20;
 /// A copy that meets a full disk waits a second for each of these that it has discarded.
 const PAUSED_BYTES_PER_SECOND: u64 = 1 << 20;
 const MAX_IMPORT_PAUSE: Duration = Duration::from_hours(6);
+/// A checkpoint and a compaction free the space of a discarded copy after about 30 s.
+const RECLAMATION_DELAY: Duration = Duration::from_mins(2);
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PULL_INTERVAL: Duration = Duration::from_secs(8);
 const UNREACHABLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -122,6 +122,10 @@ impl Transfers {
         self.exports.is_empty() && self.cooldowns.is_empty() && self.offers.is_empty()
     }
 
+    pub fn sum_reserved_bytes(&self) -> u64 {
+        self.imports.values().map(Import::get_reserved_bytes).sum()
+    }
+
     pub fn has_exports(&self) -> bool {
         !self.exports.is_empty()
     }

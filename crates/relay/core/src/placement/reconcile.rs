@@ -403,7 +403,7 @@ impl PlacementHandler<'_> {
             self.import.take_if(|import| import.source != register.get_source());
             return self.start_import(pending, register.get_source(), rank);
         }
-        let was_fenced = matches!(pending.stage, Stage::Imported(_));
+        let (was_fenced, storage) = (matches!(pending.stage, Stage::Imported(_)), pending.storage);
         // A takeover of the home has started or ended.
         if self.import.as_ref().is_some_and(|import| {
             !was_fenced && import.source_rank == rank && import.source != register.get_source()
@@ -431,7 +431,11 @@ impl PlacementHandler<'_> {
             _ => {}
         }
         if pending.stage == Stage::Copy {
+            let is_discarded = pending.storage != storage;
             self.start_import(pending, register.get_source(), rank)?;
+            if let Some(import) = self.import.as_mut().filter(|_| is_discarded) {
+                import.record_discard(self.transaction.runtime);
+            }
             if let Some(import) = self.import.as_mut().filter(|_| was_fenced) {
                 import.pulled_at += FENCE_COOLDOWN;
             }

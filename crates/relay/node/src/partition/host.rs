@@ -1,5 +1,6 @@
 //! The services that a partition's state machines use.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use vireo_core::{Host, LinkState, Reachability, Rule, TrafficClass};
@@ -83,6 +84,20 @@ impl Host for ServingRole {
 
     fn check_reachability(&mut self, account: AccountId) -> Reachability {
         self.leader.check_reachability(account)
+    }
+
+    fn set_reserved_bytes(&mut self, byte_count: u64) {
+        let reservation = &self.leader.import_reservations[self.partition_index];
+        // Each poll calls this, and the partitions share a cache line.
+        if reservation.load(SeqCst) != byte_count {
+            reservation.store(byte_count, SeqCst);
+        }
+    }
+
+    fn sum_other_reservations(&mut self) -> u64 {
+        let reservations = self.leader.import_reservations.iter().enumerate();
+        let others = reservations.filter(|(index, _)| *index != self.partition_index);
+        others.map(|(_, reservation)| reservation.load(SeqCst)).sum()
     }
 
     fn generate_random(&mut self) -> u64 {
