@@ -21,13 +21,7 @@ subtract it. Suspending expiry for the size of the step would not do: the messag
 **Third fix.** A reboot forgot the step, and took it for downtime. The leader now stores a shared forward step about a second after it has seen it, accepted or not,
 and the next process continues the delay from its first renewal. If the clocks were corrected meanwhile, expiry is late by the time since the step, for one window.
 
-**Still open.**
-
-| Case | Why | Expected failure |
-|---|---|---|
-| Both clocks step while the relay is down, so messages expire early. | The store and both clocks are exactly as after a long downtime. Not counting downtime would break every deadline after a real one. | `step_while_the_relay_is_down_delays_expiry` |
-
-Two more cases are open: a [device that sends during a wrong step](bug-device-blocked-after-clock-step.md), and a [wrong clock on the directory's leader](bug-leader-clock-suspends-submits.md).
+**Still open** are a [step while the relay is down](bug-clock-step-during-downtime.md), a [device that sends during a wrong step](bug-device-blocked-after-clock-step.md), and a [wrong clock on the directory's leader](bug-leader-clock-suspends-submits.md).
 
 A backward step of both clocks delays expiry by its size. That is no bug: a deadline is a time on those clocks, and if the step is a correction, the monotonic clock would expire later messages early.
 

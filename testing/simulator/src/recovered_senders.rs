@@ -134,6 +134,16 @@ fn retry_of_a_retired_key_does_not_expire_if_the_clocks_differ_from_the_director
     }
 }
 
+/// An expected failure: by the directory's clock, the key is as overdue as a retired one.
+#[test]
+#[should_panic(expected = "a new key is refused")]
+fn recovered_sender_saves_a_new_key_at_a_home_that_lags_by_over_the_window() {
+    let (mut pair, [sender, recipient, _]) = (recover_after_delivery(), ACCOUNTS);
+    pair.nodes[1].shared.clock_lag = 2 * DELIVERY_WINDOW;
+    pair.submit_key(sender, recipient, MessageKey::new(pair.nodes[1].runtime.now, [1; 10]));
+    assert_eq!(pair.last_error, None, "a new key is refused");
+}
+
 /// An expected failure: neither relay has measured the skew, so the key looks like a new one.
 #[test]
 #[should_panic(expected = "a delivered message has expired")]

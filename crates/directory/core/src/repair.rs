@@ -260,9 +260,7 @@ impl Transaction<'_> {
         current: Option<CommittedRoute>,
     ) -> Result<bool, ReadError> {
         // A skipped source has deleted its copy, so its destination still keeps the import.
-        if current.is_some_and(|current| current.home == caller)
-            && self.is_report_missing(caller)?
-        {
+        if current.is_none_or(|current| current.home == caller) && self.is_report_missing(caller)? {
             return Ok(true);
         }
         let is_unserved = match current {

@@ -369,6 +369,21 @@ fn former_home_restores_the_route_that_has_left_it_also_after_the_repair() {
 }
 
 #[test]
+fn skipped_source_restores_an_unregistered_account_after_the_report_of_its_destination() {
+    let mut directory = TestDirectory::with_relays();
+    let [source, destination] = [0, 1].map(|index| create_caller(index).relay);
+    let (key, account_key) = (create_federation_key(), create_key(20));
+    let route = Route::new(account_key.to_id(), source).move_to(destination);
+    let routes = vec![CommittedRoute::sign(account_key.sign(key.to_id(), route), &key)];
+    let routes = routes.verify(key.to_id()).unwrap();
+    directory.run_request(|transaction| transaction.start_term(Some(2), true));
+    directory.skip_reports();
+    let report = read_requested_report(&mut directory.state, destination).unwrap().unwrap();
+    directory.run_request(|transaction| transaction.finish_report(destination, report));
+    assert_eq!(directory.run_request(|transaction| transaction.restore_routes(source, &routes)), 1);
+}
+
+#[test]
 fn home_that_has_missed_a_lost_recovery_returns_only_after_the_report_of_a_skipped_relay() {
     for has_acknowledged in [false, true] {
         let mut directory = TestDirectory::with_relays();
