@@ -41,3 +41,5 @@ I did not rerun the history scenario `both-copies-rolled-back-recent`, whose rel
 The second fix has `rollback::old_copy_is_refused_without_a_witness_on_the_machine_of_the_newest_data` and the mutants `NoLocalReceipt` and `NoLeaseBoot`.
 `copy-serves-beside-paused-original` passes because its copy shares the machine. `copy-serves-on-another-machine` shows the open case, and is expected to fail.
 The tests of the other witnesses now remove the record, so that each still depends on its own witness.
+
+Status: tried and not fixed
