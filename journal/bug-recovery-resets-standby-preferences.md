@@ -10,7 +10,7 @@ Both devices then show the default, so a drain may move the account to a relay t
 **Fix.** Each change of the preferences takes a route version. If the home's policy has the version directly after a profile's, a later incarnation and
 other preferences, then no change lies between them, and the profile's choice is the newer one. A device with the account key keeps that choice and repeats it.
 
-**Cost.** The repetition renews the route, so a move that is in progress at that moment fails once with `route_conflict`.
+**Cost.** The repetition renews the route, so another process's move that is in progress at that moment fails once with `route_conflict`.
 A change that the home's loss had interrupted can take effect later.
 
 **Limit.** [Any other route version in between](bug-move-after-recovery-keeps-reset-preferences.md) hides the reversion.

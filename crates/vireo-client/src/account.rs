@@ -103,6 +103,7 @@ impl Client {
     ) -> Result<CommittedRoute> {
         let (context, federation) = (&self.context, &self.context.federation);
         let account_key = context.get_account_key()?;
+        let _guard = context.route_change.read().await;
         let destination = discover_destination(federation, relay_url, on_progress).await?;
         // Either the home or the directory may be unreachable.
         let current = tokio::select! {

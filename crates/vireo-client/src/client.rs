@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, Notify, mpsc, watch};
+use tokio::sync::{Mutex, Notify, RwLock, mpsc, watch};
 use tokio::task::JoinSet;
 use vireo_protocol::{AccountId, DeviceId, DeviceList, MessageKey, SecretKey, Signed};
 
@@ -50,6 +50,8 @@ pub(crate) struct Context {
     pub device_key: SecretKey,
     /// Held during account maintenance; `true` once a pass has succeeded.
     pub is_maintained: Mutex<bool>,
+    /// Shared by moves and recoveries. A maintenance pass renews the route only with exclusive access.
+    pub route_change: RwLock<()>,
     /// Held during a route check that [`Client::close`] waits for.
     pub overdue_route_check: Mutex<()>,
     /// Whether the device is logged in, and each message in the outbox is saved or
@@ -172,6 +174,7 @@ impl Client {
             account_key: identity.account_seed.map(SecretKey::from_seed),
             device_key,
             is_maintained: Mutex::new(false),
+            route_change: RwLock::new(()),
             overdue_route_check: Mutex::new(()),
             is_outbox_idle: watch::Sender::new(false),
             outbox_wakeup: Notify::new(),

@@ -58,6 +58,7 @@ impl Client {
             device_key: &context.device_key,
             sole_device: None,
         };
+        let _guard = context.route_change.read().await;
         let route = claim.submit(relay_url, invite, on_progress).await?;
         context.session.update_route(route);
         context.maintain_account().await?;

@@ -50,7 +50,10 @@ impl Context {
         let result = match fetched {
             Some(policy) if policy.applies_to(&route) => {
                 let stored = self.profile.read(StandbyPolicy::load).await?;
-                if stored.is_some_and(|stored| is_reverted_by_recovery(&stored, &policy)) {
+                // The pass after a move or recovery signs these preferences anyway.
+                if stored.is_some_and(|stored| is_reverted_by_recovery(&stored, &policy))
+                    && let Ok(_guard) = self.route_change.try_write()
+                {
                     let change = self.change_standby_preferences(route, &preferences);
                     timeout(RENEWAL_TIMEOUT, change).await.unwrap_or(Ok(()))
                 } else {
