@@ -8,6 +8,6 @@
 
 **Fix.** A mirror is awaited only once the start has reported a wait for it, or restores from it. A wait for another mirror replaces that set.
 
-**Cost.** For a silent mirror, the command is refused during the first 2 s of a start.
+**Cost.** For a silent mirror, the command is refused during the first 2 s of a start. It still covers the source of a running restore, which may never finish; the receipt check refuses that declaration if it would lose a recorded commit.
 
 **Test.** `skipped_relays::declared_loss_of_a_skipped_mirror_omits_the_running_mirror`.

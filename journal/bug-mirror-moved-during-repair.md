@@ -8,6 +8,6 @@
 
 **Fix.** A leader without a lease publishes it before its report, unless another process of the relay is running.
 
-**Cost.** Two more requests in that report.
+**Cost.** Two more requests in that report. Without renewals the directory may not know of a running process, so a second copy can replace the addresses until the first renewal after the repair.
 
 **Test.** `operator-mirror-moved-during-repair-is-not-published`.

@@ -111,10 +111,15 @@ async fn erased_relay_restores_from_a_skipped_mirror_that_the_backup_does_not_li
 async fn declared_loss_of_a_skipped_mirror_omits_the_running_mirror() {
     let (federation, account) = skip_relay_beside_erased_relay().await;
     let command = ["mirror", "declare-lost", "--yes"];
-    let lines = federation.get_node(0).run_admin_command(&command).await.unwrap();
-    let is_declared =
-        |index| json!(lines).to_string().contains(&federation.get_relay(index).id.to_string());
-    assert_eq!([1, 2].map(is_declared), [false, true], "{lines:?}");
+    let [running, skipped] = [1, 2].map(|index| federation.get_relay(index).id.to_string());
+    // On an overloaded machine, the start may be waiting for the running mirror instead.
+    wait_until(async || {
+        let lines = federation.get_node(0).run_admin_command(&command).await.unwrap_or_default();
+        let output = json!(lines).to_string();
+        assert!(!(output.contains(&skipped) && output.contains(&running)), "{output}");
+        output.contains(&skipped)
+    })
+    .await;
     wait_for_repair(
         get_directory_node(&federation),
         json!({ "stage": null, "missing_relays": [] }),

@@ -17,8 +17,10 @@ use tokio::time::{sleep, timeout};
 use vireo_core::{AdminQuery, SLOT_COUNT, read_reduced_device_lists, read_stored_routes};
 use vireo_directory_client::{DirectoryClient, DirectoryError, Witness};
 use vireo_protocol::directory::*;
-use vireo_protocol::{Blob, CommittedRoute, FederationId, RelayId, Signed, Verify, encode};
-use vireo_storage::{Reader, StoreError, read_checked_file, write_checked_file};
+use vireo_protocol::{
+    Blob, CommittedRoute, DeviceList, ErrorCode, FederationId, RelayId, Signed, Verify, encode,
+};
+use vireo_storage::{Database, Reader, StoreError, read_checked_file, write_checked_file};
 
 use crate::Relay;
 use crate::drain::{DrainHost, LeaderDrainHost};
@@ -192,7 +194,7 @@ impl Relay {
             RepairStage::Snapshots => self.report_snapshots().await?,
             RepairStage::Routes => {
                 self.report_own_routes().await?;
-                self.report_device_lists().await?;
+                report_device_lists(self.replica.database(), &self.directory).await?;
                 self.report_exported_routes(report.generation).await?
             }
         }
@@ -240,52 +242,63 @@ impl Relay {
 
     /// Needs no commit, which the mirrors of a revoked relay refuse.
     async fn report_stored_routes(&self) -> anyhow::Result<()> {
-        self.report_stored_pages(read_stored_routes, |routes| async move {
+        report_stored_pages(self.replica.database(), read_stored_routes, |routes| async move {
             send_routes(&routes, &self.directory).await
         })
         .await
     }
-
-    /// The directory stores a list only after its account's route.
-    async fn report_device_lists(&self) -> anyhow::Result<()> {
-        let send_list =
-            async |list| match self.directory.execute_request(RecordDeviceList(list)).await {
-                // An account must not delay the repair by recording a list each second.
-                Ok(_) | Err(DirectoryError::Refused(_)) => Ok(()),
-                Err(error) => Err(error),
-            };
-        let send_page = |lists| {
-            stream::iter(lists)
-                .map(Ok)
-                .try_for_each_concurrent(MAX_CONCURRENT_LIST_COUNT, send_list)
-        };
-        self.report_stored_pages(read_reduced_device_lists, send_page).await
-    }
-
-    async fn report_stored_pages<
-        T: Send + 'static,
-        F: Future<Output = Result<(), DirectoryError>>,
-    >(
-        &self,
-        read_page: PageReader<T>,
-        send_page: impl Fn(Vec<T>) -> F,
-    ) -> anyhow::Result<()> {
-        for slot in 0..SLOT_COUNT as u8 {
-            let mut next_cursor = Some(Blob::default());
-            while let Some(cursor) = next_cursor {
-                let mut reader = self.replica.database().reader();
-                let read_page = move || read_page(&mut reader, slot, &cursor);
-                let (page, cursor) = tokio::task::spawn_blocking(read_page).await??;
-                send_page(page).await?;
-                next_cursor = cursor;
-            }
-        }
-        Ok(())
-    }
 }
 
-type PageReader<T> =
-    fn(&mut Reader, u8, &[u8]) -> Result<(Vec<T>, Option<Blob>), vireo_state::ReadError>;
+/// Call it after the report of the routes in `database`, without which the directory stores no list.
+pub(crate) async fn report_device_lists(
+    database: &Database,
+    directory: &DirectoryClient,
+) -> anyhow::Result<()> {
+    let send_page = |lists| {
+        stream::iter(lists).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_LIST_COUNT, |list| {
+            send_device_list(list, directory)
+        })
+    };
+    report_stored_pages(database, read_reduced_device_lists, send_page).await
+}
+
+/// A former home may just have recorded an older list. The attempts are bounded, because an account
+/// could otherwise stall the repair by recording a list each second.
+async fn send_device_list(
+    list: Signed<DeviceList>,
+    directory: &DirectoryClient,
+) -> Result<(), DirectoryError> {
+    for _ in 0..MAX_LIST_ATTEMPT_COUNT {
+        match directory.execute_request(RecordDeviceList(list.clone())).await {
+            Err(DirectoryError::Refused(error)) if error.code == ErrorCode::RateLimited => {
+                sleep(LIST_RETRY_DELAY).await
+            }
+            Ok(_) | Err(DirectoryError::Refused(_)) => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+async fn report_stored_pages<T: Send + 'static, F: Future<Output = Result<(), DirectoryError>>>(
+    database: &Database,
+    read_page: PageReader<T>,
+    send_page: impl Fn(Vec<T>) -> F,
+) -> anyhow::Result<()> {
+    for slot in 0..SLOT_COUNT as u8 {
+        let mut next_cursor = Some(Blob::default());
+        while let Some(cursor) = next_cursor {
+            let mut reader = database.reader();
+            let read_page = move || read_page(&mut reader, slot, &cursor);
+            let (page, cursor) = tokio::task::spawn_blocking(read_page).await?;
+            send_page(page).await?;
+            next_cursor = cursor;
+        }
+    }
+    Ok(())
+}
+
+type PageReader<T> = fn(&mut Reader, u8, &[u8]) -> (Vec<T>, Option<Blob>);
 
 /// Sends the newest stored route of every account that `host` serves or has served.
 pub(crate) async fn report_routes(
@@ -328,6 +341,9 @@ pub(crate) async fn send_routes(
 }
 
 const MAX_CONCURRENT_LIST_COUNT: usize = 64;
+const MAX_LIST_ATTEMPT_COUNT: usize = 4;
+/// The directory stores one list of an account in this time.
+const LIST_RETRY_DELAY: Duration = Duration::from_secs(1);
 const RECEIPT_PAGE_FILE_NAME: &str = "relay-receipts";
 /// The interval of lease renewals, which replace the receipts.
 const RECEIPT_PAGE_INTERVAL: Duration = Duration::from_secs(1);

@@ -113,12 +113,12 @@ impl<T> Key<T> {
     /// Like [`Self::scan`], but omits unreadable rows. See [`State::scan_readable`].
     pub fn scan_readable(
         &self,
-        state: &mut (impl State + ?Sized),
+        source: &mut (impl RowSource + ?Sized),
         after: &[u8],
         limit: ScanLimit,
     ) -> Page<T> {
         let Ok(page) = self.read_page::<Infallible>(after, limit, |start, end| {
-            Ok(state.scan_readable(self.keyspace, start, end, limit))
+            Ok(source.scan_readable_rows(self.keyspace, start, end, limit))
         });
         page
     }
@@ -199,6 +199,15 @@ pub trait RowSource {
         end: &[u8],
         limit: ScanLimit,
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError>;
+
+    /// See [`State::scan_readable`].
+    fn scan_readable_rows(
+        &mut self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Vec<(Bytes, Bytes)>;
 }
 
 impl<S: State + ?Sized> RowSource for S {
@@ -214,6 +223,16 @@ impl<S: State + ?Sized> RowSource for S {
         limit: ScanLimit,
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
         self.scan(keyspace, start, end, limit)
+    }
+
+    fn scan_readable_rows(
+        &mut self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Vec<(Bytes, Bytes)> {
+        self.scan_readable(keyspace, start, end, limit)
     }
 }
 

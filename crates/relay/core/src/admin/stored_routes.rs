@@ -2,10 +2,9 @@
 
 use vireo_protocol::directory::RecordDeviceList;
 use vireo_protocol::{Blob, CommittedRoute, DeviceList, Signed};
-use vireo_state::{RowSource, ScanLimit};
+use vireo_state::{RowSource, ScanLimit, decode_row};
 
 use super::MAX_ADMIN_ROWS;
-use crate::Result;
 use crate::store::{AccountEntry, build_entry_prefix};
 
 /// Returns the newest routes of one page of the accounts of `slot`, and the cursor of the next page.
@@ -13,9 +12,9 @@ pub fn read_stored_routes(
     source: &mut impl RowSource,
     slot: u8,
     cursor: &[u8],
-) -> Result<(Vec<CommittedRoute>, Option<Blob>)> {
-    let (entries, cursor) = read_entries(source, slot, cursor)?;
-    Ok((entries.iter().filter_map(AccountEntry::get_newest_route).collect(), cursor))
+) -> (Vec<CommittedRoute>, Option<Blob>) {
+    let (entries, cursor) = read_entries(source, slot, cursor);
+    (entries.iter().filter_map(AccountEntry::get_newest_route).collect(), cursor)
 }
 
 /// Like [`read_stored_routes`], for the readable device lists of the hosted accounts from which a
@@ -24,8 +23,8 @@ pub fn read_reduced_device_lists(
     source: &mut impl RowSource,
     slot: u8,
     cursor: &[u8],
-) -> Result<(Vec<Signed<DeviceList>>, Option<Blob>)> {
-    let (entries, cursor) = read_entries(source, slot, cursor)?;
+) -> (Vec<Signed<DeviceList>>, Option<Blob>) {
+    let (entries, cursor) = read_entries(source, slot, cursor);
     let lists = entries.into_iter().filter_map(|entry| {
         let hosting = entry.hosting?;
         let list = hosting.storage.devices_key().read(source).ok()??;
@@ -33,16 +32,20 @@ pub fn read_reduced_device_lists(
         let is_recordable = list.devices.len() <= RecordDeviceList::MAX_DEVICE_COUNT;
         (is_recordable && (has_revocation || hosting.route.incarnation > 1)).then_some(list)
     });
-    Ok((lists.collect(), cursor))
+    (lists.collect(), cursor)
 }
 
+/// Omits unreadable entries, as the partitions do.
 fn read_entries(
     source: &mut impl RowSource,
     slot: u8,
     cursor: &[u8],
-) -> Result<(Vec<AccountEntry>, Option<Blob>)> {
+) -> (Vec<AccountEntry>, Option<Blob>) {
     let limit = ScanLimit::from_row_count(MAX_ADMIN_ROWS);
-    let page = build_entry_prefix(slot).scan(source, cursor, limit)?;
+    let prefix = build_entry_prefix(slot);
+    let page = prefix
+        .scan(source, cursor, limit)
+        .unwrap_or_else(|_| prefix.scan_readable(source, cursor, limit));
     let cursor = page.cursor.as_ref().map(|key| key.to_vec().into());
-    Ok((page.decode_rows()?.into_iter().map(|(_, entry)| entry).collect(), cursor))
+    (page.rows.iter().filter_map(|(_, value)| decode_row(value).ok()).collect(), cursor)
 }

@@ -23,7 +23,7 @@ use super::BLOCKLIST;
 use super::departures::commit_departures;
 use super::partition::ExportPartitions;
 use crate::Leader;
-use crate::directory_repair::report_routes;
+use crate::directory_repair::{report_device_lists, report_routes};
 use crate::drain::{DrainHost, DrainProgress, DrainState, drain_all_accounts};
 
 /// The exports of one term.
@@ -99,7 +99,7 @@ impl Leader {
             replica.wait_for_term().await?.commit_queue(),
         );
         let result = tokio::select! {
-            result = self.drain_export(id, &partitions) => result,
+            result = self.drain_export(id, &partitions, replica.database()) => result,
             error = replica.wait_for_failure() => Err(error.into()),
             Some(Err(error)) = tasks.join_next() => Err(error.into()),
         };
@@ -149,12 +149,14 @@ impl Leader {
         &self,
         id: TakeoverId,
         partitions: &Arc<ExportPartitions>,
+        database: &Database,
     ) -> anyhow::Result<()> {
         let (host, directory) = (&**partitions, &self.relay.directory);
         let generation = u64::from(id.epoch) / EPOCHS_PER_GENERATION;
         let save_routes = || self.relay.save_exported_routes(id.relay, generation, host);
         if self.relay.evidence.has_seen_repair() {
             report_routes(host, directory).await?;
+            report_device_lists(database, directory).await?;
         }
         let start_time = Instant::now();
         commit_departures(host, id.relay, directory, Input::Departure).await?;

@@ -118,4 +118,14 @@ impl RowSource for Reader {
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
         self.scan(keyspace, start, end, limit)
     }
+
+    fn scan_readable_rows(
+        &mut self,
+        keyspace: Keyspace,
+        start: &[u8],
+        end: &[u8],
+        limit: ScanLimit,
+    ) -> Vec<(Bytes, Bytes)> {
+        self.scan_readable(std::iter::empty(), keyspace, start, end, limit)
+    }
 }
