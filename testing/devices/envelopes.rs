@@ -6,7 +6,7 @@ use vireo_client::Result;
 use vireo_client::session::{Federation, TimelineReader};
 use vireo_protocol::{
     Blob, CommittedRoute, Cursor, DeviceId, DeviceList, Digest, Event, MessageKey, ReadTimeline,
-    RelayId, SecretKey, Signed, TimelineEntry, TimelinePage, Timestamp, decode,
+    RelayId, SecretKey, Signed, TimelineEntry, TimelinePage, decode,
 };
 use vodozemac::olm::OlmMessage;
 
@@ -16,7 +16,6 @@ use crate::history::convert_length_to_index;
 #[derive(Clone, Debug)]
 pub struct StoredEnvelope {
     pub cursor: Cursor,
-    pub appended_at: Timestamp,
     pub key: MessageKey,
     pub digest: Digest,
     /// `None` for the library's own envelopes.
@@ -86,7 +85,7 @@ type WrappedKey = (DeviceId, [u8; 8], usize, Blob);
 type Header = ([u8; 16], Option<MessageKey>, [u8; 32], Option<[u8; 16]>);
 
 fn decode_entry(
-    TimelineEntry { incarnation, position, appended_at, event, .. }: TimelineEntry,
+    TimelineEntry { incarnation, position, event, .. }: TimelineEntry,
 ) -> Option<StoredEnvelope> {
     let Event::Message(envelope) = event else { return None };
     let (purpose, _, wrapped_keys, ciphertext): (
@@ -106,7 +105,6 @@ fn decode_entry(
     });
     Some(StoredEnvelope {
         cursor: Cursor { incarnation, position },
-        appended_at,
         key: envelope.message.key,
         digest: Digest::compute(&[&envelope.message.ciphertext]),
         message_index: (purpose == Purpose::Message)

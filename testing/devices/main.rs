@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_cluster::{Cluster, ClusterSpec};
 
-use crate::checker::tests::{assert_cause_precedes_failure, assert_corruptions_are_detected};
+use crate::checker::tests::assert_corruptions_are_detected;
 use crate::checker::{ACCEPTED, SHOWN, Summary};
 use crate::relay_faults::{RELAY_COUNT, kill_relays_periodically, pause_relay_periodically};
 use crate::scenario::{Outcome, run_scenario};
@@ -66,7 +66,6 @@ async fn every_accepted_message_is_shown_once_or_reported_as_failed() {
             failed_seeds.push(seed);
         } else if seed == first_seed {
             assert_corruptions_are_detected(&outcome.history);
-            assert_cause_precedes_failure(&outcome.history);
         }
         summary.add_summary(outcome.summary);
     }

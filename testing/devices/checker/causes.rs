@@ -2,18 +2,17 @@
 
 use std::time::Duration;
 
-use vireo_client::{Entry, EntryKind, RepairFailure};
-use vireo_protocol::Timestamp;
+use vireo_client::{EntryKind, RepairFailure};
 
 use super::Checker;
 use crate::history::{MessageRecord, Phase};
 
 impl Checker<'_> {
-    pub(super) fn has_cause(&self, index: usize, failure: &Entry) -> bool {
+    pub(super) fn has_cause(&self, index: usize, failure: &EntryKind) -> bool {
         let message = &self.history.messages[index];
         let mut readers = self.iter_active_devices(message.recipient_index);
         (message.phase == Phase::Faults || readers.any(|(index, _)| self.is_reinstated(index)))
-            && match failure.kind {
+            && match failure {
                 EntryKind::Unknown { .. } => {
                     self.may_precede_sender_recovery(index)
                         || self.may_precede_recipient_recovery(index)
@@ -30,22 +29,16 @@ impl Checker<'_> {
                                     .iter()
                                     .any(|envelope| !envelope.is_resend && !envelope.has_token)
                     }
-                    RepairFailure::Unconfirmed => {
-                        self.may_be_unconfirmed(index, failure.appended_at)
-                    }
+                    RepairFailure::Unconfirmed => self.may_be_unconfirmed(index),
                     _ => false,
                 },
                 _ => false,
             }
     }
 
-    /// Each restore of an outbox adds an envelope. The cause must be in the last one before `failed_at`.
-    fn may_be_unconfirmed(&self, index: usize, failed_at: Timestamp) -> bool {
+    fn may_be_unconfirmed(&self, index: usize) -> bool {
         let (devices, message) = (&self.history.devices, &self.history.messages[index]);
-        let mut envelopes = self.list_envelopes(index);
-        envelopes.retain(|envelope| !envelope.is_resend);
-        let preceding = envelopes.iter().rfind(|envelope| envelope.appended_at <= failed_at);
-        let last = preceding.or(envelopes.last());
+        let last = self.list_envelopes(index).into_iter().rfind(|envelope| !envelope.is_resend);
         let addressees: Vec<_> = (0..devices.len())
             .filter(|device_index| last.is_some_and(|last| self.is_addressee(last, *device_index)))
             .collect();

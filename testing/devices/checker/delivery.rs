@@ -13,7 +13,7 @@ impl<'a> Checker<'a> {
             if let Some(failure) = failures.iter().find(|failure| !self.has_cause(index, failure)) {
                 report.add_violation(
                     "failure has a cause",
-                    format!("message {index} failed with {:?}", failure.kind),
+                    format!("message {index} failed with {failure:?}"),
                 );
             }
             self.check_readers(index, !failures.is_empty(), report);
@@ -47,15 +47,15 @@ impl<'a> Checker<'a> {
     }
 
     /// Returns the entries that report the message to the sending account as failed.
-    fn list_failures(&self, index: usize) -> Vec<&'a Entry> {
+    fn list_failures(&self, index: usize) -> Vec<&'a EntryKind> {
         let account_index =
             self.history.devices[self.history.messages[index].device_index].account_index;
         let account = self.history.accounts[account_index].id;
-        let entries = self.iter_observations(account_index).map(|observation| observation.entry);
-        entries
-            .filter(|entry| {
-                get_failed_key(&entry.kind, account)
-                    .is_some_and(|(_, key)| self.is_key_of(key, index))
+        let kinds =
+            self.iter_observations(account_index).map(|observation| &observation.entry.kind);
+        kinds
+            .filter(|kind| {
+                get_failed_key(kind, account).is_some_and(|(_, key)| self.is_key_of(key, index))
             })
             .collect()
     }
@@ -112,7 +112,7 @@ impl<'a> Checker<'a> {
             {
                 continue;
             }
-            let failure = state.entries.iter().find(|entry| matches!(entry.kind, EntryKind::RepairFailed { key, .. } if self.is_key_of(key, index)));
+            let failure = state.entries.iter().map(|entry| &entry.kind).find(|kind| matches!(kind, EntryKind::RepairFailed { key, .. } if self.is_key_of(*key, index)));
             let rule = match failure {
                 // An envelope that may repeat an earlier one is only for the devices that the sender knew.
                 None if !self.is_addressee(first, device_index)
@@ -126,10 +126,9 @@ impl<'a> Checker<'a> {
                     continue;
                 }
                 None => "every device",
-                Some(Entry {
-                    kind: EntryKind::RepairFailed { reason: RepairFailure::AlreadyRead, .. },
-                    ..
-                }) if self.was_read_earlier(index, device_index) => {
+                Some(EntryKind::RepairFailed { reason: RepairFailure::AlreadyRead, .. })
+                    if self.was_read_earlier(index, device_index) =>
+                {
                     report.summary.add_count(
                         "messages not repeated to a device after a receipt or a restore",
                         1,

@@ -11,45 +11,24 @@ use crate::history::{DeviceRecord, History, Phase, Run};
 /// Asserts that each corruption of the history's last message violates its rule.
 pub fn assert_corruptions_are_detected(history: &History) {
     for (expected, corrupt) in CORRUPTIONS {
-        let mut target = Target::new(history);
+        let index = history.messages.len() - 1;
+        let account_index = history.messages[index].recipient_index;
+        let mut devices = history.devices.iter();
+        let reader_index = devices.position(|device| {
+            device.account_index == account_index && device.final_state.is_some()
+        });
+        let mut target = Target {
+            history: history.clone(),
+            index,
+            account_index,
+            reader_index: reader_index.unwrap(),
+        };
         corrupt(&mut target);
         let (_, violations) = check_history(&target.history);
         assert!(
             violations.iter().any(|violation| violation.rule == *expected),
             "expected a violation of {expected:?}, got {violations:?}"
         );
-    }
-}
-
-/// A restored outbox repeats the history's last message twice, once for no device. Asserts that this
-/// envelope explains an `Unconfirmed` failure after it, and none before it.
-pub fn assert_cause_precedes_failure(history: &History) {
-    for (withheld_index, has_cause) in [(1, true), (2, false)] {
-        let mut target = Target::new(history);
-        let first_time = target.get_envelope().appended_at;
-        for envelope_index in 1..=2 {
-            let envelope = target.copy_envelope();
-            envelope.appended_at = first_time + Duration::from_secs(2 * envelope_index);
-            envelope.addressees.retain(|_| envelope_index != withheld_index);
-        }
-        let (key, sender_index) = (target.get_envelope().key, target.get_sender_index());
-        let History { accounts, devices, messages, .. } = &mut target.history;
-        let (message, device) = (&mut messages[target.index], &mut devices[sender_index]);
-        message.phase = Phase::Faults;
-        device.lost_periods.push(message.issued_at..Duration::MAX);
-        accounts[target.account_index].incarnation = 1;
-        let (sender, recipient) =
-            (accounts[device.account_index].id, accounts[target.account_index].id);
-        let reason = RepairFailure::Unconfirmed;
-        target
-            .append_entry(sender_index, EntryKind::RepairFailed { sender, recipient, key, reason });
-        let failure = target.get_entries(sender_index).last_mut().unwrap();
-        failure.appended_at = first_time + Duration::from_secs(3);
-
-        let (_, violations) = check_history(&target.history);
-        let detail = format!("message {} failed with", target.index);
-        let is_rejected = violations.iter().any(|violation| violation.detail.starts_with(&detail));
-        assert_eq!(!is_rejected, has_cause, "withheld_index {withheld_index}: {violations:?}");
     }
 }
 
@@ -175,16 +154,6 @@ struct Target {
 }
 
 impl Target {
-    fn new(history: &History) -> Self {
-        let index = history.messages.len() - 1;
-        let account_index = history.messages[index].recipient_index;
-        let mut devices = history.devices.iter();
-        let reader_index = devices.position(|device| {
-            device.account_index == account_index && device.final_state.is_some()
-        });
-        Self { history: history.clone(), index, account_index, reader_index: reader_index.unwrap() }
-    }
-
     fn get_sender_index(&self) -> usize {
         self.history.messages[self.index].device_index
     }
