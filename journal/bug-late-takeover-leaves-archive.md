@@ -10,3 +10,5 @@
 With the default delays, a recovery waits for the takeover instead.
 
 **Test.** `library-late-takeover-leaves-archive` is expected to fail. Its control shows the resend.
+
+Status: not reached

@@ -14,3 +14,5 @@
 The recipient's `reset` entry says that unread messages may be lost, but not which.
 
 **Test.** `library-recovery-loses-message-of-replaced-sender` is expected to fail.
+
+Status: not reached

@@ -14,7 +14,7 @@
 | **Wait for each device that may have used the new home** | Chosen |
 
 **Fix.** `block_reports.rs`. Each device reports once in an incarnation, even without observations, as soon as it sees any block. A withdrawal waits for the report of each active device, unless that one
-has published prekeys before and has none at the new home. Such a device has not connected, and repeats its own blocks when it does.
+is known to run the library and has no prekeys at the new home. Such a device has not connected, and repeats its own blocks when it does.
 
 **Cost.** A lifted block [stays](bug-silent-device-keeps-lifted-block.md) beside a device that never reports. The check claims one prekey of each such device.
 

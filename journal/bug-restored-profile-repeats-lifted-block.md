@@ -6,9 +6,9 @@
 
 **Cause.** A profile from an earlier incarnation took that for proof that its device had not logged in since the recovery.
 
-**Fix.** A recovery discards the prekeys, and a profile stores the new route before it publishes any. If the login shows this device's prekeys and the profile lacks that route, the profile has been restored, and repeats nothing.
-The acknowledged position would miss a device that has not read its timeline, and an only device sends no observations.
+**Fix.** A recovery discards the prekeys, and a profile stores the new route before it publishes any. If the login shows this device's prekeys and the profile lacks that route, the profile has been restored, and keeps the home's subscription.
+For blocks that rule [lost a block](bug-newer-profile-loses-block.md), so an only device now sends its observations to itself.
 
-**Cost.** A device that is killed between publishing its prekeys and repeating its settings, and is then restored, does not repeat them.
+**Cost.** A device that is killed between publishing its prekeys and repeating its subscription, and is then restored, does not repeat it. Nor does a newer profile that replaces the backup that recovered.
 
 **Test.** `client::block_history::restored_profile_repeats_no_setting_if_its_device_has_used_the_new_home`.

@@ -13,3 +13,5 @@ permanently, and a recovery exists to escape such a home. Only the holder of the
 Repeating `account close` with this release records the closure, and is now an upgrade step.
 
 **Tests.** `client::account_state::unsigned_closure_outlasts_its_home` is expected to fail; `unsigned_closure_outlasts_its_home_once_it_is_repeated` checks the step.
+
+Status: tried and not fixed

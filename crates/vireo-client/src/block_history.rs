@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::limits::MAX_BLOCKED_SENDERS;
-use vireo_protocol::{AccountId, Cursor, DeviceId, Timestamp, Verify};
+use vireo_protocol::{AccountId, Cursor, DeviceId, Digest, Timestamp, Verify};
 
 use crate::block_reports::BlockReports;
 use crate::client::Context;
@@ -19,7 +19,7 @@ use crate::inbox::pages::PageReader;
 use crate::inbox::positions::Item;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::outbox::queue_notice;
-use crate::profile::properties::Property;
+use crate::profile::properties::{Identity, Property};
 use crate::profile::scan_cursor::load_scan_start;
 use crate::session::DeviceSession;
 use crate::settings::StoredSettings;
@@ -163,7 +163,8 @@ pub(crate) fn record_block_change(
 }
 
 /// Records that the home had the settings `fetched` at `timestamp`, while the profile had `stored`.
-/// After a recovery, reports the observations to the other devices of `own`, as soon as there is any block.
+/// After a recovery, reports the observations to the other devices of `own` as soon as there is any block,
+/// or to its backups as soon as there is any lifting.
 pub(crate) fn record_fetched_blocks(
     database: &Connection,
     own: Peer,
@@ -211,7 +212,11 @@ pub(crate) fn record_fetched_blocks(
         (Vec::from_iter(history.observations.clone()), is_first_fetch)
     })?;
     if time.incarnation > 1
-        && !(observations.is_empty() && current.is_empty())
+        && if is_only_device(database, own.account)? {
+            observations.iter().any(|(_, observation)| !observation.is_blocked)
+        } else {
+            !(observations.is_empty() && current.is_empty())
+        }
         && (BlockReports::add_report(database, time.incarnation, own.device)? || is_first_fetch)
     {
         queue_observations(database, own.account, &observations)?;
@@ -226,8 +231,15 @@ pub(crate) fn store_block_report(
     device: DeviceId,
     observations: &[(AccountId, BlockObservation)],
 ) -> Result<()> {
+    let identity = Identity::load(database)?.filter(|identity| identity.to_device().id == device);
     BlockHistory::update_stored(database, |history| {
-        history.merge_observations(observations.iter().copied())
+        let mut senders = BTreeMap::new();
+        if let Some(identity) = identity {
+            let known = history.observations.keys();
+            senders.extend(known.map(|&sender| (mask_sender(&identity, sender), sender)));
+        }
+        let unmask = |&(id, observation)| (senders.get(&id).copied().unwrap_or(id), observation);
+        history.merge_observations(observations.iter().map(unmask))
     })?;
     if observations.len() < MAX_NOTICE_IDS {
         BlockReports::add_report(database, incarnation, device)?;
@@ -240,14 +252,27 @@ fn queue_observations(
     account: AccountId,
     observations: &[(AccountId, BlockObservation)],
 ) -> Result<()> {
-    if load_device_list(database, account)?.is_some_and(|list| list.iter_active().count() > 1) {
-        // A short or empty notice ends the report.
-        let (full_chunks, rest) = observations.as_chunks::<MAX_NOTICE_IDS>();
-        for chunk in full_chunks.iter().map(|chunk| &chunk[..]).chain([rest]) {
-            queue_notice(database, account, Notice::Blocks { observations: chunk.to_vec() })?;
-        }
+    let mut observations = observations.to_vec();
+    if is_only_device(database, account)? {
+        // Only a backup of this profile reads them, so the home need not learn the senders.
+        let Some(identity) = Identity::load(database)? else { return Ok(()) };
+        observations.iter_mut().for_each(|(sender, _)| *sender = mask_sender(&identity, *sender));
+    }
+    // A short or empty notice ends the report.
+    let (full_chunks, rest) = observations.as_chunks::<MAX_NOTICE_IDS>();
+    for chunk in full_chunks.iter().map(|chunk| &chunk[..]).chain([rest]) {
+        queue_notice(database, account, Notice::Blocks { observations: chunk.to_vec() })?;
     }
     Ok(())
+}
+
+fn is_only_device(database: &Connection, account: AccountId) -> Result<bool> {
+    Ok(load_device_list(database, account)?.is_none_or(|list| list.iter_active().count() == 1))
+}
+
+/// Returns a pseudonym of `sender` that only this device can compute.
+fn mask_sender(identity: &Identity, sender: AccountId) -> AccountId {
+    AccountId(Digest::compute(&[b"vireo/blocked-sender/1", &identity.device_seed, &sender.0]).0)
 }
 
 impl Context {

@@ -51,11 +51,24 @@ impl BlockReports {
     }
 }
 
+/// The devices that this one has seen in a link, which therefore run the library.
+#[derive(Default, Serialize, Deserialize)]
+struct LinkedDevices(BTreeSet<DeviceId>);
+
+impl Property for LinkedDevices {
+    const NAME: &'static str = "linked_devices";
+}
+
+pub(crate) fn record_linked_device(database: &Connection, device: DeviceId) -> Result<()> {
+    let mut linked = LinkedDevices::load(database)?.unwrap_or_default();
+    if linked.0.insert(device) { linked.store(database) } else { Ok(()) }
+}
+
 impl Context {
     /// Returns whether each other device has reported in `incarnation`, or has not connected in it.
     ///
     /// A library of any release publishes prekeys when it first connects to a new home, and repeats its
-    /// own blocks. A device that has never published prekeys gives no such evidence.
+    /// own blocks. A device that is not known to be linked or to have published prekeys gives no such evidence.
     pub async fn has_all_block_reports(&self, incarnation: u64) -> Result<bool> {
         let (account, own_device) = (self.account, self.device_key.to_id());
         let load = move |database: &_| BlockReports::load_for_incarnation(database, incarnation);
@@ -72,10 +85,11 @@ impl Context {
         let connected = self.list_devices_with_prekeys(account, &unreported).await?;
         let store = self.profile.write(move |database| {
             let mut reports = BlockReports::load_for_incarnation(database, incarnation)?;
+            let linked = LinkedDevices::load(database)?.unwrap_or_default().0;
             for device in unreported {
-                if connected.contains(&device)
-                    || !has_stored_key(database, Peer { account, device })?
-                {
+                let is_library =
+                    linked.contains(&device) || has_stored_key(database, Peer { account, device })?;
+                if connected.contains(&device) || !is_library {
                     reports.awaited_devices.insert(device);
                 }
             }

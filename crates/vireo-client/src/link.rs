@@ -15,6 +15,7 @@ use vireo_protocol::{
 };
 
 use crate::account::{discover_federation, report_retries};
+use crate::block_reports::record_linked_device;
 use crate::client::IncompleteProfile;
 use crate::crypto::inheritance::InheritedState;
 use crate::crypto::opener::{OpenError, Opener, Recipient};
@@ -274,6 +275,7 @@ pub(crate) fn seal_inherited_state(
 ) -> Result<RowId> {
     let device = code.device.id;
     add_copy_target(database, sender.account, device)?;
+    record_linked_device(database, device)?;
     let mut sealer = Sealer::new(database, sender)?;
     // A repeated approval goes on in the first one's session, because the prekey is used once.
     for missing in sealer.select_sessions(sender.account, &[code.device])? {

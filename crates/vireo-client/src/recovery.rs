@@ -1,5 +1,6 @@
 //! Recovering the account without the cooperation of its home.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -289,8 +290,14 @@ impl Claim<'_> {
         let result = fetch.await;
         let has_answered = matches!(result, Ok(Ok(_)));
         let used = self.profile.read(UsedIncarnation::load).await?;
+        // This device repeats the blocks that the old home lacks at the new one, unless they were lifted.
+        let mut repeated = BTreeSet::new();
         let mut merged = match result {
-            Ok(Ok(fetched)) => stored.merge_into(fetched, self.device_key.to_id(), used),
+            Ok(Ok(fetched)) => {
+                let merged = stored.merge_into(fetched.clone(), self.device_key.to_id(), used);
+                repeated = &merged.settings.blocked_senders - &fetched.settings.blocked_senders;
+                merged
+            }
             Ok(Err(error @ Error::Profile(_))) => return Err(error),
             _ => {
                 tracing::warn!(
@@ -300,7 +307,8 @@ impl Claim<'_> {
                 stored.clone()
             }
         };
-        let settings = merged.prepare_recovery();
+        let mut settings = merged.prepare_recovery();
+        settings.blocked_senders.retain(|sender| !repeated.contains(sender));
         let (incarnation, blocks) = (route.incarnation + 1, settings.blocked_senders.clone());
         let store = self.profile.write(move |database| {
             BlockHistory::update_stored(database, |history| {

@@ -301,16 +301,18 @@ impl StoredSettings {
         Err(Error::RelayMisbehaved(format!("got more than {MAX_BLOCKED_SENDERS} blocked senders")))
     }
 
-    /// Returns `current`, with the settings of `device` from this copy if a recovery lies in between,
-    /// unless the device has already repeated them in the incarnation `used`.
+    /// Returns `current`, with the settings of `device` from this copy if a recovery lies in between.
+    /// The device has already repeated its push subscription in the incarnation `used`.
     pub fn merge_into(
         &self,
         mut current: Self,
         device: DeviceId,
         used: Option<UsedIncarnation>,
     ) -> Self {
-        if current.incarnation > self.incarnation.max(used.map_or(0, |used| used.0)) {
+        if current.incarnation > self.incarnation {
             current.settings.blocked_senders.extend(&self.own_blocks);
+        }
+        if current.incarnation > self.incarnation.max(used.map_or(0, |used| used.0)) {
             let subscription = self.settings.push_subscriptions.get(&device).cloned();
             // A copy that was never fetched does not show that the device has no subscription.
             if subscription.is_some() || self.incarnation > 0 {

@@ -11,6 +11,7 @@ use super::deferred::{defer_entry, take_deferred_entry};
 use super::flows::IncomingFlows;
 use super::replay::{EarlierResult, Replay, has_reached};
 use crate::block_history::store_block_report;
+use crate::block_reports::record_linked_device;
 use crate::crypto::opener::{OpenError, Opener, Recipient, create_unreadable_error};
 use crate::crypto::payload::{
     Header, MessageId, Notice, Original, Payload, Purpose, get_key_suffix,
@@ -197,6 +198,7 @@ impl<'a> EntryReader<'a> {
         match payload.purpose {
             Purpose::DeviceLink { part_index: 1.., .. } => Ok(EntryKind::Control),
             Purpose::DeviceLink { device, .. } => {
+                record_linked_device(self.database, device)?;
                 match apply_changes(self.database, peer.account, vec![device], Vec::new())? {
                     // A later entry has reported the device of this archived link.
                     EntryKind::Control if self.deferred_origin.is_some() => Ok(EntryKind::Control),
