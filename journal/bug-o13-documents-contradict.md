@@ -14,7 +14,7 @@ In the other eight, the stronger promise stands:
 | Promise | Result |
 |---|---|
 | A saved message is on two machines | A store without a mirror no longer serves. A mirror on the relay's machine is a known issue: refusing it would stop every federation on one machine |
-| `unknown` needs a lost relay or a recovery | A [discarded sent copy](bug-l21-discarded-copy-counts-as-delivered.md) is a known issue. The library's other cases are messages whose save was never confirmed |
+| `unknown` needs a lost relay or a recovery | A [discarded sent copy](bug-sent-copy-is-discarded.md) is a known issue. The library's other cases are messages whose save was never confirmed |
 | A former home never serves the account | It holds; the library's page meant a dishonest one, and now says so |
 | `recover` loses nothing in a takeover | The unread messages of a recovery with `--key-file` are a known issue |
 | Each single-node relay is taken over | It holds since [fallback exporters](bug-l18-mirror-that-cannot-export.md) |
@@ -24,5 +24,5 @@ In the other eight, the stronger promise stands:
 
 **Cost.** None.
 
-**Test.** `saved_message_is_on_two_machines`, `sent_copy_without_space_is_delivered_or_expired`, `message_of_an_outbox_that_is_restored_after_a_year_is_shown_once` and
+**Test.** `saved_message_is_on_two_machines`, `message_of_an_outbox_that_is_restored_after_a_year_is_shown_once` and
 `mirror_cannot_read_its_copy_in_a_takeover` are expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix.** `Database::open_read_only` writes no manifest and starts no thread. The commands lock only a directory that exists.
 
+The engine can still delete table files that a kill has left unlisted, as any release does at its start.
+
 **Cost.** None.
 
 **Test.** `read_only_database_replays_the_log_of_an_earlier_format_and_changes_no_file` in `vireo-storage`.

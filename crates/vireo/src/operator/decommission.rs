@@ -217,8 +217,8 @@ async fn check_archives(client: &DirectoryClient, config: &RelayConfig) -> Resul
     let archive_count = timelines.archive_count + recovered.count();
     let detail = format!(
         "this relay keeps {archive_count} archive(s) with entries that were unread when their account \
-         was recovered. Run this relay until those users' devices have connected again, which it does \
-         not record. Then, or if the entries are not needed, repeat this command with --discard-archives"
+         was recovered, or whose move to here is undecided. Run this relay until `vireo admin moves` lists \
+         none and those users' devices have connected again, which it does not record. Then, or if the entries are not needed, repeat this command with --discard-archives"
     );
     ensure!(archive_count == 0, CodedError::new("archives_remaining", detail));
     Ok(())
