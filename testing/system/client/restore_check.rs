@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use vireo_client::{Client, Draft};
+use vireo_client::{Client, Draft, EntryKind, RepairFailure};
 use vireo_faults::Fault;
 
 use super::repair::wait_for_texts;
-use super::{read_texts, send_text};
+use super::{read_entries, read_texts, send_text};
 use crate::support::{TestFederation, apply_timeout, wait_until};
 
 /// Creates the profile `backup`, whose outbox holds `texts` for its own account. Returns a device
@@ -75,4 +75,42 @@ async fn restored_outbox_exposes_no_read_message_after_a_recovery() {
     send_text(&phone, laptop.account(), "after").await;
     wait_until(async || read_texts(&laptop).await.iter().any(|text| text == "after")).await;
     assert_eq!(read_texts(&laptop).await, ["after"], "known issue: the newer device gets history");
+}
+
+#[tokio::test]
+#[should_panic(expected = "an unconfirmed message is shown")]
+async fn unconfirmed_message_is_not_delivered_by_a_second_restore() {
+    let federation = TestFederation::start(2).await;
+    let (alice, bob) =
+        tokio::join!(federation.create_client("alice", 0), federation.create_client("bob", 1));
+    alice.close().await.unwrap();
+    let outage = federation.inject_relay_fault(Fault::ProcessKill, 0).await;
+    let alice = federation.open_client("alice").await;
+    alice.enqueue(vec![Draft::new(bob.account(), "first")]).await.unwrap();
+    federation.back_up_profile("alice", "first copy");
+    federation.back_up_profile("alice", "second copy");
+    federation.remove_fault(outage).await.unwrap();
+    wait_for_texts(&bob, &["first"]).await;
+    bob.synchronize().await.unwrap();
+    let export = bob.export_key("secret").await.unwrap();
+    drop((alice, bob));
+    let import = Client::import_key(federation.get_profile_path("laptop"), &export, "secret");
+    let laptop = apply_timeout(import).await.unwrap();
+
+    let alice = federation.open_client("first copy").await;
+    let is_unconfirmed = |kind: &EntryKind| {
+        matches!(kind, EntryKind::RepairFailed { reason: RepairFailure::Unconfirmed, .. })
+    };
+    wait_until(async || {
+        read_entries(&laptop).await;
+        read_entries(&alice).await.iter().any(is_unconfirmed)
+    })
+    .await;
+    apply_timeout(alice.recover_at(&federation.get_relay(1).url, None, &drop)).await.unwrap();
+    drop(alice);
+
+    let alice = federation.open_client("second copy").await;
+    send_text(&alice, laptop.account(), "after").await;
+    wait_until(async || read_texts(&laptop).await.iter().any(|text| text == "after")).await;
+    assert_eq!(read_texts(&laptop).await, ["after"], "an unconfirmed message is shown");
 }
