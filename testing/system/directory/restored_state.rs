@@ -206,6 +206,29 @@ async fn relay_is_restored_during_the_replacement_of_a_rolled_back_register() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the recovery has reopened the account")]
+async fn closure_outlasts_a_restore_of_the_directory_and_its_home() {
+    let federation = start_without_mirrors().await;
+    let (node, lost) = (get_directory_node(&federation), federation.get_relay(0));
+    let phone = federation.create_client("phone", 0).await;
+    let export = phone.export_key("passphrase").await.unwrap();
+    write_backup(node).await;
+    apply_timeout(phone.close_account()).await.unwrap();
+    phone.close().await.unwrap();
+    restore_backup(node).await;
+    wait_for_repair(node, json!({ "stage": null, "missing_relays": [] })).await;
+    lost.nodes[0].kill().await.unwrap();
+    let declaration = ["declare-lost", &lost.id.to_string(), "--with-mirrors", "--yes"];
+    wait_until(async || run_command(node, &declaration).await.is_success).await;
+
+    let (url, path) = (&federation.get_relay(1).url, federation.root_directory().join("imported"));
+    let recovery = Client::recover_from_key(path, &export, "passphrase", url, None, &drop);
+    let laptop = apply_timeout(recovery).await.unwrap();
+    let account = apply_timeout(laptop.get_account()).await.unwrap();
+    assert!(account.closed, "the recovery has reopened the account");
+}
+
+#[tokio::test]
 async fn repair_restores_a_device_list_with_a_revocation() {
     let federation = start_without_mirrors().await;
     let node = get_directory_node(&federation);

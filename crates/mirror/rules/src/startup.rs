@@ -304,6 +304,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a declaration covers the running source")]
+    fn source_of_a_restore_is_not_awaited_before_a_failure() {
+        let startup = create_startup(1, &[create_position(20)]);
+        let local = LocalState { log: None, has_receipt: false, ..create_state(0) };
+        assert!(matches!(startup.choose_step(local), StartStep::Restore { .. }));
+        let awaited = startup.list_awaited_mirrors(local);
+        assert!(awaited.is_empty(), "a declaration covers the running source");
+    }
+
+    #[test]
     fn erased_mirror_counts_only_once_the_others_have_answered() {
         let (mut startup, local) = (create_startup(2, &[]), create_state(15));
         startup.handle_sealed(0, &[]);
