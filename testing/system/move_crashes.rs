@@ -8,7 +8,9 @@ use std::time::Duration;
 use vireo_faults::{ActiveFault, Fault, Target};
 use vireo_protocol::{ErrorCode, MessageStatus, Request};
 
-use crate::support::{RawSocket, TIMEOUT, TestAccount, TestFederation, generate_texts, wait_until};
+use crate::support::{
+    RawSocket, TIMEOUT, TestAccount, TestFederation, generate_texts, run_cases, wait_until,
+};
 
 const SOURCE: usize = 0;
 const PEER: usize = 1;
@@ -123,10 +125,10 @@ macro_rules! define_tests {
         }
     )*};
     ($name:ident, $step:ident, $party:expr) => {
-        #[tokio::test]
-        async fn $name() {
-            let crash_with = |fault| Box::pin(crash_during_move(Step::$step, $party, fault));
-            tokio::join!(crash_with(Fault::ProcessKill), crash_with(Fault::PowerLoss));
+        #[test]
+        fn $name() {
+            let crash_with = async |fault| crash_during_move(Step::$step, $party, fault).await;
+            run_cases([Fault::ProcessKill, Fault::PowerLoss], crash_with);
         }
     };
 }

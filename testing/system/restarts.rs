@@ -7,7 +7,7 @@ use vireo_faults::{Fault, Target};
 use vireo_protocol::MessageStatus;
 
 use crate::rollback::{configure_copy, take_snapshot};
-use crate::support::{BINARY, TIMEOUT, TestFederation, wait_until};
+use crate::support::{BINARY, TIMEOUT, TestFederation, run_cases, wait_until};
 
 /// More than twice the time after which a start continues without the directory.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(5);
@@ -42,8 +42,8 @@ async fn relays_that_mirror_each_other_restart_during_a_directory_outage() {
     assert_eq!(bob.read_texts().await, ["before", "crash", "stop", "first contact"]);
 }
 
-#[tokio::test]
-async fn old_disk_and_rebooted_machine_wait_for_the_directory() {
+#[test]
+fn old_disk_and_rebooted_machine_wait_for_the_directory() {
     let run_case = async |fault| {
         let federation = start_protected_relays().await;
         let account = federation.create_account(0).await;
@@ -61,7 +61,7 @@ async fn old_disk_and_rebooted_machine_wait_for_the_directory() {
         wait_until(async || node.fetch_metrics().await.is_ok()).await;
         assert_eq!(node.fetch_metrics().await.unwrap().sum("vireo_lease_remaining_seconds"), 0.0);
     };
-    tokio::join!(run_case(Fault::DiskRollback { snapshot_id: 0 }), run_case(Fault::PowerLoss));
+    run_cases([Fault::DiskRollback { snapshot_id: 0 }, Fault::PowerLoss], run_case);
 }
 
 #[tokio::test]

@@ -20,9 +20,11 @@ async fn repeated_export_waits_for_the_skipped_destination() {
     repeat_export(false, false).await;
 }
 
-#[tokio::test]
-async fn repeated_export_does_not_replace_the_account_of_a_lost_destination() {
-    tokio::join!(repeat_export(true, false), repeat_export(true, true));
+#[test]
+fn repeated_export_does_not_replace_the_account_of_a_lost_destination() {
+    crate::support::run_cases([false, true], async |is_exporter_skipped| {
+        repeat_export(true, is_exporter_skipped).await
+    });
 }
 
 async fn repeat_export(is_destination_lost: bool, is_exporter_skipped: bool) {

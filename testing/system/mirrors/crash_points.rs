@@ -7,7 +7,6 @@
 use std::fs;
 use std::thread::available_parallelism;
 
-use futures_util::future::join_all;
 use toml::toml;
 use vireo_faults::{Fault, Target, copy_directory};
 
@@ -15,7 +14,7 @@ use super::takeover::{
     assert_single_home, create_movable_account, run_relay_command, wait_for_departure,
 };
 use super::{MessageLog, find_mirror};
-use crate::support::{TIMEOUT, TestAccount, TestFederation, wait_until};
+use crate::support::{TIMEOUT, TestAccount, TestFederation, run_cases, wait_until};
 
 #[tokio::test]
 async fn restore_that_extends_an_old_store() {
@@ -229,7 +228,7 @@ impl Trial {
 }
 
 /// Repeats `run_operation`, and checks the messages, until it returns that it has not crashed.
-async fn visit_crash_points(run_operation: impl AsyncFn(&mut Trial) -> bool) {
+async fn visit_crash_points(run_operation: impl AsyncFn(&mut Trial) -> bool + Sync) {
     run_shards(async |trial| {
         let mut has_crashed = true;
         while has_crashed {
@@ -240,15 +239,14 @@ async fn visit_crash_points(run_operation: impl AsyncFn(&mut Trial) -> bool) {
     .await;
 }
 
-async fn run_shards(run_shard: impl AsyncFn(&mut Trial)) {
+async fn run_shards(run_shard: impl AsyncFn(&mut Trial) + Sync) {
     let shard_count = (available_parallelism().unwrap().get() / 4).clamp(2, 8);
     let count_crashes = async |shard_index| {
         let mut trial = Trial::start(shard_index, shard_count).await;
         run_shard(&mut trial).await;
         (trial.crash_point - 1) / shard_count
     };
-    let shards = (0..shard_count).map(|shard_index| Box::pin(count_crashes(shard_index)));
-    let crash_count: usize = join_all(shards).await.into_iter().sum();
+    let crash_count: usize = run_cases(0..shard_count, count_crashes).into_iter().sum();
     println!("{crash_count} crash points");
     assert!(crash_count >= MIN_CRASH_COUNT, "the operation has only {crash_count} crash points");
 }

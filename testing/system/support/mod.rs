@@ -35,6 +35,26 @@ pub fn apply_timeout<T>(future: impl Future<Output = T>) -> impl Future<Output =
     }
 }
 
+/// Runs `run_case` for all `inputs` at once, each on its own runtime. Dropping a federation blocks,
+/// which would stall the proxies of any other federation on the same runtime.
+pub fn run_cases<I: Send, O: Send>(
+    inputs: impl IntoIterator<Item = I>,
+    run_case: impl AsyncFn(I) -> O + Sync,
+) -> Vec<O> {
+    let run_thread = |input| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(Box::pin(run_case(input)))
+    };
+    std::thread::scope(|scope| {
+        let threads =
+            Vec::from_iter(inputs.into_iter().map(|input| scope.spawn(|| run_thread(input))));
+        let results = threads.into_iter().map(|thread| thread.join());
+        results
+            .map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
+    })
+}
+
 /// Polls `condition` until it holds, and panics with the caller's location after [`TIMEOUT`].
 #[track_caller]
 pub fn wait_until(mut condition: impl AsyncFnMut() -> bool) -> impl Future<Output = ()> {
