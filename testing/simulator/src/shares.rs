@@ -200,6 +200,23 @@ fn offered_accounts_are_copied_together_only_if_all_fit() {
     }
 }
 
+/// An expected failure: the reservation for the log exceeds what a small write buffer needs.
+#[test]
+#[should_panic(expected = "an offered account that fits is refused")]
+fn offered_account_moves_if_it_fits_only_once() {
+    let (mut pair, destination) = (RelayPair::new(), create_relay_id(1));
+    send_messages(&mut pair, ACCOUNTS[1], 8, 250_000);
+    pair.nodes[1].runtime.free_bytes = 3_800_000;
+    pair.send_request(RECIPIENT, 0, create_policy_request(pair.get_route(RECIPIENT)));
+    let query = AdminQuery::OfferMove { account: RECIPIENT, destination };
+    pair.deliver_input(0, Some(Input::Admin { request_id: 0, query }), |_| {});
+    assert_eq!(
+        pair.get_route(RECIPIENT).home,
+        destination,
+        "an offered account that fits is refused"
+    );
+}
+
 /// Returns a pair whose relay 1 has accepted the move of an account of 2 MB, and has 3 MB free.
 fn start_large_move() -> RelayPair {
     let mut pair = RelayPair::new();
