@@ -94,7 +94,7 @@ impl<'a> Results<'a> {
     pub(super) fn store_changes(mut self, output: &mut Output) -> Result<()> {
         if !self.changed_keys.is_empty() {
             copy_to_other_devices(self.database, self.own, std::mem::take(&mut self.changed_keys))?;
-            // The history may never get the archive's entry. After the copy, no device shows both.
+            // The history may never get the archive's entry. No device shows both.
             for &key in &self.expired_keys {
                 if let Some(record) = load_record(self.database, key, false)? {
                     self.report_failure(record.recipient, key, None, record.status)?;

@@ -327,3 +327,19 @@ fn requeued_message_waits_for_one_search_and_is_finished_if_it_has_expired() {
     assert!(output.sealed.iter().all(|(id, ..)| *id != 1) && fixture.has_failure_report());
     assert_eq!(keys.expiry_check.unstarted, None);
 }
+
+#[test]
+fn failure_is_reported_once_on_a_device_without_the_copy() {
+    let (device, now) = (TestDevice::generate(), Timestamp::now());
+    let (database, own) = (&device.database, device.to_recipient());
+    let (key, reason) = (MessageKey::new(now, [0; 10]), ExpiryReason::SenderBlocked);
+    let kind = EntryKind::Expired { recipient: RECIPIENT, key, reason };
+    insert_entry(database, &Entry { cursor: END_CURSOR, appended_at: now, kind }).unwrap();
+    let status = SentStatus::Expired(reason);
+    let notice = Notice::Undelivered { recipient: RECIPIENT, key, outbox_id: None, status };
+    let sender = crate::crypto::ratchets::Peer { account: own.account, device: own.device };
+    assert_eq!(
+        Repairs { database, own, now }.handle_notice(sender, notice),
+        Ok(EntryKind::Control)
+    );
+}

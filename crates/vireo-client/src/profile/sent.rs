@@ -178,7 +178,8 @@ pub(crate) fn raise_status(
 
 /// Records that the history gets an entry for the failure of `key`. Returns `false` if it has one.
 pub(crate) fn mark_reported(database: &Connection, key: MessageKey) -> Result<bool> {
-    let sql = "SELECT 1 FROM sent WHERE key = ? AND is_reported";
+    let sql = "SELECT 1 FROM sent WHERE key = ?1 AND is_reported
+               UNION ALL SELECT 1 FROM early_failures WHERE key = ?1";
     let is_reported = database.prepare_cached(sql)?.exists([key.0])?;
     database.execute_cached("UPDATE sent SET is_reported = 1 WHERE key = ?", [key.0])?;
     Ok(!is_reported)
