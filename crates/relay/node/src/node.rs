@@ -160,7 +160,7 @@ async fn monitor_disk(relay: Arc<Relay>) -> anyhow::Result<()> {
         let statistics = relay.replica.database().collect_statistics();
         // Deleted rows free their space only after a checkpoint, which must therefore fit.
         let reserved_bytes = vireo_storage::compute_reserved_bytes(statistics.disk_bytes)
-            + statistics.unflushed_bytes;
+            .max(statistics.unflushed_bytes);
         let is_closing = relay.is_closing();
         relay.mirroring.host.set_node_needs(NodeNeeds { reserved_bytes, is_closing });
         relay
