@@ -6,12 +6,12 @@
 
 **Cause.** The `Expired` entry is in the archive, which only an inbox read. The new home answers `unknown`, and such a message is offered and resent.
 
-**Fix.** Without an inbox, a due resend first tries the unread archives, in their first four attempts. A resend that is cancelled for an expired message leaves that status; the first version replaced it with `unreadable`.
+**Fix.** Without an inbox, a due resend first tries each archive that has had no attempt. A resend that is cancelled for an expired message leaves that status; the first version replaced it with `unreadable`.
 
 Holding the offers until the archive is read was rejected: a former home that is gone would then stop them all.
 
-**Cost.** Such a resend can wait up to four times for a former home that does not answer.
+**Cost.** Such a resend waits once for a former home that does not answer, which can defer it to the next run of a short-lived process.
 
-**Limit.** If the former home is down, no device but the one that read the entry knows of the expiry, and the message is resent.
+**Limit.** If that attempt fails, the message is resent, as [from a lost home](bug-recovery-resends-expired-message.md).
 
 **Test.** `library-recovered-sender-offers-expired-message`, which also requires the status `expired`.

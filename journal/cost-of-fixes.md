@@ -7,6 +7,8 @@ Every run carried 11,995 messages/s without a violation.
 |---|---|---|---|
 | 1b487a5 | 3,645; 4,260; 4,116 | 9.7; 8.3; 8.8 | 25.9; 19.9; 22.9 |
 | a37591a | 3,542; 3,936; 3,537 | 9.3; 8.5; 9.5 | 27.1; 23.9; 39.8 |
+| 1b487a5, second comparison | 3,530; 3,508; 4,134 | 10.4; 10.3; 8.7 | 40.7; 51.3; 21.7 |
+| 016f423 | 3,437; 3,783; 3,611 | 10.9; 8.9; 9.2 | 45.3; 23.1; 29.1 |
 
-The fixed build was 3%, 8% and 14% less efficient in the three pairs. The ranges overlap, so the size is uncertain. No fix was measured by itself;
+The fixed builds were between 14% less and 8% more efficient in the six pairs. The ranges overlap, so the size is uncertain. No fix was measured by itself;
 one known cost is the signature check of every submit.

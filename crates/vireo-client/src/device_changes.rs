@@ -88,6 +88,11 @@ pub(crate) fn apply_changes(
     Ok(EntryKind::DevicesChanged { added, removed })
 }
 
+/// Returns whether the history has the removal of `device`, which makes an older addition obsolete.
+pub(crate) fn is_removal_known(database: &Connection, device: DeviceId) -> Result<bool> {
+    Ok(KnownRemovals::load(database)?.is_some_and(|known| known.0.contains(&device)))
+}
+
 pub(crate) fn list_active_ids(list: &DeviceList) -> BTreeSet<DeviceId> {
     list.iter_active().map(|device| device.id).collect()
 }

@@ -138,8 +138,8 @@ async fn start_waits_until_a_damaged_tail_that_only_the_mirror_has_is_declared_l
     assert!(account.read_texts().await == texts, "the timeline has changed");
 }
 
-#[tokio::test]
-async fn periodic_checks_find_a_truncated_or_forged_copy_and_replace_it() {
+#[test]
+fn periodic_checks_find_a_truncated_or_forged_copy_and_replace_it() {
     // The mirror finds a truncation itself. Only the relay's check can find a forgery.
     let run_case = async |edit: fn(&mut Vec<u8>), check_interval| {
         let (federation, mut messages) = start_with_checkpoint(check_interval).await;
@@ -154,7 +154,8 @@ async fn periodic_checks_find_a_truncated_or_forged_copy_and_replace_it() {
         .await;
         messages.assert_survives_erasure(&federation).await;
     };
-    tokio::join!(run_case(truncate_file, "10years"), run_case(forge_block, "1s"));
+    let cases = [(truncate_file as fn(&mut Vec<u8>), "10years"), (forge_block, "1s")];
+    crate::support::run_cases(cases, async |(edit, interval)| run_case(edit, interval).await);
 }
 
 /// Returns a federation in which relay 1 holds a checkpoint of relay 0.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
-use vireo_protocol::{Cursor, ErrorCode, Verify};
+use vireo_protocol::{Cursor, ErrorCode, Timestamp, Verify};
 use vireo_reliability::Backoff;
 
 use self::records::{Archive, FormerHome, FormerHomes, record_archive, update_former_home};
@@ -30,10 +30,21 @@ pub(crate) enum Trigger {
     Recovery,
     Synchronization,
     /// A resend is due, and an archive may report that its message has expired. Only the first
-    /// attempts delay it.
+    /// attempt delays it.
     Resend,
     /// No caller waits for the attempt.
     Timer,
+}
+
+impl Trigger {
+    fn is_attempt_due(self, home: &FormerHome, now: Timestamp) -> bool {
+        let delay = RETRY_BACKOFF.compute_delay(home.attempt_count);
+        match self {
+            Self::Resend => home.attempt_count == 0,
+            Self::Recovery if home.attempt_count < URGENT_ATTEMPT_COUNT => true,
+            _ => !(home.attempted_at..home.attempted_at + delay).contains(&now),
+        }
+    }
 }
 
 impl Context {
@@ -63,14 +74,7 @@ impl Context {
     /// Returns whether the attempt was due.
     async fn attempt_former_home(&self, home: FormerHome, trigger: Trigger) -> Result<bool> {
         let now = self.session.wait_for_relay_time().await?;
-        let delay = RETRY_BACKOFF.compute_delay(home.attempt_count);
-        let is_early = home.attempt_count < URGENT_ATTEMPT_COUNT;
-        let is_due = match trigger {
-            Trigger::Resend => is_early,
-            Trigger::Recovery if is_early => true,
-            _ => !(home.attempted_at..home.attempted_at + delay).contains(&now),
-        };
-        if !is_due {
+        if !trigger.is_attempt_due(&home, now) {
             return Ok(false);
         }
         // This precedes the attempt, so that a silent home cannot delay every short-lived process.
@@ -226,3 +230,20 @@ const MAX_SEARCHED_PAGE_COUNT: usize = 5;
 const MAX_ATTEMPT_COUNT: u32 = 750;
 /// Bounds what a dishonest former home can make a device store.
 const MAX_FETCHED_BYTES: u64 = 256 << 20;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_first_attempt_delays_a_resend() {
+        let archive = Archive { relay: vireo_protocol::RelayId([1; 32]), incarnation: 1 };
+        let attempted_at = Timestamp(0);
+        for attempt_count in 0..=URGENT_ATTEMPT_COUNT {
+            let home = FormerHome { archive, attempt_count, attempted_at, fetched_bytes: 0 };
+            let is_due =
+                Trigger::Resend.is_attempt_due(&home, attempted_at + Duration::from_hours(24));
+            assert_eq!(is_due, attempt_count == 0, "attempt_count {attempt_count}");
+        }
+    }
+}

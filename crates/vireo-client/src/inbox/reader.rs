@@ -17,7 +17,7 @@ use crate::crypto::payload::{
     Header, MessageId, Notice, Original, Payload, Purpose, get_key_suffix,
 };
 use crate::crypto::ratchets::Peer;
-use crate::device_changes::apply_changes;
+use crate::device_changes::{apply_changes, is_removal_known};
 use crate::devices::compute_incarnation;
 use crate::former_homes::records::record_archive;
 use crate::profile::history::load_cursor;
@@ -197,6 +197,11 @@ impl<'a> EntryReader<'a> {
         order?;
         match payload.purpose {
             Purpose::DeviceLink { part_index: 1.., .. } => Ok(EntryKind::Control),
+            Purpose::DeviceLink { device, .. }
+                if self.deferred_origin.is_some() && is_removal_known(self.database, device)? =>
+            {
+                Ok(EntryKind::Control)
+            }
             Purpose::DeviceLink { device, .. } => {
                 record_linked_device(self.database, device)?;
                 match apply_changes(self.database, peer.account, vec![device], Vec::new())? {
@@ -442,6 +447,12 @@ impl<'a> EntryReader<'a> {
         let mut notice = payload.decode_notice().map_err(create_unreadable_error)?;
         if let Notice::Offer { originals, .. } = &mut notice {
             originals.iter_mut().for_each(|original| *original = original.replace_future_key(key));
+        }
+        if let (Notice::DevicesChanged { added, .. }, Some(_)) = (&mut notice, self.deferred_origin)
+        {
+            for device in std::mem::take(added) {
+                added.extend((!is_removal_known(self.database, device)?).then_some(device));
+            }
         }
         if !self.is_scanned {
             self.answer_notice(peer, &notice)?;
