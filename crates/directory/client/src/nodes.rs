@@ -172,13 +172,18 @@ impl NodePool {
         node.unanswered_probe_time = is_sent.then(Instant::now);
     }
 
-    /// Requests the member list of a leader that has answered for the first time.
+    /// Requests the member list of a leader that has answered for the first time, and then repeatedly:
+    /// a relay must learn of a replacement of nodes in time to tell its devices.
     fn confirm_leader(self: &Arc<Self>, address: &str) {
         let mut topology = self.topology.lock();
-        if topology.confirm_leader(address)
-            && let Some(node) = topology.nodes.get_mut(address)
-        {
-            self.probe_node(address, node);
+        let is_outdated = topology
+            .last_leader_probe_time
+            .is_none_or(|time| time.elapsed() >= MEMBER_LIST_INTERVAL);
+        if topology.confirm_leader(address) || is_outdated {
+            topology.last_leader_probe_time = Some(Instant::now());
+            if let Some(node) = topology.nodes.get_mut(address) {
+                self.probe_node(address, node);
+            }
         }
     }
 
@@ -230,6 +235,8 @@ const SLOW_CALL_DURATION: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// The time between probes otherwise. They find a nearer node, or one that has lost the leader.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// Below the interval of lease renewals, so that each one also updates the member list.
+const MEMBER_LIST_INTERVAL: Duration = Duration::from_millis(500);
 /// A node that has not answered a probe for this long, beyond its round trip, gets no stale reads.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(700);
 /// A transfer with a longer pause no longer keeps its stale read at that node.

@@ -14,6 +14,7 @@ pub(crate) struct Topology {
     /// The seeds, the members and the leader.
     pub nodes: BTreeMap<String, Node>,
     pub last_probe_time: Option<Instant>,
+    pub last_leader_probe_time: Option<Instant>,
     pub last_error: Option<String>,
     /// The newest status of any node, ready or not.
     pub last_status: Option<NodeStatus>,
