@@ -42,15 +42,15 @@ def load_expected_exit_codes() -> dict[str, set[int]]:
     """Returns the exit codes that each script may have."""
     failures = tomllib.loads((SCRIPT_DIRECTORY / "expected_failures.toml").read_text())
     exit_codes = {path.name: {0} for path in sorted(SCRIPT_DIRECTORY.glob("*-*"))}
-    readme = (PROJECT_DIRECTORY / "README.md").read_text()
+    known_issues = (PROJECT_DIRECTORY / "docs/known-issues.md").read_text()
     for key, codes in (("always", {1}), ("intermittent", {0, 1})):
         for name in failures[key]:
             if name not in exit_codes:
                 sys.exit(f"expected_failures.toml lists {name!r}, which is not a script")
             exit_codes[name] = codes
     for name, codes in exit_codes.items():
-        if (f"`{name}`" in readme) != (1 in codes):
-            sys.exit(f"{name!r} is in only one of expected_failures.toml and README.md")
+        if (f"`{name}`" in known_issues) != (1 in codes):
+            sys.exit(f"{name!r} is in only one of expected_failures.toml and known-issues.md")
     return exit_codes
 
 
