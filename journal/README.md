@@ -1,0 +1,118 @@
+# Journal
+
+One note for each design decision: the problem, the options with their numbers, and what failed. A note describes the build of its
+time; [docs/](../docs/) describes the current one.
+
+## Whole system: where the time goes
+
+- [The baseline](baseline.md)
+- [What the fixes after 1b487a5 cost](cost-of-fixes.md)
+- [Where the time goes at full size (ae6e30d)](full-size.md)
+- [The large relay's bottleneck](large-relay.md)
+- [Whole builds against earlier releases](release-comparisons.md)
+- [Runs on many machines](scale.md)
+
+## Testing and measurement
+
+- [Fault injection on real processes](fault-injection.md)
+- [The load driver](load-driver.md)
+- [Simulation and model checking](simulation.md)
+
+## Mirrors and takeover
+
+- [Mirrors: checkpoints and restore](mirror-checkpoints.md)
+- [Mirrors under load](mirror-load-tests.md)
+- [Partial parts instead of body files](mirror-partial-parts.md)
+- [Mirrors: what a start may replace](mirror-start.md)
+- [Mirrors: slow mirrors, catch-up and pacing](mirror-transfers.md)
+- [What a mirror and an exporter trust](mirror-trust.md)
+- [A mirror's writes, memory and quota](mirror-writes.md)
+- [Mirrors: the rules](mirrors.md)
+- [Takeover](takeover.md)
+
+## Storage and replication
+
+- [Reads that wait for the disk](cold-reads.md)
+- [Committing less often](commit-scheduling.md)
+- [The replicated commit path and failover](replication-commit-path.md)
+- [Failover and capacity with a machine for each node](replication-failover.md)
+- [Starting a node with an old or empty disk](replication-startup.md)
+- [The cost of a small commit](storage-commit-cost.md)
+- [Compaction, sweeps and scans of a large store](storage-compaction.md)
+- [Compaction after damage](storage-damage.md)
+- [Storage engine, and where message bodies live](storage-engine.md)
+- [The log, and what a checkpoint may contain](storage-log.md)
+- [The median relay's memory](storage-memory.md)
+- [Converting rows in a replicated store](storage-migrations.md)
+- [Blob garbage collection with bounded descriptors](storage-open-files.md)
+- [Compact records](storage-records.md)
+- [Storage speed, change by change](storage-speed.md)
+
+## Directory and leases
+
+- [Directory repair](directory-repair.md)
+- [The directory](directory.md)
+- [Leases, claims and rollback detection](leases-and-receipts.md)
+- [A device that asked only followers](outdated-descriptors.md)
+
+## Client library
+
+- [Account state across devices and recoveries](account-state.md)
+- [Client: retries, profile and speed](client.md)
+- [Order, statuses and copies of sent messages](conversations.md)
+- [Encryption: stale device lists, long gaps and first contact](encryption.md)
+- [The speed of the library, the CLI and the Python package](library-speed.md)
+- [Read receipts, and what a restored profile may fetch](read-receipts.md)
+- [Repairing sessions](session-repair.md)
+
+## Protocol and moves
+
+- [The drain](drain.md)
+- [Refusing a former home](former-homes.md)
+- [Imports from a faulty home](import-checks.md)
+- [Where the protocol departs from the starting design](protocol.md)
+- [A recovery from a silent home moves the account](recovery-from-a-silent-home.md)
+- [Signature checks](signature-checks.md)
+- [The standby policy](standby-policy.md)
+
+## Relay
+
+- [Background work after a long partition](background-work.md)
+- [A minimum interval between batches](batch-interval.md)
+- [Collection waits for a batch](collection-batches.md)
+- [Damage in the core](damage.md)
+- [Fewer row reads for each message](decoded-accounts.md)
+- [Device connections](device-connections.md)
+- [The tail under overload](overload-tail.md)
+- [Timeouts that follow progress](progress-timeouts.md)
+- [One thread for a quiet relay](quiet-relays.md)
+- [Reconnect storms](reconnect-storms.md)
+- [Windows, overload and memory in the relay's runtime](relay-runtime.md)
+- [Repeatable handlers](repeatable-handlers.md)
+- [Restart storm](restart-storm.md)
+- [Notifications share a write](session-notifications.md)
+- [Device connections on slow links](slow-device-links.md)
+- [A flow's stored destination](stored-destinations.md)
+
+## Bugs
+
+Each file has one bug: its cause, its fix and its test. A label such as `H13` in a title is how other notes refer to it.
+The open ones are in the [known issues](../docs/known-issues.md).
+
+| Directory | Subject |
+|---|---|
+| [directory](bugs/directory/) | Directory nodes, their membership and their clients |
+| [directory-repair](bugs/directory-repair/) | The restore of a directory, and its repair |
+| [leases-and-clocks](bugs/leases-and-clocks/) | Leases, receipts, rollback detection and clock steps |
+| [library](bugs/library/) | Sessions, devices, copies and encryption |
+| [library-recovery](bugs/library-recovery/) | Restored profiles, recoveries and archives |
+| [library-settings](bugs/library-settings/) | Blocks, standby preferences and closure |
+| [mirrors](bugs/mirrors/) | Placement, copies and restores |
+| [moves](bugs/moves/) | Moves, drains and recoveries, at the relay |
+| [operations](bugs/operations/) | Commands, status and documents for operators |
+| [python-and-cli](bugs/python-and-cli/) | The Python package and the command line |
+| [relay](bugs/relay/) | Submit, delivery, links, sessions and push |
+| [replication](bugs/replication/) | Raft groups |
+| [storage](bugs/storage/) | The log and the tables |
+| [takeover](bugs/takeover/) | Exports and returns |
+| [tests](bugs/tests/) | Tests that failed now and then |

@@ -1,0 +1,50 @@
+# Where the time goes at full size (ae6e30d)
+
+One run of [full_load_with_burst.toml](../testing/workloads/limits/full_load_with_burst.toml) with default settings: 400 relays on 40 machines of 8 cores in four sites, 9 directory nodes,
+30 million accounts, 2 million connected devices and 156,000 messages/s. The second largest relay is killed at 131 s, and the rate doubles from 185 to 200 s.
+The eight largest relays have standalone mirrors. **The run fails.** No message was lost, repeated or reordered among the 39.8 million. But 150,638 were still unsaved 120 s after the load,
+and the audit could not read 19,959 outcomes, because one machine never came back.
+
+The hosts were oversubscribed, and their network is a user-space tunnel with one thread. So the latencies overstate what dedicated machines would give, and must not be compared with the
+185 ms of the earlier run without mirrors. The collapse, the mirror switches and the byte counts are the product's own behaviour.
+
+| Seconds 50 to 125, before the fault | Measured | Limit, and how it is counted |
+|---|---|---|
+| Submit to push, above the network delay: p50 / p90 / p99 | 107 ms / 679 ms / **178 s** | 12 ms: two commits, each a 4 ms round trip to the mirror and a 0.4 ms sync, and 3 ms more to the devices than the workload subtracts |
+| Submit to saved: p50 / p99 | 43 ms / **154 s** | 8 ms |
+| One commit's p50, on the median / 90th percentile / worst relay | 20 / 60 / 356 ms | 4.5 ms |
+| Its p99 | 126 / 818 / 3,250 ms | |
+| Submit's p50 / p99 on the median relay of machines with under 7% of their CPU time stolen; with over 25% | 13 / 63 ms; 52 / 495 ms | |
+| Relay CPU for each exchange (one message in plus one out) | 714 µs | 59 µs for a minimal relay with the same job, on another machine |
+| The same on relay 0; 1 to 3; 4 to 15; 16 to 49; the other 350 | 227; 281; 405; 635; 1,232 µs | |
+| Commit groups for each exchange, in those classes | 0.014; 0.026; 0.07; 0.22; 0.66 | |
+| Bytes for each exchange: peer links; commits; checkpoints | 1,330; 2,290; 900 | 790; 1,580; 0. An envelope averages 790. |
+| Bytes written to disks | 12,700 | 3,200: two envelopes on two disks |
+| Route lookups | 0.26 an exchange, 40,000/s; the directory uses 6.3 cores | 0 with warm caches |
+
+| Time of the 320 relay cores | Share |
+|---|---|
+| Relays and mirrors computing, system calls included | 35% |
+| Sending: the tunnel | 19% |
+| Withheld by the hosts | 16% |
+| Waiting for a disk; each disk was busy 61% of the time | 5% |
+| Idle | 25% |
+
+## Why the last were last
+
+1. **Two machines collapsed, and one stayed down.** Each had 11 or 12 small relays and 67,000 devices, and reached its network's packet limit. One did so at the start, while 40 to 50% of its CPU time was stolen,
+   and recovered only after the load. On the other, the burst of 15 s raised TCP retransmissions from 40/s to 18,000/s. Saves fell from 3,300/s to 0, and connections to 1,900.
+   Its relays still did not answer the audit, minutes after the load had ended, with half of the CPU idle.
+2. **Mirrors switch when they should stay.** 294 of 400 relays switched, 808 times in 6 minutes. Checkpoints and copies sent 67 GB, against 90 GB of commits. The collapsed machine switched
+   about 80 times, although the fault was its own link, and sent 3.8 GB of copies over that link.
+3. **The largest relay left its standalone mirror for a small peer**, twice, just after the load, and sent 12 GB of copies for a store of 4.9 GB. It answered 43,689 submits with `unavailable`, and deferred 230,000 deliveries.
+   The logs give no reason. The mirror's volume had 15 GB free afterwards, so the likely cause is its quota *(not confirmed)*.
+4. **The burst was not carried.** Of 312,000 messages/s, 250,000 to 268,000 were saved in three sampled seconds. 20 s later, p90 was still 23 s. Relay 0 refused 417,000 submits as `overloaded`, and 648,000 deliveries to it arrived out of order and were sent again.
+5. **Cold route caches.** The first seconds had a p50 of 0.5 to 1.1 s, and it took 55 s to settle. A restart or a failover starts with the same empty cache.
+
+The killed relay (11,000 messages/s each way) appended nothing for 3 s, and had cleared its backlog after 18 s.
+
+## The cost of the run
+
+It held 512 cores for 35 minutes, of which 4 were the load. Generating the schedule took 4 minutes, and registration 15 (33,000/s, at 110 µs of the directory's leader each).
+`vireo_delivery_duration_seconds` was useless, because the driver signs its messages early. No metric divides a message's latency into phases.
