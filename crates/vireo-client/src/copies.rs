@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rusqlite::Connection;
 use vireo_protocol::{AccountId, DeviceId, MessageKey, encode};
 
-use crate::crypto::opener::Recipient;
+use crate::peer::Recipient;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{Copies, Job, queue_job};
 use crate::profile::sent::{load_record, raise_status};

@@ -8,40 +8,33 @@ use std::collections::BTreeSet;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::limits::MAX_LISTED_DEVICES;
-use vireo_protocol::{AccountId, AccountInfo, Cursor, DeviceId, DeviceList, Signed};
+use vireo_protocol::{AccountId, Cursor, DeviceId, DeviceList, Signed};
 
-use crate::client::Context;
-use crate::crypto::payload::Notice;
+use crate::device_list::list_active_ids;
+use crate::payload::notice::Notice;
 use crate::profile::device_lists::{load_device_list, load_own_device_list, store_device_list};
 use crate::profile::history::load_cursor;
 use crate::profile::outbox::queue_notice;
 use crate::profile::properties::Property;
 use crate::{EntryKind, Result};
 
-impl Context {
-    /// Queues a notice for the changes that the timeline up to `info`'s last position omits.
-    pub async fn report_missed_changes(&self, info: &AccountInfo) -> Result<()> {
-        let end = Cursor { incarnation: info.route.incarnation, position: info.last_position };
-        let (account, is_closed) = (self.account, info.closed);
-        let queue = self.profile.write(move |database| {
-            let (reported, list) = (
-                Reported::load_or_create(database, account)?,
-                load_own_device_list(database, account)?,
-            );
-            let is_due = !is_closed
-                && reported.queued_version != Some(list.version)
-                && load_cursor(database)? >= end;
-            let known = KnownRemovals::load(database)?.unwrap_or_default().0;
-            let is_missed =
-                |device: &DeviceId| !reported.devices.contains(device) && !known.contains(device);
-            let missed = Vec::from_iter(iter_revoked_ids(&list).filter(is_missed));
-            Ok(is_due && queue_changes(database, &reported.devices, &list, &missed)?)
-        });
-        if queue.await? {
-            self.outbox_wakeup.notify_one();
-        }
-        Ok(())
-    }
+/// Queues a notice for the changes that the history omits, if it has reached `end`. Returns whether it has.
+pub(crate) fn queue_missed_changes(
+    database: &Connection,
+    account: AccountId,
+    is_closed: bool,
+    end: Cursor,
+) -> Result<bool> {
+    let (reported, list) =
+        (Reported::load_or_create(database, account)?, load_own_device_list(database, account)?);
+    let is_due = !is_closed
+        && reported.queued_version != Some(list.version)
+        && load_cursor(database)? >= end;
+    let known = KnownRemovals::load(database)?.unwrap_or_default().0;
+    let is_missed =
+        |device: &DeviceId| !reported.devices.contains(device) && !known.contains(device);
+    let missed = Vec::from_iter(iter_revoked_ids(&list).filter(is_missed));
+    Ok(is_due && queue_changes(database, &reported.devices, &list, &missed)?)
 }
 
 /// Makes the stored list the one against which changes are reported, unless there is one.
@@ -91,10 +84,6 @@ pub(crate) fn apply_changes(
 /// Returns whether the history has the removal of `device`, which makes an older addition obsolete.
 pub(crate) fn is_removal_known(database: &Connection, device: DeviceId) -> Result<bool> {
     Ok(KnownRemovals::load(database)?.is_some_and(|known| known.0.contains(&device)))
-}
-
-pub(crate) fn list_active_ids(list: &DeviceList) -> BTreeSet<DeviceId> {
-    list.iter_active().map(|device| device.id).collect()
 }
 
 fn iter_revoked_ids(list: &DeviceList) -> impl Iterator<Item = DeviceId> {

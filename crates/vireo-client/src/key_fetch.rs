@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 use vireo_protocol::{AccountId, DeviceId, DeviceList, ErrorCode, KeyQuery, Prekey, Signed};
 
-use crate::client::Context;
+use crate::context::Context;
 use crate::profile::outbox::RowId;
 use crate::{Error, Result};
 

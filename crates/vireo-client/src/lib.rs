@@ -23,57 +23,54 @@
 
 #![cfg_attr(test, allow(clippy::disallowed_methods))]
 
-mod account;
-mod archive;
-mod block_history;
-mod block_reports;
+mod approvals;
+mod blocks;
 mod client;
-mod conversation;
+mod context;
 mod copies;
 mod crypto;
 mod device_changes;
-mod devices;
+mod device_list;
+mod discovery;
+mod draft;
 mod entry;
 mod error;
 mod former_homes;
 mod inbox;
-mod key_export;
 mod key_fetch;
-mod link;
 mod maintenance;
 mod omitted_copies;
 mod options;
 mod outbox;
 mod outcomes;
-mod pending_approvals;
+mod pages;
+mod payload;
+mod peer;
+mod priority_semaphore;
 mod profile;
-mod recorded_devices;
-mod recovery;
+mod reader;
 mod repair;
-mod route_check;
-mod sending;
+mod reviews;
 pub mod session;
-mod settings;
-mod standby;
 #[cfg(any(test, feature = "test-device"))]
 #[allow(clippy::disallowed_methods)]
 mod test_device;
-mod timeline;
 
-pub use account::ProgressCallback;
+pub use approvals::code::LinkCode;
 pub use client::Client;
-pub use conversation::ConversationMessage;
+pub use client::conversation::ConversationMessage;
+pub use client::link::LinkRequest;
+pub use client::recovery::OLD_HOME_TIMEOUT;
+pub use client::sending::Outgoing;
+pub use client::timeline::Timeline;
+pub use discovery::ProgressCallback;
+pub use draft::{Draft, MAX_CONTENT_BYTES, Saved};
 pub use entry::{Entry, EntryKind, RepairFailure, SentStatus};
 pub use error::{Error, Result};
-pub use link::{LinkCode, LinkRequest};
 pub use options::ClientOptions;
 pub use outbox::listing::OutboxMessage;
-pub use recovery::OLD_HOME_TIMEOUT;
-pub use sending::{Draft, MAX_CONTENT_BYTES, Outgoing};
-pub use session::Saved;
 #[cfg(feature = "test-device")]
 pub use test_device::TestDevice;
-pub use timeline::Timeline;
 pub use vireo_protocol::{
     AccountId, AccountInfo, ApiError, CommittedRoute, Cursor, Device, DeviceId, ErrorCode,
     ExpiryReason, MessageKey, MessageStatus, PlacementStatus, PushSubscription, RelayId,

@@ -8,15 +8,14 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
-use crate::crypto::opener::Recipient;
-use crate::crypto::payload::Notice;
-use crate::device_changes::list_active_ids;
+use crate::device_list::list_active_ids;
+use crate::payload::notice::Notice;
+use crate::peer::Recipient;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::queue_notice;
 use crate::profile::properties::Property;
 use crate::profile::sent::{MAX_RESEND_AGE, load_status};
 use crate::profile::sql::Statements;
-use crate::repair::Repairs;
 use crate::{EntryKind, Result};
 
 /// When this device was imported or linked, on the home's clock.
@@ -82,7 +81,9 @@ pub(crate) fn add_copy_target(
 
 /// Returns the entry for the report that `device` has not copied its messages up to `key` to `targets`.
 pub(crate) fn create_omission_entry(
-    Repairs { database, own, now }: Repairs<'_>,
+    database: &Connection,
+    own: Recipient,
+    now: Timestamp,
     device: DeviceId,
     targets: &[DeviceId],
     key: MessageKey,

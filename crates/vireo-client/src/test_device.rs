@@ -8,18 +8,20 @@ use vireo_protocol::{
     encode,
 };
 
-use crate::crypto::opener::{OpenError, Recipient};
-use crate::crypto::payload::{MessageId, Notice, Original, Purpose};
+use crate::crypto::opener::OpenError;
 use crate::crypto::prekeys::{create_identity, create_prekey_upload};
 use crate::crypto::ratchets::Run;
 use crate::crypto::sealer::{Sealer, Sender};
 use crate::entry::START_CURSOR;
-use crate::inbox::reader::EntryReader;
+use crate::payload::notice::Notice;
+use crate::payload::{MessageId, Original, Purpose};
+use crate::peer::Recipient;
 use crate::profile::MIGRATIONS;
 use crate::profile::device_lists::{load_device_list, store_device_list};
 use crate::profile::outbox::{insert_draft, load_sealed_row};
 use crate::profile::properties::Identity;
 use crate::profile::sent::{SentRecord, store_own_record};
+use crate::reader::EntryReader;
 use crate::{Draft, EntryKind, RepairFailure, SentStatus};
 
 pub(crate) const FEDERATION: FederationId = FederationId([1; 32]);

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::{Cursor, DeviceId, EncryptionKey, PrekeyUpload, Timestamp};
 
 use super::prekeys::{generate_fallback_key, load_olm_account, store_olm_account};
-use super::ratchets::Peer;
 use crate::Result;
+use crate::peer::Peer;
 use crate::profile::history::load_cursor;
 use crate::profile::properties::{Property, PublishedPrekeys};
 use crate::profile::sql::{Encoded, Statements};

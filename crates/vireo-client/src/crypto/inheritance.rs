@@ -16,7 +16,7 @@ use super::ratchets::SessionKind;
 use crate::Result;
 use crate::profile::contacts::{load_contacts, store_contact};
 use crate::profile::history::{load_cursor, store_cursor};
-use crate::profile::properties::Property;
+use crate::profile::properties::{FirstIncarnation, Property};
 use crate::profile::sql::{Encoded, Statements};
 
 #[derive(Serialize, Deserialize)]
@@ -79,14 +79,6 @@ impl InheritedState {
         FirstIncarnation(self.cursor.incarnation).store(database)?;
         store_cursor(database, self.cursor)
     }
-}
-
-/// The incarnation in which the history of a linked device starts.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct FirstIncarnation(pub u64);
-
-impl Property for FirstIncarnation {
-    const NAME: &'static str = "first_incarnation";
 }
 
 /// Several default delivery windows, after which no message to the old list is in transit.

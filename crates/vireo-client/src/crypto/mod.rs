@@ -1,15 +1,14 @@
 //! End-to-end encryption inside profile transactions. `docs/encryption.md` describes the scheme.
 
+pub(crate) mod cipher;
 pub(crate) mod fallback;
 pub(crate) mod identity_keys;
 pub(crate) mod inheritance;
 mod lookahead;
 pub(crate) mod opener;
-pub(crate) mod payload;
 pub(crate) mod prekey_retention;
 pub(crate) mod prekeys;
 pub(crate) mod ratchets;
-pub(crate) mod repetition_keys;
 pub(crate) mod sealer;
 #[cfg(test)]
 mod tests;

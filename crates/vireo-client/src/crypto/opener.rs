@@ -5,26 +5,21 @@ use std::collections::{HashMap, HashSet};
 use bytes::Bytes;
 use rusqlite::Connection;
 use vireo_protocol::{
-    AccountId, DeviceId, DeviceList, EncryptionKey, FederationId, FlowId, Message, MessageKey,
-    Signed, Timestamp, Verify, decode, encode,
+    AccountId, DeviceId, DeviceList, EncryptionKey, FlowId, Message, MessageKey, Signed, Timestamp,
+    Verify, decode, encode,
 };
 
+use super::cipher::decrypt_once;
 use super::fallback::{replace_stored_key, update_stored_key};
-use super::payload::{Header, Payload, Purpose, decrypt_once};
 use super::prekeys::SuspectPrekeys;
-use super::ratchets::{Peer, Ratchets, retain_session, retire_sessions};
+use super::ratchets::{Ratchets, retain_session};
+use crate::payload::{Header, Payload, Purpose};
+use crate::peer::{Peer, Recipient};
 use crate::profile::device_lists::{load_device_list, store_device_list};
+use crate::profile::olm_sessions::retire_sessions;
 use crate::profile::properties::Property;
 use crate::profile::sql::Statements;
 use crate::{Error, Result};
-
-/// The receiving device.
-#[derive(Clone, Copy)]
-pub(crate) struct Recipient {
-    pub federation: FederationId,
-    pub account: AccountId,
-    pub device: DeviceId,
-}
 
 /// Takes messages whose envelope signature the caller has verified.
 pub(crate) struct Opener<'a> {

@@ -11,9 +11,8 @@ use vodozemac::olm::Account;
 use super::identity_keys::IdentitySecret;
 use super::prekey_retention::MAX_STORED_KEYS;
 use crate::profile::outbox::SharedAliasIds;
-use crate::profile::properties::{Identity, Property, PublishedPrekeys};
+use crate::profile::properties::{Identity, NeverRestored, Property, PublishedPrekeys};
 use crate::profile::sql::Statements;
-use crate::repair::strangers::NeverRestored;
 use crate::{Error, Result};
 
 /// Whether the home may hold prekeys that were generated after the backup that this profile is.

@@ -8,25 +8,19 @@ use std::time::Duration;
 use quick_cache::sync::Cache;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{AccountId, DeviceId, DeviceList, EncryptionKey, Timestamp};
+use vireo_protocol::{DeviceId, EncryptionKey, Timestamp};
 use vodozemac::olm::{Account, OlmMessage, Session, SessionConfig};
 
 use super::fallback::load_stored_key;
 use super::identity_keys::{IdentitySecret, InboundAccounts};
 use super::lookahead::{ContentKey, Lookahead};
-use super::payload::{SessionTag, WrappedKey};
 use super::prekeys::{decode_pickle, encode_pickle, load_outbound_account};
 use crate::Result;
+use crate::payload::{SessionTag, WrappedKey};
+use crate::peer::Peer;
 use crate::profile::device_lists::load_device_list;
-use crate::profile::properties::{Identity, Property};
+use crate::profile::olm_sessions::is_replaced_key;
 use crate::profile::sql::{Encoded, Statements};
-
-/// The other end of a session. It includes the account, because any account can list any device id.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Peer {
-    pub account: AccountId,
-    pub device: DeviceId,
-}
 
 pub(super) struct Ratchets<'a> {
     database: &'a Connection,
@@ -402,38 +396,6 @@ pub(super) fn retain_session(
         [SessionKind::Permanent, SessionKind::TransientOutbound].map(Encoded);
     let parameters = (permanent, wrapped.device.0, Encoded(peer), wrapped.session_tag, transient);
     database.execute_cached(sql, parameters).map(drop)
-}
-
-/// Makes the next message to `peer` start a new session.
-pub(super) fn retire_sessions(database: &Connection, owner: DeviceId, peer: Peer) -> Result<()> {
-    let sql = "UPDATE olm_sessions SET can_send = 0 WHERE owner = ? AND peer = ? AND can_send";
-    database.execute_cached(sql, (owner.0, Encoded(peer)))?;
-    Ok(())
-}
-
-/// Stops sending on the sessions of each device whose identity key in `previous` is replaced in `list`.
-/// A revoked device may have a copy of them.
-pub(crate) fn retire_replaced_sessions(
-    database: &Connection,
-    previous: &DeviceList,
-    list: &DeviceList,
-) -> Result<()> {
-    let account = list.account;
-    let devices = previous.iter_active();
-    for device in devices.filter(|device| is_replaced_key(list, device.id, device.encryption_key)) {
-        let Some(identity) = Identity::load(database)? else { break };
-        let owner = identity.to_device().id;
-        if (identity.account, owner) == (account, device.id) {
-            database.execute_cached("UPDATE olm_sessions SET can_send = 0 WHERE can_send", [])?;
-        } else {
-            retire_sessions(database, owner, Peer { account, device: device.id })?;
-        }
-    }
-    Ok(())
-}
-
-fn is_replaced_key(list: &DeviceList, device: DeviceId, key: EncryptionKey) -> bool {
-    list.iter_active().any(|listed| listed.id == device && listed.encryption_key != key)
 }
 
 /// Deletes expired inherited keys, and sessions that have long been superseded.

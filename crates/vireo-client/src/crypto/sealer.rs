@@ -10,16 +10,17 @@ use vireo_protocol::{
     MessageKey, Prekey, SecretKey, Signed, Timestamp, encode,
 };
 
+use super::cipher::encrypt_once;
 use super::fallback::{StoredKey, clear_session_request, load_stored_key, replace_stored_key};
 use super::identity_keys::find_listed_secret;
 use super::lookahead::ContentKey;
-use super::payload::{
-    Extension, Header, MessageId, Notice, Payload, Purpose, RepairToken, encrypt_once,
-};
 use super::prekeys::load_published_prekeys;
-use super::ratchets::{Peer, Ratchets, Run};
-use super::repetition_keys::generate_repetition_key;
+use super::ratchets::{Ratchets, Run};
 use crate::Result;
+use crate::payload::notice::Notice;
+use crate::payload::repetition_keys::generate_repetition_key;
+use crate::payload::{Extension, Header, MessageId, Payload, Purpose, RepairToken};
+use crate::peer::Peer;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::{RowId, store_envelope};
 use crate::profile::properties::Property;

@@ -10,14 +10,14 @@ use vireo_protocol::{AccountId, Cursor, Message, Prekey, SecretKey, Timestamp, d
 use vodozemac::olm::{OlmMessage, PreKeyMessage};
 
 use super::fallback::{HomeState, record_publication, rotate_fallback_key};
-use super::payload::{Extension, MAX_ENVELOPE_RECEIPTS, MessageId, Payload, Purpose, ReadReceipt};
 use super::prekeys::{
     create_prekey_upload, generate_one_time_keys, load_olm_account, load_outbound_account,
 };
 use super::ratchets::{Run, delete_obsolete_keys};
 use super::sealer::Sealer;
-use crate::devices::MAX_REVOKED_DEVICES;
-use crate::link::{load_link_state, open_inherited_state, seal_inherited_state};
+use crate::approvals::state::{load_link_state, open_inherited_state, seal_inherited_state};
+use crate::device_list::MAX_REVOKED_DEVICES;
+use crate::payload::{Extension, MAX_ENVELOPE_RECEIPTS, MessageId, Payload, Purpose, ReadReceipt};
 use crate::profile::device_lists::load_own_device_list;
 use crate::repair::read_ranges::take_receipts;
 use crate::test_device::{FEDERATION, TestDevice};
@@ -350,7 +350,10 @@ fn intact_and_truncated_control_messages_leave_the_profile_usable() {
 fn key_may_decrease_once_after_a_recovery_of_the_sender() {
     let (alice, bob) = (TestDevice::generate(), TestDevice::generate());
     assert_exchange(&alice, &bob);
-    alice.set_devices(crate::devices::compute_first_version(2), vec![alice.identity.to_device()]);
+    alice.set_devices(
+        crate::device_list::compute_first_version(2),
+        vec![alice.identity.to_device()],
+    );
     for is_readable in [true, false] {
         let sql = "UPDATE incoming_flows SET last_key = ?";
         bob.database.execute(sql, [[0xff_u8; 16]]).unwrap();

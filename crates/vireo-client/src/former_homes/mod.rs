@@ -3,7 +3,7 @@
 //! A device tries that home before it reads the new incarnation, which keeps the order. If the home
 //! is down, later attempts add its messages at new positions.
 
-pub(crate) mod records;
+pub(crate) mod archive;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,11 +13,11 @@ use tokio::time::{Instant, sleep, timeout};
 use vireo_protocol::{Cursor, ErrorCode, Timestamp, Verify};
 use vireo_reliability::Backoff;
 
-use self::records::{Archive, FormerHome, FormerHomes, record_archive, update_former_home};
-use crate::client::Context;
-use crate::crypto::payload::Notice;
-use crate::inbox::pages::PageReader;
-use crate::inbox::positions::Item;
+use crate::context::Context;
+use crate::pages::PageReader;
+use crate::pages::positions::Item;
+use crate::payload::notice::{Archive, Notice};
+use crate::profile::former_homes::{FormerHome, FormerHomes, record_archive, update_former_home};
 use crate::profile::history::load_cursor;
 use crate::profile::properties::Property;
 use crate::session::CONNECTION_ROUND_TRIP_COUNT;

@@ -1,15 +1,7 @@
 //! The task that checks, decrypts and stores the entries that the home pushes.
 
-pub(crate) mod capacity;
-pub(crate) mod deferred;
-mod flows;
-pub(crate) mod pages;
-pub(crate) mod positions;
-pub(crate) mod reader;
+mod acknowledgement;
 mod replay;
-pub(crate) mod resend_log;
-mod scan;
-mod unread_outcomes;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -23,21 +15,21 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_protocol::{Cursor, TimelineEntry, Timestamp};
 
-use self::capacity::take_storable_items;
-use self::deferred::repeat_placeholders;
-use self::positions::{Item, check_positions, verify_signatures};
-use self::reader::EntryReader;
-use self::replay::Replay;
-use crate::client::Context;
-use crate::crypto::opener::Recipient;
+use crate::context::Context;
 use crate::crypto::ratchets::delete_obsolete_keys;
 use crate::entry::START_CURSOR;
 use crate::former_homes::Trigger;
-use crate::former_homes::records::report_unread_archives;
+use crate::pages::capacity::take_storable_items;
+use crate::pages::positions::{Item, check_positions, verify_signatures};
+use crate::peer::Recipient;
+use crate::profile::former_homes::report_unread_archives;
 use crate::profile::history::{insert_entry, load_cursor, store_cursor};
 use crate::profile::properties::Property;
 use crate::profile::run_blocking;
 use crate::profile::sent::delete_obsolete_records;
+use crate::reader::EntryReader;
+use crate::reader::deferred::repeat_placeholders;
+use crate::reader::replay::Replay;
 use crate::repair::{Repairs, delete_obsolete_rows};
 use crate::{Entry, EntryKind, Error, Result};
 

@@ -8,27 +8,14 @@ use std::sync::atomic::Ordering;
 
 use vireo_protocol::{Cursor, Verify};
 
-use super::pages::PageReader;
-use super::positions::Item;
 use crate::Result;
-use crate::client::Context;
-use crate::crypto::payload::Notice;
-use crate::former_homes::records::{Archive, list_unread_archives, restore_former_homes};
+use crate::context::Context;
+use crate::pages::PageReader;
+use crate::pages::positions::Item;
+use crate::payload::notice::{Archive, Notice};
+use crate::profile::former_homes::{list_unread_archives, restore_former_homes};
 use crate::profile::history::load_cursor;
-
-pub(crate) struct Replay {
-    /// This device's position at its home. Only a restored profile lacks entries up to it.
-    pub(super) acknowledged: Cursor,
-    /// At most one for each entry that the home retains.
-    unshown: BTreeSet<Cursor>,
-}
-
-/// What the device did with a message before its profile was restored.
-#[derive(Clone, Copy)]
-pub(super) enum EarlierResult {
-    Shown,
-    Requested,
-}
+use crate::reader::replay::Replay;
 
 impl Replay {
     /// Returns `None` unless the profile lacks entries that this device has acknowledged.
@@ -82,17 +69,6 @@ impl Replay {
         restore.await?;
         Ok(Some(Self { acknowledged, unshown }))
     }
-
-    /// Returns `None` if the device has not acknowledged the entry at `cursor`.
-    pub(super) fn get_earlier_result(&self, cursor: Cursor) -> Option<EarlierResult> {
-        if !has_reached(self.acknowledged, cursor) {
-            None
-        } else if self.unshown.contains(&cursor) {
-            Some(EarlierResult::Requested)
-        } else {
-            Some(EarlierResult::Shown)
-        }
-    }
 }
 
 /// Raises the positions of `archives` to those in `previous`: a restored outbox can send an old notice again.
@@ -105,9 +81,4 @@ fn merge_positions(
         *position = known.map(|(_, position)| *position).fold(*position, u64::max);
     }
     archives
-}
-
-/// Returns whether a reader at `cursor` has passed `entry` within its incarnation.
-pub(super) fn has_reached(cursor: Cursor, entry: Cursor) -> bool {
-    entry.incarnation == cursor.incarnation && entry <= cursor
 }

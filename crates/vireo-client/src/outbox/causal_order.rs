@@ -7,8 +7,8 @@ use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{AccountId, DeviceId, MessageKey};
 
 use crate::Result;
-use crate::crypto::ratchets::Peer;
 use crate::crypto::sealer::Sender;
+use crate::peer::Peer;
 use crate::profile::sql::{Encoded, Statements};
 
 /// Returns the key that the next message to `recipient` must exceed: the highest that this device

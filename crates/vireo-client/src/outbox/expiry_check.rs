@@ -9,8 +9,9 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, Cursor, Event, ExpiryReason, MessageKey};
 
-use crate::client::Context;
-use crate::former_homes::records::{Archive, list_unread_archives};
+use crate::context::Context;
+use crate::payload::notice::Archive;
+use crate::profile::former_homes::list_unread_archives;
 use crate::profile::outbox::RowId;
 use crate::profile::properties::Property;
 use crate::profile::sent::raise_status;

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::MessageKey;
 
 use super::sealing::KeyState;
-use crate::client::Context;
-use crate::crypto::opener::Recipient;
-use crate::crypto::payload::Notice;
+use crate::context::Context;
+use crate::payload::notice::Notice;
+use crate::peer::Recipient;
 use crate::profile::outbox::queue_notice;
 use crate::profile::properties::Property;
 use crate::{Error, Result};

@@ -4,7 +4,7 @@ use rusqlite::Connection;
 use vireo_protocol::{AccountId, Envelope, MessageKey};
 
 use crate::profile::sql::{Encoded, Statements};
-use crate::{Client, Error, Result};
+use crate::{Error, Result};
 
 /// A message in the outbox.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,24 +24,7 @@ pub struct OutboxMessage {
     pub excerpt: Vec<u8>,
 }
 
-impl Client {
-    /// Lists the messages that the home has not saved yet, oldest first, without the network.
-    pub async fn list_outbox(&self) -> Result<Vec<OutboxMessage>> {
-        // An empty request stores the results that the outbox holds.
-        self.enqueue(Vec::new()).await?;
-        self.context.profile.read(list_messages).await
-    }
-
-    /// Removes the message with `id` from the outbox and frees its idempotency key. A call that
-    /// waits for it fails with [`Error::Cancelled`].
-    ///
-    /// Fails if the message may have reached the home.
-    pub async fn cancel_message(&self, id: u64) -> Result<()> {
-        self.context.profile.erase(move |database| cancel_message(database, id)).await
-    }
-}
-
-pub(super) fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>> {
+pub(crate) fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>> {
     let mut statement = database.prepare_cached(
         "SELECT id, recipient, NULL, idempotency_key, length(content), substr(content, 1, ?1),
          (SELECT key FROM sent WHERE message_id = outbox_queued.message_id)
@@ -69,7 +52,7 @@ pub(super) fn list_messages(database: &Connection) -> Result<Vec<OutboxMessage>>
     Ok(rows.collect::<rusqlite::Result<_>>()?)
 }
 
-pub(super) fn cancel_message(database: &Connection, id: u64) -> Result<()> {
+pub(crate) fn cancel_message(database: &Connection, id: u64) -> Result<()> {
     let row_id = i64::try_from(id).unwrap_or(-1);
     let sql = "DELETE FROM outbox_queued
                WHERE id = (SELECT id FROM outbox WHERE id = ? AND job IS NULL) AND addressee_key IS NULL

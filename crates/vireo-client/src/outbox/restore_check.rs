@@ -13,7 +13,7 @@ use vireo_protocol::{
 };
 
 use super::causal_order::MAX_KEY_LEAD;
-use crate::client::Context;
+use crate::context::Context;
 use crate::crypto::sealer::load_flow_key;
 use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::load_device_list;

@@ -10,10 +10,8 @@ use vireo_protocol::{
 use super::restore_check::skip_refused_keys;
 use super::transaction::Output;
 use crate::copies::{copy_to_other_devices, queue_copies};
-use crate::crypto::opener::Recipient;
-use crate::crypto::payload::Notice;
-use crate::crypto::ratchets::Peer;
-use crate::inbox::deferred::restore_deferred_entry;
+use crate::payload::notice::Notice;
+use crate::peer::{Peer, Recipient};
 use crate::profile::outbox::{self as table, ALL_ADDRESSEES, Copies, Job, RowId, SubmitResult};
 use crate::profile::properties::{Location, Property};
 use crate::profile::sent::{
@@ -21,6 +19,7 @@ use crate::profile::sent::{
     raise_status,
 };
 use crate::profile::sql::Statements;
+use crate::reader::deferred::restore_deferred_entry;
 use crate::repair::Repairs;
 use crate::repair::read_ranges::repeat_receipts;
 use crate::{Error, Result, Saved, SentStatus};

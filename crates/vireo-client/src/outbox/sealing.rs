@@ -12,10 +12,10 @@ use super::causal_order::find_preceding_key;
 use super::expiry_check::ExpiryCheck;
 use super::restore_check::RestoreChecks;
 use super::transaction::Output;
-use crate::crypto::payload::{Extension, Purpose};
-use crate::crypto::ratchets::Peer;
 use crate::crypto::sealer::{Label, Sealer, Sender};
 use crate::key_fetch::{FetchedKeys, KeyFetch};
+use crate::payload::{Extension, Purpose};
+use crate::peer::Peer;
 use crate::profile::addressees::{Addressees, record_addressees};
 use crate::profile::device_lists::{
     has_recent_refresh_failure, load_active_devices, record_refresh_failure, store_device_list,

@@ -5,15 +5,17 @@ use vireo_protocol::{
     MessageStatus, RelayId, Route, Timestamp,
 };
 
+use super::budget::Budget;
+use super::listing;
 use super::sealing::KeyState;
 use super::transaction::{Input, Output, run_transaction};
-use super::{Budget, listing};
-use crate::crypto::payload::{MessageId, Notice};
+use crate::context::outcomes::Outcome;
 use crate::crypto::prekeys::create_prekey_upload;
 use crate::crypto::sealer::Sender;
 use crate::entry::START_CURSOR;
 use crate::key_fetch::FetchedKeys;
-use crate::outcomes::Outcome;
+use crate::payload::MessageId;
+use crate::payload::notice::Notice;
 use crate::profile::device_lists::load_device_list;
 use crate::profile::history::{delete_entries, insert_entry, store_cursor};
 use crate::profile::outbox::{Job, derive_alias_ids, insert_draft, load_queued_row, queue_notice};
@@ -337,7 +339,7 @@ fn failure_is_reported_once_on_a_device_without_the_copy() {
     insert_entry(database, &Entry { cursor: END_CURSOR, appended_at: now, kind }).unwrap();
     let status = SentStatus::Expired(reason);
     let notice = Notice::Undelivered { recipient: RECIPIENT, key, outbox_id: None, status };
-    let sender = crate::crypto::ratchets::Peer { account: own.account, device: own.device };
+    let sender = crate::peer::Peer { account: own.account, device: own.device };
     assert_eq!(
         Repairs { database, own, now }.handle_notice(sender, notice),
         Ok(EntryKind::Control)

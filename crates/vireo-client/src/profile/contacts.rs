@@ -6,35 +6,7 @@ use rusqlite::Connection;
 use vireo_protocol::AccountId;
 
 use super::sql::{Encoded, Statements};
-use crate::{Client, Error, Result};
-
-impl Client {
-    /// Names `account` in this profile, replacing any contact of that name.
-    pub async fn set_contact(&self, name: &str, account: AccountId) -> Result<()> {
-        let is_valid = (1..=MAX_NAME_LENGTH).contains(&name.chars().count())
-            && !name.contains(char::is_control)
-            && !name.to_lowercase().starts_with("vireo1");
-        if !is_valid {
-            return Err(Error::InvalidArgument(format!(
-                "contact name {name:?} must have 1 to {MAX_NAME_LENGTH} printable characters and not start with `vireo1`"
-            )));
-        }
-        let name = name.to_owned();
-        self.context.profile.write(move |database| store_contact(database, &name, account)).await
-    }
-
-    /// Removes a contact and returns whether it existed.
-    pub async fn remove_contact(&self, name: &str) -> Result<bool> {
-        let name = name.to_owned();
-        let sql = "DELETE FROM contacts WHERE name = ?";
-        Ok(self.context.profile.write(|database| database.execute_cached(sql, [name])).await? > 0)
-    }
-
-    /// Returns the contacts by name.
-    pub async fn list_contacts(&self) -> Result<BTreeMap<String, AccountId>> {
-        self.context.profile.read(load_contacts).await
-    }
-}
+use crate::Result;
 
 pub(crate) fn store_contact(database: &Connection, name: &str, account: AccountId) -> Result<()> {
     database.execute_cached("REPLACE INTO contacts VALUES (?, ?)", (name, Encoded(account)))?;
@@ -45,5 +17,3 @@ pub(crate) fn load_contacts(database: &Connection) -> Result<BTreeMap<String, Ac
     let rows = database.query_rows("SELECT name, account FROM contacts", [])?;
     Ok(rows.into_iter().map(|(name, Encoded(account))| (name, account)).collect())
 }
-
-const MAX_NAME_LENGTH: usize = 48;

@@ -4,8 +4,8 @@ use rusqlite::Connection;
 use vireo_protocol::limits::MAX_LISTED_DEVICES;
 use vireo_protocol::{AccountId, Device, DeviceId, DeviceList, Signed, Timestamp};
 
+use super::olm_sessions::retire_replaced_sessions;
 use super::sql::{Encoded, Statements};
-use crate::crypto::ratchets::retire_replaced_sessions;
 use crate::{Error, Result};
 
 pub(crate) fn load_device_list(

@@ -5,9 +5,9 @@ use vireo_protocol::MessageKey;
 use super::properties::{Identity, Location, Property};
 use super::{DATABASE_FILE_NAME, Profile, contacts, history, outbox};
 use crate::EntryKind;
-use crate::crypto::opener::Recipient;
 use crate::entry::START_CURSOR;
-use crate::inbox::reader::EntryReader;
+use crate::peer::Recipient;
+use crate::reader::EntryReader;
 
 /// Has one sealed and one queued message for [`PEER`].
 const SENDER: &[u8] = include_bytes!("../../tests/fixtures/profile-3/profile.sqlite");

@@ -15,11 +15,14 @@ mod format_3_tests;
 mod format_4_tests;
 #[cfg(test)]
 mod format_5_tests;
+pub(crate) mod former_homes;
 pub(crate) mod history;
+pub(crate) mod olm_sessions;
 pub(crate) mod outbox;
 pub(crate) mod properties;
 pub(crate) mod scan_cursor;
 pub(crate) mod sent;
+pub(crate) mod settings;
 pub(crate) mod space;
 pub(crate) mod sql;
 pub(crate) mod unsaved_erasure;
@@ -181,10 +184,10 @@ mod tests {
 
     use super::*;
     use crate::EntryKind;
-    use crate::crypto::opener::Recipient;
     use crate::entry::START_CURSOR;
-    use crate::inbox::reader::EntryReader;
+    use crate::peer::Recipient;
     use crate::profile::properties::Location;
+    use crate::reader::EntryReader;
 
     /// Written by format version 1; every later release must open it. Its keys are for tests only.
     const VERSION_1: &[u8] = include_bytes!("../../tests/fixtures/profile-1/profile.sqlite");

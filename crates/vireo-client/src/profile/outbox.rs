@@ -10,7 +10,8 @@ use vireo_protocol::{
 
 use super::properties::{Identity, Property};
 use super::sql::{Encoded, Statements};
-use crate::crypto::payload::{MessageId, Notice, Original};
+use crate::payload::notice::Notice;
+use crate::payload::{MessageId, Original};
 use crate::{Draft, Error, Result, Saved};
 
 pub(crate) type RowId = i64;

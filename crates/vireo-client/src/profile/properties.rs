@@ -10,8 +10,6 @@ use vireo_protocol::{
 
 use super::sql::{Encoded, Statements};
 use crate::Result;
-use crate::former_homes::records::record_former_home;
-use crate::session::{Federation, SessionOptions};
 
 pub(crate) trait Property: Serialize + DeserializeOwned {
     const NAME: &'static str;
@@ -66,25 +64,12 @@ pub(crate) struct Location {
 }
 
 impl Location {
-    pub fn new(federation: &Federation, home: RelayId, route_rank: RouteRank) -> Self {
-        let descriptor = federation.get_descriptor(home).map(|descriptor| (*descriptor).clone());
-        Self { federation: federation.info().clone(), home, route_rank, descriptor, receipt: None }
-    }
-
     /// Keeps a stored location with a higher route rank.
     pub fn store_unless_outdated(&self, database: &Connection) -> Result<()> {
         match Self::load(database)? {
             Some(stored) if stored == *self || stored.route_rank > self.route_rank => Ok(()),
             _ => self.store(database),
         }
-    }
-
-    pub fn to_federation(&self, options: SessionOptions) -> Result<Federation> {
-        let federation = Federation::new(self.federation.clone(), options);
-        if let Some(descriptor) = &self.descriptor {
-            federation.add_descriptor(descriptor.clone())?;
-        }
-        Ok(federation)
     }
 }
 
@@ -95,17 +80,6 @@ impl Property for Location {
 /// The account's newest known route, for a restored directory to which no relay can report it.
 impl Property for CommittedRoute {
     const NAME: &'static str = "committed_route";
-}
-
-/// Stores the verified `route` of the profile's account, unless the stored one is newer.
-pub(crate) fn store_committed_route(database: &Connection, route: CommittedRoute) -> Result<()> {
-    match CommittedRoute::load(database)? {
-        Some(stored) if !route.supersedes(&stored) => Ok(()),
-        stored => {
-            record_former_home(database, stored.as_deref(), &route)?;
-            route.store(database)
-        }
-    }
 }
 
 /// The last key that this device assigned.
@@ -122,4 +96,20 @@ pub(crate) struct PublishedPrekeys {
 
 impl Property for PublishedPrekeys {
     const NAME: &'static str = "published_prekeys";
+}
+
+/// The incarnation in which the history of a linked device starts.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FirstIncarnation(pub u64);
+
+impl Property for FirstIncarnation {
+    const NAME: &'static str = "first_incarnation";
+}
+
+/// Stored from the creation of a profile until a check for a restore fails.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NeverRestored;
+
+impl Property for NeverRestored {
+    const NAME: &'static str = "never_restored";
 }

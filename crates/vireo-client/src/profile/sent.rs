@@ -10,8 +10,8 @@ use super::dropped_outcomes::take_early_failure;
 use super::space::ROW_BYTES;
 use super::sql::{Encoded, Statements};
 use super::unsaved_erasure::DeletedRows;
-use crate::crypto::payload::MessageId;
-use crate::crypto::repetition_keys::is_repetition_key;
+use crate::payload::MessageId;
+use crate::payload::repetition_keys::is_repetition_key;
 use crate::{Result, SentStatus};
 
 /// A sent message. Its encoding is part of the format of copies.

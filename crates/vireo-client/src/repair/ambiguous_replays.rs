@@ -4,9 +4,9 @@ use vireo_protocol::{AccountId, DeviceId};
 
 use super::Repairs;
 use super::responder::queue_failure_report;
-use crate::crypto::payload::{MessageId, Original};
-use crate::crypto::ratchets::Peer;
-use crate::devices::compute_incarnation;
+use crate::device_list::compute_incarnation;
+use crate::payload::{MessageId, Original};
+use crate::peer::Peer;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::sql::{Encoded, Statements};
 use crate::{RepairFailure, Result};

@@ -7,7 +7,8 @@ use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{AccountId, DeviceId};
 
 use super::Repairs;
-use crate::crypto::payload::{MessageId, Notice};
+use crate::payload::MessageId;
+use crate::payload::notice::Notice;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::queue_notice;
 use crate::profile::sent::{SentRecord, raise_status};

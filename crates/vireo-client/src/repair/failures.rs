@@ -6,10 +6,11 @@ use super::Repairs;
 use super::read_ranges::repeat_receipts;
 use super::requester::list_senders;
 use crate::copies::update_status;
-use crate::crypto::payload::{Notice, Original};
-use crate::crypto::ratchets::Peer;
 use crate::device_changes::apply_changes;
 use crate::omitted_copies::{create_omission_entry, is_key_forgotten};
+use crate::payload::Original;
+use crate::payload::notice::Notice;
+use crate::peer::Peer;
 use crate::profile::outbox::{Job, find_job, queue_notice, repeat_notices};
 use crate::profile::sent::{
     find_key, list_unreported_failures, load_record, mark_reported, qualify_failure, raise_status,
@@ -55,9 +56,14 @@ impl Repairs<'_> {
             Notice::Replayed { ids, .. } => {
                 self.handle_replayed_messages(sender, &ids).map(|()| EntryKind::Control)
             }
-            Notice::CopiesOmitted { devices, key } if is_own_account => {
-                create_omission_entry(self, sender.device, &devices, key)
-            }
+            Notice::CopiesOmitted { devices, key } if is_own_account => create_omission_entry(
+                self.database,
+                self.own,
+                self.now,
+                sender.device,
+                &devices,
+                key,
+            ),
             Notice::OnlyDeviceKey { device, key }
                 if is_own_account
                     && device == self.own.device

@@ -10,8 +10,8 @@
 use vireo_protocol::{AccountId, Cursor, DeviceId};
 
 use super::Repairs;
-use crate::crypto::payload::{MessageId, Original};
-use crate::crypto::ratchets::Peer;
+use crate::payload::{MessageId, Original};
+use crate::peer::Peer;
 use crate::profile::sent::find_key;
 use crate::profile::sql::{Encoded, Statements};
 use crate::{Result, SentStatus};

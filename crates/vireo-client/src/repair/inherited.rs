@@ -9,8 +9,8 @@ use vireo_protocol::{AccountId, MessageKey};
 use super::Repairs;
 use super::requester::PendingRepair;
 use crate::Result;
-use crate::crypto::payload::MessageId;
-use crate::crypto::ratchets::Peer;
+use crate::payload::MessageId;
+use crate::peer::Peer;
 use crate::profile::sql::{Encoded, Statements};
 
 #[derive(Default, Serialize, Deserialize)]

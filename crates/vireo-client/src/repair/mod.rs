@@ -3,9 +3,7 @@
 //! Requests and answers are messages, so they share the relays' durability and order. Each is
 //! handled in the transaction that stores its history entry. `docs/encryption.md` has the rules.
 
-mod acknowledgement;
 mod ambiguous_replays;
-mod closure;
 mod copied_messages;
 pub(crate) mod failures;
 pub(crate) mod forgotten_messages;
@@ -20,7 +18,6 @@ pub(crate) mod recipients;
 pub(crate) mod requester;
 pub(crate) mod resends;
 pub(crate) mod responder;
-pub(crate) mod review;
 pub(crate) mod strangers;
 #[cfg(test)]
 mod tests;
@@ -31,7 +28,7 @@ use rusqlite::Connection;
 use vireo_protocol::{MessageKey, Timestamp};
 
 use crate::Result;
-use crate::crypto::opener::Recipient;
+use crate::peer::Recipient;
 use crate::profile::sent::MAX_RESEND_AGE;
 use crate::profile::sql::Statements;
 

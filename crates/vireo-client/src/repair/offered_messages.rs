@@ -4,8 +4,8 @@
 
 use super::Repairs;
 use crate::Result;
-use crate::crypto::payload::Original;
-use crate::crypto::ratchets::Peer;
+use crate::payload::Original;
+use crate::peer::Peer;
 use crate::profile::sql::{Encoded, Statements};
 
 impl Repairs<'_> {

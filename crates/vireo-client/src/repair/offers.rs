@@ -7,8 +7,9 @@ use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
 use super::Repairs;
 use super::responder::queue_failure_report;
-use crate::crypto::payload::{MAX_NOTICE_IDS, MessageId, Notice, Original};
-use crate::crypto::ratchets::Peer;
+use crate::payload::notice::{MAX_NOTICE_IDS, Notice};
+use crate::payload::{MessageId, Original};
+use crate::peer::Peer;
 use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::{load_active_devices, load_own_device_list};
 use crate::profile::outbox::queue_notice;
@@ -96,7 +97,7 @@ impl Repairs<'_> {
     }
 
     /// Like [`Self::fail_missing_offers`] for all recipients, because a sending device may be gone.
-    pub(super) fn review_missing_offers(self) -> Result<()> {
+    pub fn review_missing_offers(self) -> Result<()> {
         self.list_offer_recipients()?
             .into_iter()
             .try_for_each(|account| self.fail_missing_offers(account))
@@ -117,7 +118,7 @@ impl Repairs<'_> {
     }
 
     /// Reports the messages that were offered before `stale_before`.
-    pub(super) fn fail_stale_offers(self, stale_before: Timestamp) -> Result<()> {
+    pub fn fail_stale_offers(self, stale_before: Timestamp) -> Result<()> {
         for recipient in self.list_offer_recipients()? {
             let sql = "SELECT message_id FROM offers WHERE recipient = ? AND offered_at < ?";
             let ids = self.query_ids(sql, (recipient.0, stale_before.0))?;

@@ -5,8 +5,9 @@
 use vireo_protocol::{AccountId, DeviceId};
 
 use super::Repairs;
-use crate::crypto::payload::{MessageId, Notice, Original, Payload};
-use crate::crypto::ratchets::Peer;
+use crate::payload::notice::Notice;
+use crate::payload::{MessageId, Original, Payload};
+use crate::peer::Peer;
 use crate::profile::addressees::Addressees;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::queue_notice;

@@ -11,13 +11,14 @@ use vireo_protocol::{AccountId, MessageKey, Timestamp};
 
 use super::Repairs;
 use crate::Result;
-use crate::crypto::payload::{MAX_ENVELOPE_RECEIPTS, Notice, ReadReceipt, get_device_prefix};
-use crate::crypto::ratchets::Peer;
+use crate::payload::notice::Notice;
+use crate::payload::{MAX_ENVELOPE_RECEIPTS, ReadReceipt, get_device_prefix};
+use crate::peer::Peer;
 use crate::profile::device_lists::load_own_device_list;
 use crate::profile::outbox::queue_notice;
 use crate::profile::properties::Property;
+use crate::profile::settings::StoredSettings;
 use crate::profile::sql::{Encoded, Statements};
-use crate::settings::StoredSettings;
 
 impl Repairs<'_> {
     /// Adds the shown message with `key` to the open range of its flow, or opens a range.
@@ -43,7 +44,7 @@ impl Repairs<'_> {
     }
 
     /// Queues an envelope for each sender whose receipts are overdue, oldest first, within the budget.
-    pub(super) fn queue_overdue_receipts(self) -> Result<()> {
+    pub fn queue_overdue_receipts(self) -> Result<()> {
         let senders = self.database.query_rows(
             "SELECT sender FROM read_ranges INDEXED BY read_ranges_unsent WHERE unsent_since <= ?
              AND NOT EXISTS (SELECT 1 FROM outbox_queued WHERE recipient = sender)

@@ -5,8 +5,8 @@ use vireo_protocol::{AccountId, DeviceId, DeviceList, MessageKey};
 
 use super::{RECEIPT_RETENTION, Repairs};
 use crate::Result;
-use crate::crypto::payload::{DevicePrefix, MessageId, ReadReceipt, get_device_prefix};
-use crate::crypto::ratchets::Peer;
+use crate::payload::{DevicePrefix, MessageId, ReadReceipt, get_device_prefix};
+use crate::peer::Peer;
 use crate::profile::sql::{Encoded, Statements};
 
 /// A device whose receipt covers a message.

@@ -5,12 +5,13 @@ use serde::{Deserialize, Serialize};
 use vireo_protocol::{AccountId, DeviceId, MessageKey, Timestamp};
 
 use super::{MAX_ATTEMPTS, Repairs};
-use crate::crypto::payload::{MessageId, Notice, Original, RepairToken};
-use crate::crypto::ratchets::Peer;
+use crate::payload::notice::Notice;
+use crate::payload::{MessageId, Original, RepairToken};
+use crate::peer::Peer;
 use crate::profile::device_lists::{load_active_devices, load_device_list};
 use crate::profile::outbox::queue_notice;
+use crate::profile::settings::StoredSettings;
 use crate::profile::sql::{Encoded, Statements};
-use crate::settings::StoredSettings;
 use crate::{EntryKind, RepairFailure, Result};
 
 #[derive(Serialize, Deserialize)]
@@ -238,7 +239,7 @@ impl Repairs<'_> {
         Ok(())
     }
 
-    pub(super) fn end_repairs(self, sender: AccountId, reason: RepairFailure) -> Result<()> {
+    pub fn end_repairs(self, sender: AccountId, reason: RepairFailure) -> Result<()> {
         let repairs = self.list_repairs(sender)?.into_iter();
         repairs
             .filter(|repair| !repair.is_ending)
@@ -317,7 +318,7 @@ impl Repairs<'_> {
 }
 
 /// Lists the accounts from which this device expects a resend.
-pub(super) fn list_senders(database: &Connection) -> Result<Vec<AccountId>> {
+pub(crate) fn list_senders(database: &Connection) -> Result<Vec<AccountId>> {
     let rows = database.query_rows("SELECT DISTINCT sender FROM repairs", [])?;
     Ok(rows.into_iter().map(|(Encoded(sender),)| sender).collect())
 }

@@ -1,56 +1,17 @@
 //! Moves permitted resends to the outbox, as their quota allows.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use rusqlite::Connection;
 use vireo_protocol::{AccountId, MessageKey};
 
 use super::Repairs;
-use crate::client::Context;
-use crate::crypto::payload::{MessageId, Notice, Original};
-use crate::crypto::ratchets::Peer;
-use crate::former_homes::Trigger;
+use crate::payload::notice::Notice;
+use crate::payload::{MessageId, Original};
+use crate::peer::Peer;
 use crate::profile::outbox::{Job, queue_job, queue_notice};
-use crate::profile::properties::Property;
 use crate::profile::sql::{Encoded, Statements};
-use crate::settings::{StoredSettings, UsedIncarnation};
 use crate::{RepairFailure, Result};
-
-impl Context {
-    /// Answers the requests that the inbox stores. The review of sent messages retries the rest.
-    pub async fn run_resends(self: Arc<Self>) {
-        loop {
-            if let Err(error) = self.send_due_resends().await {
-                tracing::debug!(%error, "cannot queue the requested resends");
-            }
-            self.review.resend_wakeup.notified().await;
-        }
-    }
-
-    pub(super) async fn send_due_resends(&self) -> Result<()> {
-        let (own, now) = (self.to_recipient(), self.session.wait_for_relay_time().await?);
-        let due =
-            self.profile.read(move |database| Repairs { database, own, now }.list_due_resends());
-        if due.await?.is_empty() {
-            return Ok(());
-        }
-        // An inbox has tried the archives before it stored the request.
-        if !self.review.is_inbox_started.load(Ordering::Relaxed) {
-            self.read_former_homes(Trigger::Resend).await?;
-        }
-        // Another device may have blocked the requester.
-        let stored = self.profile.read(StoredSettings::load_or_default).await?;
-        let used = self.profile.read(UsedIncarnation::load).await?;
-        let current =
-            stored.merge_into(stored.fetch_current(&self.session).await?, own.device, used);
-        let queue = self.profile.write(move |database| {
-            Repairs { database, own, now }.queue_due_resends(&current.settings.blocked_senders)
-        });
-        queue.await.map(|()| self.outbox_wakeup.notify_one())
-    }
-}
 
 impl Repairs<'_> {
     pub(super) fn schedule_resend(self, requester: Peer, original: Original) -> Result<()> {
@@ -67,7 +28,7 @@ impl Repairs<'_> {
     }
 
     /// Queues the scheduled resends that are within the quota, and this account's entries for them.
-    pub(super) fn queue_due_resends(self, blocked: &BTreeSet<AccountId>) -> Result<()> {
+    pub fn queue_due_resends(self, blocked: &BTreeSet<AccountId>) -> Result<()> {
         let due = self.list_due_resends()?;
         let groups = due.chunk_by(|first, second| first.0 == second.0);
         for group in groups.flat_map(|group| group.chunks(MAX_ENTRY_KEYS)) {
@@ -114,7 +75,7 @@ impl Repairs<'_> {
     }
 
     /// Lists the scheduled resends whose quota is not exhausted, with their lengths, by requester and key.
-    fn list_due_resends(self) -> Result<Vec<(Peer, Original, usize)>> {
+    pub fn list_due_resends(self) -> Result<Vec<(Peer, Original, usize)>> {
         let rows = self.database.query_rows::<(Encoded<Peer>, _, _, _)>(
             "SELECT requester, message_id, original_key, coalesce(length(content), 0)
              FROM resends INDEXED BY resends_due LEFT JOIN sent USING (message_id)

@@ -3,14 +3,15 @@
 use rusqlite::Connection;
 use vireo_protocol::{AccountId, DeviceId, MessageKey};
 
-use super::{MAX_ATTEMPTS, MAX_RESEND_AGE, Repairs};
+use super::{MAX_ATTEMPTS, Repairs};
 use crate::copies::{queue_copies, update_status};
-use crate::crypto::payload::{MessageId, Notice, Original, RepairToken};
-use crate::crypto::ratchets::Peer;
+use crate::payload::notice::Notice;
+use crate::payload::{MessageId, Original, RepairToken};
+use crate::peer::Peer;
 use crate::profile::addressees::Addressees;
 use crate::profile::outbox::{Copies, Job, find_job, queue_notice};
 use crate::profile::properties::{Identity, Property};
-use crate::profile::sent::{find_key, load_status, raise_status};
+use crate::profile::sent::{MAX_RESEND_AGE, find_key, load_status, raise_status};
 use crate::profile::sql::{Encoded, Statements};
 use crate::{RepairFailure, Result, SentStatus};
 

@@ -10,13 +10,12 @@ use vireo_protocol::{
 };
 
 use super::*;
-use crate::crypto::payload::{
-    MessageId, Notice, Original, ReadReceipt, RepairToken, get_device_prefix,
-};
 use crate::crypto::prekeys::create_identity;
-use crate::crypto::ratchets::Peer;
 use crate::entry::START_CURSOR;
 use crate::outbox::results::Results;
+use crate::payload::notice::Notice;
+use crate::payload::{MessageId, Original, ReadReceipt, RepairToken, get_device_prefix};
+use crate::peer::Peer;
 use crate::profile::MIGRATIONS;
 use crate::profile::addressees::record_addressees;
 use crate::profile::device_lists::{load_device_list, store_device_list};

@@ -29,7 +29,9 @@ pub use federation::Federation;
 pub(crate) use federation::{CONNECTION_ROUND_TRIP_COUNT, create_directory_client};
 pub use options::SessionOptions;
 pub use relay_url::RelayUrl;
-pub use submit_queue::{Saved, Submission, SubmitCallback};
+pub use submit_queue::{Submission, SubmitCallback};
 #[cfg(feature = "load-driver")]
 pub use timeline_reader::TimelineReader;
 pub use vireo_transport::ProxyRules;
+
+pub use crate::draft::Saved;

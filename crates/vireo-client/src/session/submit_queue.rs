@@ -14,7 +14,7 @@ use vireo_reliability::PendingRequests;
 use super::SessionOptions;
 use super::fair_queue::{Class, FairQueue};
 use super::upload_window::{MAX_WINDOW_BYTES, Transmission, UploadWindow};
-use crate::{Error, Result};
+use crate::{Error, Result, Saved};
 
 /// A message for [`DeviceSession::submit_batch`](super::DeviceSession::submit_batch).
 #[derive(Clone, Debug)]
@@ -35,15 +35,6 @@ pub enum Submission {
         /// The sending account's incarnation when the envelope was signed.
         incarnation: u64,
     },
-}
-
-/// The home has saved a message durably.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Saved {
-    /// The message's key.
-    pub key: MessageKey,
-    /// The message's status at the time of the response.
-    pub status: MessageStatus,
 }
 
 /// Gets the final result of a submission, on the session's task: it must not block.

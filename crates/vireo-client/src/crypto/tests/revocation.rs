@@ -4,9 +4,9 @@ use vireo_protocol::{Device, EncryptionKey};
 
 use super::*;
 use crate::crypto::identity_keys::replace_identity_key;
-use crate::devices::apply_revocation;
-use crate::inbox::reader::EntryReader;
+use crate::maintenance::devices::apply_revocation;
 use crate::profile::device_lists::{load_revocations, store_device_list};
+use crate::reader::EntryReader;
 
 impl TestDevice {
     fn revoke_device(&self, revoked: &Self) {

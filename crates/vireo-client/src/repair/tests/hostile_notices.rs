@@ -4,9 +4,10 @@ use rusqlite::StatementStatus;
 use vireo_protocol::encode;
 
 use super::*;
-use crate::crypto::payload::{MAX_NOTICE_IDS, Payload, Purpose};
 use crate::crypto::sealer::{Label, Sealer};
-use crate::inbox::reader::EntryReader;
+use crate::payload::notice::MAX_NOTICE_IDS;
+use crate::payload::{Payload, Purpose};
+use crate::reader::EntryReader;
 use crate::test_device::TestDevice;
 
 impl Fixture {

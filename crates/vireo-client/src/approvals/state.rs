@@ -1,0 +1,85 @@
+//! Encrypts and stores the state that a linked device inherits.
+
+use rusqlite::Connection;
+use vireo_protocol::{Message, Prekey, Timestamp, decode};
+
+use crate::blocks::reports::record_linked_device;
+use crate::crypto::inheritance::InheritedState;
+use crate::crypto::opener::{OpenError, Opener};
+use crate::crypto::sealer::{Sealer, Sender};
+use crate::omitted_copies::{AddedAt, add_copy_target};
+use crate::payload::Purpose;
+use crate::peer::Recipient;
+use crate::profile::outbox::{RowId, insert_draft};
+use crate::profile::properties::Property;
+use crate::repair::Repairs;
+use crate::repair::inherited::InheritedRepairs;
+use crate::{Draft, Error, LinkCode, MAX_CONTENT_BYTES, Result};
+
+pub(crate) type LinkState = (InheritedState, InheritedRepairs);
+
+pub(crate) fn load_link_state(
+    database: &Connection,
+    account_seed: Option<[u8; 32]>,
+    now: Timestamp,
+) -> Result<LinkState> {
+    Ok((InheritedState::load(database, account_seed, now)?, InheritedRepairs::load(database)?))
+}
+
+/// Seals an encoded [`LinkState`] for the device of `code`, and returns the last outbox row.
+pub(crate) fn seal_inherited_state(
+    database: &Connection,
+    sender: &Sender,
+    code: &LinkCode,
+    state: &[u8],
+) -> Result<RowId> {
+    let device = code.device.id;
+    add_copy_target(database, sender.account, device)?;
+    record_linked_device(database, device)?;
+    let mut sealer = Sealer::new(database, sender)?;
+    // A repeated approval goes on in the first one's session, because the prekey is used once.
+    for missing in sealer.select_sessions(sender.account, &[code.device])? {
+        let prekey = Prekey { device, key: code.prekey, fallback: false };
+        sealer.start_session(sender.account, missing, &[prekey])?;
+    }
+    let part_count = state.len().div_ceil(MAX_CONTENT_BYTES);
+    let mut id = 0;
+    for (part_index, part) in state.chunks(MAX_CONTENT_BYTES).enumerate() {
+        id = insert_draft(database, &Draft::new(sender.account, ""))??;
+        let purpose = Purpose::DeviceLink { device, part_index, part_count };
+        sealer.encrypt_row(id, sender.account, &[code.device], purpose, part)?;
+    }
+    sealer.store_changes()?;
+    Ok(id)
+}
+
+/// Stores the state in `parts`, and returns the account key if it was shared.
+pub(crate) fn open_inherited_state(
+    database: &Connection,
+    recipient: Recipient,
+    parts: &[Message],
+    now: Timestamp,
+) -> Result<Option<[u8; 32]>> {
+    let create_error = |cause: String| {
+        Error::InvalidArgument(format!("the approval is unreadable; link a new profile: {cause}"))
+    };
+    let mut opener = Opener::new(database, recipient)?;
+    let mut bytes = Vec::new();
+    for part in parts {
+        match opener.decrypt_message(part) {
+            Ok(content) => bytes.extend(content),
+            Err(OpenError::Unreadable(reason)) => return Err(create_error(reason)),
+            Err(OpenError::Profile(error)) => return Err(error),
+        }
+    }
+    opener.store_changes()?;
+    // An approving device of an earlier release sends only its keys.
+    let (state, repairs): LinkState = decode(&bytes)
+        .or_else(|_| decode(&bytes).map(|state| (state, InheritedRepairs::default())))
+        .map_err(|error| create_error(error.to_string()))?;
+    AddedAt(parts.first().map_or(now, |part| part.key.timestamp().min(now))).store(database)?;
+    let account_seed = state.account_seed;
+    state.store(database)?;
+    repairs.store(Repairs { database, own: recipient, now })?;
+    Ok(account_seed)
+}

@@ -1,0 +1,120 @@
+//! The calls that send messages.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use vireo_protocol::{AccountId, ApiError};
+
+use crate::outbox::EnqueueRequest;
+use crate::outbox::listing::{cancel_message, list_messages};
+use crate::profile::outbox::{RowId, find_last_queued_row, load_queued_row, load_result};
+use crate::{Client, Draft, Error, MAX_CONTENT_BYTES, OutboxMessage, Result, Saved};
+
+/// A message in the profile's outbox. Dropping this does not cancel it.
+pub struct Outgoing {
+    outbox_id: Option<u64>,
+    result: oneshot::Receiver<Result<Saved>>,
+}
+
+impl Outgoing {
+    /// Returns the id for [`Client::cancel_message`]; `None` if the draft's idempotency key
+    /// conflicts, so that nothing was queued.
+    pub fn outbox_id(&self) -> Option<u64> {
+        self.outbox_id
+    }
+
+    /// Waits until the home has saved the message.
+    pub async fn wait_until_saved(self) -> Result<Saved> {
+        self.result.await.map_err(|_| Error::Closed)?
+    }
+}
+
+impl Client {
+    /// Sends a message and waits until the home has saved it. Concurrent calls are batched, in
+    /// the order in which they are first polled.
+    ///
+    /// If the call is cancelled or the process is killed, the message may still be sent. With an
+    /// idempotency key it is safe to call again.
+    pub async fn send(&self, draft: Draft) -> Result<Saved> {
+        self.enqueue(vec![draft]).await?.pop().ok_or(Error::Closed)?.wait_until_saved().await
+    }
+
+    /// Sends `content` to each of `recipients`, and returns the result for each, in order.
+    pub async fn send_to_many(
+        &self,
+        recipients: &[AccountId],
+        content: impl Into<Bytes>,
+        idempotency_key: Option<&str>,
+    ) -> Result<Vec<Result<Saved>>> {
+        let content = content.into();
+        let drafts = recipients.iter().map(|&recipient| Draft {
+            recipient,
+            content: content.clone(),
+            idempotency_key: idempotency_key.map(|key| format!("{key}/{recipient}")),
+        });
+        let mut results = Vec::new();
+        for outgoing in self.enqueue(drafts.collect()).await? {
+            results.push(outgoing.wait_until_saved().await);
+        }
+        Ok(results)
+    }
+
+    /// Writes `drafts` to the profile's outbox in one transaction, without waiting for the network.
+    ///
+    /// After this returns, each is sent in order for its recipient, by this process or by the next
+    /// that opens the profile.
+    pub async fn enqueue(&self, drafts: Vec<Draft>) -> Result<Vec<Outgoing>> {
+        for draft in &drafts {
+            ApiError::check_limit("message length", draft.content.len(), MAX_CONTENT_BYTES)?;
+        }
+        let (waiters, results): (_, Vec<_>) = drafts.iter().map(|_| oneshot::channel()).unzip();
+        let (committed, commit) = oneshot::channel();
+        let request = EnqueueRequest { drafts, waiters, committed };
+        self.outbox.send(request).map_err(|_| Error::Closed)?;
+        let ids = commit.await.map_err(|_| Error::Closed)??.into_iter();
+        Ok(ids.zip(results).map(|(outbox_id, result)| Outgoing { outbox_id, result }).collect())
+    }
+
+    /// Waits until no row that is now queued for `recipient` is still queued.
+    pub(crate) async fn wait_until_sealed(&self, recipient: AccountId) -> Result<()> {
+        let profile = &self.context.profile;
+        let last_id =
+            profile.read(move |database| find_last_queued_row(database, recipient)).await?;
+        while let Some(row) =
+            profile.read(move |database| load_queued_row(database, recipient, 0)).await?
+            && row.id <= last_id
+        {
+            tokio::time::sleep(RESULT_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Waits for the result of a row that the library has written to the outbox.
+    pub(crate) async fn wait_for_row(&self, id: RowId) -> Result<Saved> {
+        self.context.outbox_wakeup.notify_one();
+        loop {
+            match self.context.profile.read(move |database| load_result(database, id)).await? {
+                Some(result) => return result,
+                None => tokio::time::sleep(RESULT_POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Lists the messages that the home has not saved yet, oldest first, without the network.
+    pub async fn list_outbox(&self) -> Result<Vec<OutboxMessage>> {
+        // An empty request stores the results that the outbox holds.
+        self.enqueue(Vec::new()).await?;
+        self.context.profile.read(list_messages).await
+    }
+
+    /// Removes the message with `id` from the outbox and frees its idempotency key. A call that
+    /// waits for it fails with [`Error::Cancelled`].
+    ///
+    /// Fails if the message may have reached the home.
+    pub async fn cancel_message(&self, id: u64) -> Result<()> {
+        self.context.profile.erase(move |database| cancel_message(database, id)).await
+    }
+}
+
+const RESULT_POLL_INTERVAL: Duration = Duration::from_millis(20);

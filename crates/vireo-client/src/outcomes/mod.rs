@@ -1,0 +1,103 @@
+//! Collects final statuses: pushed by the home, with polling for the pushes that are lost.
+//!
+
+mod unread;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use vireo_protocol::{AccountId, Cursor, ErrorCode, MessageKey, MessageStatus};
+
+use crate::context::Context;
+use crate::context::outcomes::Outcome;
+use crate::profile::sent::list_pending_messages;
+use crate::{Error, Result};
+
+impl Context {
+    pub async fn record_resolutions(
+        self: Arc<Self>,
+        mut resolutions: mpsc::Receiver<(MessageKey, MessageStatus)>,
+    ) {
+        while let Some((key, status)) = resolutions.recv().await {
+            self.update_unawaited_count(|count| Some(count.saturating_add(1)));
+            self.outcomes.queue_for_storage(key, Outcome::Known(status));
+            self.outcomes.notify_waiters(key, status);
+        }
+    }
+
+    /// Lets the home delay statuses only for an application that does not wait for them.
+    pub fn update_unawaited_count(&self, update: impl FnOnce(u32) -> Option<u32>) {
+        let mut count = self.outcomes.unawaited_count.lock();
+        let was_delayed = *count >= MIN_UNAWAITED_COUNT;
+        *count = count.and_then(update);
+        if was_delayed != (*count >= MIN_UNAWAITED_COUNT) {
+            self.session.delay_resolutions(!was_delayed);
+        }
+    }
+
+    /// Polls after each login, because pushes are not repeated, and periodically.
+    pub async fn run_outcome_polls(self: Arc<Self>) {
+        let mut state = self.session.state().clone();
+        let mut last_login = None;
+        loop {
+            let new_login = state.wait_for(|state| {
+                state.login.as_ref().is_some_and(|login| {
+                    last_login.as_ref().is_none_or(|last| !Arc::ptr_eq(login, last))
+                })
+            });
+            drop(timeout(BACKGROUND_POLL_INTERVAL, new_login).await);
+            last_login = state.borrow().login.clone();
+            match self.poll_outcomes().await {
+                Err(Error::Closed) => return,
+                Err(error) => tracing::debug!(%error, "polling for outcomes failed"),
+                Ok(()) => {}
+            }
+        }
+    }
+
+    /// Passes the outcomes of the account's pending messages to the outbox, which stores them.
+    pub async fn poll_outcomes(&self) -> Result<()> {
+        let mut after = (AccountId([0; 32]), MessageKey::MIN);
+        loop {
+            let page = self.profile.read(move |database| list_pending_messages(database, after));
+            let page = page.await?;
+            if page.is_empty() {
+                return Ok(());
+            }
+            let results = join_all(page.iter().map(|(_, key)| self.session.get_status(*key))).await;
+            let mut dropped_keys = Vec::new();
+            for ((recipient, key), result) in page.into_iter().zip(results) {
+                after = (recipient, key);
+                match result {
+                    Ok(status) if status.is_resolved() => {
+                        self.outcomes.queue_for_storage(key, Outcome::Known(status));
+                        // The caller's own poll may wait behind those for other messages.
+                        self.outcomes.notify_waiters(key, status)
+                    }
+                    // The messages of a flow are resolved in order.
+                    Ok(_) => after = (recipient, MessageKey::MAX),
+                    Err(error) if error.is_refusal(ErrorCode::KeyTooOld) => dropped_keys.push(key),
+                    // A former home saved it.
+                    Err(error) if error.is_refusal(ErrorCode::NotFound) => {
+                        self.outcomes.queue_for_storage(key, Outcome::Known(MessageStatus::Unknown))
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            if !dropped_keys.is_empty() {
+                let info = self.session.get_account().await?;
+                let timeline_end =
+                    Cursor { incarnation: info.route.incarnation, position: info.last_position };
+                for key in dropped_keys {
+                    self.outcomes.queue_for_storage(key, Outcome::Dropped { timeline_end });
+                }
+            }
+        }
+    }
+}
+
+const MIN_UNAWAITED_COUNT: Option<u32> = Some(4);
+const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_secs(60);

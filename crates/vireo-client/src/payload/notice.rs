@@ -1,0 +1,154 @@
+//! The notices that libraries exchange.
+
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{AccountId, Cursor, DeviceId, MessageKey, RelayId, Timestamp};
+
+use super::{MessageId, Original, RepairToken};
+use crate::{RepairFailure, SentStatus};
+
+/// A signed message between libraries. It is not encrypted, so that it needs no working session.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    /// Asks `device` to send a message again.
+    RepairRequest { device: DeviceId, original: Original, token: Option<RepairToken> },
+    /// Tells the requesting `device` that no resend follows.
+    RepairRefused { device: DeviceId, id: MessageId, reason: RepairFailure },
+    /// From the requester to itself: ends the repair, unless the content has arrived by then.
+    RepairEnded { sender: AccountId, original: Original, reason: RepairFailure },
+    /// Tells the sending account that the requester no longer waits.
+    RepairAbandoned { original: Original, reason: RepairFailure },
+    /// Asks `device` of the same account to send the envelope of copies with `key` again.
+    CopyRequest { device: DeviceId, key: MessageKey },
+    /// From a device to its own account: the timeline entry for a failure that the home does not
+    /// report.
+    Undelivered {
+        recipient: AccountId,
+        key: MessageKey,
+        outbox_id: Option<u64>,
+        status: SentStatus,
+    },
+    /// From a device to its own account: the timeline entry for a change of the device list.
+    DevicesChanged { added: Vec<DeviceId>, removed: Vec<DeviceId> },
+    /// Names delivered messages that may be lost. Each of `devices` requests those that it lacks.
+    Offer { devices: Vec<DeviceId>, originals: Vec<Original> },
+    /// The messages that a device has shown, and those that it lacks and may not request.
+    OfferAnswer { shown: Vec<MessageId>, missing: Vec<MessageId> },
+    /// From a restored profile to `device`: asks for a new session, and names the messages that it
+    /// had shown before the restore and cannot decrypt now.
+    Replayed { device: DeviceId, ids: Vec<MessageId> },
+    /// From a device to its own account: the timeline entry for its resends.
+    Resent { recipient: AccountId, device: DeviceId, keys: Vec<MessageKey> },
+    /// From a device to itself: the position for an entry that it has read from an archive.
+    Placeholder { id: [u8; 16] },
+    /// From a device to its own account: it lacks these messages, which a device of `recipient`
+    /// lacks too. With `is_requested`, it has refused that device's request.
+    NotStored { recipient: AccountId, ids: Vec<MessageId>, is_requested: bool },
+    /// A message that its sender took for a possible repetition is new to this device.
+    FirstRead { id: MessageId },
+    /// From a device to itself: the entries that it acknowledges without having shown their message.
+    /// A restored profile resumes their repairs.
+    Unshown { cursors: Vec<Cursor> },
+    /// From a device to its own account: `devices` have no copies of its messages up to `key`.
+    CopiesOmitted { devices: Vec<DeviceId>, key: MessageKey },
+    /// From a device to its own account: what it last knew of each sender's block.
+    Blocks { observations: Vec<(AccountId, BlockObservation)> },
+    /// From a recovering device to its own account: the home that keeps an archive for `devices`.
+    FormerHome { archive: Archive, devices: Vec<DeviceId> },
+    /// From a device to itself: it has read each of these archives only up to the given position. It
+    /// shows any further entry at a later [`Notice::Placeholder`].
+    UnreadArchives { archives: Vec<(Archive, u64)> },
+    /// From an imported device to its own account: the home's highest key while `device` was the only one.
+    OnlyDeviceKey { device: DeviceId, key: MessageKey },
+}
+
+impl Notice {
+    /// Has no effect other than that of its envelope's extensions.
+    pub const EMPTY: Self = Self::OfferAnswer { shown: Vec::new(), missing: Vec::new() };
+
+    pub(super) fn count_ids(&self) -> usize {
+        match self {
+            Self::Offer { originals, .. } => originals.len(),
+            Self::OfferAnswer { shown, missing } => shown.len() + missing.len(),
+            Self::Replayed { ids, .. } | Self::NotStored { ids, .. } => ids.len(),
+            Self::Blocks { observations } => observations.len(),
+            _ => 0,
+        }
+    }
+
+    /// Returns what a client without extensions gets instead, if it could not decode this notice.
+    pub fn to_fallback(&self) -> Option<Self> {
+        match *self {
+            Self::RepairRefused { device, id, reason: RepairFailure::AlreadyRead } => {
+                Some(Self::RepairRefused { device, id, reason: RepairFailure::NotPermitted })
+            }
+            // No envelope has this key, so the request only starts a session.
+            Self::Replayed { device, .. } => {
+                Some(Self::CopyRequest { device, key: MessageKey::MIN })
+            }
+            Self::RepairRequest { .. }
+            | Self::RepairRefused { .. }
+            | Self::RepairEnded { .. }
+            | Self::RepairAbandoned { .. }
+            | Self::CopyRequest { .. }
+            | Self::Undelivered { .. }
+            | Self::DevicesChanged { .. }
+            | Self::Offer { .. }
+            | Self::OfferAnswer { .. } => None,
+            _ => Some(Self::EMPTY),
+        }
+    }
+
+    /// Returns whether only this notice records that a timeline entry was not read.
+    pub fn is_reply(&self) -> bool {
+        matches!(
+            self,
+            Self::RepairRequest { .. }
+                | Self::RepairAbandoned { .. }
+                | Self::OfferAnswer { .. }
+                | Self::Replayed { .. }
+                | Self::Unshown { .. }
+                | Self::UnreadArchives { .. }
+        )
+    }
+
+    /// Returns whether the notice asks `own_device` for a new session.
+    pub fn is_request_to(&self, own_device: DeviceId) -> bool {
+        matches!(self, Self::RepairRequest { device, .. } | Self::CopyRequest { device, .. } | Self::Replayed { device, .. } if *device == own_device)
+    }
+
+    /// Returns whether `own_device` handles the notice even if it does not read its timeline.
+    pub fn is_handled_by_scan(&self, own_device: DeviceId) -> bool {
+        self.is_request_to(own_device)
+            || matches!(
+                self,
+                Self::RepairRequest { .. }
+                    | Self::OfferAnswer { .. }
+                    | Self::FirstRead { .. }
+                    | Self::Blocks { .. }
+            )
+    }
+}
+
+/// A relay that was a home in `incarnation`. Only the last one has the archive.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Archive {
+    pub relay: RelayId,
+    pub incarnation: u64,
+}
+
+/// A time on the clock of the account's home.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct HomeTime {
+    pub incarnation: u64,
+    pub timestamp: Timestamp,
+}
+
+/// Whether the home had blocked a sender at `time`. At equal times, a block wins.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct BlockObservation {
+    pub time: HomeTime,
+    pub is_blocked: bool,
+}
+
+/// Bounds the work for one notice. An offer of this many messages has 32 KiB.
+pub(crate) const MAX_NOTICE_IDS: usize = 1024;

@@ -1,0 +1,116 @@
+//! Handles the notices in the timeline.
+
+use vireo_protocol::{Message, MessageKey};
+
+use super::EntryReader;
+use super::deferred::take_deferred_entry;
+use crate::blocks::history::store_block_report;
+use crate::crypto::opener::{OpenError, create_unreadable_error};
+use crate::device_changes::is_removal_known;
+use crate::payload::notice::Notice;
+use crate::payload::{Payload, Purpose};
+use crate::peer::Peer;
+use crate::profile::former_homes::record_archive;
+use crate::{EntryKind, Result};
+
+impl EntryReader<'_> {
+    /// Handles the receipts in `message` ahead of the history, and also the message if it is a notice
+    /// that needs an answer. Returns whether it is. [`Self::open_message`] later creates its entry.
+    pub fn scan_message(&mut self, message: &Message) -> Result<bool, OpenError> {
+        let peer = Peer { account: message.flow.sender, device: message.flow.device };
+        let (payload, _) = self.opener.authenticate_sender(message)?;
+        self.to_repairs().store_receipts(
+            peer.device,
+            &payload.sender_devices,
+            &payload.decode_receipts(),
+        )?;
+        if payload.purpose != Purpose::Notice {
+            self.opener.retain_session(peer, &payload)?;
+            return Ok(false);
+        }
+        let notice = payload.decode_notice().map_err(create_unreadable_error)?;
+        if !notice.is_handled_by_scan(self.recipient.device) {
+            return Ok(false);
+        }
+        if let Some(header) = payload.decode_header() {
+            self.opener.record_header(peer, header, message.key);
+        }
+        self.answer_notice(peer, &notice)?;
+        Ok(true)
+    }
+
+    pub(super) fn open_notice(
+        &mut self,
+        peer: Peer,
+        key: MessageKey,
+        payload: &Payload,
+    ) -> Result<EntryKind, OpenError> {
+        let mut notice = payload.decode_notice().map_err(create_unreadable_error)?;
+        if let Notice::Offer { originals, .. } = &mut notice {
+            originals.iter_mut().for_each(|original| *original = original.replace_future_key(key));
+        }
+        if let (Notice::DevicesChanged { added, .. }, Some(_)) = (&mut notice, self.deferred_origin)
+        {
+            for device in std::mem::take(added) {
+                added.extend((!is_removal_known(self.database, device)?).then_some(device));
+            }
+        }
+        if !self.is_scanned {
+            self.answer_notice(peer, &notice)?;
+        }
+        match notice {
+            Notice::Placeholder { id } if peer.account == self.recipient.account => {
+                let Some((id, kind)) = take_deferred_entry(self.database, id)? else {
+                    return Ok(EntryKind::Control);
+                };
+                Ok(self.accept_entry(id, kind)?)
+            }
+            Notice::FormerHome { archive, devices }
+                if peer.account == self.recipient.account
+                    && devices.contains(&self.recipient.device) =>
+            {
+                record_archive(self.database, archive)?;
+                Ok(EntryKind::Control)
+            }
+            Notice::Replayed { device, ids } if !payload.has_only_shown_ids() => {
+                self.to_repairs().handle_ambiguous_replay(peer, device, &ids)?;
+                Ok(EntryKind::Control)
+            }
+            _ => Ok(self.to_repairs().handle_notice(peer, notice)?),
+        }
+    }
+
+    /// Does the work of a notice for which [`Notice::is_handled_by_scan`] holds.
+    fn answer_notice(&mut self, peer: Peer, notice: &Notice) -> Result<()> {
+        let is_request = notice.is_request_to(self.recipient.device);
+        if is_request {
+            self.opener.record_session_request(peer);
+        }
+        let repairs = self.to_repairs();
+        match *notice {
+            Notice::RepairRequest { original, token, .. }
+                if is_request
+                    && !repairs.is_replayed_request(peer, original.id, self.cursor)? =>
+            {
+                repairs.answer_request(peer, original, token)
+            }
+            // The requester and the sending device now report any failure.
+            Notice::RepairRequest { original, .. } if !is_request => {
+                repairs.delete_offer(peer.account, original.id)
+            }
+            Notice::CopyRequest { key, .. }
+                if is_request && peer.account == self.recipient.account =>
+            {
+                repairs.repeat_copies(peer.device, key)
+            }
+            Notice::Blocks { ref observations } if peer.account == self.recipient.account => {
+                store_block_report(self.database, self.entry_incarnation, peer.device, observations)
+            }
+            Notice::FirstRead { id } => repairs.offer_to_omitted_devices(peer, id),
+            Notice::OfferAnswer { ref shown, ref missing } => {
+                repairs.handle_offer_answer(peer, shown, missing)
+            }
+            _ => Ok(()),
+        }
+    }
+}
