@@ -11,6 +11,7 @@ mod comparison;
 mod coordinator;
 mod distribution;
 mod exchange;
+mod latency_phases;
 mod payload;
 mod phases;
 mod preload;

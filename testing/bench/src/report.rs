@@ -311,6 +311,10 @@ impl Display for Report {
             self.get_peak_resident_mib(),
             peaks[peaks.len() / 2]
         )?;
+        let sampled = self.nodes.iter().filter(|node| node.latency_phases.count_samples() > 0);
+        if let Some(node) = sampled.max_by_key(|node| node.latency_phases.count_samples()) {
+            write!(formatter, "latency within {}:\n{}", node.name, node.latency_phases)?;
+        }
         let Summary { p50, p99, max, .. } = self.get_metric(Metric::DeliveryDelayMs);
         writeln!(formatter, "delivery delay: p50 {p50:.2} ms, p99 {p99:.2} ms, max {max:.0} ms")?;
         writeln!(

@@ -18,6 +18,7 @@ use vireo_protocol::{
 use vireo_replication::{ExternalLog, Replica, ReplicaOptions};
 use vireo_transport::{Dialer, Identity};
 
+use crate::latency::PhaseDurations;
 use crate::metrics::Metrics;
 use crate::mirror::{Mirroring, open_replica};
 use crate::routes::RouteCache;
@@ -134,6 +135,10 @@ impl Relay {
             return Err(create_no_lease_error());
         }
         Ok(leader)
+    }
+
+    pub(crate) fn get_phase_durations(&self) -> &PhaseDurations {
+        &self.sessions.metrics.phases
     }
 
     /// Returns whether the relay drains, or has done so and has not been reopened.

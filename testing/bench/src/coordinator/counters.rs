@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::latency_phases::PHASE_METRIC;
+
 /// The counters of one node.
 #[derive(Default)]
 pub struct Counters {
@@ -15,7 +17,8 @@ pub struct Counters {
 impl Counters {
     /// Adds the counters among `values`, which lack the node's own series unless it `has_answered`.
     pub fn add_sample(&mut self, values: &BTreeMap<String, f64>, has_answered: bool) {
-        for (name, &value) in values.iter().filter(|(name, _)| name.contains("_total")) {
+        let is_counter = |name: &str| name.contains("_total") || name.starts_with(PHASE_METRIC);
+        for (name, &value) in values.iter().filter(|(name, _)| is_counter(name)) {
             let initial = if self.has_baseline { 0.0 } else { value };
             let last_value = self.last_values.insert(name.clone(), value).unwrap_or(initial);
             // A counter that fell was reset by a restart.

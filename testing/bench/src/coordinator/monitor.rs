@@ -10,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 use vireo_cluster::{Cluster, Node};
 
 use super::counters::Counters;
+use crate::latency_phases::LatencyPhases;
 use crate::time::{Clock, MILLISECOND, SECOND, Time, from_seconds, to_seconds};
 use crate::workload::Workload;
 
@@ -36,6 +37,8 @@ pub struct NodeReport {
     pub max_redirects_per_move: Option<u64>,
     /// The increase of each Prometheus counter over the load and drain phases.
     pub counters: BTreeMap<String, f64>,
+    /// Over the load and drain phases.
+    pub latency_phases: LatencyPhases,
     pub samples: Vec<NodeSample>,
 }
 
@@ -141,8 +144,15 @@ impl Monitor {
             self.get_counter("vireo_messages_saved_total") + self.get_counter(APPENDED_METRIC);
         let network_bytes_per_message =
             self.get_counter("vireo_peer_sent_bytes_total") / message_count.max(1.0);
-        let counters = self.counters.increases;
-        NodeReport { cpu_time_s: end - start, network_bytes_per_message, counters, ..self.report }
+        let mut counters = self.counters.increases;
+        let latency_phases = LatencyPhases::take_from(&mut counters);
+        NodeReport {
+            cpu_time_s: end - start,
+            network_bytes_per_message,
+            counters,
+            latency_phases,
+            ..self.report
+        }
     }
 
     async fn take_sample(&mut self, time: Time) {

@@ -9,12 +9,15 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use vireo_protocol::ErrorCode;
 
+use crate::latency::PhaseDurations;
+
 /// [`Self::register`] describes each field.
 pub(crate) struct ApiMetrics {
     pub connections: Gauge,
     pub waiting_handshakes: Gauge,
     pub wake_ups: Counter,
     pub failed_wake_ups: Counter,
+    pub phases: PhaseDurations,
     handshakes: Family<[(&'static str, &'static str); 1], Counter>,
     refusals: Family<[(&'static str, &'static str); 1], Counter>,
     submit_duration: Histogram,
@@ -36,6 +39,7 @@ impl ApiMetrics {
         registry.register("failed_wake_ups", help, self.failed_wake_ups.clone());
         let help = "Time from receiving a submit until it is durable";
         registry.register("submit_duration_seconds", help, self.submit_duration.clone());
+        self.phases.register(registry);
     }
 
     pub(crate) fn count_handshake(&self, outcome: &'static str) {
@@ -56,6 +60,7 @@ impl Default for ApiMetrics {
         Self {
             connections: Gauge::default(),
             waiting_handshakes: Gauge::default(),
+            phases: PhaseDurations::default(),
             handshakes: Family::default(),
             wake_ups: Counter::default(),
             failed_wake_ups: Counter::default(),

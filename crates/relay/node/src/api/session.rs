@@ -15,6 +15,7 @@ use vireo_protocol::{
 
 use crate::api::framing::{append_frame, append_message};
 use crate::api::metrics::ApiMetrics;
+use crate::latency::{Path, Trace};
 
 /// What a relay has yet to send on one connection.
 ///
@@ -65,6 +66,7 @@ impl Session {
             if !queue.has_capacity() || queue.is_behind() {
                 self.changed.notify_one();
             }
+            self.metrics.phases.end_write(queue.trace.take());
             return Action::Write(std::mem::take(&mut queue.output));
         }
         if queue.is_closed {
@@ -212,6 +214,7 @@ impl Session {
         let is_next = Cursor { position: cursor.position - 1, ..cursor } == subscription.pushed;
         if is_next && is_below_push_limit && !subscription.is_reading {
             subscription.pushed = cursor;
+            queue.trace = queue.trace.or_else(|| Trace::sample(Path::Delivery));
             queue.append_message(OpCode::Data(Data::Binary), frame);
         }
         drop(queue);
@@ -262,6 +265,8 @@ struct SendQueue {
     notification_delay: Duration,
     /// Until then, notifications wait for another frame.
     held_until: Option<Instant>,
+    /// Of an entry in `output`.
+    trace: Option<Trace>,
     reserved_bytes: usize,
     subscription_id: u64,
     subscription: Option<Subscription>,

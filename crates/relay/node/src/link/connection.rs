@@ -103,6 +103,7 @@ impl Connection {
                 link.poll_transmit(self.id, || relay.lease.get_receipt())
             });
             if !frames.is_empty() {
+                relay.get_phase_durations().end_write(self.peer.take_trace());
                 relay.metrics.peer_sent_bytes.inc_by(writer.write_frames(frames).await? as u64);
             }
         }

@@ -31,7 +31,11 @@ use crate::Leader;
 impl Leader {
     /// Sends `message` to `peer`, opening the link if necessary. The message may be lost.
     pub fn send_peer_message(self: &Arc<Self>, peer: RelayId, message: PeerMessage) {
-        self.send_frame(peer, LinkFrame::Message(message));
+        let peer = self.links.get_peer(peer);
+        if message.get_credit_bytes() > 0 {
+            peer.sample_write();
+        }
+        peer.update_link(self, |link, now| link.send_frame(now, LinkFrame::Message(message)));
     }
 
     /// Returns the credit that `message` has reserved, because it will not be sent.

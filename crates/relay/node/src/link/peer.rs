@@ -17,6 +17,7 @@ use super::error::LinkError;
 use super::keys::KeyRequests;
 use super::read_limit::ReadLimits;
 use crate::Leader;
+use crate::latency::{Path, Trace};
 
 pub(crate) struct Peer {
     pub(super) id: RelayId,
@@ -32,6 +33,8 @@ struct Driver {
     link: Link,
     /// Those of the link's current connection.
     signals: Option<Arc<Signals>>,
+    /// Of a delivery in the link's queue.
+    trace: Option<Trace>,
     protocol_version: u32,
     last_error: Option<LinkError>,
     refusal_logged_at: Option<Instant>,
@@ -49,6 +52,7 @@ impl Peer {
             driver: Mutex::new(Driver {
                 link,
                 signals: None,
+                trace: None,
                 protocol_version: SUPPORTED_PROTOCOL_VERSIONS[0],
                 last_error: None,
                 refusal_logged_at: None,
@@ -81,6 +85,17 @@ impl Peer {
         let mut driver = self.driver.lock();
         driver.link.complete_delivery(id, byte_count);
         driver.wake_writer();
+    }
+
+    /// Samples the time until the next write, for a delivery that is about to be queued.
+    pub(super) fn sample_write(&self) {
+        if let Some(trace) = Trace::sample(Path::Submit) {
+            self.driver.lock().trace.get_or_insert(trace);
+        }
+    }
+
+    pub(super) fn take_trace(&self) -> Option<Trace> {
+        self.driver.lock().trace.take()
     }
 
     /// Calls `read` with the link and its current time.

@@ -11,6 +11,7 @@ use vireo_core::{AdminResponse, Input, InputQueue, RequestId};
 use vireo_protocol::{ApiError, ErrorCode};
 
 use crate::api::Reply;
+use crate::latency::Trace;
 use crate::link::Permit;
 
 pub(crate) type AdminReply = oneshot::Sender<Result<AdminResponse, ApiError>>;
@@ -23,9 +24,11 @@ pub(crate) enum Completion {
     Permit(Permit),
 }
 
+pub(super) type TracedCompletion = (Completion, Option<Trace>);
+
 pub(crate) struct SharedQueue {
     /// None once the queue is closed.
-    queue: Mutex<Option<InputQueue<Completion>>>,
+    queue: Mutex<Option<InputQueue<TracedCompletion>>>,
     created_at: Instant,
     next_query_id: AtomicU64,
     pub(super) input_queued: Notify,
@@ -45,14 +48,14 @@ impl Default for SharedQueue {
 impl SharedQueue {
     /// Returns false if the input was refused because of overload.
     pub fn push_input(&self, input: Input, completion: Completion) -> bool {
-        let now = self.created_at.elapsed();
+        let (now, trace) = (self.created_at.elapsed(), Trace::sample_input(&input));
         let mut guard = self.queue.lock();
         let Some(queue) = &mut *guard else { return true };
-        let result = queue.push_input(input, completion, now);
+        let result = queue.push_input(input, (completion, trace), now);
         // After a batch that leaves inputs, the partition notifies itself.
         let was_empty = queue.count_inputs() == 1;
         drop(guard);
-        if let Err(Completion::Reply(_, reply)) = result {
+        if let Err((Completion::Reply(_, reply), _)) = result {
             let detail = "the relay has more requests than it can complete";
             let error = ApiError::new(ErrorCode::Overloaded, detail);
             reply.send(Err(error.with_retry_after_ms(rand::random_range(250..1000))));
@@ -81,7 +84,7 @@ impl SharedQueue {
     }
 
     /// Also returns [`InputQueue::has_waiting_inputs`] for the remaining inputs.
-    pub(super) fn take_batch(&self) -> (Vec<Input>, Vec<Completion>, bool) {
+    pub(super) fn take_batch(&self) -> (Vec<Input>, Vec<TracedCompletion>, bool) {
         let Some(queue) = &mut *self.queue.lock() else { return Default::default() };
         let (inputs, completions) = queue.take_batch();
         if queue.count_inputs() > 0 {

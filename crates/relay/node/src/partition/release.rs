@@ -11,6 +11,7 @@ use vireo_protocol::{Event, Timestamp};
 use super::Batch;
 use super::held_outputs::Reservation;
 use crate::Leader;
+use crate::latency::Phase;
 use crate::relay::create_no_lease_error;
 
 /// A batch that waits for its commit.
@@ -24,9 +25,12 @@ pub(crate) struct CommittedBatch {
 
 pub(crate) async fn release_batches(
     leader: Arc<Leader>,
-    mut durable_batches: UnboundedReceiver<CommittedBatch>,
+    mut durable_batches: UnboundedReceiver<(CommittedBatch, Instant)>,
 ) {
-    while let Some(committed) = durable_batches.recv().await {
+    while let Some((mut committed, durable_at)) = durable_batches.recv().await {
+        let (phases, traces) = (leader.relay.get_phase_durations(), &mut committed.batch.traces);
+        phases.end_phase(traces, Phase::Commit, durable_at);
+        phases.end_phase(traces, Phase::Release, Instant::now());
         if let Some(committed_at) = committed.committed_at {
             leader.relay.metrics.commit_duration.observe(committed_at.elapsed().as_secs_f64());
         }

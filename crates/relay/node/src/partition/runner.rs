@@ -7,9 +7,10 @@ use vireo_protocol::{AccountRequest, FederationId, PeerMessage, Route, Verified,
 use vireo_reliability::PendingRequests;
 use vireo_storage::{NonBlockingWriter, Urgency, Writer};
 
-use super::input_queue::{AdminReply, Completion, SharedQueue};
+use super::input_queue::{AdminReply, Completion, SharedQueue, TracedCompletion};
 use super::loads::Loads;
 use crate::api::Reply;
+use crate::latency::Trace;
 use crate::link::Permit;
 
 /// What differs between the partitions of a relay and those of an export.
@@ -39,6 +40,10 @@ pub(crate) struct Batch {
     pub permits: Vec<Permit>,
     /// The highest urgency among `replies` and the verdicts that the batch has received.
     pub urgency: Urgency,
+    /// Of the sampled inputs.
+    pub traces: Vec<Trace>,
+    /// When the inputs left their queue.
+    pub started_at: Option<Instant>,
 }
 
 /// Runs `partition` until a commit fails. It does not wait for a commit before the next batch.
@@ -96,7 +101,8 @@ impl<R: Role> Runner<R> {
         let (inputs, completions, has_waiting_inputs) =
             if is_full { Default::default() } else { queue.take_batch() };
         let has_loaded = self.loads.finish_loads(&mut self.state);
-        let mut batch = Batch::default();
+        let traces = completions.iter().filter_map(|(_, trace)| *trace).collect();
+        let mut batch = Batch { traces, started_at: Some(Instant::now()), ..Batch::default() };
         let permits = self.store_replies(&inputs, completions);
         let inputs =
             verify_batch(self.role.federation(), inputs, &|route| self.role.is_known_route(route));
@@ -151,9 +157,9 @@ impl<R: Role> Runner<R> {
     fn store_replies(
         &mut self,
         inputs: &[Input],
-        completions: Vec<Completion>,
+        completions: Vec<TracedCompletion>,
     ) -> Vec<Option<Permit>> {
-        let store_reply = |(input, completion): (&Input, Completion)| {
+        let store_reply = |(input, (completion, _)): (&Input, (Completion, _))| {
             match completion {
                 Completion::None => {}
                 Completion::Reply(request_id, reply) => {

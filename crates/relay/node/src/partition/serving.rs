@@ -14,6 +14,7 @@ use super::held_outputs::HeldOutputs;
 use super::release::{CommittedBatch, release_batch};
 use super::{Batch, Role};
 use crate::Leader;
+use crate::latency::Phase;
 
 pub(crate) struct ServingRole {
     pub(super) leader: Arc<Leader>,
@@ -24,14 +25,14 @@ pub(crate) struct ServingRole {
     has_lease: bool,
     export_damage: DamagePeriod,
     held_outputs: HeldOutputs,
-    durable_batches: UnboundedSender<CommittedBatch>,
+    durable_batches: UnboundedSender<(CommittedBatch, Instant)>,
 }
 
 impl ServingRole {
     pub fn new(
         leader: Arc<Leader>,
         partition_index: usize,
-        durable_batches: UnboundedSender<CommittedBatch>,
+        durable_batches: UnboundedSender<(CommittedBatch, Instant)>,
     ) -> Self {
         Self {
             leader,
@@ -133,16 +134,23 @@ impl Role for ServingRole {
             return;
         }
         let urgency = self.compute_urgency(&mut batch);
+        let (phases, now) = (self.leader.relay.get_phase_durations(), Instant::now());
+        // No device waits for the messages of any other batch.
+        if urgency != Urgency::Immediate {
+            batch.traces.clear();
+        }
+        phases.end_phase(&mut batch.traces, Phase::Queue, batch.started_at.unwrap_or(now));
+        phases.end_phase(&mut batch.traces, Phase::Handle, now);
         let batch = CommittedBatch {
             _reservation: self.held_outputs.reserve_memory(&batch.outputs),
-            committed_at: (urgency == Urgency::Immediate).then(Instant::now),
+            committed_at: (urgency == Urgency::Immediate).then_some(now),
             had_lease: self.has_lease,
             batch,
         };
         let durable_batches = self.durable_batches.clone();
         writer.commit_with(urgency, move |result| {
             // Either failure means that the term is ending. Dropping the batch answers `unavailable`.
-            let _ = result.map(|()| durable_batches.send(batch).is_ok());
+            let _ = result.map(|()| durable_batches.send((batch, Instant::now())).is_ok());
         });
     }
 
