@@ -21,9 +21,10 @@ use vireo_protocol::{
 use crate::support::{BINARY, TestAccount, TestFederation, generate_texts, stop_node, wait_until};
 
 /// The format versions for which `replicated-stores-N.tar.gz` exists.
-const RELEASED_VERSIONS: [u32; 3] = [1, 2, 3];
-/// The format versions for which `mirror-copies-N.tar.gz` exists.
-const RELEASED_COPY_VERSIONS: [u32; 2] = [1, 2];
+const RELEASED_VERSIONS: [u32; 4] = [1, 2, 3, 4];
+/// One archive for each released pair of a copy format and a store format.
+const RELEASED_COPIES: [&str; 3] =
+    ["mirror-copies-1", "mirror-copies-2", "mirror-copies-2-store-4"];
 /// Indexes of relays, and of the accounts that they host.
 const SINGLE: usize = 0;
 const REPLICATED: usize = 1;
@@ -104,10 +105,10 @@ async fn replicated_stores_of_every_release_open_whole() {
 
 #[tokio::test]
 async fn erased_relay_restores_from_the_mirror_copy_of_every_release() {
-    let cases = RELEASED_COPY_VERSIONS.into_iter().flat_map(|version| [(version, 0), (version, 1)]);
-    for (version, erased_index) in cases {
+    let cases = RELEASED_COPIES.into_iter().flat_map(|name| [(name, 0), (name, 1)]);
+    for (name, erased_index) in cases {
         let (_port_lock, federation) = start_mirrored_federation(BINARY.into()).await;
-        unpack_archive(&federation, &format!("mirror-copies-{version}")).await;
+        unpack_archive(&federation, name).await;
         fs::remove_dir_all(&federation.get_node(erased_index).data_directory).unwrap();
         federation.cluster().start().await.unwrap();
         let (account, other) = (log_in(&federation, 0).await, log_in(&federation, 1).await);
@@ -138,7 +139,7 @@ async fn erased_relay_restores_from_the_mirror_copy_of_every_release() {
     }
 }
 
-/// `VIREO_FIXTURE_BINARY` is the release that writes the last of [`RELEASED_COPY_VERSIONS`].
+/// `VIREO_FIXTURE_BINARY` is the release that writes the last of [`RELEASED_COPIES`].
 ///
 /// The two relays mirror each other. The copy of relay 0 is a part and records in the journal. That
 /// of relay 1 has several sealed logs.
@@ -173,8 +174,7 @@ async fn write_mirror_copy_fixture() {
     account.send_texts(other.id, &generate_texts("queued", QUEUED_COUNT)).await;
     let metrics = federation.get_node(0).fetch_metrics().await.unwrap();
     assert!(metrics.sum("vireo_mirror_checkpoint_bytes_total") > 0.0);
-    let version = RELEASED_COPY_VERSIONS.last().unwrap();
-    write_archive(&federation, &format!("mirror-copies-{version}")).await;
+    write_archive(&federation, RELEASED_COPIES.last().unwrap()).await;
 }
 
 /// `VIREO_FIXTURE_BINARY` is the release that writes the last of [`RELEASED_VERSIONS`].

@@ -30,9 +30,16 @@ async fn version_3_keeps_its_contacts_history_outbox_and_sessions() {
         assert_eq!(outbox::load_queued_row(database, peer, 0)?.unwrap().content, b"queued");
         Ok(outbox::load_sealed_row(database, MessageKey::MIN)?.unwrap().1.0.message)
     });
-    let message = read.await.unwrap();
+    assert_decrypts_to(PEER, read.await.unwrap(), "sealed").await;
+}
 
-    let (_directory, peer) = open_fixture(PEER).await;
+/// Decrypts `message` with the sessions in the profile `fixture`.
+pub(super) async fn assert_decrypts_to(
+    fixture: &[u8],
+    message: vireo_protocol::Message,
+    expected: &str,
+) {
+    let (_directory, peer) = open_fixture(fixture).await;
     let open = peer.write(move |database| {
         let identity = Identity::load(database)?.unwrap();
         let federation = Location::load(database)?.unwrap().federation.id;
@@ -41,5 +48,5 @@ async fn version_3_keeps_its_contacts_history_outbox_and_sessions() {
         Ok(EntryReader::new(database, recipient)?.open_message(&message).ok())
     });
     let kind = open.await.unwrap();
-    assert!(matches!(kind, Some(EntryKind::Message { content, .. }) if content == "sealed"));
+    assert!(matches!(kind, Some(EntryKind::Message { content, .. }) if content == expected));
 }

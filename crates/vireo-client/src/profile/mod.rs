@@ -15,6 +15,8 @@ mod format_3_tests;
 mod format_4_tests;
 #[cfg(test)]
 mod format_5_tests;
+#[cfg(test)]
+mod format_6_tests;
 pub(crate) mod former_homes;
 pub(crate) mod history;
 pub(crate) mod olm_sessions;
