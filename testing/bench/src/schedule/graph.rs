@@ -1,8 +1,9 @@
 //! Contact lists, generated on first use.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::population::{AccountIndex, Population};
+use super::weights::CumulativeWeights;
 use crate::random::Generator;
 use crate::workload::{Graph, Workload};
 
@@ -14,9 +15,11 @@ const MAX_REJECTION_COUNT: usize = 64;
 pub struct ContactGraph<'a> {
     parameters: &'a Graph,
     population: &'a Population,
+    cohort_index: usize,
     members: &'a [AccountIndex],
-    /// Sum of the activity weights before each member, followed by the total.
-    cumulative_weights: Vec<f64>,
+    /// By relay, the start and end of its accounts in `members`.
+    relay_ranges: Vec<[usize; 2]>,
+    weights: CumulativeWeights,
     generator: Generator,
     contact_lists: FxHashMap<AccountIndex, Vec<AccountIndex>>,
 }
@@ -25,15 +28,19 @@ impl<'a> ContactGraph<'a> {
     /// Creates the graph into the cohort with `cohort_index`.
     pub fn new(workload: &'a Workload, population: &'a Population, cohort_index: usize) -> Self {
         let members = &population.cohort_members[cohort_index];
-        let sums = members.iter().scan(0.0, |sum, &account| {
-            *sum += f64::from(population.activity_weights[account as usize]);
-            Some(*sum)
-        });
+        let weights = members.iter().map(|&account| population.activity_weights[account as usize]);
+        let find_range = |relay| {
+            let accounts = population.get_accounts(relay);
+            [accounts.start, accounts.end]
+                .map(|bound| members.partition_point(|&member| member < bound))
+        };
         Self {
+            relay_ranges: (0..workload.relays.count).map(find_range).collect(),
             parameters: &workload.graph,
             population,
+            cohort_index,
             members,
-            cumulative_weights: std::iter::once(0.0).chain(sums).collect(),
+            weights: CumulativeWeights::new(weights),
             generator: Generator::for_table(workload.seed, "graph", 0)
                 .derive_for(!(cohort_index as u64)),
             contact_lists: FxHashMap::default(),
@@ -50,7 +57,8 @@ impl<'a> ContactGraph<'a> {
 
     /// Returns the number of members other than `sender`.
     pub fn count_candidates(&self, sender: AccountIndex) -> usize {
-        self.members.len() - usize::from(self.members.binary_search(&sender).is_ok())
+        let is_member = self.population.get_cohort_index(sender) == self.cohort_index;
+        self.members.len() - usize::from(is_member)
     }
 
     fn generate_contacts(&self, sender: AccountIndex) -> Vec<AccountIndex> {
@@ -61,33 +69,21 @@ impl<'a> ContactGraph<'a> {
         let length = (length.round() as usize)
             .clamp(1, parameters.max_contact_count)
             .min(self.count_candidates(sender));
-        let local_accounts = self.population.get_accounts(self.population.get_initial_home(sender));
-        let local_range = [local_accounts.start, local_accounts.end]
-            .map(|bound| self.members.partition_point(|&member| member < bound));
+        let local_range = self.relay_ranges[self.population.get_initial_home(sender)];
 
         let mut contacts = Vec::with_capacity(length);
-        let mut excluded = FxHashSet::from_iter([sender]);
+        let mut excluded = FxHashSet::with_capacity_and_hasher(length + 1, FxBuildHasher);
+        excluded.insert(sender);
         while contacts.len() < length {
             let is_local = generator.sample_bool(parameters.same_relay_fraction)
                 && local_range[0] < local_range[1];
             let range = if is_local { local_range } else { [0, self.members.len()] };
             let mut draws = (0..).map(|attempt| match attempt {
-                ..MAX_REJECTION_COUNT => self.sample_by_weight(&mut generator, range),
+                ..MAX_REJECTION_COUNT => self.members[self.weights.sample_index(&mut generator, range)],
                 _ => self.members[generator.sample_index(self.members.len())],
             });
             contacts.extend(draws.find(|&contact| excluded.insert(contact)));
         }
         contacts
-    }
-
-    fn sample_by_weight(
-        &self,
-        generator: &mut Generator,
-        [start, end]: [usize; 2],
-    ) -> AccountIndex {
-        let target =
-            generator.sample_range([self.cumulative_weights[start], self.cumulative_weights[end]]);
-        self.members
-            [start + self.cumulative_weights[start + 1..end].partition_point(|&sum| sum <= target)]
     }
 }

@@ -10,6 +10,7 @@ mod presence;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod weights;
 
 use anyhow::{Result, ensure};
 pub use events::ScheduledMove;

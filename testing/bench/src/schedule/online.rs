@@ -2,6 +2,7 @@
 
 use super::population::{AccountIndex, DeviceIndex, Population};
 use super::presence::{Presence, Session};
+use super::weights::WeightTree;
 use crate::random::Generator;
 use crate::time::Time;
 
@@ -17,11 +18,12 @@ pub struct OnlineSet<'a> {
     transitions: Vec<(Time, &'a Session)>,
     /// By account, one bit for each online device.
     device_masks: Vec<u32>,
+    /// One bit for each account with an online device. Unlike `device_masks`, it fits the cache.
+    online_accounts: Vec<u64>,
     /// Sorted accounts of the sender cohort that have a session.
     senders: Vec<AccountIndex>,
-    /// Fenwick tree (from index 1) of the weights of `senders`; an offline account has weight 0.
-    weight_tree: Vec<u64>,
-    total_weight: u64,
+    /// The weights of `senders`; an offline account has weight 0.
+    weights: WeightTree,
 }
 
 impl<'a> OnlineSet<'a> {
@@ -40,9 +42,9 @@ impl<'a> OnlineSet<'a> {
             population,
             transitions,
             device_masks: vec![0; population.cohort_indices.len()],
-            weight_tree: vec![0; senders.len() + 1],
+            online_accounts: vec![0; population.cohort_indices.len().div_ceil(64)],
+            weights: WeightTree::new(senders.len()),
             senders,
-            total_weight: 0,
         }
     }
 
@@ -53,48 +55,30 @@ impl<'a> OnlineSet<'a> {
             let was_online = self.is_online(account);
             self.device_masks[account as usize] ^=
                 1 << (session.device - self.population.get_devices(account).start);
-            if was_online != self.is_online(account)
-                && let Ok(index) = self.senders.binary_search(&account)
-            {
+            if was_online == (self.device_masks[account as usize] != 0) {
+                continue;
+            }
+            self.online_accounts[account as usize / 64] ^= 1 << (account % 64);
+            if let Ok(index) = self.senders.binary_search(&account) {
                 let weight = self.population.activity_weights[account as usize] * WEIGHT_SCALE;
                 let weight = (weight as u64).clamp(1, MAX_WEIGHT);
-                self.add_weight(index, if was_online { weight.wrapping_neg() } else { weight });
+                self.weights.add_weight(index, if was_online { weight.wrapping_neg() } else { weight });
             }
         }
     }
 
     /// Returns whether `account` has an online device.
     pub fn is_online(&self, account: AccountIndex) -> bool {
-        self.device_masks[account as usize] != 0
+        self.online_accounts[account as usize / 64] & (1 << (account % 64)) != 0
     }
 
     /// Samples an online sender by activity weight, then one of its online devices uniformly.
     pub fn sample_sender(&self, generator: &mut Generator) -> Option<(AccountIndex, DeviceIndex)> {
-        let mut remaining = generator.sample_index(self.total_weight as usize) as u64;
-        let mut index = 0;
-        for bit in (0..=self.weight_tree.len().ilog2()).rev() {
-            if let Some(&weight) = self.weight_tree.get(index + (1 << bit))
-                && weight <= remaining
-            {
-                remaining -= weight;
-                index += 1 << bit;
-            }
-        }
-        // The descent passes every sender only if all are offline.
-        let account = *self.senders.get(index)?;
+        let account = self.senders[self.weights.sample_index(generator)?];
         let mut mask = self.device_masks[account as usize];
         for _ in 0..generator.sample_index(mask.count_ones() as usize) {
             mask &= mask - 1;
         }
         Some((account, self.population.get_devices(account).start + mask.trailing_zeros()))
-    }
-
-    fn add_weight(&mut self, sender_index: usize, delta: u64) {
-        self.total_weight = self.total_weight.wrapping_add(delta);
-        let mut index = sender_index + 1;
-        while let Some(weight) = self.weight_tree.get_mut(index) {
-            *weight = weight.wrapping_add(delta);
-            index += 1 << index.trailing_zeros();
-        }
     }
 }
