@@ -133,3 +133,19 @@ Wrong guess: that relays which redial a partitioned peer fill the whole range by
 
 `IP_BIND_ADDRESS_NO_PORT` in the nodes left all 1,000 ports in the test, but only doubles the limit, and no dependency offers it without `unsafe`. The proxy
 now falls back to one of 255 other loopback addresses. The model then reached its drain phase, with 1,466 such sockets to that relay at one point.
+
+## The cost of a full-size run
+
+Each shard spent 4 minutes on the schedule of [the full-size run](full-size.md), with 40 million messages. The hash is the same after each step.
+
+| Step | CPU-seconds, one run each on a busy machine |
+|---|---|
+| Before: 55% in a binary search of 28 million cumulative weights, 35% in the choice of sender and online contact | 195 |
+| Buckets that narrow the search to four weights, and one bit for each online account | 114 |
+| A tree with eight sums in a cache line instead of a Fenwick tree | 89 |
+
+The rest is cache misses that depend on each other, about ten a message. Dividing the streams among the shards would remove most of it, but it
+changes every schedule, and so every comparison with earlier runs.
+
+The report names the relays behind the tail from counts by pair of homes. Percentiles by relay alone were not enough: each peer of a failed large relay
+has over 1% of infinite samples too, and the latency without a set of relays cannot be derived from them.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use futures_util::{SinkExt, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -123,7 +124,7 @@ impl Exchange {
         value: &impl Serialize,
     ) -> Result<R> {
         self.send_value(self.shard_count, value).await?;
-        self.receive_value(self.shard_count).await
+        receive_value(&mut self.inboxes[self.shard_count], self.shard_count).await
     }
 
     /// Shard: sends its last value to the coordinator and waits for the end of the run.
@@ -154,11 +155,19 @@ impl Exchange {
 
     /// Returns the next value from every shard.
     pub async fn gather_values<T: DeserializeOwned>(&mut self) -> Result<Vec<T>> {
-        let mut values = Vec::with_capacity(self.shard_count);
-        for source in 0..self.shard_count {
-            values.push(self.receive_value(source).await?);
-        }
-        Ok(values)
+        Ok(self.gather_timed_values().await?.0)
+    }
+
+    /// Returns the next value from every shard, and how long each took to arrive.
+    pub async fn gather_timed_values<T: DeserializeOwned>(
+        &mut self,
+    ) -> Result<(Vec<T>, Vec<Duration>)> {
+        let started_at = Instant::now();
+        let inboxes = self.inboxes[..self.shard_count].iter_mut().enumerate();
+        let receipts = inboxes.map(|(source, inbox)| async move {
+            anyhow::Ok((receive_value::<T>(inbox, source).await?, started_at.elapsed()))
+        });
+        Ok(try_join_all(receipts).await?.into_iter().unzip())
     }
 
     async fn send_value(&mut self, peer: usize, value: &impl Serialize) -> Result<()> {
@@ -166,15 +175,18 @@ impl Exchange {
             .write_frame(&Frame::Message { peer, body: postcard::to_stdvec(value)?.into() })
             .await
     }
+}
 
-    async fn receive_value<T: DeserializeOwned>(&mut self, source: usize) -> Result<T> {
-        let body = self.inboxes[source]
-            .recv()
-            .await
-            .context("a shard or the coordinator exited before the end of the run")?;
-        postcard::from_bytes(&body)
-            .with_context(|| format!("malformed message from participant {source}"))
-    }
+async fn receive_value<T: DeserializeOwned>(
+    inbox: &mut mpsc::Receiver<Bytes>,
+    source: usize,
+) -> Result<T> {
+    let body = inbox
+        .recv()
+        .await
+        .context("a shard or the coordinator exited before the end of the run")?;
+    postcard::from_bytes(&body)
+        .with_context(|| format!("malformed message from participant {source}"))
 }
 
 /// Starts the router on `address` and returns the bound address and the task. When one

@@ -4,6 +4,7 @@
 //! the same [`schedule`] from the [`workload`], drives its accounts through the client library,
 //! keeps [`records`], and runs the [`check`] on them. The [`report`] merges their findings.
 
+mod breakdown;
 mod capacity;
 mod check;
 mod cli;

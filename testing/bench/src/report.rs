@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+use crate::breakdown::{Breakdown, Row};
 use crate::check::{CriterionResult, Findings, Interruption, Invariant, Violations};
 use crate::cli::RunArguments;
 use crate::coordinator::{CpuSteal, FaultReport, NodeReport};
@@ -31,6 +32,7 @@ pub struct RunResults {
     pub faults: Vec<FaultReport>,
     pub nodes: Vec<NodeReport>,
     pub shards: Vec<ShardResult>,
+    pub steps: Vec<Row>,
 }
 
 /// The outcome of a run.
@@ -84,6 +86,7 @@ pub struct Report {
     pub metrics: BTreeMap<Metric, Summary>,
     pub faults: Vec<FaultReport>,
     pub interruptions: Vec<Interruption>,
+    pub breakdown: Breakdown,
     pub seconds: Vec<SecondReport>,
     pub nodes: Vec<NodeReport>,
 }
@@ -156,6 +159,7 @@ impl Report {
                 .map(|(&metric, samples)| (metric, samples.to_summary()))
                 .collect(),
             interruptions: measurements.delivery_intervals.list_interruptions(),
+            breakdown: Breakdown::new(results.steps, &results.nodes, &measurements.path_latencies),
             seconds: seconds.collect(),
             faults: results.faults,
             nodes: results.nodes,
@@ -270,6 +274,7 @@ impl Display for Report {
             "workload {:?}, rate multiplier {:.3}, schedule {:.16}",
             self.workload, self.rate_multiplier, self.schedule_hash
         )?;
+        write!(formatter, "{}", self.breakdown)?;
         self.format_findings(formatter)?;
         self.format_decommissions(formatter)?;
         for Interruption { start_s, resumption_p50_s, resumption_p99_s } in

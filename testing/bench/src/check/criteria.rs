@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::environment::Exposure;
 use super::interruptions::DeliveryIntervals;
+use crate::breakdown::PathLatencies;
 use crate::distribution::Distribution;
 use crate::time::{PRELOAD_TIME, SECOND, Time, to_seconds};
 use crate::workload::{Criterion, Metric, Statistic, Workload};
@@ -46,6 +47,8 @@ pub struct Measurements {
     pub seconds: BTreeMap<i64, SecondMeasurements>,
     /// The delivery samples of the load phase, without their network delay.
     pub delivery_intervals: DeliveryIntervals,
+    /// The same after the warmup, by the homes of sender and recipient.
+    pub path_latencies: PathLatencies,
     /// Messages scheduled after the warmup that are in their recipient's timeline.
     pub appended_count: u64,
 }
@@ -143,6 +146,7 @@ impl Measurements {
             total.delivery_delay_ms.merge_from(&second.delivery_delay_ms);
         }
         self.delivery_intervals.merge_from(other.delivery_intervals);
+        self.path_latencies.merge_from(other.path_latencies);
         self.scheduling_lag_ms.merge_from(&other.scheduling_lag_ms);
         self.appended_count += other.appended_count;
     }

@@ -106,13 +106,16 @@ impl Collector<'_> {
         let Run { schedule, records, environment } = self.run;
         let end = receipt_time.min(schedule.presence.get_sample_cutoff(session, message.time));
         let attributes = self.describe_message(message, [message.time, end]);
-        let network_delay = schedule
-            .workload
-            .get_network_delay(environment.get_home(message.sender, message.time), attributes.home);
+        let homes = [environment.get_home(message.sender, message.time), attributes.home];
+        let network_delay = schedule.workload.get_network_delay(homes[0], homes[1]);
+        let excess_ms = self.measure_ms(message.time + network_delay, end);
+        if to_seconds(message.time) >= schedule.workload.warmup_s {
+            self.measurements.path_latencies.add_sample(homes, excess_ms);
+        }
         let delay_ms = self.measure_ms(message.time, end);
         for (metric, value) in [
             (Metric::DeliveryDelayMs, delay_ms),
-            (Metric::ExcessLatencyMs, self.measure_ms(message.time + network_delay, end)),
+            (Metric::ExcessLatencyMs, excess_ms),
             (
                 Metric::DelayExcludingFaultsMs,
                 self.measure_ms(message.time + attributes.exposure.outage_time, end),

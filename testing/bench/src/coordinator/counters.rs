@@ -12,6 +12,8 @@ pub struct Counters {
     last_values: BTreeMap<String, f64>,
     /// Whether the node has answered, after which a new series is known to have started at 0.
     has_baseline: bool,
+    /// The time and the increases of the first call to `compute_rates`.
+    rate_origin: Option<(f64, BTreeMap<String, f64>)>,
 }
 
 impl Counters {
@@ -26,6 +28,17 @@ impl Counters {
                 if value >= last_value { value - last_value } else { value };
         }
         self.has_baseline |= has_answered;
+    }
+
+    /// Returns the increase per second of each counter since the first call.
+    pub fn compute_rates(&mut self, time_s: f64) -> BTreeMap<String, f64> {
+        let (start_s, initial) =
+            self.rate_origin.get_or_insert_with(|| (time_s, self.increases.clone()));
+        let compute_rate = |(name, increase): (&String, &f64)| {
+            (name.clone(), (increase - initial.get(name).unwrap_or(&0.0)) / (time_s - *start_s))
+        };
+        let counters = self.increases.iter().filter(|(name, _)| name.ends_with("_total"));
+        counters.filter(|_| time_s > *start_s).map(compute_rate).collect()
     }
 }
 

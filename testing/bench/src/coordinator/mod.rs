@@ -14,11 +14,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 pub use faults::FaultReport;
 pub use monitor::{APPENDED_METRIC, CPU_METRIC, NodeReport, WRITTEN_BYTES_METRIC};
+use serde::de::DeserializeOwned;
 use shards::LocalShards;
 pub use steal::CpuSteal;
 use tokio_util::sync::CancellationToken;
 use vireo_faults::Testbed;
 
+use crate::breakdown::Row;
 use crate::cli::{RunArguments, ServeArguments};
 use crate::exchange::{Exchange, start_router};
 use crate::phases::Layout;
@@ -77,8 +79,13 @@ pub async fn run_workload(arguments: &RunArguments, history_path: Option<&Path>)
             testbed::start_testbed(&workload, &arguments.nodes, directory.path(), None).await?;
         testbed.confine_processes(shard_process_ids)?;
         let is_network_emulated = arguments.nodes.hosts.is_empty();
-        let coordinator =
-            Coordinator { workload: &workload, testbed: &testbed, exchange, started_at };
+        let coordinator = Coordinator {
+            workload: &workload,
+            testbed: &testbed,
+            exchange,
+            started_at,
+            steps: Vec::new(),
+        };
         // A failed node is a finding of the run, but a failed proxy makes all findings meaningless.
         run_while_healthy(
             async || testbed.check_proxy(),
@@ -138,6 +145,7 @@ struct Coordinator<'a> {
     testbed: &'a Testbed,
     exchange: Exchange,
     started_at: Instant,
+    steps: Vec<Row>,
 }
 
 impl Coordinator<'_> {
@@ -168,7 +176,7 @@ impl Coordinator<'_> {
         );
         let (drain_end, is_drained) = drain?;
         self.log_phase("audit");
-        let shards = self.exchange.gather_values().await?;
+        let shards = self.finish_step("audit").await?;
         self.log_phase("finished");
         Ok(RunResults {
             schedule_hash,
@@ -180,12 +188,13 @@ impl Coordinator<'_> {
             faults,
             nodes,
             shards,
+            steps: self.steps,
         })
     }
 
     /// Returns the schedule's hash.
     async fn run_setup(&mut self) -> Result<String> {
-        let mut hashes: Vec<String> = self.exchange.gather_values().await?;
+        let mut hashes: Vec<String> = self.finish_step("schedule").await?;
         hashes.dedup();
         ensure!(
             hashes.len() == 1,
@@ -197,31 +206,43 @@ impl Coordinator<'_> {
         let relays = cluster.relays().iter().map(|relay| relay.id).collect();
         self.log_phase(&format!("registering {} accounts", self.workload.accounts.count));
         let setup_time = vireo_protocol::Timestamp::now();
-        self.run_step(&Layout {
-            federation: cluster.federation().clone(),
-            relays,
-            identity_seed: rand::random(),
-            setup_time,
-        })
+        self.run_step(
+            "registration",
+            &Layout {
+                federation: cluster.federation().clone(),
+                relays,
+                identity_seed: rand::random(),
+                setup_time,
+            },
+        )
         .await?;
         if let Some(history) = PreloadedHistory::new(self.workload, setup_time) {
             self.log_phase("loading preloaded records");
             history.load_into(self.testbed).await?;
         }
         self.log_phase("sending preload messages");
-        self.run_step(&()).await?;
+        self.run_step("preload", &()).await?;
         self.wait_for_empty_outboxes().await?;
         cluster.wait_until_mirrored().await?;
         self.log_phase("connecting devices");
-        self.run_step(&()).await?;
+        self.run_step("connection", &()).await?;
         self.log_phase("synchronizing clocks");
-        self.run_step(&()).await?;
+        self.run_step("clock synchronization", &()).await?;
         Ok(hashes.remove(0))
     }
 
-    async fn run_step(&mut self, input: &impl serde::Serialize) -> Result<()> {
+    async fn run_step(&mut self, name: &str, input: &impl serde::Serialize) -> Result<()> {
         self.exchange.broadcast_value(input).await?;
-        self.exchange.gather_values::<()>().await.map(drop)
+        self.finish_step::<()>(name).await.map(drop)
+    }
+
+    /// Returns each shard's result of the step `name`, and records when they finished.
+    async fn finish_step<T: DeserializeOwned>(&mut self, name: &str) -> Result<Vec<T>> {
+        let (values, durations) = self.exchange.gather_timed_values().await?;
+        let seconds = durations.iter().map(Duration::as_secs_f64).enumerate();
+        let seconds = seconds.map(|(index, value)| (format!("shard-{index}"), value));
+        self.steps.extend(Row::summarize_values(name, seconds));
+        Ok(values)
     }
 
     async fn wait_for_empty_outboxes(&self) -> Result<()> {

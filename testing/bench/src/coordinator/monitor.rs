@@ -27,6 +27,8 @@ pub struct NodeReport {
     /// The node's relay; `None` for a directory node or a standalone mirror.
     pub relay: Option<usize>,
     pub is_standalone_mirror: bool,
+    /// The host of a remote node, or `local`.
+    pub machine: String,
     /// CPU time between the end of the warmup and the end of the load phase.
     pub cpu_time_s: f64,
     /// Includes setup, but not the audit.
@@ -39,6 +41,9 @@ pub struct NodeReport {
     pub counters: BTreeMap<String, f64>,
     /// Over the load and drain phases.
     pub latency_phases: LatencyPhases,
+    /// The mean increase per second of each counter, between the node's first and last answers
+    /// from the end of the warmup to the end of the load phase.
+    pub rates: BTreeMap<String, f64>,
     pub samples: Vec<NodeSample>,
 }
 
@@ -77,6 +82,7 @@ pub async fn monitor_nodes(
             name: node.name.clone(),
             relay,
             is_standalone_mirror,
+            machine: get_machine(node),
             ..NodeReport::default()
         };
         let monitor = Monitor { node: node.clone(), report, counters: Counters::default() };
@@ -106,14 +112,19 @@ pub async fn are_outboxes_empty(cluster: &Cluster, exists: impl Fn(usize) -> boo
     lengths.into_iter().all(|node_lengths| node_lengths.into_iter().flatten().max() == Some(0))
 }
 
+fn get_machine(node: &Node) -> String {
+    let host = node.metrics_url.trim_start_matches("http://").rsplit_once(':');
+    host.filter(|_| !node.is_local).map_or("local", |(host, _)| host).to_owned()
+}
+
 struct Monitor {
     node: Arc<Node>,
     report: NodeReport,
     counters: Counters,
 }
 
-/// The bytes that a local node has sent to the storage layer; 0 on tmpfs.
-pub const WRITTEN_BYTES_METRIC: &str = "process_written_bytes_total";
+/// The bytes that a node has sent to the storage layer; 0 on tmpfs.
+pub const WRITTEN_BYTES_METRIC: &str = "vireo_process_written_bytes_total";
 pub const CPU_METRIC: &str = "vireo_process_cpu_seconds_total";
 const RESIDENT_METRIC: &str = "vireo_process_resident_memory_bytes";
 const PEAK_RESIDENT_METRIC: &str = "vireo_process_peak_resident_memory_bytes";
@@ -131,7 +142,9 @@ impl Monitor {
     ) -> NodeReport {
         let mut time = 0;
         while drain_ended.run_until_cancelled(clock.sleep_until(time)).await.is_some() {
-            self.take_sample(time).await;
+            if self.take_sample(time).await && (window[0]..=window[1]).contains(&time) {
+                self.report.rates = self.counters.compute_rates(to_seconds(time));
+            }
             // A boundary that has passed during a slow scrape is interpolated.
             let now = clock.now();
             let next_tick = (now / interval + 1) * interval;
@@ -155,7 +168,8 @@ impl Monitor {
         }
     }
 
-    async fn take_sample(&mut self, time: Time) {
+    /// Returns whether the node answered.
+    async fn take_sample(&mut self, time: Time) -> bool {
         let (values, has_answered) = self.read_values().await;
         self.counters.add_sample(&values, has_answered);
         let get_gauge = |name: &str| values.get(name).map(|&value| value as u64);
@@ -172,6 +186,7 @@ impl Monitor {
             account_count: get_gauge("vireo_accounts"),
             appended_message_count: self.get_counter(APPENDED_METRIC) as u64,
         });
+        has_answered
     }
 
     /// Returns the node's metrics by name, and whether it answered. For a local node the kernel

@@ -79,7 +79,9 @@ impl<'a> ContactGraph<'a> {
                 && local_range[0] < local_range[1];
             let range = if is_local { local_range } else { [0, self.members.len()] };
             let mut draws = (0..).map(|attempt| match attempt {
-                ..MAX_REJECTION_COUNT => self.members[self.weights.sample_index(&mut generator, range)],
+                ..MAX_REJECTION_COUNT => {
+                    self.members[self.weights.sample_index(&mut generator, range)]
+                }
                 _ => self.members[generator.sample_index(self.members.len())],
             });
             contacts.extend(draws.find(|&contact| excluded.insert(contact)));

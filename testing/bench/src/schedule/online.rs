@@ -62,7 +62,8 @@ impl<'a> OnlineSet<'a> {
             if let Ok(index) = self.senders.binary_search(&account) {
                 let weight = self.population.activity_weights[account as usize] * WEIGHT_SCALE;
                 let weight = (weight as u64).clamp(1, MAX_WEIGHT);
-                self.weights.add_weight(index, if was_online { weight.wrapping_neg() } else { weight });
+                self.weights
+                    .add_weight(index, if was_online { weight.wrapping_neg() } else { weight });
             }
         }
     }

@@ -37,7 +37,8 @@ impl CumulativeWeights {
     /// Samples an index of the non-empty range from `start` to before `end`.
     pub fn sample_index(&self, generator: &mut Generator, [start, end]: [usize; 2]) -> usize {
         let target = generator.sample_range([self.sums[start], self.sums[end]]);
-        let bucket = ((target * self.buckets_per_weight) as usize).min(self.bucket_starts.len() - 2);
+        let bucket =
+            ((target * self.buckets_per_weight) as usize).min(self.bucket_starts.len() - 2);
         let [first, last] = [bucket, bucket + 1].map(|bucket| self.bucket_starts[bucket] as usize);
         let count = first + self.sums[first..last].partition_point(|&sum| sum <= target);
         (count - 1).clamp(start, end - 1)

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use vireo_client::session::TimelineReader;
 use vireo_protocol::ReadTimeline;
 use vireo_protocol::limits::MAX_PAGE_ENTRIES;
@@ -42,6 +42,7 @@ pub async fn run_audit(driver: &Arc<Driver>, exchange: &mut Exchange) -> Result<
         driver,
         environment: Environment::new(schedule, &own_moves),
         failed_relays: Mutex::default(),
+        silent_since: Mutex::default(),
     };
     let mut generator = Generator::for_table(schedule.workload.seed, "audit", 0);
     let is_window_short = schedule.workload.get_delivery_window()
@@ -90,6 +91,9 @@ struct Audit<'a> {
     driver: &'a Arc<Driver>,
     environment: Environment<'a>,
     failed_relays: Mutex<FxHashSet<usize>>,
+    /// By relay, the start of the oldest batch since its last answer. After `REQUEST_TIMEOUT`, its
+    /// batches are skipped, and one request of a single device decides whether it has failed.
+    silent_since: Mutex<FxHashMap<usize, Instant>>,
 }
 
 impl Audit<'_> {
@@ -128,8 +132,13 @@ impl Audit<'_> {
         devices: &[(AccountIndex, DeviceIndex)],
     ) -> Vec<(AccountIndex, DeviceIndex)> {
         let Driver { identities, federation, records, .. } = &**self.driver;
-        let mut next_reader =
-            TimelineReader::connect(federation, identities.relays[home]).await.ok();
+        let mut next_reader = None;
+        let silent_since = *self.silent_since.lock().entry(home).or_insert_with(Instant::now);
+        let mut deadline = silent_since + REQUEST_TIMEOUT;
+        if Instant::now() < deadline {
+            let connection = TimelineReader::connect(federation, identities.relays[home]);
+            next_reader = timeout_at(deadline, connection).await.ok().and_then(Result::ok);
+        }
         let mut unfinished = Vec::new();
         for &(account, device) in devices {
             if let Some(reader) = next_reader.take() {
@@ -137,9 +146,10 @@ impl Audit<'_> {
                     self.driver.devices.lock().get(&device).map_or(0, |state| state.generation);
                 let device_key = identities.derive_device_key(device, generation);
                 let account_id = identities.get_account_id(account);
-                if let Ok((reader, route, page)) =
-                    reader.read_timeline(account_id, &device_key, self.create_read(device)).await
-                {
+                let read = reader.read_timeline(account_id, &device_key, self.create_read(device));
+                if let Ok(Ok((reader, route, page))) = timeout_at(deadline, read).await {
+                    self.silent_since.lock().remove(&home);
+                    deadline = Instant::now() + REQUEST_TIMEOUT;
                     next_reader = Some(reader);
                     page.entries.iter().for_each(|entry| self.driver.record_entry(device, entry));
                     if self.driver.get_cursor(device).position >= page.last_position {
