@@ -10,7 +10,6 @@ import sys
 import tempfile
 import time
 import tomllib
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -54,6 +53,18 @@ def load_expected_exit_codes() -> dict[str, set[int]]:
     return exit_codes
 
 
+def is_upgrade_script(name: str) -> bool:
+    """Returns whether the script starts an earlier release."""
+    source = (SCRIPT_DIRECTORY / name).read_text()
+    return "VIREO_OLD_BIN_DIR" in source or "get_old_binary" in source
+
+
+def sort_longest_first(names: list[str]) -> list[str]:
+    """Orders the scripts by durations.toml, so that no long one runs alone at the end."""
+    durations_s = tomllib.loads((SCRIPT_DIRECTORY / "durations.toml").read_text())
+    return sorted(names, key=lambda name: -durations_s.get(name, 0))
+
+
 def run_script(name: str, log_path: Path) -> int | None:
     """Returns the script's exit code, or `None` after a timeout."""
     script_path = str(SCRIPT_DIRECTORY / name)
@@ -79,13 +90,12 @@ def run_script(name: str, log_path: Path) -> int | None:
 
 def check_script(name: str, expected_codes: set[int], log_directory: Path) -> str:
     """Runs one script, prints its result, and returns "ok", "expected failure" or "FAILED"."""
-    log_path, started_at = log_directory / f"{name}.log", time.monotonic()
-    exit_code = run_script(name, log_path)
+    started_at = time.monotonic()
+    exit_code = run_script(name, log_directory / f"{name}.log")
     result, detail = "expected failure" if exit_code else "ok", ""
     if exit_code not in expected_codes:
         actual = "timeout" if exit_code is None else f"exit code {exit_code}"
-        output = log_path.read_text(errors="replace")[-4000:]
-        result, detail = "FAILED", f": {actual}, expected {sorted(expected_codes)}\n{output}"
+        result, detail = "FAILED", f": {actual}, expected {sorted(expected_codes)}"
     print(f"{name} ({time.monotonic() - started_at:.0f} s) ... {result}{detail}", flush=True)
     return result
 
@@ -93,23 +103,35 @@ def check_script(name: str, expected_codes: set[int], log_directory: Path) -> st
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the scripts to run; by default all")
+    parser.add_argument(
+        "--group",
+        choices=["current", "upgrades"],
+        help="only the scripts that start no earlier release, or only those that do",
+    )
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4))
     parser.add_argument("--log-directory", type=Path, default=Path("target/reproductions/logs"))
     arguments = parser.parse_args()
     exit_codes = load_expected_exit_codes()
     if unknown_names := set(arguments.names) - set(exit_codes):
         parser.error(f"unknown scripts: {sorted(unknown_names)}")
+    names = sort_longest_first(arguments.names or list(exit_codes))
+    if arguments.group:
+        is_upgrade = arguments.group == "upgrades"
+        names = [name for name in names if is_upgrade_script(name) == is_upgrade]
     arguments.log_directory.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        counts = Counter(
+        results = list(
             executor.map(
-                lambda name: check_script(name, exit_codes[name], arguments.log_directory),
-                arguments.names or exit_codes,
+                lambda name: check_script(name, exit_codes[name], arguments.log_directory), names
             )
         )
-    print(f"{counts['expected failure']} expected failures")
-    print(f"reproductions: {counts['ok']} passed, {counts['FAILED']} failed")
-    sys.exit(counts["FAILED"] > 0)
+    failed_names = [name for name, result in zip(names, results) if result == "FAILED"]
+    for name in failed_names:
+        output = (arguments.log_directory / f"{name}.log").read_text(errors="replace")
+        print(f"\n----- {name}\n{output[-4000:]}")
+    print(f"{results.count('expected failure')} expected failures; failed: {failed_names}")
+    print(f"reproductions: {results.count('ok')} passed, {len(failed_names)} failed")
+    sys.exit(len(failed_names) > 0)
 
 
 if __name__ == "__main__":

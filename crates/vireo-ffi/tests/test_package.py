@@ -1,4 +1,4 @@
-"""The installed package and both echo bots, against `vireo dev`. `.ci/steps/python` runs this."""
+"""The installed package and both echo bots, against `vireo dev`. `.ci/run python-package` runs this."""
 
 import asyncio
 import json

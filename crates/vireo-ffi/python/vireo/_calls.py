@@ -64,7 +64,7 @@ def install_driver() -> None:
     bindings._uniffi_rust_call_async = _run_call
     # An exception just after a reallocation leaves the builder with the old buffer, which `discard`
     # would free again. Arguments are validated earlier, so only an interrupted call leaks one.
-    bindings._UniffiRustBufferBuilder.discard = lambda _builder: None
+    bindings._UniffiRustBufferBuilder.discard = lambda _builder: None  # type: ignore[method-assign]
 
 
 async def _run_call(
@@ -82,7 +82,7 @@ async def _run_call(
             poll_future(rust_future, _CONTINUATION, call_id)
             if bindings.take_ready_call(call_id):
                 return convert_result(
-                    bindings._uniffi_rust_call_with_error(
+                    bindings._uniffi_rust_call_with_error(  # type: ignore[no-untyped-call]
                         error_converter, complete_future, rust_future
                     )
                 )

@@ -37,7 +37,7 @@ def _wrap_constructor(constructor: Callable[..., Awaitable[Any]]) -> Callable[..
         real_path = os.path.realpath(directory)
         if real_path not in _owner_process_ids and _has_open_database(real_path):
             detail = f"this process has opened the database of {directory!r}; close it first"
-            raise Error.Failed(code="profile", detail=detail)
+            raise Error.Failed(code="profile", detail=detail)  # type: ignore[attr-defined]
         _opening_directories.append(real_path)
         try:
             _owner_process_ids[real_path] = os.getpid()
