@@ -16,6 +16,7 @@ mod drain;
 mod expiry;
 mod fixtures;
 mod mirrors;
+mod mixed_releases;
 mod move_crashes;
 mod moves;
 mod peer_guards;

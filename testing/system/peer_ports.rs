@@ -77,7 +77,7 @@ async fn drain_passes_over_a_destination_whose_peer_port_is_closed() {
 }
 
 #[tokio::test]
-async fn relay_of_version_one_is_told_this_version_and_reported() {
+async fn relay_of_version_2_is_told_this_version_and_reported() {
     let federation = TestFederation::start(2).await;
     let identity = Identity::from_seed(&federation.get_relay(1).key.to_seed());
     let dialer = Dialer::new(
@@ -87,9 +87,9 @@ async fn relay_of_version_one_is_told_this_version_and_reported() {
     let relay = federation.get_relay(0);
     let stream = dialer.dial(&relay.peer_addresses[0], &relay.id.0, PEER_PROTOCOL).await.unwrap();
     let mut link = Framed::new(stream, create_link_codec());
-    link.send(LinkFrame::Hello { protocol_versions: vec![1] }).await.unwrap();
+    link.send(LinkFrame::Hello { protocol_versions: vec![2] }).await.unwrap();
     let answer = apply_timeout(link.next()).await.unwrap().unwrap();
-    assert_eq!(answer, LinkFrame::Hello { protocol_versions: vec![2, 3] });
+    assert_eq!(answer, LinkFrame::Hello { protocol_versions: vec![3, 4] });
     assert!(!matches!(apply_timeout(link.next()).await, Some(Ok(_))));
-    wait_for_log_text(&federation, 0, "the peer has [1], this relay has [2, 3]").await;
+    wait_for_log_text(&federation, 0, "the peer has [2], this relay has [3, 4]").await;
 }

@@ -31,8 +31,7 @@ fn skipped_messages_are_reported_as_expired_after_both_accounts_have_moved() {
 #[should_panic(expected = "a skipped message is reported as delivered")]
 fn skipped_message_is_not_delivered_without_the_index_row() {
     let (mut pair, keys) = skip_two_messages();
-    pair.nodes[0].shared.protocol_version = 2;
-    assert!(pair.move_account(RECIPIENT, |_| {}));
+    acknowledge_and_trim_entry(&mut pair);
     assert!(pair.move_account(SENDER, |_| {}));
     pair.run_for(Duration::from_secs(2));
     let status = pair.get_status(SENDER, keys[0]);
@@ -40,19 +39,20 @@ fn skipped_message_is_not_delivered_without_the_index_row() {
 }
 
 #[test]
-fn index_row_moves_only_with_version_3_and_is_deleted_with_its_entry() {
-    for (protocol_version, expected_row_count) in [(2, 1), (3, 2)] {
-        let (mut pair, _) = skip_two_messages();
-        pair.nodes[0].shared.protocol_version = protocol_version;
-        assert!(pair.move_account(RECIPIENT, |_| {}));
-        assert_eq!(pair.nodes[1].disk.rows(Keyspace::Timelines).len(), expected_row_count);
-        for device_index in 0..DEVICES_PER_ACCOUNT {
-            let cursor = Cursor { incarnation: 1, position: 1 };
-            pair.send_request(RECIPIENT, device_index, AccountRequest::Acknowledge(cursor));
-        }
-        pair.run_for(DELIVERY_WINDOW / 2);
-        assert!(pair.nodes[1].disk.rows(Keyspace::Timelines).is_empty());
+fn index_row_moves_and_is_deleted_with_its_entry() {
+    let (mut pair, _) = skip_two_messages();
+    assert!(pair.move_account(RECIPIENT, |_| {}));
+    assert_eq!(pair.nodes[1].disk.rows(Keyspace::Timelines).len(), 2);
+    acknowledge_and_trim_entry(&mut pair);
+    assert!(pair.nodes[1].disk.rows(Keyspace::Timelines).is_empty());
+}
+
+fn acknowledge_and_trim_entry(pair: &mut RelayPair) {
+    for device_index in 0..DEVICES_PER_ACCOUNT {
+        let cursor = Cursor { incarnation: 1, position: 1 };
+        pair.send_request(RECIPIENT, device_index, AccountRequest::Acknowledge(cursor));
     }
+    pair.run_for(DELIVERY_WINDOW / 2);
 }
 
 fn skip_two_messages() -> (RelayPair, [MessageKey; 3]) {

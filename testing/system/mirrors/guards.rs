@@ -4,9 +4,10 @@ use futures_util::{SinkExt, StreamExt};
 use tokio_util::codec::Framed;
 use toml::toml;
 use vireo_faults::Fault;
+use vireo_protocol::MIRROR_PROTOCOLS;
 use vireo_protocol::mirror::{
-    Block, BlockHeader, MAX_MIRROR_FRAME_BYTES, MIRROR_PROTOCOL, MirrorOffer, MirrorRefusal,
-    MirrorRequest, MirrorResponse, SegmentHandle, SegmentId,
+    Block, BlockHeader, MAX_MIRROR_FRAME_BYTES, MirrorOffer, MirrorRefusal, MirrorRequest,
+    MirrorResponse, SegmentHandle, SegmentId,
 };
 use vireo_transport::{ClientStream, DialPolicy, Dialer, FrameCodec, Identity};
 
@@ -89,7 +90,9 @@ impl RawSource {
         let policy =
             DialPolicy { source_address: None, allow_private_addresses: true, timeout: TIMEOUT };
         let (dialer, mirror) = (Dialer::new(identity, policy), federation.get_relay(1));
-        let stream = dialer.dial(&mirror.peer_addresses[0], &mirror.id.0, MIRROR_PROTOCOL).await;
+        let stream = dialer
+            .dial_protocols(&mirror.peer_addresses[0], &mirror.id.0, &MIRROR_PROTOCOLS.0)
+            .await;
         Self(Framed::new(stream.unwrap(), FrameCodec::new(MAX_MIRROR_FRAME_BYTES)))
     }
 

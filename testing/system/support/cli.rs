@@ -42,7 +42,12 @@ impl CliOutput {
 
 /// Runs `vireo --json` with `arguments` and `stdin`.
 pub async fn run_cli(arguments: &[&str], stdin: &str) -> CliOutput {
-    let mut command = Command::new(BINARY);
+    run_binary(BINARY, arguments, stdin).await
+}
+
+/// Like [`run_cli`], with another build of `vireo`.
+pub async fn run_binary(binary: &str, arguments: &[&str], stdin: &str) -> CliOutput {
+    let mut command = Command::new(binary);
     command.arg("--json").args(arguments).kill_on_drop(true);
     let mut child = command
         .stdin(Stdio::piped())

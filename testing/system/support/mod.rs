@@ -11,7 +11,7 @@ mod tunnel_proxy;
 use std::{panic::Location, time::Duration};
 
 pub use account::TestAccount;
-pub use cli::{BINARY, CliOutput, run_cli};
+pub use cli::{BINARY, CliOutput, run_binary, run_cli};
 pub use federation::TestFederation;
 pub use http::HttpClient;
 pub use peer::RawPeer;

@@ -39,7 +39,7 @@ pub struct Node {
     pub source_address: Option<IpAddr>,
     /// Whether the node runs on this machine.
     pub is_local: bool,
-    binary: PathBuf,
+    binary: Mutex<PathBuf>,
     subcommand: &'static str,
     readiness_url: String,
     state: Mutex<ProcessState>,
@@ -85,7 +85,7 @@ impl Node {
             replication_listener: addresses.replication.clone(),
             source_address: addresses.source,
             is_local: addresses.is_local,
-            binary: binary.to_owned(),
+            binary: Mutex::new(binary.to_owned()),
             subcommand,
             state: Mutex::default(),
         }
@@ -96,6 +96,11 @@ impl Node {
         self.state.lock().launch_options = options;
     }
 
+    /// Sets the executable of every later start and command.
+    pub fn set_binary(&self, binary: impl Into<PathBuf>) {
+        *self.binary.lock() = binary.into();
+    }
+
     /// Starts the process unless it is running. It does not wait for readiness.
     pub fn start(&self) -> Result<()> {
         ensure!(self.is_local, "{} belongs to another host", self.name);
@@ -104,7 +109,7 @@ impl Node {
             return Ok(());
         }
         let mut arguments = state.launch_options.wrapper.clone();
-        arguments.push(self.binary.clone().into());
+        arguments.push(self.binary.lock().clone().into());
         let log = File::options().create(true).append(true).open(self.log_path())?;
         let mut command = Command::new(&arguments[0]);
         command
@@ -213,7 +218,7 @@ impl Node {
 
     /// Runs `vireo --json admin --config CONFIG` with `arguments` and returns its output lines.
     pub async fn run_admin_command(&self, arguments: &[&str]) -> Result<Vec<serde_json::Value>> {
-        let mut command = tokio::process::Command::new(&self.binary);
+        let mut command = tokio::process::Command::new(self.binary.lock().clone());
         command.args(["--json", "admin", "--config"]).arg(&self.config_path).args(arguments);
         let output = command.kill_on_drop(true).output().await?;
         let stdout = String::from_utf8_lossy(&output.stdout);

@@ -44,7 +44,7 @@ pub enum RowKind {
     ReadFloors = 12,
     /// `Signed<StandbyPolicy>`.
     StandbyPolicy = 13,
-    /// By sender, device and message key: [`IndexedMessage`]. Needs protocol version 3.
+    /// By sender, device and message key: [`IndexedMessage`].
     MessageIndex = 14,
 }
 

@@ -1,8 +1,8 @@
 //! Identifiers, signed records, wire messages and limits of the Vireo protocol.
 //!
 //! Every type has one binary form ([`encode`]) and one JSON form. The order of fields and of enum
-//! variants is part of the binary form: add variants at the end. `docs/protocol.md` is the
-//! specification.
+//! variants is part of the binary form: add variants at the end, and fields as
+//! [`Extensions`]. `docs/protocol.md` is the specification.
 
 pub mod account_rows;
 pub mod call;
@@ -12,6 +12,7 @@ pub mod directory;
 mod encoding;
 mod envelope;
 mod error;
+mod extensions;
 mod federation;
 mod ids;
 pub mod limits;
@@ -31,12 +32,14 @@ pub mod takeover;
 mod time;
 mod timeline;
 mod verification;
+mod version;
 
 pub use client::*;
 pub use devices::*;
 pub use encoding::*;
 pub use envelope::*;
 pub use error::*;
+pub use extensions::*;
 pub use federation::*;
 pub use ids::*;
 pub use link::*;
@@ -52,8 +55,4 @@ pub use standby::*;
 pub use time::*;
 pub use timeline::*;
 pub use verification::*;
-
-/// The newest version of the protocol between relays that this crate implements.
-pub const PROTOCOL_VERSION: u32 = 3;
-/// The versions that a relay offers in `Hello`, in ascending order.
-pub const SUPPORTED_PROTOCOL_VERSIONS: [u32; 2] = [2, PROTOCOL_VERSION];
+pub use version::*;

@@ -10,8 +10,6 @@ use serde::{Deserialize, Serialize};
 use crate::takeover::{ExportOffer, TakeoverPhase};
 use crate::{Blob, Digest, Receipt, RelayId, Signed};
 
-/// The ALPN identifier of the mirror protocol.
-pub const MIRROR_PROTOCOL: &[u8] = b"vireo-mirror/2";
 /// Maximum number of segments in a register. A source needs two for each graceful restart.
 pub const MAX_SEGMENT_COUNT: usize = 256;
 /// Maximum number of mirrors of one segment.
@@ -264,14 +262,14 @@ pub enum MirrorRequest {
     /// From that relay's exporter: makes the relay the connection's source, for seals and reads
     /// only. Answered with `Done`.
     Export(RelayId),
-    /// Answered with `MachineTags`. A mirror of an earlier release closes the connection.
+    /// Answered with `MachineTags`.
     GetMachineTags,
-    /// Answered by a relay with `ExportOffer`. A relay of an earlier release closes the connection.
+    /// Answered by a relay with `ExportOffer`.
     GetExportOffer {
         /// The key that unmasks the source's deposited keys.
         mask_key: [u8; 32],
     },
-    /// Answered with `Epochs`. A mirror of an earlier release closes the connection.
+    /// Answered with `Epochs`.
     ListEpochs,
 }
 

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountId, AccountRequest, AccountResponse, ApiError, Cursor, DeviceId, FederationInfo,
-    InitialSettings, KeyQuery, MessageKey, MessageStatus, MoveOrRecover, Nonce, Placement, Receipt,
-    RelayDescriptor, RelayId, Signable, Signed, TimelineEntry, Timestamp,
+    AccountId, AccountRequest, AccountResponse, ApiError, Cursor, DeviceId, ErrorCode,
+    FederationInfo, InitialSettings, KeyQuery, MIN_PROTOCOL_VERSION, MessageKey, MessageStatus,
+    MoveOrRecover, Nonce, PROTOCOL_VERSION, Placement, Receipt, RelayDescriptor, RelayId, Signable,
+    Signed, TimelineEntry, Timestamp,
 };
 
 /// A frame from a device.
@@ -137,6 +138,33 @@ pub struct RelayInfo {
     pub federation: FederationInfo,
     /// The relay's clock, from which a device corrects its message keys.
     pub time: Timestamp,
+}
+
+impl RelayInfo {
+    /// Returns the protocol version of a session with this relay, or none if there is no common one.
+    pub fn get_protocol_version(&self) -> Option<u32> {
+        crate::select_protocol_version(&self.descriptor.protocol_versions)
+    }
+}
+
+/// The query string of `GET /v1/socket`.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+pub struct SocketQuery {
+    /// The newest protocol version that the device implements; absent for version 3.
+    pub protocol_version: Option<u32>,
+}
+
+impl SocketQuery {
+    /// Returns the protocol version of the session.
+    pub fn get_protocol_version(self) -> Result<u32, ApiError> {
+        match self.protocol_version.unwrap_or(MIN_PROTOCOL_VERSION) {
+            version @ MIN_PROTOCOL_VERSION.. => Ok(version.min(PROTOCOL_VERSION)),
+            version => Err(ApiError::new(
+                ErrorCode::InvalidRequest,
+                format!("protocol_version is {version}; the minimum is {MIN_PROTOCOL_VERSION}"),
+            )),
+        }
+    }
 }
 
 /// A device's answer to a relay's challenge.

@@ -166,6 +166,7 @@ fn add_link_frames(vectors: &mut Vectors, records: &Records) {
     let query = KeyQuery { account: records.route.account, claim_devices: Vec::new() };
     let frames = [
         LinkFrame::Hello { protocol_versions: vec![2] },
+        LinkFrame::Hello { protocol_versions: vec![2, 3] },
         LinkFrame::Hello { protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.to_vec() },
         LinkFrame::Receipt(create_key(4).sign(create_key(1).to_id(), receipt)),
         LinkFrame::Credit { completed_bytes: 300, window_bytes: 49_152 },

@@ -45,16 +45,26 @@ impl Dialer {
         expected_key: &PublicKey,
         protocol: &[u8],
     ) -> Result<ClientStream, DialError> {
+        self.dial_protocols(address, expected_key, &[protocol]).await
+    }
+
+    /// Like [`Self::dial`], for a server that must accept one of `protocols`.
+    pub async fn dial_protocols(
+        &self,
+        address: &str,
+        expected_key: &PublicKey,
+        protocols: &[&[u8]],
+    ) -> Result<ClientStream, DialError> {
         let mut config = start_client_config()
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(ServerVerifier::Node(*expected_key)))
             .with_client_cert_resolver(self.identity.to_resolver());
-        config.alpn_protocols = vec![protocol.to_vec()];
+        config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
         config.resumption = Resumption::disabled();
         let limit = self.policy.timeout;
         let create_timeout_error =
             |_| DialError::Timeout { address: address.to_owned(), timeout: limit };
-        let convert_error = |cause| DialError::from_io(cause, address, protocol, limit);
+        let convert_error = |cause| DialError::from_io(cause, address, protocols, limit);
         let tunnel = self.proxy.select_tunnel(address).map_err(convert_error)?;
         let next_hop =
             tunnel.as_ref().map_or_else(|| address.to_owned(), Tunnel::get_proxy_address);
@@ -163,11 +173,14 @@ pub enum DialError {
 }
 
 impl DialError {
-    fn from_io(cause: io::Error, address: &str, protocol: &[u8], timeout: Duration) -> Self {
+    fn from_io(cause: io::Error, address: &str, protocols: &[&[u8]], timeout: Duration) -> Self {
         let address = address.to_owned();
         match cause.get_ref().and_then(|source| source.downcast_ref()) {
             Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
-                Self::UnsupportedProtocol { address, protocol: protocol.escape_ascii().to_string() }
+                Self::UnsupportedProtocol {
+                    address,
+                    protocol: protocols.join(&b" or "[..]).escape_ascii().to_string(),
+                }
             }
             Some(rustls::Error::General(text)) if text == UNEXPECTED_KEY => {
                 Self::UnexpectedKey { address }

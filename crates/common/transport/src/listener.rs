@@ -65,9 +65,9 @@ pub struct Accepted {
 }
 
 impl Accepted {
-    /// Returns whether the peer has selected the ALPN `protocol`.
-    pub fn has_protocol(&self, protocol: &[u8]) -> bool {
-        self.stream.get_ref().1.alpn_protocol() == Some(protocol)
+    /// Returns the ALPN name that the handshake has selected.
+    pub fn alpn_name(&self) -> Option<&[u8]> {
+        self.stream.get_ref().1.alpn_protocol()
     }
 }
 
@@ -77,7 +77,8 @@ impl Listener {
         Self::bind_protocols(address, identity, &[protocol])
     }
 
-    /// Like [`Self::bind`], for several protocols. [`Accepted::has_protocol`] tells them apart.
+    /// Like [`Self::bind`], for several protocols, in order of preference. [`Accepted::alpn_name`]
+    /// returns the selected one.
     pub fn bind_protocols(
         address: SocketAddr,
         identity: &Identity,

@@ -9,8 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
-use vireo_protocol::directory::{DIRECTORY_PROTOCOL, GetStatus, NodeStatus, Request, Response};
-use vireo_protocol::{ApiError, ErrorCode, FederationId};
+use vireo_protocol::directory::{GetStatus, NodeStatus, Request, Response};
+use vireo_protocol::{ApiError, DIRECTORY_PROTOCOLS, ErrorCode, FederationId};
 use vireo_reliability::{Backoff, Jitter};
 use vireo_transport::Dialer;
 
@@ -214,7 +214,8 @@ async fn serve_calls(
         }
     };
     let started_at = Instant::now();
-    let result = match dialer.dial(&address, &federation.0, DIRECTORY_PROTOCOL).await {
+    let result = match dialer.dial_protocols(&address, &federation.0, &DIRECTORY_PROTOCOLS.0).await
+    {
         // TCP and TLS take one round trip each.
         Ok(stream) => run_connection(stream, started_at.elapsed() / 2, &mut calls, handle_status)
             .await

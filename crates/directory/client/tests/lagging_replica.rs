@@ -9,7 +9,8 @@ use vireo_directory_client::*;
 use vireo_protocol::directory::*;
 use vireo_protocol::limits::MAX_FRAME_BYTES;
 use vireo_protocol::{
-    CommittedRoute, FederationInfo, RelayDescriptor, Route, SecretKey, Timestamp,
+    CommittedRoute, DIRECTORY_PROTOCOLS, FederationInfo, RelayDescriptor, Route, SecretKey,
+    Timestamp,
 };
 use vireo_transport::{FrameCodec, Identity, Listener};
 
@@ -96,7 +97,8 @@ fn start_directory(
 ) -> DirectoryClient {
     let identity = Identity::from_seed(&key.to_seed());
     let mut listener =
-        Listener::bind(([127, 0, 0, 1], 0).into(), &identity, DIRECTORY_PROTOCOL).unwrap();
+        Listener::bind_protocols(([127, 0, 0, 1], 0).into(), &identity, &DIRECTORY_PROTOCOLS.0)
+            .unwrap();
     let address = listener.local_address().unwrap().to_string();
     let status = NodeStatus {
         is_ready: true,

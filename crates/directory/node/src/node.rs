@@ -8,9 +8,10 @@ use vireo_config::{ConfigError, read_key_file};
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_metrics::serve_metrics;
 use vireo_mirror_host::{HostOptions, MirrorHost};
-use vireo_protocol::directory::DIRECTORY_PROTOCOL;
-use vireo_protocol::mirror::{MIRROR_PROTOCOL, MirrorKind};
-use vireo_protocol::{FederationId, FederationInfo, SecretKey};
+use vireo_protocol::mirror::MirrorKind;
+use vireo_protocol::{
+    DIRECTORY_PROTOCOLS, FederationId, FederationInfo, MIRROR_PROTOCOLS, SecretKey,
+};
 use vireo_replication::{Replica, ReplicaOptions, ReplicationError};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
@@ -24,8 +25,11 @@ use crate::service::Service;
 pub async fn run(config: DirectoryConfig, shutdown: CancellationToken) -> Result<(), NodeError> {
     let key = read_key_file(&config.key_file)?;
     let identity = Identity::from_seed(&key.to_seed());
-    let listener =
-        Listener::bind_protocols(config.listen, &identity, &[DIRECTORY_PROTOCOL, MIRROR_PROTOCOL])?;
+    let listener = Listener::bind_protocols(
+        config.listen,
+        &identity,
+        &[DIRECTORY_PROTOCOLS.0, MIRROR_PROTOCOLS.0].concat(),
+    )?;
     let metrics_listener = config.metrics.listen.map(bind_tcp_listener).transpose()?;
     record_forced_bootstrap(&config.data_directory)?;
     let member_keys = MemberKeyStore::open(config.get_member_key_path(), &key)?;

@@ -19,8 +19,7 @@ use vireo_protocol::directory::{
     Request, RequestFrame, Response, ResponseFrame, UNSOLICITED_REQUEST_ID,
 };
 use vireo_protocol::limits::MAX_FRAME_BYTES;
-use vireo_protocol::mirror::MIRROR_PROTOCOL;
-use vireo_protocol::{ApiError, RelayId};
+use vireo_protocol::{ApiError, MIRROR_PROTOCOLS, RelayId};
 use vireo_reliability::ProgressReporter;
 use vireo_transport::{Accepted, Arrival, FrameCodec, Listener, get_open_file_limit};
 
@@ -78,7 +77,7 @@ pub(crate) async fn serve_clients(
                 continue;
             }
         };
-        if accepted.has_protocol(MIRROR_PROTOCOL) {
+        if MIRROR_PROTOCOLS.get_version(accepted.alpn_name()).is_some() {
             mirror.accept_connection(accepted);
             continue;
         }

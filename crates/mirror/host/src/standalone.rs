@@ -10,8 +10,9 @@ use tokio_util::sync::CancellationToken;
 use vireo_config::{ConfigError, load_toml, read_federation_file, read_key_file, resolve_path};
 use vireo_directory_client::{ClientOptions, DirectoryClient};
 use vireo_metrics::{MetricsConfig, create_registry, serve_metrics};
+use vireo_protocol::MIRROR_PROTOCOLS;
 use vireo_protocol::RelayId;
-use vireo_protocol::mirror::{MIRROR_PROTOCOL, MirrorKind};
+use vireo_protocol::mirror::MirrorKind;
 use vireo_storage::{DirectoryLock, create_directory};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
@@ -68,8 +69,8 @@ pub async fn run(config: StandaloneConfig, shutdown: CancellationToken) -> anyho
     create_directory(&config.data_directory)?;
     let _lock = DirectoryLock::acquire(&config.data_directory)?;
     let identity = Identity::from_seed(&key.to_seed());
-    let mut listener =
-        Listener::bind(config.listen, &identity, MIRROR_PROTOCOL).context("listen")?;
+    let mut listener = Listener::bind_protocols(config.listen, &identity, &MIRROR_PROTOCOLS.0)
+        .context("listen")?;
     let metrics_listener =
         config.metrics.listen.map(bind_tcp_listener).transpose().context("metrics.listen")?;
     tracing::info!(id = %key.to_id::<RelayId>(), listen = %config.listen, "mirror started");

@@ -7,9 +7,10 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, FramedWrite};
 use vireo_mirror_rules::IntegrityError;
+use vireo_protocol::MIRROR_PROTOCOLS;
 use vireo_protocol::mirror::{
-    Block, MAX_MIRROR_FRAME_BYTES, MIRROR_PROTOCOL, MirrorAddress, MirrorKind, MirrorRefusal,
-    MirrorRequest, MirrorResponse, SegmentHandle, SegmentSummary,
+    Block, MAX_MIRROR_FRAME_BYTES, MirrorAddress, MirrorKind, MirrorRefusal, MirrorRequest,
+    MirrorResponse, SegmentHandle, SegmentSummary,
 };
 use vireo_storage::StoreError;
 use vireo_transport::{Arrival, ArrivalMonitor, ClientStream, Dialer, FrameCodec};
@@ -81,7 +82,7 @@ impl MirrorSource {
             (policy.allow_private_addresses, policy.source_address) = (true, None);
         }
         let dialer = Dialer::new(self.identity.clone(), policy);
-        let result = dialer.dial(&address, &mirror.key.0, MIRROR_PROTOCOL).await;
+        let result = dialer.dial_protocols(&address, &mirror.key.0, &MIRROR_PROTOCOLS.0).await;
         let stream = result.map_err(MirrorError::from_transport)?;
         let monitor = stream.get_ref().0.monitor().clone();
         let (reader, writer) = tokio::io::split(stream);

@@ -115,7 +115,7 @@ impl MirrorSource {
         Ok(Some(mirrors))
     }
 
-    /// A mirror of an earlier release cannot list epochs, which matters only if it has lost segments.
+    /// Requests the epochs only if the register may have lost a segment.
     async fn fetch_stored_copies(
         &self,
         mirror: &MirrorAddress,

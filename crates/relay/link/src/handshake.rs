@@ -1,6 +1,6 @@
 //! The first frame of each side of a connection.
 
-use vireo_protocol::{LinkFrame, SUPPORTED_PROTOCOL_VERSIONS};
+use vireo_protocol::{LinkFrame, SUPPORTED_PROTOCOL_VERSIONS, select_protocol_version};
 
 use crate::PeerViolation;
 
@@ -32,8 +32,7 @@ pub fn parse_hello(frame: LinkFrame) -> Result<(DialPurpose, u32), PeerViolation
         }
         _ => return Err(PeerViolation::MissingHello),
     };
-    let mut own_versions = SUPPORTED_PROTOCOL_VERSIONS.into_iter();
-    let Some(version) = own_versions.rfind(|version| versions.contains(version)) else {
+    let Some(version) = select_protocol_version(&versions) else {
         let peer_versions = versions.iter().copied().take(MAX_REPORTED_VERSIONS).collect();
         return Err(PeerViolation::NoCommonVersion { peer_versions });
     };

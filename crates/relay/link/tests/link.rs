@@ -305,14 +305,14 @@ fn violations_are_classified() {
     }
     assert_eq!(parse_hello(LinkFrame::Ping), Err(PeerViolation::MissingHello));
     assert_eq!(
-        parse_hello(LinkFrame::Hello { protocol_versions: vec![1] }),
-        Err(PeerViolation::NoCommonVersion { peer_versions: vec![1] })
+        parse_hello(LinkFrame::Hello { protocol_versions: vec![1, 2] }),
+        Err(PeerViolation::NoCommonVersion { peer_versions: vec![1, 2] })
     );
 }
 
 #[test]
 fn handshake_selects_the_highest_common_version() {
-    for (protocol_versions, expected) in [(vec![2], 2), (vec![4, 3, 2], 3)] {
+    for (protocol_versions, expected) in [(vec![2, 3], 3), (vec![5, 4, 3], 4)] {
         let result = parse_hello(LinkFrame::Hello { protocol_versions });
         assert_eq!(result, Ok((DialPurpose::Connect, expected)));
     }

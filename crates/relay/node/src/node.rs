@@ -11,8 +11,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use vireo_metrics::Registry;
 use vireo_mirror_host::NodeNeeds;
-use vireo_protocol::mirror::MIRROR_PROTOCOL;
-use vireo_protocol::{ApiError, ErrorCode};
+use vireo_protocol::{ApiError, ErrorCode, MIRROR_PROTOCOLS};
 use vireo_transport::{Identity, Listener, bind_tcp_listener};
 
 use crate::link::accept_links;
@@ -53,7 +52,7 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
     let listener = Listener::bind_protocols(
         config.peers.listen,
         &identity,
-        &[vireo_protocol::PEER_PROTOCOL, MIRROR_PROTOCOL],
+        &[&[vireo_protocol::PEER_PROTOCOL][..], &MIRROR_PROTOCOLS.0].concat(),
     )
     .context("peers.listen")?;
     let links = accept_links(relay.clone(), listener);

@@ -28,7 +28,8 @@ impl RelayUrl {
     }
 
     pub(super) fn to_socket_url(&self) -> String {
-        format!("wss://{}:{}{}/v1/socket", self.host, self.port, self.path)
+        let (Self { host, port, path, .. }, version) = (self, vireo_protocol::PROTOCOL_VERSION);
+        format!("wss://{host}:{port}{path}/v1/socket?protocol_version={version}")
     }
 }
 
@@ -73,10 +74,10 @@ mod tests {
     #[test]
     fn parses_default_port_path_ipv6_and_relay_id() {
         let url: RelayUrl = "https://relay.test/".parse().unwrap();
-        assert_eq!(url.to_socket_url(), "wss://relay.test:443/v1/socket");
+        assert_eq!(url.to_socket_url(), "wss://relay.test:443/v1/socket?protocol_version=4");
         let relay = RelayId([7; 32]);
         let url: RelayUrl = format!("https://[::1]:8443/vireo/#{relay}").parse().unwrap();
-        assert_eq!(url.to_socket_url(), "wss://[::1]:8443/vireo/v1/socket");
+        assert_eq!(url.to_socket_url(), "wss://[::1]:8443/vireo/v1/socket?protocol_version=4");
         assert_eq!((url.host_name(), url.relay), ("::1", Some(relay)));
     }
 

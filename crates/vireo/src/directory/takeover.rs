@@ -6,11 +6,11 @@ use anyhow::{Result, bail};
 use futures_util::future::{join_all, try_join_all};
 use serde_json::json;
 use vireo_protocol::directory::{Admission, Consistency};
-use vireo_protocol::mirror::{MIRROR_PROTOCOL, MirrorAddress, MirrorKind};
+use vireo_protocol::mirror::{MirrorAddress, MirrorKind};
 use vireo_protocol::takeover::{
     DeclareLoss, Loss, ReadTakeover, StartTakeover, Takeover, TakeoverPhase,
 };
-use vireo_protocol::{RelayId, SecretKey};
+use vireo_protocol::{MIRROR_PROTOCOLS, RelayId, SecretKey};
 use vireo_transport::{DialError, Dialer, Identity};
 
 use super::administration::Administrator;
@@ -130,7 +130,7 @@ impl Administrator {
         let dialer = Dialer::new(identity, self.dial_policy);
         let attempts = BTreeSet::from_iter(addresses.chain([&mirror.address]))
             .into_iter()
-            .map(|address| dialer.dial(address, &mirror.key.0, MIRROR_PROTOCOL));
+            .map(|address| dialer.dial_protocols(address, &mirror.key.0, &MIRROR_PROTOCOLS.0));
         let results = join_all(attempts).await;
         Ok(results
             .iter()

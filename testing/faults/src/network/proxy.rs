@@ -120,7 +120,8 @@ async fn accept_connections(
 async fn detect_mirror_protocol(client: &TcpStream) -> io::Result<bool> {
     let mut hello = vec![0; 2048];
     let length = client.peek(&mut hello).await?;
-    Ok(memchr::memmem::find(&hello[..length], vireo_protocol::mirror::MIRROR_PROTOCOL).is_some())
+    let mut names = vireo_protocol::MIRROR_PROTOCOLS.0.into_iter();
+    Ok(names.any(|name| memchr::memmem::find(&hello[..length], name).is_some()))
 }
 
 /// Returns whether `error` is the proxy's own, which would otherwise look like a fault of the node.

@@ -14,8 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::ApiError;
 
-/// The ALPN identifier of the directory protocol.
-pub const DIRECTORY_PROTOCOL: &[u8] = b"vireo-directory/2";
 /// Maximum number of operations in one request.
 pub const MAX_OPERATION_COUNT: usize = 1024;
 /// Maximum number of relays that a directory has ever admitted.

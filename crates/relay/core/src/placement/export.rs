@@ -73,11 +73,6 @@ impl Export {
         }
     }
 
-    /// Returns whether the destination accepts the rows of the table with `tag`.
-    fn includes_table(&self, tag: u8) -> bool {
-        tag != Table::MessageIndex as u8 || self.protocol_version >= 3
-    }
-
     pub fn account(&self) -> AccountId {
         self.pull.route.account
     }
@@ -91,9 +86,7 @@ impl Export {
     }
 
     pub fn mark_dirty(&mut self, key: Bytes) {
-        if self.cursor.as_ref().is_none_or(|cursor| key <= cursor)
-            && self.includes_table(key[StorageId::BYTE_COUNT])
-        {
+        if self.cursor.as_ref().is_none_or(|cursor| key <= cursor) {
             Arc::make_mut(&mut self.dirty_keys).insert(key);
         }
     }
@@ -372,9 +365,6 @@ impl AccountTransaction<'_> {
         if let Some(after) = export.cursor.take_if(|_| export.dirty_keys.len() < MAX_DIRTY_KEYS / 4)
         {
             for &table in Table::VARIANTS {
-                if !export.includes_table(table as u8) {
-                    continue;
-                }
                 let limit = ScanLimit { row_count: usize::MAX, byte_count: free_bytes };
                 let page = self.scan_table(table, &after, limit)?;
                 page.rows

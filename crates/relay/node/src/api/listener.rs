@@ -49,6 +49,8 @@ pub(crate) struct Client {
     pub arrivals: ArrivalMonitor,
     /// Whether another process terminates TLS.
     pub is_proxied: bool,
+    /// The oldest supported version, until a WebSocket handshake has selected one.
+    pub protocol_version: u32,
     permit: Arc<ConnectionPermit>,
 }
 
@@ -98,6 +100,7 @@ pub(crate) async fn accept_connections(
             address,
             arrivals: stream.monitor().clone(),
             is_proxied: tls_config.is_none(),
+            protocol_version: vireo_protocol::MIN_PROTOCOL_VERSION,
             permit: Arc::new(permit),
         };
         let (tls_config, handshakes, router) =

@@ -6,8 +6,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use vireo_core::LinkState;
 use vireo_link::{DialPurpose, Origin, create_hello, parse_hello};
-use vireo_protocol::mirror::MIRROR_PROTOCOL;
-use vireo_protocol::{LinkFrame, RelayDescriptor, RelayId, Signed};
+use vireo_protocol::{LinkFrame, MIRROR_PROTOCOLS, RelayDescriptor, RelayId, Signed};
 use vireo_transport::threads::follow_task;
 use vireo_transport::{Accepted, Listener};
 
@@ -24,7 +23,7 @@ pub(crate) async fn accept_links(relay: Arc<Relay>, mut listener: Listener) {
     let mut handshakes = JoinSet::new();
     loop {
         let accepted = listener.accept().await;
-        if accepted.has_protocol(MIRROR_PROTOCOL) {
+        if MIRROR_PROTOCOLS.get_version(accepted.alpn_name()).is_some() {
             relay.mirroring.host.accept_connection(accepted);
             continue;
         }

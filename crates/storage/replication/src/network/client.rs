@@ -92,14 +92,10 @@ impl Connector {
         address: &str,
         last_log_id: Option<LogId>,
     ) -> io::Result<Option<Duration>> {
-        use io::ErrorKind::{ConnectionReset, UnexpectedEof};
         let request = (Request::GetTimeWithoutStart(last_log_id), self.timeout);
-        match self.create_client(address).send_request(request).await {
-            Ok(Response::TimeWithoutStart(duration)) => Ok(duration),
-            Ok(response) => Err(response.into_error()),
-            // A node of an earlier release closes the connection.
-            Err(error) if matches!(error.kind(), ConnectionReset | UnexpectedEof) => Ok(None),
-            Err(error) => Err(error),
+        match self.create_client(address).send_request(request).await? {
+            Response::TimeWithoutStart(duration) => Ok(duration),
+            response => Err(response.into_error()),
         }
     }
 

@@ -11,7 +11,7 @@ use crate::files::list_numbered_entries;
 use crate::{StoreError, read_checked_file, remove_tree, write_checked_file};
 
 /// The version of the data directory's layout and encodings that this release writes.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 pub(super) const FILE_NAME: &str = "manifest";
 pub(super) const ENGINE_PREFIX: &str = "tables-";
 

@@ -1,0 +1,142 @@
+//! Relays, mirrors, directories and clients of this release work with those of ae6e30d.
+//!
+//! These tests run `VIREO_OLD_BIN_DIR/ae6e30d/vireo`.
+
+use vireo_cluster::Node;
+use vireo_faults::Fault;
+use vireo_protocol::MessageStatus;
+
+use crate::support::{
+    BINARY, TIMEOUT, TestFederation, generate_texts, run_binary, run_cli, stop_node, wait_until,
+};
+
+/// Indexes of the relay of each release. Each is the other's mirror.
+const OLD: usize = 0;
+const NEW: usize = 1;
+
+#[tokio::test]
+#[ignore = "needs the previous release"]
+async fn messages_moves_and_restores_cross_releases_with_the_old_directory() {
+    check_messages_moves_and_restores(&start_federation().await).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release"]
+async fn messages_moves_and_restores_cross_releases_with_the_new_directory() {
+    check_messages_moves_and_restores(&start_with_new_directory().await).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release"]
+async fn client_of_each_release_works_with_the_home_and_the_client_of_the_other() {
+    let (federation, old_binary) = (start_with_new_directory().await, get_old_binary());
+    let binaries = [old_binary.as_str(), BINARY];
+    let run_command = async |index: usize, arguments: &[&str]| {
+        let profile = federation.root_directory().join(format!("profile-{index}"));
+        let arguments = [&["--profile", profile.to_str().unwrap()], arguments].concat();
+        run_binary(binaries[index], &arguments, "").await.expect_success()
+    };
+    let get_url = |index| federation.get_relay(index).url.as_str();
+    let mut accounts = Vec::new();
+    for (index, other) in [(OLD, NEW), (NEW, OLD)] {
+        let lines = run_command(index, &["account", "create", "--relay", get_url(other)]).await;
+        accounts.push(lines.last().unwrap()["account"].as_str().unwrap().to_owned());
+    }
+    let mut expected = Vec::new();
+    for moving_index in [OLD, NEW, OLD] {
+        for text in ["first", "second"].map(|text| format!("{text} {}", expected.len())) {
+            for (index, other) in [(OLD, NEW), (NEW, OLD)] {
+                let lines = run_command(index, &["send", &accounts[other], &text, "--wait"]).await;
+                assert_eq!(lines.last().unwrap()["status"], "delivered");
+            }
+            expected.push(text);
+        }
+        for index in [OLD, NEW] {
+            let entries = run_command(index, &["timeline"]).await;
+            let texts = entries.iter().filter_map(|entry| entry["text"].as_str());
+            assert_eq!(Vec::from_iter(texts), expected);
+        }
+        run_command(moving_index, &["account", "move", "--to", get_url(moving_index)]).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release"]
+async fn new_mirror_takes_over_an_old_relay() {
+    let federation = start_with_new_directory().await;
+    let (old, new) = (federation.create_account(OLD).await, federation.create_account(NEW).await);
+    new.deliver_text(old.id, "unread").await;
+    let _fault = federation.inject_relay_fault(Fault::ProcessKill, OLD).await;
+    let config = federation.cluster().directory_nodes()[0].config_path.to_str().unwrap();
+    let relay = federation.get_relay(OLD).id.to_string();
+    let arguments = ["directory", "take-over", &relay, "--config", config];
+    wait_until(async || run_cli(&arguments, "").await.is_success).await;
+    old.move_to(federation.get_relay(NEW).id).await.unwrap();
+    new.deliver_text(old.id, "new").await;
+    assert_eq!(old.read_texts().await, ["unread", "new"]);
+}
+
+/// Moves each account to the other relay and back, each time with unresolved messages.
+async fn check_messages_moves_and_restores(federation: &TestFederation) {
+    let accounts = [federation.create_account(OLD).await, federation.create_account(NEW).await];
+    let mut expected = Vec::new();
+    for (index, home_index) in [(OLD, NEW), (NEW, OLD), (OLD, OLD), (NEW, NEW)] {
+        let texts = generate_texts(&format!("after {}", expected.len()), 20);
+        let directions = [(&accounts[OLD], &accounts[NEW]), (&accounts[NEW], &accounts[OLD])];
+        for (sender, recipient) in directions {
+            sender.deliver_text(recipient.id, "delivered").await;
+        }
+        set_link_states(federation, "pause").await;
+        let mut last_keys = Vec::new();
+        for (sender, recipient) in directions {
+            last_keys.extend(sender.send_texts(recipient.id, &texts).await.pop());
+        }
+        accounts[index].move_to(federation.get_relay(home_index).id).await.unwrap();
+        set_link_states(federation, "resume").await;
+        for (account, key) in accounts.iter().zip(last_keys) {
+            assert_eq!(account.wait_for_resolution(key).await, MessageStatus::Delivered);
+        }
+        expected.push("delivered".to_owned());
+        expected.extend(texts);
+    }
+    for index in [OLD, NEW] {
+        federation.wait_for_descriptors().await;
+        federation.restart_relay(Fault::DiskErase, index).await;
+        assert_eq!(accounts[index].read_texts().await, expected);
+    }
+}
+
+async fn set_link_states(federation: &TestFederation, command: &str) {
+    for (index, other) in [(OLD, NEW), (NEW, OLD)] {
+        let peer = federation.get_relay(other).id.to_string();
+        federation.get_node(index).run_admin_command(&[command, &peer]).await.unwrap();
+    }
+}
+
+async fn start_federation() -> TestFederation {
+    let federation = TestFederation::start_with(2, |spec| {
+        (spec.cluster.binary, spec.cluster.directory_voter_count) = (get_old_binary().into(), 1);
+    });
+    let federation = federation.await;
+    upgrade_node(federation.get_node(NEW)).await;
+    federation.wait_for_descriptors().await;
+    federation
+}
+
+async fn start_with_new_directory() -> TestFederation {
+    let federation = start_federation().await;
+    upgrade_node(&federation.cluster().directory_nodes()[0]).await;
+    federation
+}
+
+async fn upgrade_node(node: &Node) {
+    stop_node(node).await;
+    node.set_binary(BINARY);
+    node.start().unwrap();
+    node.wait_until_ready(TIMEOUT).await.unwrap();
+}
+
+fn get_old_binary() -> String {
+    let directory = std::env::var("VIREO_OLD_BIN_DIR").expect("VIREO_OLD_BIN_DIR is not set");
+    format!("{directory}/ae6e30d/vireo")
+}
