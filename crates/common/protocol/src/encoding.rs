@@ -19,6 +19,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     buffer
 }
 
+/// Appends the encoding of `value` to `buffer`.
+pub fn append_encoding<T: Serialize + ?Sized>(buffer: &mut Vec<u8>, value: &T) {
+    postcard::to_io(value, buffer).expect(ENCODING_INVARIANT);
+}
+
 /// Decodes a value that occupies all of `bytes`.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     let cause = match postcard::take_from_bytes(bytes) {

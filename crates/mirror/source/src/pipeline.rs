@@ -59,7 +59,7 @@ struct Entry {
 struct PendingGroup {
     sequence: u64,
     group: Group,
-    /// The index and the batch to apply, unless the group is a barrier.
+    /// The index, and the write of the head that follows the payload, unless the group is a barrier.
     commit: Option<(u64, Bytes)>,
 }
 
@@ -197,8 +197,9 @@ impl Pipeline {
             let record = payload.map(|payload| chain_key.create_record(head.tail, payload));
             let commit = record.as_ref().map(|record| {
                 head.tail = record.position();
-                (head.tail.index, add_head(record.payload(), head))
+                (head.tail.index, add_head(&[], head))
             });
+            let batch = record.as_ref().map(|record| add_head(record.payload(), head));
             let mut state = self.state.lock();
             if state.is_closed {
                 break;
@@ -210,11 +211,11 @@ impl Pipeline {
             let entry = Entry { record, added_at: Instant::now() };
             state.entry_bytes += entry.get_size();
             state.entries.push_back(entry);
-            state.groups.push_back(PendingGroup { sequence, group, commit: commit.clone() });
+            state.groups.push_back(PendingGroup { sequence, group, commit });
             drop(state);
             self.entry_added.send_replace(());
-            match commit {
-                Some((_, batch)) => log.append(&batch).map(drop)?,
+            match batch {
+                Some(batch) => log.append(&batch).map(drop)?,
                 None => log.purge_checkpointed()?,
             }
             self.update_rules(|rules| rules.handle_local_sync(sequence));
@@ -225,19 +226,19 @@ impl Pipeline {
     fn apply_groups(&self) -> Result<(), StoreError> {
         while self.wait_for_confirmed_group() {
             let mut database = self.database.lock();
-            if let Some(pending) = self.take_confirmed_group(usize::MAX) {
+            if let Some(pending) = self.take_confirmed_group() {
                 pending.apply(&mut database)?;
             }
         }
         Ok(())
     }
 
-    /// Applies one small group on the calling thread, unless that would block. Returns whether no
-    /// confirmed group is left for the apply thread.
-    fn try_apply_group(&self) -> bool {
+    /// Applies the confirmed groups on the calling thread, unless that would block. Returns whether
+    /// none is left for the apply thread.
+    fn try_apply_groups(&self) -> bool {
         let Some(mut database) = self.database.try_lock() else { return false };
-        if database.as_ref().is_some_and(Database::can_apply_without_blocking)
-            && let Some(pending) = self.take_confirmed_group(MAX_INLINE_BYTES)
+        while database.as_ref().is_some_and(Database::can_apply_without_blocking)
+            && let Some(pending) = self.take_confirmed_group()
         {
             // The database has recorded the failure, which stops the node.
             let _ = self.close_on_error(pending.apply(&mut database));
@@ -254,9 +255,9 @@ impl Pipeline {
         !state.is_closed
     }
 
-    fn take_confirmed_group(&self, max_bytes: usize) -> Option<PendingGroup> {
+    fn take_confirmed_group(&self) -> Option<PendingGroup> {
         let mut state = self.state.lock();
-        state.get_confirmed_group().filter(|group| group.payload().len() <= max_bytes)?;
+        state.get_confirmed_group()?;
         state.groups.pop_front()
     }
 
@@ -267,7 +268,7 @@ impl Pipeline {
         state.release_entries();
         let has_confirmed = state.rules.confirmed_sequence() > previous_sequence;
         drop(state);
-        if has_confirmed && !self.try_apply_group() {
+        if has_confirmed && !self.try_apply_groups() {
             self.confirmed.notify_one();
         }
         result
@@ -294,7 +295,12 @@ impl PendingGroup {
     fn apply(self, database: &mut Option<Database>) -> Result<(), StoreError> {
         let Some(owned_database) = database.take() else { return Ok(()) };
         match self.commit {
-            Some((index, batch)) => owned_database.apply(index, &batch, Bytes::new())?,
+            Some((index, head)) => owned_database.apply_with_suffix(
+                index,
+                self.group.payload(),
+                &head,
+                Bytes::new(),
+            )?,
             None => owned_database.check_failure()?,
         }
         self.group.complete(Ok(()));
@@ -345,7 +351,5 @@ impl Entry {
     }
 }
 
-/// Applying this much takes about as long as waking the apply thread.
-const MAX_INLINE_BYTES: usize = 16 << 10;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 const MAX_RETAINED_BYTES: usize = 32 << 20;

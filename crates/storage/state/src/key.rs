@@ -1,5 +1,6 @@
 //! Typed rows: a key that names the type of its value, which is stored in the binary encoding.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::marker::PhantomData;
 use std::ops::Deref;
@@ -7,7 +8,7 @@ use std::ops::Deref;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use vireo_protocol::{decode, encode};
+use vireo_protocol::{append_encoding, decode};
 
 use crate::prefixes::{AccountTable, Prefix};
 use crate::{Keyspace, ReadError, ScanLimit, State};
@@ -81,7 +82,7 @@ impl<T> Key<T> {
     where
         T: Serialize,
     {
-        state.put(self.keyspace, self, encode(value).into());
+        encode_row(value, |encoded| state.put_slice(self.keyspace, self, encoded));
     }
 
     /// Sets the value of a row that the caller knows to be absent. See [`State::insert`].
@@ -89,7 +90,7 @@ impl<T> Key<T> {
     where
         T: Serialize,
     {
-        state.insert(self.keyspace, self, encode(value).into());
+        encode_row(value, |encoded| state.insert_slice(self.keyspace, self, encoded));
     }
 
     /// Removes the row, if it is present.
@@ -179,6 +180,16 @@ impl<T> Page<T> {
     {
         self.rows.into_iter().map(|(key, value)| Ok((key, decode_row(&value)?))).collect()
     }
+}
+
+/// Passes the encoding of `value` to `write`, in a buffer that is reused.
+fn encode_row<T: Serialize>(value: &T, write: impl FnOnce(&[u8])) {
+    thread_local!(static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    let mut buffer = BUFFER.take();
+    buffer.clear();
+    append_encoding(&mut buffer, value);
+    write(&buffer);
+    BUFFER.set(buffer);
 }
 
 /// Decodes the stored `value` of a row.

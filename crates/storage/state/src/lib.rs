@@ -57,6 +57,16 @@ pub trait State {
     /// A store can then cancel the write against a later `delete` without writing a tombstone.
     fn insert(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes);
 
+    /// Like `put`, for a borrowed value.
+    fn put_slice(&mut self, keyspace: Keyspace, key: &[u8], value: &[u8]) {
+        self.put(keyspace, key, Bytes::copy_from_slice(value));
+    }
+
+    /// Like `insert`, for a borrowed value.
+    fn insert_slice(&mut self, keyspace: Keyspace, key: &[u8], value: &[u8]) {
+        self.insert(keyspace, key, Bytes::copy_from_slice(value));
+    }
+
     /// Removes `key`, if it is present.
     fn delete(&mut self, keyspace: Keyspace, key: &[u8]);
 

@@ -183,6 +183,14 @@ impl State for NonBlockingWriter {
         self.writer.insert(keyspace, key, value);
     }
 
+    fn put_slice(&mut self, keyspace: Keyspace, key: &[u8], value: &[u8]) {
+        self.writer.put_slice(keyspace, key, value);
+    }
+
+    fn insert_slice(&mut self, keyspace: Keyspace, key: &[u8], value: &[u8]) {
+        self.writer.insert_slice(keyspace, key, value);
+    }
+
     fn delete(&mut self, keyspace: Keyspace, key: &[u8]) {
         self.writer.delete(keyspace, key);
     }

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use self::schedule::Schedule;
 pub use self::schedule::Urgency;
-use crate::row_cache::RowCacheBudget;
+use crate::database::{PendingWrites, StoredCommit};
 use crate::{CommitError, Database, Reader, Writer};
 
 /// A group ends with the commit that reaches this length.
@@ -49,7 +49,7 @@ pub struct CommitQueue(pub(crate) Arc<Queue>);
 
 pub(crate) struct Queue {
     pub reader: Reader,
-    pub row_cache_budget: Arc<RowCacheBudget>,
+    pub pending_writes: Arc<PendingWrites>,
     /// Total size of the commits that are queued or in an incomplete group.
     pending_bytes: AtomicUsize,
     finished_group_count: AtomicUsize,
@@ -74,6 +74,8 @@ struct QueueState {
 
 pub(crate) struct Commit {
     pub batch: Vec<u8>,
+    /// `None` for a barrier, and once the commit is in a group.
+    pub stored: Option<StoredCommit>,
     pub callback: Box<dyn FnOnce(Result<(), CommitError>) + Send>,
 }
 
@@ -86,11 +88,12 @@ pub struct Group {
 }
 
 impl CommitQueue {
-    /// Creates a queue over `database`, which from now on may apply only this queue's groups.
+    /// Creates a queue over `database`. The queue closes once the database has applied a payload
+    /// that is not its next group, or has got another queue.
     pub fn new(database: &Database) -> Self {
         Self(Arc::new(Queue {
             reader: database.reader(),
-            row_cache_budget: Arc::new(RowCacheBudget::new(database.shared.budget.row_cache_bytes)),
+            pending_writes: database.attach_writers(),
             pending_bytes: AtomicUsize::new(0),
             finished_group_count: AtomicUsize::new(0),
             state: Mutex::default(),
@@ -135,8 +138,12 @@ impl CommitQueue {
         }
         let mut payload = Vec::with_capacity(byte_count);
         commits.iter().for_each(|commit| payload.extend_from_slice(&commit.batch));
-        let result = Err(CommitError::Closed);
-        Some(Group { queue: self.clone(), payload: payload.into(), commits, result })
+        let payload = Bytes::from(payload);
+        if !payload.is_empty() {
+            let stored_commits = commits.iter_mut().filter_map(|commit| commit.stored.take());
+            self.0.pending_writes.add_group(payload.clone(), stored_commits.collect());
+        }
+        Some(Group { queue: self.clone(), payload, commits, result: Err(CommitError::Closed) })
     }
 
     /// Fails the queued commits and all later ones with `error`, unless already closed.
@@ -159,6 +166,9 @@ impl CommitQueue {
     }
 
     pub(crate) fn push_commit(&self, commit: Commit, urgency: Urgency) {
+        if self.0.pending_writes.get_detached_rows().is_some() {
+            self.close(CommitError::NotLeader);
+        }
         let urgency = if self.is_congested() { Urgency::Immediate } else { urgency };
         let mut state = self.0.state.lock();
         if let Some(error) = state.close_error.clone() {

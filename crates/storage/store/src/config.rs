@@ -5,8 +5,9 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) const MIB: u64 = 1 << 20;
-/// Start-up replays about two write buffers at most, so this bounds its duration.
 const MAX_WRITE_BUFFER_BYTES: u64 = 128 * MIB;
+/// Start-up replays about twice this at most, so it bounds its duration.
+const MAX_LOG_BYTES: u64 = 128 * MIB;
 /// Each commit takes at least 4 KiB of the log, so this allows 4,096 between checkpoints.
 const MIN_LOG_BYTES: u64 = 16 * MIB;
 const MAX_DEFAULT_MEMORY_MIB: u64 = 1024;
@@ -30,7 +31,7 @@ pub(crate) struct MemoryBudget {
     /// Length of the log at which a checkpoint starts although the memtable is not full.
     pub log_bytes: u64,
     pub block_cache_bytes: u64,
-    /// Total of all writers.
+    /// Total of all shards.
     pub row_cache_bytes: u64,
 }
 
@@ -48,7 +49,8 @@ impl StoreConfig {
         let cache_bytes = total_bytes - 2 * write_buffer_bytes;
         MemoryBudget {
             write_buffer_bytes,
-            log_bytes: write_buffer_bytes.max(MIN_LOG_BYTES),
+            // A memtable keeps only the last version of a row, which is about half of its log.
+            log_bytes: (2 * write_buffer_bytes).clamp(MIN_LOG_BYTES, MAX_LOG_BYTES),
             block_cache_bytes: cache_bytes / 4,
             row_cache_bytes: cache_bytes / 4 * 3,
         }

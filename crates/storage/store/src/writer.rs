@@ -1,4 +1,4 @@
-//! One thread's view of the state: its own unapplied writes over the database.
+//! One thread's view of the state: the applied rows and its own pending writes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,32 +7,36 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 use vireo_state::{Keyspace, ReadError, ScanLimit, State};
 
-use crate::batch::{Operation, OperationKind};
+use crate::batch::{Operation, OperationKind, UncommittedWrites};
 use crate::commit::Commit;
-use crate::overlay::Overlay;
-use crate::row_cache::RowCache;
+use crate::database::{Scan, StoredCommit};
+use crate::memtable::{AppliedCommit, Memtable, WriteId};
 use crate::{CommitError, CommitQueue, Reader, Ticket, Urgency};
 
 /// Reads and writes a set of keys that no other writer uses.
+///
+/// Dropping it reverts the writes since its last commit.
 pub struct Writer {
     queue: CommitQueue,
-    /// The writes that the database may not have applied yet.
-    overlay: Overlay,
-    /// Current values of recently read `Records` keys.
-    row_cache: RowCache,
+    uncommitted: UncommittedWrites,
     /// The number of commits so far, which is also the number of the last one.
     commit_count: u64,
-    applied_count: Arc<AtomicU64>,
+    /// The number of commits that have been reported as successful.
+    resolved_count: Arc<AtomicU64>,
+    applied_commit: Arc<AppliedCommit>,
+    /// The change of the memtable's memory that no commit has reported yet.
+    unreported_bytes: isize,
 }
 
 impl Writer {
     pub(crate) fn new(queue: CommitQueue) -> Self {
         Self {
-            overlay: Overlay::default(),
-            row_cache: RowCache::new(queue.0.row_cache_budget.clone()),
-            commit_count: 0,
-            applied_count: Arc::default(),
             queue,
+            uncommitted: UncommittedWrites::default(),
+            commit_count: 0,
+            resolved_count: Arc::default(),
+            applied_commit: Arc::default(),
+            unreported_bytes: 0,
         }
     }
 
@@ -80,28 +84,31 @@ impl Writer {
         callback: impl FnOnce(Result<(), CommitError>) + Send + 'static,
     ) -> Commit {
         self.commit_count += 1;
-        let (commit_number, applied_count) = (self.commit_count, self.applied_count.clone());
+        let (number, resolved_count) = (self.commit_count, self.resolved_count.clone());
         let callback = Box::new(move |result: Result<(), CommitError>| {
             if result.is_ok() {
-                applied_count.store(commit_number, Ordering::Release);
+                resolved_count.store(number, Ordering::Release);
             }
             callback(result);
         });
-        let batch = self.overlay.encode_uncommitted_batch();
-        self.overlay.finish_commit(commit_number, self.applied_count.load(Ordering::Acquire));
-        self.row_cache.update_capacity();
-        Commit { batch, callback }
+        let batch = self.uncommitted.take_batch();
+        let stored = (!batch.is_empty()).then(|| StoredCommit {
+            writer: self.applied_commit.clone(),
+            number,
+            byte_count: std::mem::take(&mut self.unreported_bytes),
+        });
+        Commit { batch, stored, callback }
     }
 
     /// Returns whether the log is behind. The caller should take no new input until one of this
     /// writer's commits resolves; a writer without pending commits is never congested.
     pub fn is_congested(&self) -> bool {
-        self.queue.is_congested() && self.applied_count.load(Ordering::Acquire) < self.commit_count
+        self.queue.is_congested() && self.resolved_count.load(Ordering::Acquire) < self.commit_count
     }
 
     /// Returns the uncompressed length of the writes since the last commit.
     pub fn uncommitted_bytes(&self) -> usize {
-        self.overlay.count_uncommitted_bytes()
+        self.uncommitted.count_bytes()
     }
 
     pub(crate) fn reader(&self) -> &Reader {
@@ -110,33 +117,47 @@ impl Writer {
 
     /// Returns whether `get` reads no file for `key`.
     pub(crate) fn is_in_memory(&self, keyspace: Keyspace, key: &[u8]) -> bool {
-        (keyspace == Keyspace::Records && self.row_cache.get_row(key).is_some())
-            || self.overlay.get_change(keyspace, key).is_some()
-            || self.reader().is_in_memory(keyspace, key)
+        let layers = self.reader().layers.load();
+        layers.memtable.lock_row(keyspace, key).get_value(Some(&self.applied_commit)).is_ok()
     }
 
+    #[inline]
     fn write_row(&mut self, kind: OperationKind, keyspace: Keyspace, key: &[u8], value: &[u8]) {
-        self.overlay.add_write(&Operation { kind, keyspace, key, value });
-        if keyspace == Keyspace::Records {
-            self.row_cache.update_row(key, (kind != OperationKind::Delete).then_some(value));
+        let write_index = self.uncommitted.add_write(&Operation { kind, keyspace, key, value });
+        let (writer, commit_number) = (self.applied_commit.clone(), self.commit_count + 1);
+        let layers = self.queue.0.reader.layers.load();
+        let mut row = self.queue.0.pending_writes.lock_row(&layers.memtable, keyspace, key);
+        let id = WriteId { writer, commit_number, write_index };
+        if let Some(index) = row.add_pending_write(kind, value, id, &mut self.unreported_bytes) {
+            self.uncommitted.mark_replaced(index, write_index);
         }
+    }
+
+    fn scan_rows(&self, scan: Scan<'_>) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
+        let (layers, observer) = (self.reader().layers.load(), Some(&self.applied_commit));
+        let rows = layers.scan_rows(scan, observer, &[]);
+        let Some(detached_rows) = self.get_detached_rows() else { return rows };
+        let no_limit = (ScanLimit::from_row_count(usize::MAX), usize::MAX);
+        let (changes, _) =
+            detached_rows.list_changes(scan.keyspace, (scan.start, scan.end), observer, no_limit);
+        layers.scan_rows(scan, observer, &changes)
+    }
+
+    fn get_detached_rows(&self) -> Option<&Memtable> {
+        self.queue.0.pending_writes.get_detached_rows()
     }
 }
 
 impl State for Writer {
     fn get(&mut self, keyspace: Keyspace, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let is_cacheable = keyspace == Keyspace::Records;
-        if is_cacheable && let Some(value) = self.row_cache.get_row(key) {
-            return Ok(value);
+        let observer = Some(&self.applied_commit);
+        let result = self.reader().layers.load().get_value(keyspace, key, observer);
+        if let Some(detached_rows) = self.get_detached_rows()
+            && let Ok(value) = detached_rows.lock_row(keyspace, key).get_value(observer)
+        {
+            return Ok(value.map(Bytes::copy_from_slice));
         }
-        let value = match self.overlay.get_change(keyspace, key) {
-            Some(value) => value,
-            None => self.queue.0.reader.get(keyspace, key)?,
-        };
-        if is_cacheable {
-            self.row_cache.insert_row(key, value.as_deref());
-        }
-        Ok(value)
+        result
     }
 
     fn get_immutable(
@@ -145,7 +166,8 @@ impl State for Writer {
         key: &[u8],
     ) -> Result<Option<Bytes>, ReadError> {
         self.get(keyspace, key).or_else(|error| {
-            self.queue.0.reader.find_readable_version(keyspace, key).map(Some).ok_or(error)
+            let view = self.reader().layers.load().engine.get_tree(keyspace).get_view();
+            view.find_readable_version(key).map(Some).ok_or(error)
         })
     }
 
@@ -156,8 +178,7 @@ impl State for Writer {
         end: &[u8],
         limit: ScanLimit,
     ) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
-        let overlay = self.overlay.iterate_range(keyspace, start, end);
-        self.queue.0.reader.scan_with_overlay(overlay, keyspace, start, end, limit)
+        self.scan_rows(Scan { keyspace, start, end, limit, skips_damage: false })
     }
 
     fn scan_readable(
@@ -167,16 +188,24 @@ impl State for Writer {
         end: &[u8],
         limit: ScanLimit,
     ) -> Vec<(Bytes, Bytes)> {
-        let overlay = self.overlay.iterate_range(keyspace, start, end);
-        self.queue.0.reader.scan_readable(overlay, keyspace, start, end, limit)
+        let scan = Scan { keyspace, start, end, limit, skips_damage: true };
+        self.scan_rows(scan).expect("this scan skips errors")
     }
 
     fn put(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes) {
-        self.write_row(OperationKind::Put, keyspace, key, &value);
+        self.put_slice(keyspace, key, &value);
+    }
+
+    fn put_slice(&mut self, keyspace: Keyspace, key: &[u8], value: &[u8]) {
+        self.write_row(OperationKind::Put, keyspace, key, value);
     }
 
     fn insert(&mut self, keyspace: Keyspace, key: &[u8], value: Bytes) {
-        self.write_row(OperationKind::Insert, keyspace, key, &value);
+        self.insert_slice(keyspace, key, &value);
+    }
+
+    fn insert_slice(&mut self, keyspace: Keyspace, key: &[u8], value: &[u8]) {
+        self.write_row(OperationKind::Insert, keyspace, key, value);
     }
 
     fn delete(&mut self, keyspace: Keyspace, key: &[u8]) {
@@ -184,14 +213,24 @@ impl State for Writer {
     }
 
     fn set_savepoint(&mut self) {
-        self.overlay.set_savepoint();
+        self.uncommitted.set_savepoint();
     }
 
     fn roll_back(&mut self) {
-        self.overlay.roll_back(|keyspace, key| {
-            if keyspace == Keyspace::Records {
-                self.row_cache.remove_row(key);
-            }
+        self.uncommitted.roll_back(|keyspace, key| {
+            let layers = self.queue.0.reader.layers.load();
+            let mut row = self.queue.0.pending_writes.lock_row(&layers.memtable, keyspace, key);
+            self.unreported_bytes -= row.revert_write();
         });
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        // A panic may have interrupted a write. Those that stay pending are invisible to others.
+        if !std::thread::panicking() {
+            self.uncommitted.clear_savepoint();
+            self.roll_back();
+        }
     }
 }

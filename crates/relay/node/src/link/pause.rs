@@ -12,15 +12,15 @@ impl Leader {
     /// Stops or resumes deliveries to `id` at once. The ticket resolves when that is durable.
     pub(crate) fn set_peer_paused(self: &Arc<Self>, id: RelayId, is_paused: bool) -> Ticket {
         let (key, mut writer) = (PAUSED_PEERS.join(&id.0), self.commit_queue.create_writer());
-        if is_paused {
-            key.write(&mut writer, &());
-        } else {
-            key.delete(&mut writer);
-        }
         let peer = self.links.get_peer(id);
         // The lock gives concurrent calls the same order in memory and in the log.
         peer.update_link(self, |link, _| {
             link.set_paused(is_paused);
+            if is_paused {
+                key.write(&mut writer, &());
+            } else {
+                key.delete(&mut writer);
+            }
             writer.commit(Urgency::Immediate)
         })
     }

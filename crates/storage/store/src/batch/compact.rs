@@ -22,7 +22,7 @@ type Word = [u8; WORD_BYTES];
 type StorageId = [u8; STORAGE_ID_BYTES];
 
 /// Appends `operations`, which one input has caused, to `batch`.
-pub(crate) fn append_compact(batch: &mut Vec<u8>, mut operations: &[Operation<'_>]) {
+pub(super) fn append_compact(batch: &mut Vec<u8>, mut operations: &[Operation<'_>]) {
     while let Some(storage_id) = operations.iter().find_map(|item| get_storage_id(item.key)) {
         let is_of_account =
             |item: &&Operation| get_storage_id(item.key).is_none_or(|id| id == storage_id);
@@ -40,23 +40,22 @@ pub(crate) fn append_compact(batch: &mut Vec<u8>, mut operations: &[Operation<'_
     operations.iter().for_each(|operation| _ = operation.append_to(batch));
 }
 
-/// Returns `batch` with only plain operations, and the memory that this takes.
-pub(crate) fn expand_batch(batch: &Bytes) -> Result<(Bytes, usize), BatchError> {
+/// Returns `batch` with only plain operations.
+pub(crate) fn expand_batch(batch: &Bytes) -> Result<Bytes, BatchError> {
     if take_plain_operations(&mut &batch[..])?.len() == batch.len() {
-        return Ok((batch.clone(), batch.len()));
+        return Ok(batch.clone());
     }
     // The commits of chat messages grow by a third.
     let mut expanded = Vec::with_capacity(batch.len() * 7 / 5);
     append_expanded(&mut expanded, batch)?;
-    let capacity = expanded.capacity();
-    Ok((expanded.into(), capacity))
+    Ok(expanded.into())
 }
 
 /// Appends the operations of `batch` to `output` as plain ones.
 pub(crate) fn append_expanded(output: &mut Vec<u8>, mut batch: &[u8]) -> Result<(), BatchError> {
     let max_length = output.len() + MAX_EXPANSION * batch.len();
     while !batch.is_empty() {
-        // Doubling would waste memory until the next checkpoint.
+        // Doubling would waste memory.
         if output.capacity() - output.len() < batch.len() {
             output.reserve_exact(batch.len() * 2);
         }
@@ -319,7 +318,7 @@ mod tests {
         for _ in 0..1000 {
             let (compact, plain) = generate_batch(&mut random);
             let batch = [&compact[..], &plain, &compact].concat();
-            assert_eq!(expand_batch(&batch.into()).unwrap().0, plain.repeat(3));
+            assert_eq!(expand_batch(&batch.into()).unwrap(), plain.repeat(3));
         }
     }
 
@@ -347,7 +346,7 @@ mod tests {
                 None => batch.truncate(offset),
             }
             match expand_batch(&batch.into()) {
-                Ok((plain, _)) => {
+                Ok(plain) => {
                     assert_eq!(take_plain_operations(&mut &plain[..]), Ok(&plain[..]))
                 }
                 Err(_) => error_count += 1,
@@ -360,7 +359,7 @@ mod tests {
     #[test]
     fn format_marker_changes_no_row_and_a_newer_one_is_refused() {
         let expand = |marker| expand_batch(&vec![marker, 0, 0, 1, 7, 0, marker].into());
-        assert_eq!(expand(132).unwrap().0, [0, 0, 1, 7, 0][..]);
+        assert_eq!(expand(132).unwrap(), [0, 0, 1, 7, 0][..]);
         let newer_marker = crate::FORMAT_MARKER + 1;
         assert_eq!(expand(newer_marker), Err(BatchError::UnknownType(newer_marker)));
     }

@@ -7,8 +7,11 @@
 //! their length, as a LEB128 varint.
 
 mod compact;
+mod uncommitted;
 
-pub(crate) use compact::{append_compact, append_expanded, expand_batch};
+use compact::append_compact;
+pub(crate) use compact::{append_expanded, expand_batch};
+pub(crate) use uncommitted::UncommittedWrites;
 use vireo_state::Keyspace;
 
 /// An operation of one byte that changes no row, and that no release with an earlier format can decode.

@@ -1,14 +1,12 @@
 //! Moves the memtable into the engine, which lets the caller reuse its log.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use vireo_state::Keyspace;
 
-use super::reader::Layers;
+use super::shared::ActiveSizes;
 use super::{Database, Shared};
 use crate::StoreError;
-use crate::reclamation::drop_after_readers;
 
 /// A quiet node checkpoints this often, so that deleted rows release their disk space.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
@@ -19,8 +17,7 @@ impl Database {
     /// Returns whether [`Self::apply`] would now wait neither for a checkpoint nor for another thread.
     pub fn can_apply_without_blocking(&self) -> bool {
         let progress = self.shared.progress.try_lock();
-        progress
-            .is_some_and(|progress| progress.active_bytes < self.shared.budget.write_buffer_bytes)
+        progress.is_some_and(|progress| !self.shared.is_write_buffer_full(&progress))
     }
 }
 
@@ -43,7 +40,7 @@ pub(super) fn run_checkpoints(shared: &Shared) -> Result<(), StoreError> {
 /// Writes a checkpoint of the applied commits. An error fails the database.
 pub(super) fn write_checkpoint(shared: &Shared) -> Result<(), StoreError> {
     let _checkpoint_guard = shared.checkpoint_lock.lock();
-    // A later checkpoint would omit the memtable that a failed one has left frozen.
+    // A later checkpoint would omit the rows that a failed one has left frozen.
     shared.check_failure()?;
     wait_for_compaction(shared);
     flush_memtable(shared).map_err(|error| shared.fail(error))
@@ -51,14 +48,14 @@ pub(super) fn write_checkpoint(shared: &Shared) -> Result<(), StoreError> {
 
 fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     let mut progress = shared.progress.lock();
-    if progress.applied == progress.manifest.checkpoint && progress.active_bytes == 0 {
+    if progress.applied == progress.manifest.checkpoint && progress.active.payload_bytes == 0 {
         return Ok(());
     }
     let (position, mut manifest) = (progress.applied.clone(), progress.manifest.clone());
     let flushed_bytes = progress.statistics.unflushed_bytes;
-    let (memtable, engine) = (shared.layers.load().active.clone(), shared.get_engine());
-    shared.layers.store(Layers::new(Some(memtable.clone()), engine.clone()));
-    (progress.active_bytes, progress.active_log_bytes) = (0, 0);
+    let layers = shared.layers.load_full();
+    let (frozen, engine) = (layers.memtable.freeze_applied_rows(), &layers.engine);
+    progress.active = ActiveSizes::default();
     shared.progress_changed.notify_all();
     drop(progress);
 
@@ -68,7 +65,7 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     shared.retry_while_disk_full(|| manifest.write_to(&shared.directory))?;
     for keyspace in Keyspace::ALL {
         let version = shared.retry_while_disk_full(|| {
-            engine.get_tree(keyspace).write_changes(sequence, memtable.iterate_keyspace(keyspace))
+            engine.get_tree(keyspace).write_changes(sequence, frozen.iterate_changes(keyspace))
         })?;
         if let Some(version) = version {
             manifest.table_bounds.min_versions[keyspace as usize] = version;
@@ -78,14 +75,12 @@ fn flush_memtable(shared: &Shared) -> Result<(), StoreError> {
     shared.retry_while_disk_full(|| manifest.write_to(&shared.directory))?;
 
     let mut progress = shared.progress.lock();
-    let active = shared.layers.load().active.clone();
-    shared.layers.store(Arc::new(Layers { active, frozen: None, engine }));
     progress.manifest = manifest;
     progress.statistics.checkpoint_count += 1;
     progress.statistics.unflushed_bytes -= flushed_bytes;
     shared.progress_changed.notify_all();
     drop(progress);
-    drop_after_readers(memtable);
+    layers.memtable.release_frozen_rows(frozen);
     Ok(())
 }
 

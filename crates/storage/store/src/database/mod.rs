@@ -1,9 +1,10 @@
-//! Applied state: memtables over an LSM engine, with background checkpoints and compaction.
+//! Applied state: a memtable over an LSM engine, with background checkpoints and compaction.
 
 mod checkpoint;
 mod compaction;
 mod damage;
 mod manifest;
+mod pending;
 mod purge;
 mod reader;
 mod shared;
@@ -17,7 +18,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use manifest::Manifest;
 pub use manifest::{FORMAT_VERSION, Position};
+pub(crate) use pending::{PendingWrites, StoredCommit};
 pub use reader::Reader;
+pub(crate) use reader::Scan;
 pub(crate) use shared::Shared;
 pub use snapshot::{CheckpointBatches, Snapshot};
 use vireo_state::Keyspace;
@@ -156,30 +159,57 @@ impl Database {
     /// Indexes must increase. Checkpoints save `metadata` with the index. The call blocks while the
     /// write buffer is full.
     pub fn apply(&self, index: u64, payload: &Bytes, metadata: Bytes) -> Result<(), StoreError> {
+        self.apply_with_suffix(index, payload, &Bytes::new(), metadata)
+    }
+
+    /// Like [`Self::apply`], for a commit in which the batch `suffix` follows `payload`. No
+    /// [`crate::Writer`] may use the keys of `suffix`.
+    pub fn apply_with_suffix(
+        &self,
+        index: u64,
+        payload: &Bytes,
+        suffix: &Bytes,
+        metadata: Bytes,
+    ) -> Result<(), StoreError> {
         let shared = &*self.shared;
-        let (batch, batch_bytes) = expand_batch(payload).map_err(|error| {
-            let detail = format!("commit {index} cannot be decoded: {error}");
-            shared.fail(StoreError::from_damage(&shared.directory, detail))
-        })?;
         let mut progress = shared.progress.lock();
-        // The margin lets commits continue while the checkpoint thread wakes up.
-        while progress.active_bytes >= shared.budget.write_buffer_bytes / 4 * 5
-            && !progress.is_stopping
-        {
+        while shared.is_write_buffer_full(&progress) && !progress.is_stopping {
             let start_time = Instant::now();
             shared.progress_changed.wait(&mut progress);
             progress.statistics.stall_duration += start_time.elapsed();
         }
         shared.check_failure()?;
+        let expand = |batch| {
+            expand_batch(batch).map_err(|error| {
+                let detail = format!("commit {index} cannot be decoded: {error}");
+                StoreError::from_damage(&shared.directory, detail)
+            })
+        };
+        let batches = expand(suffix).and_then(|suffix| {
+            let stored_bytes =
+                progress.pending_writes.as_ref().and_then(|pending| pending.apply_group(payload));
+            let batch = if stored_bytes.is_some() { Bytes::new() } else { expand(payload)? };
+            Ok((stored_bytes.unwrap_or(0), batch, suffix))
+        });
+        let (mut memory_bytes, batch, suffix) =
+            batches.map_err(|error| shared.record_failure(&mut progress, error))?;
+        if !batch.is_empty() {
+            shared.detach_writers(&mut progress);
+        }
         let trusts_inserts = index > progress.manifest.max_written_index;
+        for batch in [&batch, &suffix] {
+            memory_bytes += shared.layers.load().memtable.apply_batch(batch, trusts_inserts);
+        }
+
         let was_due = shared.is_checkpoint_due(&progress);
-        progress.active_bytes += shared.layers.load().active.apply_batch(&batch, trusts_inserts);
-        progress.active_bytes += (batch_bytes - batch.len()) as u64;
-        progress.active_log_bytes += get_encoded_length(payload.len());
+        let (active, length) = (&mut progress.active, payload.len() + suffix.len());
+        active.memory_bytes = active.memory_bytes.saturating_add_signed(memory_bytes as i64);
+        active.payload_bytes += length as u64;
+        active.log_bytes += get_encoded_length(length);
         progress.applied = Position { index, metadata };
-        progress.statistics.commit_count += u64::from(!payload.is_empty());
-        progress.statistics.commit_bytes += payload.len() as u64;
-        progress.statistics.unflushed_bytes += payload.len() as u64;
+        progress.statistics.commit_count += u64::from(length > 0);
+        progress.statistics.commit_bytes += length as u64;
+        progress.statistics.unflushed_bytes += length as u64;
         if !was_due && shared.is_checkpoint_due(&progress) {
             shared.progress_changed.notify_all();
         }

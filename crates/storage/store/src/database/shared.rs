@@ -12,9 +12,11 @@ use tokio::sync::SetOnce;
 use vireo_state::Keyspace;
 
 use super::manifest::Manifest;
+use super::pending::PendingWrites;
 use super::reader::Layers;
 use crate::config::MemoryBudget;
 use crate::engine::Engine;
+use crate::memtable::Memtable;
 use crate::{Position, Statistics, StoreError};
 
 const MIN_DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -43,16 +45,24 @@ pub(super) struct Progress {
     /// The manifest of the last complete checkpoint.
     pub manifest: Manifest,
     pub applied: Position,
-    /// Memory of the active memtable.
-    pub active_bytes: u64,
-    /// The space that the commits of the active memtable take in the log.
-    pub active_log_bytes: u64,
+    pub active: ActiveSizes,
+    /// Of the queue whose writers use the memtable.
+    pub pending_writes: Option<Arc<PendingWrites>>,
     pub statistics: Statistics,
     pub is_stopping: bool,
     /// For each keyspace, whether [`crate::Database::request_sweep`] follows its last sweep.
     pub sweep_requests: [bool; Keyspace::ALL.len()],
     /// When a write last failed for lack of disk space.
     disk_full_at: Option<Instant>,
+}
+
+/// The sizes of the commits that have been applied since the last checkpoint started.
+#[derive(Default)]
+pub(super) struct ActiveSizes {
+    pub memory_bytes: u64,
+    pub payload_bytes: u64,
+    /// Includes the framing and padding of the records.
+    pub log_bytes: u64,
 }
 
 impl Progress {
@@ -78,7 +88,7 @@ impl Shared {
             engine_lock: RwLock::default(),
             progress: Mutex::new(Progress { manifest, applied, ..Progress::default() }),
             progress_changed: Condvar::new(),
-            layers: Arc::new(ArcSwap::new(Layers::new(None, Arc::new(engine)))),
+            layers: Arc::new(ArcSwap::new(create_layers(engine, budget))),
             failure: SetOnce::new(),
         }
     }
@@ -152,11 +162,23 @@ impl Shared {
     }
 
     pub(super) fn is_checkpoint_due(&self, progress: &Progress) -> bool {
-        progress.active_bytes >= self.budget.write_buffer_bytes
-            || progress.active_log_bytes >= self.budget.log_bytes
+        progress.active.memory_bytes >= self.budget.write_buffer_bytes
+            || progress.active.log_bytes >= self.budget.log_bytes
+    }
+
+    /// Returns whether commits must wait for the next checkpoint to start. The margin lets them
+    /// continue while the checkpoint thread wakes up.
+    pub(super) fn is_write_buffer_full(&self, progress: &Progress) -> bool {
+        progress.active.memory_bytes >= self.budget.write_buffer_bytes / 4 * 5
+            || progress.active.payload_bytes >= self.budget.log_bytes / 4 * 5
     }
 
     pub(super) fn get_engine(&self) -> Arc<Engine> {
         self.layers.load().engine.clone()
     }
+}
+
+/// Returns `engine` with an empty memtable.
+pub(super) fn create_layers(engine: Engine, budget: MemoryBudget) -> Arc<Layers> {
+    Arc::new(Layers { memtable: Memtable::new(budget.row_cache_bytes), engine: Arc::new(engine) })
 }

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,7 +11,7 @@ use vireo_state::Keyspace;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::manifest::Manifest;
-use super::reader::Layers;
+use super::shared::{ActiveSizes, create_layers};
 use crate::commit_log::LOG_DIRECTORY_NAME;
 use crate::engine::{Engine, RowScan};
 use crate::files::rename_durably;
@@ -191,7 +190,7 @@ impl Database {
 
     /// Atomically replaces the whole state with the `chunks` of a [`Snapshot`].
     ///
-    /// No [`crate::Writer`] may be in use. An invalid stream leaves the state unchanged.
+    /// Later commits of existing [`crate::Writer`]s fail. An invalid stream leaves the state unchanged.
     pub fn install_snapshot(
         &self,
         chunks: impl Iterator<Item = Result<Bytes, StoreError>>,
@@ -240,12 +239,13 @@ impl Database {
         let _engine_guard = shared.engine_lock.write();
         manifest.write_to(&shared.directory).map_err(|error| shared.fail(error))?;
         let mut progress = shared.progress.lock();
-        shared.layers.store(Layers::new(None, Arc::new(engine)));
+        shared.detach_writers(&mut progress);
+        shared.layers.store(create_layers(engine, shared.budget));
         progress.applied = manifest.checkpoint.clone();
         progress.manifest = manifest.clone();
         progress.statistics.unflushed_bytes = 0;
         progress.statistics.checkpoint_count += 1;
-        (progress.active_bytes, progress.active_log_bytes) = (0, 0);
+        progress.active = ActiveSizes::default();
         shared.progress_changed.notify_all();
         drop(progress);
         manifest.remove_other_generations(&shared.directory)

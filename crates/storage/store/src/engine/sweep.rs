@@ -191,9 +191,9 @@ mod tests {
         let budget = StoreConfig::default().compute_budget();
         let mut tree = Tree::open(config, Keyspace::Timelines, budget).unwrap();
         tree.get_available_bytes = |_| Ok(MIB / 2);
-        let rows = ["deleted", "live"].map(|key| (key.into(), Some(vec![1; MIB as usize].into())));
+        let rows = ["deleted", "live"].map(|key| (Vec::from(key), Some(vec![1; MIB as usize])));
         tree.write_changes(0, rows.into_iter()).unwrap();
-        tree.write_changes(1, [("deleted".into(), None)].into_iter()).unwrap();
+        tree.write_changes(1, [("deleted", None)].into_iter()).unwrap();
         tree.purge_rows(SystemTime::now() + Duration::from_hours(1)).unwrap();
         assert!(tree.get_disk_bytes() < 2 * MIB, "the deleted body is still stored");
     }

@@ -146,10 +146,10 @@ impl Tree {
 
     /// Writes the sorted `changes` atomically and durably. `sequence` is above that of every row.
     /// Returns the version of a table list that contains them, unless there are none.
-    pub fn write_changes(
+    pub fn write_changes<T: AsRef<[u8]>>(
         &self,
         sequence: u64,
-        changes: impl Iterator<Item = Change>,
+        changes: impl Iterator<Item = (T, Option<T>)>,
     ) -> Result<Option<u64>, StoreError> {
         let mut changes = changes.peekable();
         if changes.peek().is_none() {
@@ -445,7 +445,7 @@ mod tests {
         let open_engine =
             || Engine::open(directory.path(), StoreConfig::default().compute_budget()).unwrap();
         let write_row = |engine: &Engine, key: &'static str| {
-            let changes = [(key.into(), Some("value".into()))].into_iter();
+            let changes = [(key, Some("value"))].into_iter();
             engine.get_tree(Keyspace::Records).write_changes(0, changes)
         };
         let engine = open_engine();

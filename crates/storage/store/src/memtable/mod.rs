@@ -1,172 +1,249 @@
-//! Durable changes that no checkpoint contains yet.
+//! The rows in memory: the changes that no checkpoint contains yet, and a cache of `Records`.
 //!
-//! Adding a batch only queues its operations on their shards. The next thread that reads a shard
-//! inserts them. That is usually the writer that made them, so insertion runs in parallel, without
-//! lock contention, and on the core whose cache holds the shard.
+//! A writer stores each row here when it writes it, before that is durable. Applying its commit
+//! later only raises the writer's [`AppliedCommit`]. See `journal/storage-write-back.md`.
+//!
+//! A shard has the keys with one first byte, which in a relay is the slot. One partition owns each
+//! slot, so the shard's lock is uncontended and its rows stay in one core's cache.
 
+mod active;
+mod frozen;
+mod key_order;
+mod row_cache;
 mod row_table;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::hash::BuildHasher;
+use std::sync::Arc;
 
+use active::ActiveRows;
+pub(crate) use active::{AppliedCommit, Observer, WriteId};
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use row_table::RowTable;
-use vireo_state::Keyspace;
+use frozen::FrozenRows;
+use hashbrown::DefaultHashBuilder;
+use itertools::Itertools;
+use key_order::ShardRange;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use row_cache::{RowCache, RowCacheBudget};
+use vireo_state::{Keyspace, ScanLimit};
 
-use crate::batch::take_operation;
-use crate::rows::Change;
+use crate::batch::{Operation, OperationKind, take_operation};
+use crate::rows::{Change, merge_changes};
 
 /// One shard for each value of a key's first byte, so that shard order is key order.
 const SHARD_COUNT: usize = 256;
-/// Memory of a row and its indexes. Repeated writes of a key roughly offset their unused capacity.
-const ROW_OVERHEAD_BYTES: u64 = 72;
-/// Rows that an iterator copies while it holds a shard's lock.
-const ITERATOR_CHUNK_ROWS: usize = 32;
+/// Rows that a checkpoint updates in a row cache while it holds the shard's lock.
+const CACHE_UPDATE_ROWS: usize = 256;
 
-/// Keys and values are slices of the applied batches, so applying one copies nothing.
 pub(crate) struct Memtable {
-    shards: Box<[Shard]>,
+    shards: Box<[ShardLock]>,
+    hasher: DefaultHashBuilder,
+    cache_budget: Arc<RowCacheBudget>,
 }
 
+/// Aligned, so that two partitions' locks share no cache line. `None` until the shard is used.
 #[derive(Default)]
+#[repr(align(64))]
+struct ShardLock(Mutex<Option<Box<Shard>>>);
+
+/// Its layers are in order, newest first. The engine is below them.
 struct Shard {
-    rows: RwLock<ShardRows>,
-    /// Batches whose operations are not in `rows` yet, each with its `trusts_inserts`.
-    queued_batches: Mutex<Vec<(Bytes, bool)>>,
-    /// Changed under `queued_batches`, and cleared only under the write lock of `rows`.
-    has_queued_batches: AtomicBool,
+    active: ActiveRows,
+    frozen: Option<Arc<FrozenRows>>,
+    /// Has the engine's value of each of its keys that is not in `frozen`. No write touches it.
+    cache: RowCache,
+    freeze_count: u64,
 }
 
-#[derive(Default)]
-struct ShardRows {
-    batches: Vec<Bytes>,
-    /// One for each keyspace, once the shard has a row.
-    tables: Vec<RowTable>,
+/// The shard of one key, locked.
+pub(crate) struct LockedRow<'a> {
+    shard: MappedMutexGuard<'a, Shard>,
+    keyspace: Keyspace,
+    key: &'a [u8],
+    key_hash: u64,
+}
+
+/// The applied changes at the start of a checkpoint, by shard index.
+pub(crate) struct FrozenMemtable(Vec<(usize, Arc<FrozenRows>)>);
+
+/// Shows that no change of a key was in memory. See [`LockedRow::cache_value`].
+pub(crate) struct Miss {
+    freeze_count: u64,
 }
 
 impl Memtable {
-    pub fn new() -> Self {
-        Self { shards: (0..SHARD_COUNT).map(|_| Shard::default()).collect() }
+    pub fn new(row_cache_bytes: u64) -> Self {
+        Self::with_hasher(DefaultHashBuilder::default(), row_cache_bytes)
     }
 
-    /// Applies the expanded `batch`, and returns an estimate of the memory that this added.
+    fn with_hasher(hasher: DefaultHashBuilder, row_cache_bytes: u64) -> Self {
+        let shards = (0..SHARD_COUNT).map(|_| ShardLock::default()).collect();
+        Self { shards, hasher, cache_budget: Arc::new(RowCacheBudget::new(row_cache_bytes)) }
+    }
+
+    #[inline]
+    pub fn lock_row<'a>(&'a self, keyspace: Keyspace, key: &'a [u8]) -> LockedRow<'a> {
+        let key_hash = self.hasher.hash_one(key);
+        LockedRow { shard: self.lock_shard(get_shard_index(key)), keyspace, key, key_hash }
+    }
+
+    /// Applies the durable, expanded `batch`, and returns the change of memory. None of its keys may
+    /// have a pending write.
     ///
     /// `trusts_inserts` must be false if the older layers may already contain the batch.
-    pub fn apply_batch(&self, batch: &Bytes, trusts_inserts: bool) -> u64 {
-        let mut byte_count = batch.len() as u64;
-        // The shard index and end offset of each run of consecutive operations on one shard.
-        let mut runs: Vec<(usize, usize)> = Vec::new();
-        let mut remainder = &batch[..];
-        while !remainder.is_empty() {
-            let operation = take_operation(&mut remainder).expect("the batch has been expanded");
-            byte_count += ROW_OVERHEAD_BYTES;
-            let shard_index = get_shard_index(operation.key);
-            runs.pop_if(|run| run.0 == shard_index);
-            runs.push((shard_index, batch.len() - remainder.len()));
-        }
-        let mut start = 0;
-        for (shard_index, end) in runs {
-            self.shards[shard_index].queue_batch(batch.slice(start..end), trusts_inserts);
-            start = end;
+    pub fn apply_batch(&self, mut batch: &[u8], trusts_inserts: bool) -> isize {
+        let mut byte_count = 0;
+        while !batch.is_empty() {
+            let mut operation = take_operation(&mut batch).expect("the batch has been expanded");
+            if operation.kind == OperationKind::Insert && !trusts_inserts {
+                operation.kind = OperationKind::Put;
+            }
+            let mut row = self.lock_row(operation.keyspace, operation.key);
+            row.shard.active.add_durable_write(&operation, row.key_hash as u32, &mut byte_count);
         }
         byte_count
     }
 
-    /// Returns `None` if `key` is unchanged, and `Some(None)` if it is deleted.
-    pub fn get_change(&self, keyspace: Keyspace, key: &[u8]) -> Option<Option<Bytes>> {
-        let rows = self.shards[get_shard_index(key)].lock_rows();
-        rows.tables.get(keyspace as usize)?.get_change(&rows.batches, key)
-    }
-
-    /// Iterates over the changes with `start <= key < end`.
-    pub fn iterate_range(
+    /// Returns the first changes with `start <= key < end`: at most `max_count`, and none after the
+    /// present rows have reached `limit`. Also returns whether further ones may exist.
+    pub fn list_changes(
         &self,
         keyspace: Keyspace,
-        start: &[u8],
-        end: &[u8],
-    ) -> impl Iterator<Item = Change> {
-        let shards = self.shards[get_shard_index(start)..=get_shard_index(end.max(start))].iter();
-        shards.flat_map(move |shard| shard.iterate_changes(keyspace, start, Some(end)))
-    }
-
-    pub fn iterate_keyspace(&self, keyspace: Keyspace) -> impl Iterator<Item = Change> {
-        self.shards.iter().flat_map(move |shard| shard.iterate_changes(keyspace, &[], None))
-    }
-}
-
-impl Shard {
-    fn queue_batch(&self, batch: Bytes, trusts_inserts: bool) {
-        let mut queued_batches = self.queued_batches.lock();
-        queued_batches.push((batch, trusts_inserts));
-        self.has_queued_batches.store(true, Ordering::Release);
-    }
-
-    /// Returns the rows, including those of every queued batch.
-    fn lock_rows(&self) -> RwLockReadGuard<'_, ShardRows> {
-        if !self.has_queued_batches.load(Ordering::Acquire) {
-            return self.rows.read();
+        (start, end): (&[u8], &[u8]),
+        observer: Observer<'_>,
+        (limit, max_count): (ScanLimit, usize),
+    ) -> (Vec<Change>, bool) {
+        let (mut changes, mut row_count, mut byte_count) = (Vec::new(), 0, 0);
+        if start >= end {
+            return (changes, false);
         }
-        let mut rows = self.rows.write();
-        let mut queued_batches = self.queued_batches.lock();
-        self.has_queued_batches.store(false, Ordering::Release);
-        let batches = std::mem::take(&mut *queued_batches);
-        drop(queued_batches);
-        for (batch, trusts_inserts) in batches {
-            rows.insert_batch(batch, trusts_inserts);
+        let (first_index, last_index) = (get_shard_index(start), get_shard_index(end));
+        for index in first_index..=last_index {
+            let mut guard = self.shards[index].0.lock();
+            let Some(Shard { active, frozen, .. }) = guard.as_deref_mut() else { continue };
+            let range = ShardRange {
+                start: (index == first_index && !start.is_empty()).then_some(start),
+                end: (index == last_index).then_some(end),
+            };
+            let mut skipped_count = 0;
+            let is_truncated = merge_changes(
+                active.iterate_changes(keyspace, range, observer, &mut skipped_count),
+                frozen.iter().flat_map(|rows| rows.iterate_changes(keyspace, range)),
+            )
+            .any(|(key, value)| {
+                changes.push((Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice)));
+                row_count += usize::from(value.is_some());
+                byte_count += value.map_or(0, |value| key.len() + value.len());
+                changes.len() >= max_count || limit.is_reached(row_count, byte_count)
+            });
+            active.record_skipped_rows(keyspace, skipped_count);
+            if is_truncated {
+                return (changes, true);
+            }
         }
-        RwLockWriteGuard::downgrade(rows)
+        (changes, false)
     }
 
-    fn iterate_changes(
-        &self,
-        keyspace: Keyspace,
-        start: &[u8],
-        end: Option<&[u8]>,
-    ) -> impl Iterator<Item = Change> {
-        let mut next_start = Some(start.to_vec());
-        std::iter::from_fn(move || {
-            let chunk = self.read_chunk(keyspace, &next_start.take()?, end)?;
-            let last_of_full_chunk = chunk.get(ITERATOR_CHUNK_ROWS - 1);
-            next_start = last_of_full_chunk.map(|(key, _)| [&key[..], &[0]].concat());
-            Some(chunk)
+    /// Starts a checkpoint of exactly the applied writes. No commit may be applied meanwhile.
+    pub fn freeze_applied_rows(&self) -> FrozenMemtable {
+        let freeze_shard = |(index, lock): (usize, &ShardLock)| {
+            let mut guard = lock.0.lock();
+            let shard = guard.as_mut()?;
+            shard.freeze_count += 1;
+            Some((index, shard.frozen.insert(Arc::new(shard.active.freeze_applied_rows())).clone()))
+        };
+        FrozenMemtable(self.shards.iter().enumerate().filter_map(freeze_shard).collect())
+    }
+
+    /// Ends the checkpoint of `frozen`, whose rows the engine now has.
+    pub fn release_frozen_rows(&self, frozen: FrozenMemtable) {
+        for (index, rows) in frozen.0 {
+            let changes = rows.iterate_changes(Keyspace::Records, ShardRange::default());
+            let changes = changes.map(|(key, value)| (key, self.hasher.hash_one(key), value));
+            for chunk in &changes.chunks(CACHE_UPDATE_ROWS) {
+                let (chunk, mut shard) = (Vec::from_iter(chunk), self.lock_shard(index));
+                for (key, key_hash, value) in chunk {
+                    shard.cache.update_row(key, key_hash, value);
+                }
+            }
+            let mut shard = self.lock_shard(index);
+            shard.frozen = None;
+            // Its share shrinks when another shard takes one.
+            shard.cache.update_capacity();
+            drop(shard);
+        }
+    }
+
+    /// Moves all pending writes to a new memtable. No commit may be applied meanwhile.
+    pub fn remove_pending_writes(&self) -> Self {
+        let removed = Self::with_hasher(self.hasher.clone(), 0);
+        for (index, lock) in self.shards.iter().enumerate() {
+            if let Some(shard) = &mut *lock.0.lock() {
+                let writes = shard.active.remove_pending_writes();
+                removed.lock_shard(index).active.add_removed_writes(writes);
+            }
+        }
+        removed
+    }
+
+    #[inline]
+    fn lock_shard(&self, index: usize) -> MappedMutexGuard<'_, Shard> {
+        MutexGuard::map(self.shards[index].0.lock(), |shard| {
+            &mut **shard.get_or_insert_with(|| {
+                let cache = RowCache::new(self.cache_budget.clone());
+                Box::new(Shard { active: ActiveRows::new(), frozen: None, cache, freeze_count: 0 })
+            })
         })
-        .flatten()
-    }
-
-    /// Returns `None` if the shard is empty.
-    fn read_chunk(
-        &self,
-        keyspace: Keyspace,
-        start: &[u8],
-        end: Option<&[u8]>,
-    ) -> Option<Vec<Change>> {
-        let mut rows = self.lock_rows();
-        if !rows.tables.get(keyspace as usize)?.is_sorted() {
-            drop(rows);
-            let mut guard = self.rows.write();
-            let ShardRows { batches, tables } = &mut *guard;
-            tables[keyspace as usize].sort_rows(batches);
-            rows = RwLockWriteGuard::downgrade(guard);
-        }
-        let changes = rows.tables[keyspace as usize].iterate_changes(&rows.batches, start, end);
-        Some(changes.take(ITERATOR_CHUNK_ROWS).collect())
     }
 }
 
-impl ShardRows {
-    fn insert_batch(&mut self, batch: Bytes, trusts_inserts: bool) {
-        self.tables.resize_with(Keyspace::ALL.len(), RowTable::default);
-        self.batches.push(batch);
-        let mut remainder = &self.batches[self.batches.len() - 1][..];
-        while !remainder.is_empty() {
-            let operation =
-                take_operation(&mut remainder).expect("apply_batch has decoded this batch");
-            self.tables[operation.keyspace as usize].apply_operation(
-                &self.batches,
-                &operation,
-                trusts_inserts,
-            );
+impl LockedRow<'_> {
+    /// Returns the value that `observer` sees, unless only the engine has it. Only writers use the cache.
+    #[inline]
+    pub fn get_value(&self, observer: Observer<'_>) -> Result<Option<&[u8]>, Miss> {
+        let Self { ref shard, keyspace, key, key_hash } = *self;
+        let uses_cache = keyspace == Keyspace::Records && observer.is_some();
+        (shard.active.get_change(keyspace, key, key_hash as u32, observer))
+            .or_else(|| shard.frozen.as_ref()?.get_change(keyspace, key, key_hash as u32))
+            .or_else(|| uses_cache.then(|| shard.cache.get_row(key, key_hash))?)
+            .ok_or(Miss { freeze_count: shard.freeze_count })
+    }
+
+    /// Caches the `value` that the engine has returned after `miss`, unless a checkpoint has started
+    /// since and may have replaced it.
+    pub fn cache_value(&mut self, miss: Miss, value: Option<&[u8]>) {
+        if miss.freeze_count == self.shard.freeze_count {
+            self.shard.cache.insert_row(self.key, self.key_hash, value);
         }
+    }
+
+    /// Adds a pending write, and the change of memory to `byte_count`. Returns the `write_index` of
+    /// the previous write of the key, if that belongs to the same commit.
+    #[inline]
+    pub fn add_pending_write(
+        &mut self,
+        kind: OperationKind,
+        value: &[u8],
+        id: WriteId,
+        byte_count: &mut isize,
+    ) -> Option<u32> {
+        let operation = Operation { kind, keyspace: self.keyspace, key: self.key, value };
+        self.shard.active.add_pending_write(&operation, self.key_hash as u32, id, byte_count)
+    }
+
+    /// Reverts the last write, which must be pending. Returns the memory that this has freed.
+    pub fn revert_write(&mut self) -> isize {
+        self.shard.active.revert_write(self.keyspace, self.key, self.key_hash as u32)
+    }
+}
+
+impl FrozenMemtable {
+    /// Iterates over the changes of `keyspace` in key order.
+    pub fn iterate_changes(
+        &self,
+        keyspace: Keyspace,
+    ) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        (self.0.iter())
+            .flat_map(move |(_, rows)| rows.iterate_changes(keyspace, ShardRange::default()))
     }
 }
 

@@ -1,203 +1,142 @@
-//! The rows of one keyspace in one shard: a hash index, and a key order that is built on demand.
-//!
-//! Most rows are only written and read by key until the checkpoint, and many are deleted before
-//! it. They are sorted in bulk or never, which touches fewer cache lines than a B-tree does.
+//! The rows of one keyspace in one shard, each with its latest version.
 
-use std::hash::BuildHasher;
-use std::ops::Range;
-
-use bytes::Bytes;
-use hashbrown::{DefaultHashBuilder, HashTable};
-use itertools::Itertools;
+use hashbrown::HashTable;
 
 use crate::batch::{Operation, OperationKind};
-use crate::rows::{Change, get_key_prefix};
 
-/// Every method takes the shard's `batches`, which hold the keys and values.
+/// Memory of a row, its index entry and its entry in the key order, besides the key and the value.
+const ROW_OVERHEAD_BYTES: isize = 96;
+
+/// Rows are never removed, so an index into `rows` stays valid.
 #[derive(Default)]
 pub(super) struct RowTable {
-    rows: Vec<Row>,
+    pub rows: Vec<Row>,
     /// The hash of each key, and its index in `rows`.
-    indexes: HashTable<(u64, usize)>,
-    hasher: DefaultHashBuilder,
-    /// Row indexes in key order. Each run is more than twice as long as the next.
-    sorted_runs: Vec<Vec<usize>>,
-    unsorted_indexes: Vec<usize>,
-    /// The number of cancelled rows in `sorted_runs`.
-    cancelled_count: usize,
+    indexes: HashTable<(u32, u32)>,
 }
 
-/// The last operation on a key. The ranges refer to batch `batch_index`.
-struct Row {
-    key_prefix: u128,
-    batch_index: usize,
-    key: Range<u32>,
-    value: Range<u32>,
-    is_deleted: bool,
-    /// The key is absent from the older layers, so deleting it needs no tombstone.
-    is_new: bool,
-    listing: Listing,
+pub(super) struct Row {
+    pub version: Version,
+    /// The number of the undo record of the write that made `version`, or 0 if it had none.
+    pub undo_number: u64,
+    /// The row is in the table's key order.
+    pub is_listed: bool,
 }
 
-/// Which list has a row's index.
-#[derive(Clone, Copy, PartialEq)]
-enum Listing {
-    Unsorted,
-    Sorted,
-    /// Only a cancelled row is in no list.
-    Unlisted,
+#[derive(Default)]
+pub(super) struct Version {
+    /// One allocation, so that a read touches few cache lines.
+    key_and_value: Box<[u8]>,
+    key_length: u16,
+    pub state: RowState,
+}
+
+/// How a version relates to the older layers.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum RowState {
+    /// The older layers decide.
+    #[default]
+    Unchanged,
+    /// Present, and absent from the older layers.
+    Inserted,
+    /// Inserted and then deleted, which needs no tombstone.
+    Cancelled,
+    Replaced,
+    Deleted,
 }
 
 impl RowTable {
-    /// Applies `operation`, which borrows from the last of `batches`.
+    #[inline]
+    pub fn find_index(&self, key: &[u8], key_hash: u32) -> Option<u32> {
+        let has_key = |&(hash, index): &(u32, u32)| {
+            hash == key_hash && self.rows[index as usize].version.get_key() == key
+        };
+        self.indexes.find(widen_hash(key_hash), has_key).map(|&(_, index)| index)
+    }
+
+    /// Applies `operation`, and adds the change of the table's memory to `byte_count`.
+    ///
+    /// Returns the row's index and its previous version, whose memory is still counted.
+    #[inline]
     pub fn apply_operation(
         &mut self,
-        batches: &[Bytes],
         operation: &Operation<'_>,
-        trusts_inserts: bool,
-    ) {
-        let batch_index = batches.len() - 1;
-        let row = Row {
-            key_prefix: get_key_prefix(operation.key),
-            batch_index,
-            key: get_range(&batches[batch_index], operation.key),
-            value: get_range(&batches[batch_index], operation.value),
-            is_deleted: operation.kind == OperationKind::Delete,
-            is_new: trusts_inserts && operation.kind == OperationKind::Insert,
-            listing: Listing::Unsorted,
-        };
-        let hash = self.hasher.hash_one(operation.key);
-        if let Some(index) = self.find_index(batches, hash, operation.key) {
-            return self.replace_row(index, row);
-        }
-        self.indexes.insert_unique(hash, (hash, self.rows.len()), |&(hash, _)| hash);
-        self.unsorted_indexes.push(self.rows.len());
-        self.rows.push(row);
-    }
-
-    /// Returns `None` if `key` is unchanged, and `Some(None)` if it is absent.
-    pub fn get_change(&self, batches: &[Bytes], key: &[u8]) -> Option<Option<Bytes>> {
-        let hash = self.hasher.hash_one(key);
-        self.find_index(batches, hash, key).map(|index| self.rows[index].get_value(batches))
-    }
-
-    /// Returns whether [`Self::iterate_changes`] may be called without [`Self::sort_rows`].
-    pub fn is_sorted(&self) -> bool {
-        self.unsorted_indexes.is_empty() && !self.has_many_cancelled_rows()
-    }
-
-    /// Sorts the unsorted rows, together with the runs that are not much longer.
-    pub fn sort_rows(&mut self, batches: &[Bytes]) {
-        let merges_all_runs = self.has_many_cancelled_rows();
-        let mut run = std::mem::take(&mut self.unsorted_indexes);
-        while let Some(older_run) =
-            self.sorted_runs.pop_if(|older| merges_all_runs || older.len() <= 2 * run.len())
-        {
-            run.extend(older_run);
-        }
-        run.retain(|&index| {
-            let row = &mut self.rows[index];
-            self.cancelled_count -=
-                usize::from(row.is_cancelled() && row.listing == Listing::Sorted);
-            row.listing = if row.is_cancelled() { Listing::Unlisted } else { Listing::Sorted };
-            row.listing == Listing::Sorted
+        key_hash: u32,
+        byte_count: &mut isize,
+    ) -> (u32, Version) {
+        let index = self.find_index(operation.key, key_hash).unwrap_or_else(|| {
+            let index = u32::try_from(self.rows.len()).expect("the write buffer is bounded");
+            let rehash = |entry: &(u32, u32)| widen_hash(entry.0);
+            self.indexes.insert_unique(widen_hash(key_hash), (key_hash, index), rehash);
+            self.rows.push(Row { version: Version::default(), undo_number: 0, is_listed: false });
+            *byte_count += ROW_OVERHEAD_BYTES;
+            index
         });
-        // The stable sort merges the parts that are already sorted.
-        run.sort_by(|&left, &right| {
-            let (left, right) = (&self.rows[left], &self.rows[right]);
-            left.compare_key(batches, right.key_prefix, || right.get_key(batches))
-        });
-        if !run.is_empty() {
-            self.sorted_runs.push(run);
+        let version = &mut self.rows[index as usize].version;
+        let next_version = Version {
+            key_and_value: [operation.key, operation.value].concat().into(),
+            key_length: u16::try_from(operation.key.len()).expect("an operation's key is valid"),
+            state: version.state.compute_next(operation.kind),
+        };
+        *byte_count += next_version.count_bytes();
+        (index, std::mem::replace(version, next_version))
+    }
+}
+
+impl Version {
+    #[inline]
+    pub fn get_key(&self) -> &[u8] {
+        &self.key_and_value[..self.key_length.into()]
+    }
+
+    /// Returns the value, which is empty unless the row is present.
+    pub fn get_value(&self) -> &[u8] {
+        &self.key_and_value[self.key_length.into()..]
+    }
+
+    /// Returns `None` if the row is unchanged, and `Some(None)` if it is absent.
+    #[inline]
+    pub fn get_change(&self) -> Option<Option<&[u8]>> {
+        match self.state {
+            RowState::Unchanged => None,
+            RowState::Inserted | RowState::Replaced => Some(Some(self.get_value())),
+            RowState::Cancelled | RowState::Deleted => Some(None),
         }
     }
 
-    /// Iterates over the changes from `start` on, and below `end` if there is one.
-    pub fn iterate_changes<'a>(
-        &self,
-        batches: &[Bytes],
-        start: &'a [u8],
-        end: Option<&'a [u8]>,
-    ) -> impl Iterator<Item = Change> {
-        let create_is_below = move |key| {
-            let key_prefix = get_key_prefix(key);
-            move |&index: &usize| self.rows[index].compare_key(batches, key_prefix, || key).is_lt()
-        };
-        let (is_below_start, is_below_end) = (create_is_below(start), end.map(create_is_below));
-        (self.sorted_runs.iter())
-            .map(move |run| {
-                run[run.partition_point(is_below_start)..]
-                    .iter()
-                    .take_while(move |index| is_below_end.is_none_or(|is_below| is_below(index)))
-                    .map(|&index| &self.rows[index])
-                    .filter(|row| !row.is_cancelled())
-            })
-            .kmerge_by(|left, right| {
-                left.compare_key(batches, right.key_prefix, || right.get_key(batches)).is_lt()
-            })
-            .map(|row| (row.slice_batch(batches, &row.key), row.get_value(batches)))
+    /// Returns whether the version differs from the older layers, or may do so.
+    pub fn has_effect(&self) -> bool {
+        !matches!(self.state, RowState::Unchanged | RowState::Cancelled)
     }
 
-    fn find_index(&self, batches: &[Bytes], hash: u64, key: &[u8]) -> Option<usize> {
-        let has_key = |&(row_hash, index): &(u64, usize)| {
-            row_hash == hash && self.rows[index].get_key(batches) == key
-        };
-        self.indexes.find(hash, has_key).map(|&(_, index)| index)
+    pub fn count_bytes(&self) -> isize {
+        self.key_and_value.len().cast_signed()
     }
 
-    fn replace_row(&mut self, index: usize, mut row: Row) {
-        let previous_row = &self.rows[index];
-        row.is_new = previous_row.is_new;
-        match previous_row.listing {
-            Listing::Unsorted => {}
-            Listing::Unlisted => self.unsorted_indexes.push(index),
-            Listing::Sorted => {
-                row.listing = Listing::Sorted;
-                self.cancelled_count += usize::from(row.is_cancelled());
-                self.cancelled_count -= usize::from(previous_row.is_cancelled());
+    /// Returns to `previous`, and returns the replaced version. An unchanged row keeps its key.
+    pub fn restore(&mut self, mut previous: Self) -> Self {
+        if previous.key_and_value.is_empty() {
+            (previous.key_and_value, previous.key_length) =
+                (self.get_key().into(), self.key_length);
+        }
+        std::mem::replace(self, previous)
+    }
+}
+
+impl RowState {
+    fn compute_next(self, kind: OperationKind) -> Self {
+        match (self, kind) {
+            (Self::Inserted | Self::Cancelled, OperationKind::Delete) => Self::Cancelled,
+            (Self::Inserted | Self::Cancelled, _) | (Self::Unchanged, OperationKind::Insert) => {
+                Self::Inserted
             }
+            (_, OperationKind::Delete) => Self::Deleted,
+            _ => Self::Replaced,
         }
-        self.rows[index] = row;
-    }
-
-    /// Bounds the cancelled rows that a scan skips.
-    fn has_many_cancelled_rows(&self) -> bool {
-        4 * self.cancelled_count > self.sorted_runs.iter().map(Vec::len).sum()
     }
 }
 
-impl Row {
-    /// Returns whether a delete has undone the row's insert.
-    fn is_cancelled(&self) -> bool {
-        self.is_new && self.is_deleted
-    }
-
-    /// Compares the row's key with another, and reads their bytes only if the prefixes are equal.
-    fn compare_key<'a>(
-        &self,
-        batches: &[Bytes],
-        other_prefix: u128,
-        get_other_key: impl FnOnce() -> &'a [u8],
-    ) -> std::cmp::Ordering {
-        self.key_prefix.cmp(&other_prefix).then_with(|| self.get_key(batches).cmp(get_other_key()))
-    }
-
-    fn get_key<'a>(&self, batches: &'a [Bytes]) -> &'a [u8] {
-        &batches[self.batch_index][self.key.start as usize..self.key.end as usize]
-    }
-
-    fn get_value(&self, batches: &[Bytes]) -> Option<Bytes> {
-        (!self.is_deleted).then(|| self.slice_batch(batches, &self.value))
-    }
-
-    fn slice_batch(&self, batches: &[Bytes], range: &Range<u32>) -> Bytes {
-        batches[self.batch_index].slice(range.start as usize..range.end as usize)
-    }
-}
-
-/// Returns the range of `batch` that its subslice `field` covers.
-fn get_range(batch: &[u8], field: &[u8]) -> Range<u32> {
-    let start = field.as_ptr().addr() - batch.as_ptr().addr();
-    let end = u32::try_from(start + field.len()).expect("a batch is far below 4 GiB");
-    start as u32..end
+/// The table uses both the highest and the lowest bits of a hash.
+fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }

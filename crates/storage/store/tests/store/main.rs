@@ -6,6 +6,7 @@ mod golden;
 mod log;
 mod model;
 mod parts;
+mod pending_writes;
 mod purge;
 mod record_sizes;
 mod recovery;

@@ -1,28 +1,25 @@
-//! A writer's cache of recently read rows, and of keys known to be absent.
+//! A shard's cache of recently read rows, and of keys known to be absent.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytes::Bytes;
+use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
-use quick_cache::{DefaultHashBuilder, Weighter};
 
 /// Memory of an entry besides its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
 /// The capacity of a cache that has no share of the budget. It takes one when it is half full.
 const INITIAL_CAPACITY_BYTES: u64 = 32 << 10;
 
-/// Divides memory equally among the caches that need it. Writers of a few rows take no share.
-pub(crate) struct RowCacheBudget {
+/// Divides memory equally among the caches that need it. Shards of a few rows take no share.
+pub(super) struct RowCacheBudget {
     total_bytes: u64,
     share_count: AtomicU64,
 }
 
 /// Entries are indexed by hash and take one allocation, so that a hit touches few cache lines.
-pub(crate) struct RowCache {
+pub(super) struct RowCache {
     rows: Cache<u64, CachedRow, RowWeighter>,
-    hasher: DefaultHashBuilder,
     budget: Arc<RowCacheBudget>,
     has_share: bool,
 }
@@ -45,29 +42,26 @@ impl RowCacheBudget {
 impl RowCache {
     pub fn new(budget: Arc<RowCacheBudget>) -> Self {
         let rows = Cache::with_weighter(INITIAL_CAPACITY_BYTES, RowWeighter);
-        Self { rows, hasher: Default::default(), budget, has_share: false }
+        Self { rows, budget, has_share: false }
     }
 
     /// Returns `None` if `key` is not cached, and `Some(None)` if it is known to be absent.
-    pub fn get_row(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        let row = self.rows.get(&self.hasher.hash_one(key))?;
+    pub fn get_row(&self, key: &[u8], key_hash: u64) -> Option<Option<&[u8]>> {
+        let row = self.rows.get(&key_hash)?;
         let (cached_key, value) = row.key_and_value.split_at(row.key_length as usize);
-        (cached_key == key).then(|| row.is_present.then(|| Bytes::copy_from_slice(value)))
+        (cached_key == key).then(|| row.is_present.then_some(value))
     }
 
-    pub fn insert_row(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.rows.insert(self.hasher.hash_one(key), CachedRow::new(key, value));
+    pub fn insert_row(&mut self, key: &[u8], key_hash: u64, value: Option<&[u8]>) {
+        self.rows.insert(key_hash, CachedRow::new(key, value));
+        self.update_capacity();
     }
 
     /// Replaces the value of `key` if it is cached, so that bulk writes evict nothing.
-    pub fn update_row(&mut self, key: &[u8], value: Option<&[u8]>) {
-        if let Some(mut row) = self.rows.get_mut(&self.hasher.hash_one(key)) {
+    pub fn update_row(&mut self, key: &[u8], key_hash: u64, value: Option<&[u8]>) {
+        if let Some(mut row) = self.rows.get_mut(&key_hash) {
             row.overwrite(key, value);
         }
-    }
-
-    pub fn remove_row(&mut self, key: &[u8]) {
-        self.rows.remove(&self.hasher.hash_one(key));
     }
 
     /// Resizes the cache to its current share of the budget.
@@ -127,20 +121,17 @@ mod tests {
 
     /// Reads 1,000 rows of about 1 KiB, and returns how many of them remain cached.
     fn fill_cache(cache: &mut RowCache) -> usize {
-        let keys = (0..1000_u32).map(u32::to_be_bytes);
-        for key in keys.clone() {
-            cache.insert_row(&key, Some(&[0; 900]));
-            cache.update_capacity();
+        for key in 0..1000_u32 {
+            cache.insert_row(&key.to_be_bytes(), key.into(), Some(&[0; 900]));
         }
-        keys.filter(|key| cache.get_row(key).is_some()).count()
+        (0..1000_u32).filter(|&key| cache.get_row(&key.to_be_bytes(), key.into()).is_some()).count()
     }
 
     #[test]
     fn budget_is_divided_among_the_caches_that_need_it() {
         let budget = Arc::new(RowCacheBudget::new(1_000_000));
         let [mut first, mut second, mut idle] = [(); 3].map(|()| RowCache::new(budget.clone()));
-        idle.insert_row(b"key", None);
-        idle.update_capacity();
+        idle.insert_row(b"key", 0, None);
         assert_eq!(fill_cache(&mut first), 1000);
         assert_eq!(fill_cache(&mut second), 500);
         assert_eq!(fill_cache(&mut first), 500);
