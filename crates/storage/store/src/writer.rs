@@ -128,9 +128,10 @@ impl Writer {
         let layers = self.queue.0.reader.layers.load();
         let mut row = self.queue.0.pending_writes.lock_row(&layers.memtable, keyspace, key);
         let id = WriteId { writer, commit_number, write_index };
-        if let Some(index) = row.add_pending_write(kind, value, id, &mut self.unreported_bytes) {
+        if let Some(index) = row.add_pending_write(kind, value, id) {
             self.uncommitted.mark_replaced(index, write_index);
         }
+        self.unreported_bytes += row.take_unreported_bytes();
     }
 
     fn scan_rows(&self, scan: Scan<'_>) -> Result<Vec<(Bytes, Bytes)>, ReadError> {
@@ -220,7 +221,8 @@ impl State for Writer {
         self.uncommitted.roll_back(|keyspace, key| {
             let layers = self.queue.0.reader.layers.load();
             let mut row = self.queue.0.pending_writes.lock_row(&layers.memtable, keyspace, key);
-            self.unreported_bytes -= row.revert_write();
+            row.revert_write();
+            self.unreported_bytes += row.take_unreported_bytes();
         });
     }
 }

@@ -3,11 +3,12 @@
 //! Most rows are only written and read by key until the checkpoint, and many are deleted before
 //! it. They are sorted in bulk or never, which touches fewer cache lines than a B-tree does.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 
 use itertools::Itertools;
 
-use super::row_table::{Row, RowTable};
+use super::row_table::{Header, RowId, RowTable};
 use crate::rows::get_key_prefix;
 
 /// Lists each row whose `is_listed` is set.
@@ -17,37 +18,41 @@ pub(super) struct KeyOrder {
     sorted_runs: Vec<Vec<Entry>>,
     unsorted_entries: Vec<Entry>,
     /// The number of rows without effect that scans have visited since those were last unlisted.
-    pub skipped_count: usize,
+    skipped_count: Cell<usize>,
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
     /// Bytes 1 to 16 of the key. All keys of a shard have the same first byte.
     key_prefix: [u64; 2],
-    row_index: u32,
+    pub row: RowId,
 }
 
 impl KeyOrder {
     #[inline]
-    pub fn add_row(&mut self, key: &[u8], row_index: u32) {
-        self.unsorted_entries.push(Entry { key_prefix: compute_prefix(key), row_index });
+    pub fn add_row(&mut self, key: &[u8], row: RowId) {
+        self.unsorted_entries.push(Entry { key_prefix: compute_prefix(key), row });
     }
 
     /// Sorts the unsorted rows, together with the runs that are not much longer. Unlists those of
     /// them for which `is_needed` is false.
-    pub fn sort_rows(&mut self, table: &mut RowTable, is_needed: impl Fn(&Row) -> bool) {
-        let merges_all_runs = self.skipped_count > self.sorted_runs.iter().map(Vec::len).sum();
+    pub fn sort_rows(&mut self, table: &mut RowTable, is_needed: impl Fn(Header) -> bool) {
+        let merges_all_runs =
+            self.skipped_count.get() > self.sorted_runs.iter().map(Vec::len).sum();
         if self.unsorted_entries.is_empty() && !merges_all_runs {
             return;
         }
         if merges_all_runs {
-            self.skipped_count = 0;
+            self.skipped_count.set(0);
         }
         let mut unlist_rows = |run: &mut Vec<Entry>| {
             run.retain(|entry| {
-                let row = &mut table.rows[entry.row_index as usize];
-                row.is_listed = is_needed(row);
-                row.is_listed
+                let mut header = table.get_header(entry.row);
+                if !is_needed(header) {
+                    header.is_listed = false;
+                    table.set_header(entry.row, header);
+                }
+                header.is_listed
             });
         };
         let mut run = std::mem::take(&mut self.unsorted_entries);
@@ -66,13 +71,16 @@ impl KeyOrder {
         }
     }
 
-    /// Returns the rows that have an effect as one run.
-    pub fn merge_runs(&self, table: &RowTable) -> Vec<Entry> {
-        let entries = self.sorted_runs.iter().chain([&self.unsorted_entries]).flatten().copied();
-        let has_effect = |entry: &Entry| entry.get_row(table).version.has_effect();
-        let mut run = Vec::from_iter(entries.filter(has_effect));
-        run.sort_by(|left, right| compare_entries(table, left, right));
-        run
+    /// Notes that a scan has visited a row without effect.
+    pub fn record_skipped_row(&self) {
+        self.skipped_count.set(self.skipped_count.get() + 1);
+    }
+
+    /// Returns all entries, for [`merge_entries`].
+    pub fn into_entries(self) -> Vec<Vec<Entry>> {
+        let mut runs = self.sorted_runs;
+        runs.push(self.unsorted_entries);
+        runs
     }
 
     /// Iterates over the sorted rows in `range`.
@@ -80,10 +88,10 @@ impl KeyOrder {
         &'a self,
         table: &'a RowTable,
         range: ShardRange<'a>,
-    ) -> impl Iterator<Item = &'a Row> {
+    ) -> impl Iterator<Item = RowId> {
         (self.sorted_runs.iter().map(move |run| range.select_entries(table, run)))
             .kmerge_by(|left, right| compare_entries(table, left, right).is_lt())
-            .map(|entry| entry.get_row(table))
+            .map(|entry| entry.row)
     }
 }
 
@@ -104,7 +112,7 @@ impl<'a> ShardRange<'a> {
         let create_is_below = move |key: &'a [u8]| {
             let key_prefix = compute_prefix(key);
             move |entry: &Entry| {
-                let compare_keys = || entry.get_row(table).version.get_key().cmp(key);
+                let compare_keys = || table.get_key(entry.row).cmp(key);
                 entry.key_prefix.cmp(&key_prefix).then_with(compare_keys).is_lt()
             }
         };
@@ -115,16 +123,18 @@ impl<'a> ShardRange<'a> {
     }
 }
 
-impl Entry {
-    pub fn get_row<'a>(&self, table: &'a RowTable) -> &'a Row {
-        &table.rows[self.row_index as usize]
-    }
+/// Returns the rows of `runs` that have an effect, in key order.
+pub(super) fn merge_entries(table: &RowTable, runs: &[Vec<Entry>]) -> Vec<Entry> {
+    let has_effect = |entry: &&Entry| table.get_header(entry.row).state.has_effect();
+    let mut run = Vec::from_iter(runs.iter().flatten().filter(has_effect).copied());
+    run.sort_by(|left, right| compare_entries(table, left, right));
+    run
 }
 
 /// Reads the keys only if their prefixes are equal.
 #[inline]
 fn compare_entries(table: &RowTable, left: &Entry, right: &Entry) -> Ordering {
-    let get_key = |entry: &Entry| entry.get_row(table).version.get_key();
+    let get_key = |entry: &Entry| table.get_key(entry.row);
     left.key_prefix.cmp(&right.key_prefix).then_with(|| get_key(left).cmp(get_key(right)))
 }
 

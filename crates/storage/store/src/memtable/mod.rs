@@ -11,12 +11,12 @@ mod frozen;
 mod key_order;
 mod row_cache;
 mod row_table;
+mod undo_log;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use active::ActiveRows;
-pub(crate) use active::{AppliedCommit, Observer, WriteId};
 use bytes::Bytes;
 use frozen::FrozenRows;
 use hashbrown::DefaultHashBuilder;
@@ -24,6 +24,7 @@ use itertools::Itertools;
 use key_order::ShardRange;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use row_cache::{RowCache, RowCacheBudget};
+pub(crate) use undo_log::{AppliedCommit, Observer, WriteId};
 use vireo_state::{Keyspace, ScanLimit};
 
 use crate::batch::{Operation, OperationKind, take_operation};
@@ -98,7 +99,8 @@ impl Memtable {
                 operation.kind = OperationKind::Put;
             }
             let mut row = self.lock_row(operation.keyspace, operation.key);
-            row.shard.active.add_durable_write(&operation, row.key_hash as u32, &mut byte_count);
+            row.shard.active.add_durable_write(&operation, row.key_hash as u32);
+            byte_count += row.take_unreported_bytes();
         }
         byte_count
     }
@@ -124,9 +126,8 @@ impl Memtable {
                 start: (index == first_index && !start.is_empty()).then_some(start),
                 end: (index == last_index).then_some(end),
             };
-            let mut skipped_count = 0;
             let is_truncated = merge_changes(
-                active.iterate_changes(keyspace, range, observer, &mut skipped_count),
+                active.iterate_changes(keyspace, range, observer),
                 frozen.iter().flat_map(|rows| rows.iterate_changes(keyspace, range)),
             )
             .any(|(key, value)| {
@@ -135,7 +136,6 @@ impl Memtable {
                 byte_count += value.map_or(0, |value| key.len() + value.len());
                 changes.len() >= max_count || limit.is_reached(row_count, byte_count)
             });
-            active.record_skipped_rows(keyspace, skipped_count);
             if is_truncated {
                 return (changes, true);
             }
@@ -190,7 +190,12 @@ impl Memtable {
         MutexGuard::map(self.shards[index].0.lock(), |shard| {
             &mut **shard.get_or_insert_with(|| {
                 let cache = RowCache::new(self.cache_budget.clone());
-                Box::new(Shard { active: ActiveRows::new(), frozen: None, cache, freeze_count: 0 })
+                Box::new(Shard {
+                    active: ActiveRows::default(),
+                    frozen: None,
+                    cache,
+                    freeze_count: 0,
+                })
             })
         })
     }
@@ -216,23 +221,27 @@ impl LockedRow<'_> {
         }
     }
 
-    /// Adds a pending write, and the change of memory to `byte_count`. Returns the `write_index` of
-    /// the previous write of the key, if that belongs to the same commit.
+    /// Returns the `write_index` of the previous write of the key, if that belongs to the same commit.
     #[inline]
     pub fn add_pending_write(
         &mut self,
         kind: OperationKind,
         value: &[u8],
         id: WriteId,
-        byte_count: &mut isize,
     ) -> Option<u32> {
         let operation = Operation { kind, keyspace: self.keyspace, key: self.key, value };
-        self.shard.active.add_pending_write(&operation, self.key_hash as u32, id, byte_count)
+        self.shard.active.add_pending_write(&operation, self.key_hash as u32, id)
     }
 
-    /// Reverts the last write, which must be pending. Returns the memory that this has freed.
-    pub fn revert_write(&mut self) -> isize {
-        self.shard.active.revert_write(self.keyspace, self.key, self.key_hash as u32)
+    /// Reverts the last write, which must be pending.
+    pub fn revert_write(&mut self) {
+        self.shard.active.revert_write(self.keyspace, self.key, self.key_hash as u32);
+    }
+
+    /// Returns the change of the shard's memory since the last call.
+    #[inline]
+    pub fn take_unreported_bytes(&mut self) -> isize {
+        self.shard.active.take_unreported_bytes()
     }
 }
 

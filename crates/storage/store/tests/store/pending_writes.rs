@@ -83,7 +83,7 @@ impl World {
     fn run_step(&mut self) {
         let index = self.random.random_range(0..KEY_PREFIXES.len());
         let (keyspace, key) = self.generate_key(index);
-        let value = Bytes::from(vec![self.random.random(); self.random.random_range(0..190)]);
+        let value = Bytes::from(vec![self.random.random(); self.random.random_range(0..300)]);
         let model = &mut self.writers[index];
         match self.random.random_range(0..1000) {
             0..250 => model.write_row(keyspace, key, Some(value)),
@@ -145,16 +145,19 @@ impl World {
         apply_writes(&mut self.applied_rows, writes);
     }
 
-    /// The checkpoint alone must have the applied rows. They are short, so it lists them in key order.
+    /// The checkpoint alone must have the applied rows. Its batches are plain.
     fn check_checkpoint(&mut self) {
         self.get_database().write_checkpoint().unwrap();
         let batches = self.get_database().read_checkpoint(&[]);
         assert_eq!(batches.position().index, self.log.len() as u64);
-        let mut expected = Vec::new();
+        let mut stored = batches.collect::<Result<Vec<_>, _>>().unwrap().concat();
         for ((keyspace, key), value) in &self.applied_rows {
-            append_put(&mut expected, *keyspace, key, value);
+            let mut row = Vec::new();
+            append_put(&mut row, *keyspace, key, value);
+            let offset = stored.windows(row.len()).position(|window| window == row).unwrap();
+            stored.drain(offset..offset + row.len());
         }
-        assert_eq!(batches.collect::<Result<Vec<_>, _>>().unwrap().concat(), expected);
+        assert!(stored.is_empty(), "the checkpoint has further rows");
     }
 
     /// A new writer takes over the keys once the previous one's commits are applied.
