@@ -79,6 +79,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: This node's store has failed a checksum. If the other voters have a quorum, erase its data directory except mirror/; otherwise restore a backup.
+      - alert: VireoCertificateExpiring
+        expr: 0 < vireo_api_certificate_renewal_deadline_seconds < time()
+        labels: { severity: warning }
+        annotations:
+          summary: The certificate is about to expire, or has expired. Run `vireo admin doctor`.
       - alert: VireoClockSkewed
         expr: vireo_clock_synchronized == 0
         for: 2m

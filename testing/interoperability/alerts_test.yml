@@ -16,6 +16,7 @@ tests:
       - { series: 'vireo_mirror_protected{job="vireo"}', values: 1x40 0x60 }
       - { series: 'vireo_mirror_quota_used_ratio{job="vireo"}', values: 0.1x40 0.8x60 }
       - { series: 'vireo_mirror_host_up{job="vireo"}', values: 1x40 0x60 }
+      - { series: 'vireo_api_certificate_renewal_deadline_seconds{job="vireo"}', values: 0x10 3000x90 }
       - { series: 'vireo_clock_synchronized{job="vireo"}', values: 1x40 0x60 }
       - { series: 'vireo_unreachable_peers{job="vireo"}', values: 0x40 1x60 }
       - { series: 'vireo_outbox_messages{job="vireo"}', values: 50x40 5000x60 }
@@ -30,4 +31,4 @@ tests:
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 90m
-        exp_samples: [{ labels: "{}", value: 18 }]
+        exp_samples: [{ labels: "{}", value: 19 }]

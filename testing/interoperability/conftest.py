@@ -5,10 +5,13 @@ import os
 import socket
 import subprocess
 import time
+import tomllib
+import uuid
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
+import requests
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/vireo"
@@ -24,6 +27,11 @@ def wait_until(get_result):
         assert time.monotonic() < deadline, f"timeout after {TIMEOUT_SECONDS} s"
         time.sleep(0.1)
     return result
+
+
+def fetch_metrics(config_path):
+    address = tomllib.loads(config_path.read_text())["metrics"]["listen"]
+    return requests.get(f"http://{address}/metrics").text
 
 
 class Federation:
@@ -103,9 +111,17 @@ class Relay:
         assert old in text
         self.config_path.write_text(text.replace(old, new))
 
+    def append_to_config(self, text):
+        self.config_path.write_text(f"{self.config_path.read_text()}\n{text}\n")
+
     def start(self):
+        """Starts the relay with a boot id of its own, as on a separate machine."""
+        boot_id_path = self.config_path.with_name("boot_id")
+        boot_id_path.write_text(str(uuid.uuid5(uuid.NAMESPACE_OID, self.id)))
+        script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
         self.process = self.federation.start_process(
-            BINARY, "relay", "run", "--config", self.config_path
+            *["unshare", "--mount", "sh", "-c", script, boot_id_path],
+            *[BINARY, "relay", "run", "--config", self.config_path],
         )
         wait_until(
             lambda: self.run_admin("status", check=False)[0].get("unavailable_reason", "") is None

@@ -1,11 +1,18 @@
 """Each source of certificates, against Pebble, nginx and OpenSSL."""
 
 import json
+import re
 import socket
 import ssl
+import time
+from datetime import UTC, datetime, timedelta
 from http.client import HTTPSConnection
 
-from conftest import Relay, wait_until
+from conftest import Relay, fetch_metrics, wait_until
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 
 def create_certificate(federation, name):
@@ -110,6 +117,38 @@ def test_renewed_certificate_files_are_served_without_a_restart(federation):
     context.load_verify_locations(cadata=second)
     assert not fetch_session(context, relay.port, session)[1]
     assert_delivery(relay)
+
+
+def write_certificate(federation, start_days, end_days):
+    """Like `create_certificate` for "relay", with a validity in days from now."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = x509.Name.from_rfc4514_string("CN=localhost")
+    start, end = (datetime.now(UTC) + timedelta(days) for days in [start_days, end_days])
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, start, end)
+    names = x509.SubjectAlternativeName([x509.DNSName("localhost")])
+    certificate = builder.add_extension(names, False).sign(key, SHA256())
+    pem = certificate.public_bytes(Encoding.PEM)
+    key_pem = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    (federation.directory / "relay.key").write_bytes(key_pem)
+    (federation.directory / "relay.pem").write_bytes(pem)
+    with (federation.directory / "roots.pem").open("ab") as roots:
+        roots.write(pem)
+    return pem.decode()
+
+
+def test_expiring_certificate_is_reported_and_an_expired_one_is_refused(federation, capfd):
+    expiring = write_certificate(federation, -88, 2)
+    options = ["--certificate-file=relay.pem", "--private-key-file=relay.key"]
+    relay = Relay(federation, *options).start()
+    finding = get_tls_finding(relay)
+    assert finding["severity"] == "warning" and "expires in" in finding["detail"], finding
+    metrics = fetch_metrics(relay.config_path)
+    deadline = int(re.search(r"^vireo_api_certificate_\w+ (\d+)", metrics, re.MULTILINE)[1])
+    assert round((deadline - time.time()) / 86400) == 2 - 14
+
+    write_certificate(federation, -90, -1)
+    wait_until(lambda: "certificate_file expired" in capfd.readouterr().err)
+    assert fetch_certificate(relay.port) == expiring
 
 
 def test_relay_serves_behind_a_reverse_proxy(federation):

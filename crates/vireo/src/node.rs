@@ -23,7 +23,8 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run_relay(arguments: Arguments) -> Result<()> {
     let config = vireo_relay::RelayConfig::load(&arguments.config).map_err(convert_config_error)?;
-    vireo_relay::run(config, prepare_process()?).await
+    let admin_routes = crate::operator::health::build_routes(config.clone());
+    vireo_relay::run(config, admin_routes, prepare_process()?).await
 }
 
 pub(crate) async fn run_directory(arguments: Arguments) -> Result<()> {

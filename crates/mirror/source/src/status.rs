@@ -107,8 +107,12 @@ pub struct MirrorHealth {
 }
 
 impl MirrorHealth {
-    /// Returns the used fraction of the space that the mirror offers to this relay.
+    /// Returns the used fraction of the space that the mirror offers to this relay. It is 1 if
+    /// only the room for a checkpoint is left.
     pub fn get_quota_fraction(&self) -> f64 {
+        if self.is_full {
+            return 1.0;
+        }
         1.0 - self.available_bytes as f64
             / (self.stored_bytes as f64 + self.available_bytes as f64).max(1.0)
     }

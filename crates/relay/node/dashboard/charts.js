@@ -1,7 +1,7 @@
 // Rates and quantiles from consecutive scrapes of /metrics, drawn as line charts.
 
 const HISTORY_MS = 120_000;
-const PLOT = { left: 56, right: 552, top: 32, bottom: 160 };
+const PLOT = { left: 48, top: 46, bottom: 160 };
 
 /** Parses the OpenMetrics text format into a map from series to value. */
 export function parseMetrics(text) {
@@ -31,7 +31,6 @@ export class Chart {
 
   constructor(element, labels) {
     Object.assign(this, { element, labels });
-    element.setAttribute("viewBox", `0 0 ${PLOT.right + 4} ${PLOT.bottom + 22}`);
     this.#draw(0);
   }
 
@@ -43,7 +42,8 @@ export class Chart {
   }
 
   #draw(now) {
-    const { left, right, top, bottom } = PLOT;
+    const { left, top, bottom } = PLOT;
+    const right = this.element.clientWidth - 4;
     const peak = Math.max(1, ...this.#samples.flatMap((sample) => sample.values));
     const step = 10 ** Math.floor(Math.log10(peak));
     const maximum = Math.ceil(peak / step) * step;
@@ -67,8 +67,9 @@ export class Chart {
       });
       const style = { class: `series-${seriesIndex}` };
       this.#addShape("path", { ...style, d: segments.join("") });
-      const legend = `${label}: ${formatValue(getValue(this.#samples.at(-1)))}`;
-      this.#addShape("text", { ...style, x: left + 165 * seriesIndex, y: 14 }, legend);
+      const x = left + ((right - left) * seriesIndex) / this.labels.length;
+      this.#addShape("text", { ...style, x, y: 12 }, label);
+      this.#addShape("text", { ...style, x, y: 28 }, formatValue(getValue(this.#samples.at(-1))));
     });
   }
 

@@ -5,47 +5,47 @@ import { Chart, computeQuantile, parseMetrics } from "./charts.js";
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10_000;
 const MAX_ROW_COUNT = 20;
-// A lease is renewed every second.
-const MAX_LEASE_AGE_SECONDS = 10;
 // Bounds the load that an open dashboard adds to a relay with a long queue.
 const MAX_SCANNED_FLOW_COUNT = 10_000;
 
 const getElement = (id) => document.getElementById(id);
 const throughputChart = new Chart(getElement("throughput"), ["submitted", "received"]);
 const latencyChart = new Chart(getElement("latency"), ["delivery p50", "delivery p99", "save p99"]);
-const lease = { renewedSeconds: 0, remainingSeconds: 0 };
+let hostName = "Vireo relay";
 let previousScrape = null;
 
+class RefusalError extends Error {}
+
 async function refreshPage() {
-  let [state, problem] = ["disconnected", null];
+  let state = "disconnected";
+  let problems;
   try {
-    const status = await fetchJson("status");
+    const [status, health] = await Promise.all([fetchJson("status"), fetchJson("health")]);
     const metrics = parseMetrics(await (await fetchResource("metrics")).text());
     renderStatus(status, metrics);
     renderCharts(metrics, status.uptime_seconds);
+    renderChecks(health.findings);
     const isServing = status.unavailable_reason === null;
-    let requestProblem = null;
-    const recordError = (error) => {
-      requestProblem = `Cannot read a table: ${error.message}`;
-      return null;
-    };
-    const fetchIfServing = (path) => (isServing ? fetchJson(path).catch(recordError) : null);
-    renderPeers((await fetchIfServing(`peers?limit=${MAX_SCANNED_FLOW_COUNT}`)) ?? { peers: null });
-    renderMoves(await fetchIfServing("moves"));
-    const drain = await fetchIfServing("drain");
+    state = health.state === "healthy" ? (isServing ? "serving" : "following") : health.state;
+    problems = health.findings.filter((finding) => finding.severity !== "ok").map(createProblem);
+    const fetchIfServing = (path) => (isServing ? fetchJson(path).catch(() => null) : null);
+    const paths = [`peers?limit=${MAX_SCANNED_FLOW_COUNT}`, "moves", "drain"];
+    const [peers, moves, drain] = await Promise.all(paths.map(fetchIfServing));
+    renderPeers(peers ?? { peers: null });
+    renderMoves(moves);
     renderDrain(drain);
-    const group = await fetchJson("replication");
-    const isAvailable = isServing || (!status.is_leader && group.is_ready && group.leader !== null);
-    problem = findProblem(status, isAvailable, drain, group) ?? requestProblem;
-    if (!isAvailable) state = "unavailable";
-    else if (problem !== null) state = "degraded";
-    else state = isServing ? "serving" : "following";
   } catch (error) {
-    problem = `Cannot read from the relay: ${error.message}. After a restart, run \`vireo admin dashboard\` again.`;
+    const cause = error instanceof RefusalError ? error.message : "it does not answer";
+    const fix = "After a restart, run `vireo admin dashboard` again.";
+    state = "disconnected";
+    problems = [
+      createProblem({ check: "page", severity: "error", detail: `Cannot read from the relay: ${cause}`, fix }),
+    ];
   }
+  document.title = `${state} · ${hostName}`;
   document.querySelector("main").hidden = state === "disconnected";
   Object.assign(getElement("state"), { className: `badge ${state}`, textContent: state });
-  Object.assign(getElement("problem"), { hidden: problem === null, textContent: problem });
+  updateChildren(getElement("problems"), problems);
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
@@ -54,7 +54,7 @@ async function fetchResource(path) {
     headers: { authorization: `Bearer ${location.hash.slice(1)}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
-  if (!response.ok) throw new Error((await response.json()).detail);
+  if (!response.ok) throw new RefusalError((await response.json()).detail);
   return response;
 }
 
@@ -62,43 +62,24 @@ async function fetchJson(path) {
   return (await fetchResource(path)).json();
 }
 
-function findProblem(status, isAvailable, drain, group) {
-  const leaseAgeSeconds = updateLeaseAge(status.lease_remaining_seconds);
-  if (status.is_damaged) return "Stored data has failed a checksum. Run `vireo admin doctor`.";
-  if (!status.has_disk_space) return "The disk is nearly full, so new messages are refused.";
-  if (!isAvailable) return status.unavailable_reason;
-  if (status.lease_remaining_seconds === 0 || leaseAgeSeconds > MAX_LEASE_AGE_SECONDS) {
-    return "The directory does not renew the lease. Run `vireo admin doctor`.";
-  }
-  const addresses = group.unresponsive_members.join(", ");
-  if (addresses) return `A follower does not answer: ${addresses}. Stop no other node meanwhile.`;
-  if (drain?.state === "stalled") return "The drain has stalled. Run `vireo admin drain --list`.";
-  return findMirrorProblem(status.mirror) ?? findHostProblem(status.mirror_host);
+function createProblem({ check, severity, detail, fix }) {
+  const element = createElement("p", createElement("strong", `${check}: ${detail}`), createElement("br"), fix);
+  return Object.assign(element, { className: severity });
 }
 
-/** Returns for how long this page has seen the lease run down without a renewal. */
-function updateLeaseAge(remainingSeconds) {
-  if (remainingSeconds > lease.remainingSeconds) lease.renewedSeconds = remainingSeconds;
-  lease.remainingSeconds = remainingSeconds;
-  return lease.renewedSeconds - remainingSeconds;
-}
-
-function findHostProblem({ error, stored_bytes, quota_bytes }) {
-  if (error !== null) return `This node cannot mirror other relays: ${error}`;
-  const isNearlyFull = stored_bytes > 0.75 * quota_bytes;
-  return isNearlyFull ? "The quota for other relays' copies is nearly full. Run `vireo admin doctor`." : null;
-}
-
-function findMirrorProblem(source) {
-  if (source?.state === "unmirrored") return "The relay has no mirror yet. Run `vireo admin doctor`.";
-  if (source?.state === "degraded") return "A mirror does not answer. Run `vireo admin doctor`.";
-  const isNearlyFull = (mirror) => mirror.stored_bytes > 3 * mirror.available_bytes;
-  return source?.mirrors.some(isNearlyFull) ? "The mirror is nearly full. Run `vireo admin doctor`." : null;
+function renderChecks(findings) {
+  const createRow = ({ check, severity, detail }) => [check, createBadge(severity), detail];
+  renderTable("checks", findings, createRow);
 }
 
 function renderStatus(status, metrics) {
   const uptime = formatDuration(1000 * status.uptime_seconds);
-  getElement("identity").textContent = `${status.url} · ${status.relay} · version ${status.version} · up ${uptime}`;
+  hostName = new URL(status.url).host;
+  const identity = [status.url, status.relay, `version ${status.version}`, `up ${uptime}`];
+  updateChildren(
+    getElement("identity"),
+    identity.map((text) => createElement("span", text)),
+  );
   const formatSample = (count) => (count === null ? "unknown" : formatCount(count));
   const totals = {
     Accounts: formatSample(status.account_count),
@@ -108,11 +89,12 @@ function renderStatus(status, metrics) {
     Storage: formatBytes(status.storage_bytes),
     "Free disk space": formatBytes(status.available_bytes),
     Mirror: status.mirror?.state ?? "none",
+    "Mirror switches": formatCount(metrics.get("vireo_mirror_switches_total") ?? 0),
     "Relays mirrored here": formatCount(status.mirror_host.relay_count),
     "Their copies": `${formatBytes(status.mirror_host.stored_bytes)} of ${formatBytes(status.mirror_host.quota_bytes)}`,
   };
   const createTile = ([name, value]) => createElement("div", createElement("dt", name), createElement("dd", value));
-  getElement("totals").replaceChildren(...Object.entries(totals).map(createTile));
+  updateChildren(getElement("totals"), Object.entries(totals).map(createTile));
 }
 
 function renderCharts(metrics, uptime) {
@@ -172,11 +154,28 @@ function renderDrain(drain) {
 }
 
 function renderTable(id, items, createCells) {
-  const createRow = (item) => createElement("tr", ...createCells(item).map((cell) => createElement("td", cell)));
-  getElement(id).replaceChildren(...(items ?? []).slice(0, MAX_ROW_COUNT).map(createRow));
+  const headers = getElement(id).parentElement.querySelectorAll("th");
+  const createCell = (content, index) => {
+    const cell = createElement("td", content);
+    cell.dataset.label = headers[index].textContent;
+    return cell;
+  };
+  const createRow = (item) => createElement("tr", ...createCells(item).map(createCell));
+  updateChildren(getElement(id), (items ?? []).slice(0, MAX_ROW_COUNT).map(createRow));
   const prefix = items?.length > MAX_ROW_COUNT ? `first ${MAX_ROW_COUNT} of ` : "";
   const emptyText = items === null ? "unknown" : "none";
   getElement(`${id}-summary`).textContent = items?.length ? prefix + formatCount(items.length) : emptyText;
+}
+
+/** Like `replaceChildren`, but keeps the nodes that are unchanged, and so the user's selection. */
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (current === undefined) parent.append(child);
+    else if (!current.cloneNode().isEqualNode(child.cloneNode())) current.replaceWith(child);
+    else updateChildren(current, [...child.childNodes]);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
 function createElement(tagName, ...children) {
@@ -189,8 +188,9 @@ function createBadge(state) {
   return Object.assign(createElement("span", state), { className: `badge ${state}` });
 }
 
+/** The style shortens the id, and a click selects all of it. */
 function createShortId(id) {
-  return Object.assign(createElement("code", `${id.slice(0, 14)}…`), { title: id });
+  return Object.assign(createElement("code", id), { title: id });
 }
 
 function formatCount(count) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::api::{Backend, ServerOptions};
 use anyhow::Context;
+use axum::Router;
 use tokio::task::{JoinError, JoinSet};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -18,13 +19,17 @@ use crate::link::accept_links;
 use crate::relay::{create_no_lease_error, create_not_leader_error};
 use crate::{Leader, Relay, RelayConfig};
 
-/// Runs a node until `shutdown` is cancelled or the node fails.
-pub async fn run(config: RelayConfig, shutdown: CancellationToken) -> anyhow::Result<()> {
+/// Runs a node until `shutdown` is cancelled or the node fails. Its admin API includes `admin_routes`.
+pub async fn run(
+    config: RelayConfig,
+    admin_routes: Router,
+    shutdown: CancellationToken,
+) -> anyhow::Result<()> {
     let Some(result) = shutdown.run_until_cancelled(Relay::open(config)).await else {
         return Ok(());
     };
     let (relay, log) = result.map(|(relay, log)| (Arc::new(relay), log))?;
-    let mut services = start_services(&relay)?;
+    let mut services = start_services(&relay, admin_routes)?;
     // Not among the services, because it commits until the replica shuts down.
     let mut mirrors = AbortOnDropHandle::new(tokio::spawn(relay.clone().run_mirrors(log)));
     tracing::info!(relay = %relay.id, url = relay.config.api.url, "started");
@@ -45,7 +50,10 @@ pub async fn run(config: RelayConfig, shutdown: CancellationToken) -> anyhow::Re
     result
 }
 
-fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<()>>> {
+fn start_services(
+    relay: &Arc<Relay>,
+    admin_routes: Router,
+) -> anyhow::Result<JoinSet<anyhow::Result<()>>> {
     let config = &relay.config;
     let mut services = JoinSet::new();
     let identity = Identity::from_seed(&relay.key.to_seed());
@@ -72,7 +80,7 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
     };
     services.spawn(crate::api::serve(options, relay.clone()));
     let registry = Arc::new(relay.build_registry());
-    services.spawn(serve_admin_api(relay.clone(), registry.clone()));
+    services.spawn(serve_admin_api(relay.clone(), registry.clone(), admin_routes));
     if let Some(address) = config.metrics.listen {
         let listener = bind_tcp_listener(address).context("metrics.listen")?;
         let relay = relay.clone();
@@ -92,11 +100,14 @@ fn start_services(relay: &Arc<Relay>) -> anyhow::Result<JoinSet<anyhow::Result<(
     Ok(services)
 }
 
-async fn serve_admin_api(relay: Arc<Relay>, registry: Arc<Registry>) -> anyhow::Result<()> {
+async fn serve_admin_api(
+    relay: Arc<Relay>,
+    registry: Arc<Registry>,
+    routes: Router,
+) -> anyhow::Result<()> {
     let replication_routes = crate::replication::build_routes(relay.replica.clone());
-    let extra_routes = relay
-        .drain
-        .build_routes()
+    let extra_routes = routes
+        .merge(relay.drain.build_routes())
         .merge(replication_routes)
         .merge(crate::mirror::build_routes(relay.clone()));
     let RelayConfig { admin, data_directory, .. } = &relay.config;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
+use reqwest::tls::TlsInfo;
 use serde::Serialize;
 use vireo_config::{read_federation_file, read_key_file};
 use vireo_directory_client::{ClientOptions, DirectoryClient, DirectoryError};
@@ -13,40 +14,22 @@ use vireo_protocol::directory::{Admission, RelayRecord};
 use vireo_protocol::limits::MAX_CLOCK_SKEW;
 use vireo_protocol::{RelayId, RelayInfo, Timestamp};
 use vireo_relay::RelayConfig;
-use vireo_relay::admin::{NodeStatus, PeerReport, PeersReport};
-use vireo_relay::api::TlsConfig;
+use vireo_relay::admin::{FlowQuery, NodeStatus, PeerReport, PeersReport};
+use vireo_relay::api::{CertificateValidity, TlsConfig};
 use vireo_replication::{Role, Status};
 use vireo_transport::build_device_client_config;
 
+use super::drain::check_drain;
 use super::mirror::{check_host, check_mirrors};
 use super::node::Node;
+use super::table::format_milliseconds;
 use crate::error::CodedError;
 
 /// Prints every finding, and fails if one of them is an error.
 pub(super) async fn run_checks(node: &Node) -> Result<()> {
-    let config = &node.config;
-    let key = read_key_file(&config.key_file)?;
-    let relay = key.to_id();
-    let options =
-        ClientOptions { key, source_address: config.peers.source_address, timeout: CHECK_TIMEOUT };
-    let directory = DirectoryClient::new(read_federation_file(&config.federation_file)?, options);
-    let (node_findings, directory_findings, tls_finding) = tokio::join!(
-        check_node(node),
-        check_directory(&directory, relay),
-        check_tls(config, relay)
-    );
-    let directory_findings = directory_findings.unwrap_or_else(|error| {
-        let fix = match directory.get_last_status() {
-            Some(_) => "A node of the directory answers. Tell the federation's operator.",
-            None => {
-                "Allow outgoing connections to the addresses in the federation file, or get a \
-                 current file from the federation's operator."
-            }
-        };
-        vec![Finding::new("directory", error).with_fix(Severity::Error, fix)]
-    });
-    let mut findings = vec![check_key_file(config)?];
-    findings.extend(node_findings.into_iter().chain(directory_findings).chain([tls_finding]));
+    let (mut findings, remote_findings) =
+        tokio::join!(check_node(node, FlowQuery::default()), check_environment(node));
+    findings.extend(remote_findings?);
     for finding in &findings {
         let Finding { check, severity, detail, fix } = finding;
         let severity = format!("{severity:?}").to_uppercase();
@@ -59,10 +42,38 @@ pub(super) async fn run_checks(node: &Node) -> Result<()> {
     Ok(())
 }
 
-#[derive(Serialize)]
+/// Runs the checks that contact other machines, and can therefore take seconds.
+pub(super) async fn check_environment(node: &Node) -> Result<Vec<Finding>> {
+    let config = &node.config;
+    let key = read_key_file(&config.key_file)?;
+    let relay = key.to_id();
+    let options =
+        ClientOptions { key, source_address: config.peers.source_address, timeout: CHECK_TIMEOUT };
+    let directory = DirectoryClient::new(read_federation_file(&config.federation_file)?, options);
+    let (directory_findings, tls_finding, drain_finding) = tokio::join!(
+        check_directory(&directory, relay),
+        check_tls(config, relay),
+        check_drain(node)
+    );
+    let directory_findings = directory_findings.unwrap_or_else(|error| {
+        let fix = match directory.get_last_status() {
+            Some(_) => "A node of the directory answers. Tell the federation's operator.",
+            None => {
+                "Allow outgoing connections to the addresses in the federation file, or get a \
+                 current file from the federation's operator."
+            }
+        };
+        vec![Finding::new("directory", error).with_fix(Severity::Error, fix)]
+    });
+    let mut findings = vec![check_key_file(config)?];
+    findings.extend(drain_finding.into_iter().chain(directory_findings).chain([tls_finding]));
+    Ok(findings)
+}
+
+#[derive(Clone, Serialize)]
 pub(super) struct Finding {
     check: &'static str,
-    severity: Severity,
+    pub severity: Severity,
     detail: String,
     fix: Option<String>,
 }
@@ -105,7 +116,8 @@ fn check_key_file(config: &RelayConfig) -> Result<Finding> {
     ))
 }
 
-async fn check_node(node: &Node) -> Vec<Finding> {
+/// Runs the checks that only ask the node. `query` bounds the scan of its queue.
+pub(super) async fn check_node(node: &Node, query: FlowQuery) -> Vec<Finding> {
     let status = match node.get_status().await {
         Ok(status) => status,
         Err(error) => {
@@ -114,22 +126,29 @@ async fn check_node(node: &Node) -> Vec<Finding> {
             return vec![Finding::new("process", error).with_fix(Severity::Error, fix)];
         }
     };
+    let group =
+        node.get::<Status>("/replication", &()).await.ok().filter(|group| group.is_replicated);
+    let is_following = group.as_ref().is_some_and(|group| group.check_readiness().is_ok());
     let process = match &status.unavailable_reason {
         None => Finding::new("process", format_args!("version {} is serving", status.version)),
         Some(reason) if status.is_leader => Finding::new("process", reason)
             .with_fix(Severity::Error, "Resolve the other findings, or read the log."),
+        Some(_) if is_following => Finding::new(
+            "process",
+            format_args!("version {} is following the leader", status.version),
+        ),
         Some(reason) => Finding::new("process", reason)
             .with_fix(Severity::Warning, "None, if another node of this relay is serving."),
     };
     let mut findings = vec![process, check_disk(&status), check_connections(&status)];
-    findings.push(match node.get::<Status>("/replication", &()).await {
-        Ok(group) if group.is_replicated => check_voters(&group),
-        _ => check_mirrors(status.mirror.as_ref(), &node.config.mirror),
+    findings.push(match group {
+        Some(group) => check_voters(&group),
+        None => check_mirrors(status.mirror.as_ref(), &node.config.mirror),
     });
-    findings.push(check_host(&status.mirror_host));
+    findings.extend([check_host(&status.mirror_host), check_lease(&status)]);
     // A query of the queue waits for pending writes, which a full disk blocks.
     if status.unavailable_reason.is_none() && status.has_disk_space {
-        findings.push(check_peers(node).await.unwrap_or_else(|error| {
+        findings.push(check_peers(node, query).await.unwrap_or_else(|error| {
             Finding::new("peers", error).with_fix(Severity::Warning, "Run `vireo admin peers`.")
         }));
     }
@@ -156,6 +175,17 @@ fn check_voters(group: &Status) -> Finding {
         .with_fix(Severity::from_conditions(count == 1, false), fix)
 }
 
+fn check_lease(status: &NodeStatus) -> Finding {
+    let remaining = format_milliseconds(Some(status.lease_remaining_seconds * 1000));
+    let Some(error) = &status.lease_error else {
+        return Finding::new("lease", format_args!("it ends in {remaining}, unless it is renewed"));
+    };
+    let detail =
+        format!("the directory does not renew the lease, which ends in {remaining}: {error}");
+    let fix = "Resolve the findings on the directory. Without a lease, the relay serves nothing.";
+    Finding::new("lease", detail).with_fix(Severity::Warning, fix)
+}
+
 fn check_disk(status: &NodeStatus) -> Finding {
     if status.is_damaged {
         let fix = "Replace the disk. On a replicated relay, erase this node's data directory \
@@ -180,8 +210,8 @@ fn check_connections(status: &NodeStatus) -> Finding {
     Finding::new("connections", format_args!("{count} of {limit} are open")).with_fix(severity, fix)
 }
 
-async fn check_peers(node: &Node) -> Result<Finding> {
-    let PeersReport { mut peers, .. } = node.get("/peers", &()).await?;
+async fn check_peers(node: &Node, query: FlowQuery) -> Result<Finding> {
+    let PeersReport { mut peers, .. } = node.get("/peers", &query).await?;
     let link_finding = check_links(&peers);
     peers.retain(|report| {
         let is_failing = report.link.last_error.is_some() || report.link.is_paused;
@@ -273,8 +303,23 @@ fn check_clock(local_time: Timestamp, directory_time: Timestamp) -> Finding {
 
 async fn check_tls(config: &RelayConfig, relay: RelayId) -> Finding {
     let (url, listen) = (&config.api.url, config.api.listen);
-    let Err(error) = probe_client_api(url, relay).await else {
-        return Finding::new("tls", format_args!("{url} has a certificate that devices accept"));
+    let error = match probe_client_api(url, relay).await {
+        Ok(Some(validity)) if validity.renewal_deadline < Timestamp::now() => {
+            let remaining = validity.expires_at.duration_since(Timestamp::now());
+            let remaining = format_milliseconds(Some(remaining.as_millis() as u64));
+            return Finding::new(
+                "tls",
+                format_args!("the certificate of {url} expires in {remaining}"),
+            )
+            .with_fix(Severity::Warning, "Renew it. The log has the errors of an ACME renewal.");
+        }
+        Ok(_) => {
+            return Finding::new(
+                "tls",
+                format_args!("{url} has a certificate that devices accept"),
+            );
+        }
+        Err(error) => error,
     };
     let advice = match &config.api.tls {
         TlsConfig::SelfSigned => "no proxy terminates TLS on the way",
@@ -287,20 +332,23 @@ async fn check_tls(config: &RelayConfig, relay: RelayId) -> Finding {
     Finding::new("tls", error).with_fix(Severity::Error, fix)
 }
 
-/// Connects as a device does.
-async fn probe_client_api(url: &str, relay: RelayId) -> Result<()> {
+/// Connects as a device does, and returns the validity of the certificate if `url` has TLS.
+async fn probe_client_api(url: &str, relay: RelayId) -> Result<Option<CertificateValidity>> {
     let client = reqwest::Client::builder()
         .tls_backend_preconfigured(build_device_client_config(Some(relay.0)))
+        .tls_info(true)
         .no_proxy()
         .timeout(CHECK_TIMEOUT)
         .build()?;
     let response = client.get(format!("{url}/v1/info")).send().await?;
+    let certificate = response.extensions().get().and_then(TlsInfo::peer_certificate);
+    let validity = certificate.map(CertificateValidity::parse).transpose()?;
     // A node that does not serve has still completed the handshake.
     if response.status() != reqwest::StatusCode::SERVICE_UNAVAILABLE {
         let actual = response.error_for_status()?.json::<RelayInfo>().await?.descriptor.relay;
         ensure!(actual == relay, "{url} leads to {actual}; expected {relay}");
     }
-    Ok(())
+    Ok(validity)
 }
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(8);

@@ -7,11 +7,13 @@ use anyhow::{Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use vireo_core::{AccountState, AccountSummary};
+use vireo_protocol::RelayId;
 use vireo_relay::drain::{DEFAULT_ACCOUNTS_PER_SECOND, DrainProgress, DrainRequest, DrainState};
 
 use super::accounts::visit_account_pages;
 use super::decommission::create_directory_client;
 use super::dependents::{join_relay_ids, list_dependent_relays};
+use super::doctor::{Finding, Severity};
 use super::node::Node;
 use crate::error::CodedError;
 
@@ -65,27 +67,54 @@ pub(super) async fn run_command(node: &Node, options: Options) -> Result<()> {
     node.output.print_result(&progress, describe_progress(progress))
 }
 
-/// Suggests a decommission only if no other relay depends on this one's mirror.
+/// Returns a finding if the relay is draining, or has drained.
+pub(super) async fn check_drain(node: &Node) -> Option<Finding> {
+    let progress = node.get::<Option<DrainProgress>>("/drain", &()).await.ok()??;
+    let finding = Finding::new("drain", describe_progress(progress));
+    Some(match progress.state {
+        DrainState::Running => finding,
+        DrainState::Stalled => {
+            let detail =
+                format!("the drain has stalled with {} accounts", progress.remaining_count);
+            let fix =
+                "`vireo admin drain --list` shows them. Their users can run `vireo account move`.";
+            Finding::new("drain", detail).with_fix(Severity::Warning, fix)
+        }
+        DrainState::Complete => {
+            let next_step = describe_next_step(&list_dependents(node, false).await);
+            finding.with_fix(Severity::Warning, next_step)
+        }
+    })
+}
+
 async fn print_completion(node: &Node, progress: DrainProgress, should_wait: bool) -> Result<()> {
-    let (client, relay) = create_directory_client(&node.config)?;
-    let dependents =
-        list_dependent_relays(&client, |mirror| mirror.key == relay, Some(relay), &[], should_wait)
-            .await;
+    let dependents = list_dependents(node, should_wait).await;
     let mut value = json!(progress);
     value["mirrored_relays"] = json!(dependents.as_ref().ok());
-    let next_step = match dependents {
+    let next_step = describe_next_step(&dependents);
+    node.output.print_result(&value, format_args!("{} {next_step}", describe_progress(progress)))
+}
+
+async fn list_dependents(node: &Node, should_wait: bool) -> Result<Vec<RelayId>> {
+    let (client, relay) = create_directory_client(&node.config)?;
+    list_dependent_relays(&client, |mirror| mirror.key == relay, Some(relay), &[], should_wait)
+        .await
+}
+
+/// Suggests a decommission only if no other relay depends on this one's mirror.
+fn describe_next_step(dependents: &Result<Vec<RelayId>>) -> String {
+    match dependents {
         Ok(relays) if relays.is_empty() => "The relay can be stopped and decommissioned.".into(),
         Ok(relays) => format!(
             "Keep the relay running: it is still a mirror or the exporter of {}, and may hold the only copy. \
              `vireo admin drain --status` shows when that has ended.",
-            join_relay_ids(&relays, " and ")
+            join_relay_ids(relays, " and ")
         ),
         Err(error) => format!(
             "Keep the relay running until `vireo admin drain --status` can tell whether other \
              relays need its mirror: {error:#}"
         ),
-    };
-    node.output.print_result(&value, format_args!("{} {next_step}", describe_progress(progress)))
+    }
 }
 
 async fn wait_for_drain(

@@ -7,6 +7,7 @@ mod decommission;
 pub(crate) mod dependents;
 mod doctor;
 mod drain;
+pub(crate) mod health;
 mod init;
 mod invites;
 mod mirror;

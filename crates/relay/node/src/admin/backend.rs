@@ -70,7 +70,7 @@ pub struct NodeStatus {
     pub connection_count: u64,
     /// The number of connections at which the node stops accepting.
     pub connection_limit: u64,
-    /// The size of the data directory.
+    /// The size of the tables, and of the commits since the last checkpoint.
     pub storage_bytes: u64,
     /// The free space on its file system.
     pub available_bytes: u64,
@@ -80,6 +80,8 @@ pub struct NodeStatus {
     pub is_damaged: bool,
     /// How long the relay can serve without reaching the directory.
     pub lease_remaining_seconds: u64,
+    /// Why the last renewal of the lease failed, if it did.
+    pub lease_error: Option<String>,
     /// This relay's mirrors, unless it is replicated or has disabled them.
     pub mirror: Option<SourceStatus>,
     /// What this node stores for other relays.

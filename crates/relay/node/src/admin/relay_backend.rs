@@ -27,13 +27,14 @@ impl crate::admin::Backend for Relay {
             pending_message_count: self.metrics.read_sample(&self.metrics.outbox_messages),
             connection_count: self.sessions.count_connections(),
             connection_limit: crate::api::get_connection_limit(&self.config.api) as u64,
-            storage_bytes: storage.disk_bytes,
+            storage_bytes: storage.disk_bytes + storage.unflushed_bytes,
             available_bytes: storage.available_bytes,
             has_disk_space: self.has_disk_space.load(Relaxed),
             // A repair from the mirror ends the damage, but the counter stays.
             is_damaged: self.database().has_found_damage()
                 || (mirror.is_none() && self.metrics.damaged_reads.get() > 0),
             lease_remaining_seconds: self.lease.get_remaining_duration().as_secs(),
+            lease_error: self.lease.get_last_error().map(|error| error.to_string()),
             mirror,
             mirror_host: self.mirroring.host.get_status(),
         }

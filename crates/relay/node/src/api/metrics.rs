@@ -15,6 +15,7 @@ use crate::latency::PhaseDurations;
 pub(crate) struct ApiMetrics {
     pub connections: Gauge,
     pub waiting_handshakes: Gauge,
+    pub certificate_renewal_deadline: Gauge,
     pub wake_ups: Counter,
     pub failed_wake_ups: Counter,
     pub phases: PhaseDurations,
@@ -31,6 +32,10 @@ impl ApiMetrics {
         registry.register("api_waiting_handshakes", help, self.waiting_handshakes.clone());
         let help = "TLS handshakes, by outcome: full, resumed, failed, or skipped before its start";
         registry.register("api_handshakes", help, self.handshakes.clone());
+        let help =
+            "Unix time by which the certificate should be renewed; 0 before the first handshake";
+        let deadline = self.certificate_renewal_deadline.clone();
+        registry.register("api_certificate_renewal_deadline_seconds", help, deadline);
         let help = "Requests that were answered with an error, by its code";
         registry.register("api_refusals", help, self.refusals.clone());
         let help = "Wake-ups that a push service accepted";
@@ -62,6 +67,7 @@ impl Default for ApiMetrics {
             waiting_handshakes: Gauge::default(),
             phases: PhaseDurations::default(),
             handshakes: Family::default(),
+            certificate_renewal_deadline: Gauge::default(),
             wake_ups: Counter::default(),
             failed_wake_ups: Counter::default(),
             refusals: Family::default(),

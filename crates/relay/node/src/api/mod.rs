@@ -5,6 +5,7 @@
 
 mod activity;
 mod backend;
+mod certificate;
 mod config;
 mod dispatcher;
 mod framing;
@@ -38,6 +39,7 @@ use vireo_protocol::SecretKey;
 use vireo_transport::{DialPolicy, bind_tcp_listener};
 
 pub use crate::api::backend::Backend;
+pub use crate::api::certificate::CertificateValidity;
 pub use crate::api::config::*;
 pub use crate::api::http::extract;
 pub use crate::api::http::problem::Problem;
@@ -70,7 +72,8 @@ pub struct ServerOptions {
 /// Accepts connections and sends wake-ups until the future is dropped.
 pub async fn serve(options: ServerOptions, backend: Arc<dyn Backend>) -> anyhow::Result<()> {
     let mut tasks = JoinSet::new();
-    let tls_config = tls::build_server_config(&options, &mut tasks)?;
+    let renewal_deadline = backend.sessions().metrics.certificate_renewal_deadline.clone();
+    let tls_config = tls::build_server_config(&options, renewal_deadline, &mut tasks)?;
     let listener = bind_tcp_listener(options.api.listen).context("api.listen")?;
     let connection_limit = get_connection_limit(&options.api);
     // Behind a reverse proxy, every connection comes from one address.

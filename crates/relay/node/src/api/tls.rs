@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::{Stream, StreamExt};
 use parking_lot::RwLock;
+use prometheus_client::metrics::gauge::Gauge;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -21,12 +22,14 @@ use vireo_protocol::Timestamp;
 use vireo_transport::{Identity, build_device_server_config, build_web_client_config};
 
 use crate::api::ServerOptions;
+use crate::api::certificate::{ExpiryRecorder, check_expiry};
 use crate::api::config::{AcmeConfig, CertificateFiles, TlsConfig};
 use crate::api::tickets::{TicketKeyResolver, TicketKeys};
 
 /// Returns `None` behind a reverse proxy. The renewal and rotation tasks are added to `tasks`.
 pub(crate) fn build_server_config(
     options: &ServerOptions,
+    renewal_deadline: Gauge,
     tasks: &mut JoinSet<()>,
 ) -> anyhow::Result<Option<Arc<ServerConfig>>> {
     let ServerOptions { api: config, relay_key, data_directory, .. } = options;
@@ -44,6 +47,7 @@ pub(crate) fn build_server_config(
             start_acme_client(acme, &config.url, tasks)?
         }
     };
+    let resolver = Arc::new(ExpiryRecorder::new(resolver, renewal_deadline));
     let ticket_keys = Arc::new(TicketKeys::load(data_directory, Timestamp::now()));
     tasks.spawn(ticket_keys.clone().rotate_periodically());
     let resolver = Arc::new(TicketKeyResolver { resolver, keys: ticket_keys.clone() });
@@ -62,7 +66,7 @@ impl FileResolver {
     async fn reload_periodically(self: Arc<Self>, files: CertificateFiles) {
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
-            match load_certificate(&files) {
+            match load_certificate(&files).and_then(check_expiry) {
                 Ok(certificate) => *self.0.write() = certificate,
                 Err(error) => tracing::warn!("keeping the previous certificate: {error:#}"),
             }
