@@ -47,6 +47,11 @@ pub async fn run_workload(arguments: &RunArguments, history_path: Option<&Path>)
         .disable_cleanup(arguments.keep_data)
         .tempdir_in(&arguments.work_directory)
         .context("cannot create a directory in --work-directory")?;
+    anyhow::ensure!(
+        workload.accounts.push_fraction == 0.0
+            || (arguments.nodes.hosts.is_empty() && arguments.listen.is_none()),
+        "push_fraction needs the relays and the shards on this machine"
+    );
     let shard_count = arguments
         .shard_count
         .map_or_else(|| shards::choose_shard_count(&workload), |count| Ok(count.get()))?;

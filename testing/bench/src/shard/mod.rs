@@ -7,6 +7,7 @@ mod history;
 mod identities;
 mod moves;
 mod pacer;
+mod push_service;
 mod reader;
 mod replacement;
 mod sender;

@@ -1,5 +1,6 @@
 //! The setup phase: accounts, preload messages and the initially online devices.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +10,15 @@ use futures_util::{TryStreamExt, stream};
 use tokio::sync::oneshot;
 use tokio_util::task::TaskTracker;
 use vireo_client::session::{DeviceConfig, DeviceSession};
-use vireo_protocol::{AccountRequest, DeviceList, Route, StandbyPolicy, StandbyPreferences};
+use vireo_protocol::{
+    AccountId, AccountRequest, DeviceList, PushSubscription, Route, SecretKey, StandbyPolicy,
+    StandbyPreferences,
+};
 
 use super::driver::Driver;
+use super::push_service::start_push_service;
 use super::sender::send_messages;
+use crate::random::Generator;
 use crate::schedule::AccountIndex;
 
 /// A setup operation that takes this long ends the run.
@@ -37,9 +43,11 @@ pub async fn register_accounts(driver: &Driver) -> Result<()> {
     let mut batches: Vec<_> =
         by_relay.flat_map(|accounts| accounts.chunks(REGISTRATION_BATCH_LENGTH)).collect();
     interleave_relays(&mut batches);
+    let push_address = start_push_service().await?;
     let register_batch = async |batch: &[AccountIndex]| {
-        let registrations =
-            batch.iter().map(|account| register_account(driver, *account, get_home(account)));
+        let registrations = batch
+            .iter()
+            .map(|account| register_account(driver, *account, get_home(account), push_address));
         try_join_all(registrations).await.map(drop)
     };
     let concurrency = (REGISTRATION_CONCURRENCY / schedule.shard.count).max(1);
@@ -100,7 +108,12 @@ pub fn interleave_relays<T>(items: &mut [T]) {
     rand::seq::SliceRandom::shuffle(items, &mut rand::rng());
 }
 
-async fn register_account(driver: &Driver, account: AccountIndex, relay: usize) -> Result<()> {
+async fn register_account(
+    driver: &Driver,
+    account: AccountIndex,
+    relay: usize,
+    push_address: SocketAddr,
+) -> Result<()> {
     let Driver { schedule, identities, federation, .. } = driver;
     let account_key = identities.derive_account_key(account);
     let route = Route::new(account_key.to_id(), identities.relays[relay]);
@@ -112,20 +125,46 @@ async fn register_account(driver: &Driver, account: AccountIndex, relay: usize) 
     let devices = DeviceList { account: route.account, version: 1, devices };
     let placement = federation.sign_initial_placement(&account_key, route, devices);
     federation.place_account(placement, None, drop).await?;
+    let mut requests = choose_settings(driver, account, push_address);
     if schedule.has_standby_policy(account) {
         let relays = schedule.choose_standby_relays(account).into_iter();
         let preferred_homes = relays.map(|relay| identities.relays[relay]).collect();
         let preferences = StandbyPreferences { preferred_homes, any_relay: false };
+        let policy = StandbyPolicy::sign(&account_key, federation.id(), route, &preferences);
+        requests.push(AccountRequest::SetStandbyPolicy(policy));
+    }
+    if !requests.is_empty() {
         let device_key =
             identities.derive_device_key(schedule.population.get_devices(account).start, 0);
-        let policy = StandbyPolicy::sign(&account_key, federation.id(), route, &preferences);
         let session = DeviceSession::start(
             federation,
             DeviceConfig::new(route.account, device_key, route.home, route.rank()),
         );
-        session.update_account(AccountRequest::SetStandbyPolicy(policy)).await?;
+        try_join_all(requests.into_iter().map(|request| session.update_account(request))).await?;
     }
     Ok(())
+}
+
+/// Returns the requests with which the first device of `account` subscribes and blocks.
+fn choose_settings(
+    driver: &Driver,
+    account: AccountIndex,
+    push_address: SocketAddr,
+) -> Vec<AccountRequest> {
+    let workload = &driver.schedule.workload;
+    let mut generator =
+        Generator::for_table(workload.seed, "settings", 0).derive_for(account.into());
+    let mut requests = Vec::new();
+    if generator.sample_bool(workload.accounts.push_fraction) {
+        let endpoint = format!("http://{push_address}/{account}");
+        let subscription = PushSubscription { endpoint, vapid_key: None };
+        requests.push(AccountRequest::SetPushSubscription(Some(subscription)));
+    }
+    if generator.sample_bool(workload.accounts.blocking_fraction) {
+        let sender: AccountId = SecretKey::generate().to_id();
+        requests.push(AccountRequest::SetBlocked { sender, blocked: true });
+    }
+    requests
 }
 
 async fn run_operations<T, F: Future<Output = Result<()>>>(

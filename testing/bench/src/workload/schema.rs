@@ -101,6 +101,10 @@ pub struct Accounts {
     pub activity_sigma: f64,
     pub online_fraction: f64,
     pub mean_session_s: f64,
+    #[serde(default)]
+    pub push_fraction: f64,
+    #[serde(default)]
+    pub blocking_fraction: f64,
 }
 
 /// `[graph]`

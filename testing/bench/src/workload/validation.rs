@@ -118,6 +118,8 @@ fn validate_accounts(accounts: &Accounts) -> Result<()> {
     }
     check_value("activity_sigma", accounts.activity_sigma, 0.0..=10.0)?;
     check_fraction("online_fraction", accounts.online_fraction)?;
+    check_fraction("push_fraction", accounts.push_fraction)?;
+    check_fraction("blocking_fraction", accounts.blocking_fraction)?;
     if accounts.online_fraction < 1.0 {
         check_value("mean_session_s", accounts.mean_session_s, 0.1..)?;
     }
